@@ -1,0 +1,199 @@
+//! Full validation and mining of the next block.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{
+    BlockRecord, ChainView, Consensus, Hash, Header, ReadError, ValidationError,
+    header::NONCE_OFFSET,
+    history::{Accumulator, InnerNodes, cover_range},
+    interlink::{InterlinkEntry, Witness, compute_content_hash},
+};
+
+/// The header fields that cannot be derived from a block's ancestors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactHeader {
+    /// Unix time in seconds.
+    pub timestamp: u64,
+    /// The puzzle solution.
+    pub nonce: u64,
+    /// The Merkle root of the transactions.
+    pub payload_root: Hash,
+}
+
+/// A block's contribution to a chain's indexes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConnectedBlock {
+    /// The block.
+    pub record: BlockRecord,
+    /// The history nodes that this block's hash completes, at depths 1, 2 and so on.
+    pub inner_nodes: InnerNodes,
+}
+
+/// A candidate for the next block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockTemplate {
+    /// The numeric header fields.
+    pub header: Header,
+    /// The Merkle root of the transactions.
+    pub payload_root: Hash,
+    /// The commitment to `payload_root` and the history root.
+    pub content_hash: Hash,
+    /// The commitment to `content_hash` and the interlink.
+    pub interlink_root: Hash,
+}
+
+impl BlockTemplate {
+    /// Returns the block hash with the current nonce.
+    pub fn compute_hash(&self) -> Hash {
+        self.header.compute_hash(&self.interlink_root)
+    }
+
+    /// Sets the nonce to the first of `nonces` whose hash satisfies `is_solution`, and returns
+    /// that hash.
+    pub fn find_nonce(
+        &mut self,
+        nonces: Range<u64>,
+        mut is_solution: impl FnMut(&Hash) -> bool,
+    ) -> Option<Hash> {
+        let preimage = self.header.encode_preimage(&self.interlink_root);
+        let prefix_hasher = Sha256::new_with_prefix(&preimage[..NONCE_OFFSET]);
+        let (nonce, hash) = nonces
+            .map(|nonce| {
+                (nonce, Hash(prefix_hasher.clone().chain_update(nonce.to_be_bytes()).finalize().into()))
+            })
+            .find(|(_, hash)| is_solution(hash))?;
+        self.header.nonce = nonce;
+        Some(hash)
+    }
+}
+
+/// The O(log n) state at a tip that determines every commitment of the next block.
+#[derive(Clone, Debug)]
+pub struct ChainState {
+    consensus: Consensus,
+    tip: BlockRecord,
+    /// The next block's interlink with each entry's height, from genesis to the tip.
+    interlink: Vec<(InterlinkEntry, u64)>,
+    history: Accumulator,
+    history_root: Hash,
+}
+
+impl ChainState {
+    /// Returns the state whose tip is the block of `view` at `height`.
+    pub fn load(view: &(impl ChainView + ?Sized), height: u64) -> Result<Self, ReadError> {
+        let consensus = view.consensus().clone();
+        let tip = view.read_record(height)?;
+        let records = view.read_interlink(height + 1)?;
+        let interlink = records
+            .iter()
+            .rev()
+            .map(|record| (record.to_interlink_entry(&consensus), record.header.height))
+            .collect();
+        let mut history = Accumulator::default();
+        for position in cover_range(0..height + 1) {
+            history.append_subtree(position.depth, view.read_history_node(position)?);
+        }
+        let history_root = history.compute_root();
+        Ok(Self { consensus, tip, interlink, history, history_root })
+    }
+
+    /// Returns the state whose tip is the genesis block.
+    pub fn new(consensus: Consensus) -> Self {
+        let tip = *consensus.genesis();
+        let mut history = Accumulator::default();
+        history.append_subtree(0, tip.hash);
+        let interlink = vec![(tip.to_interlink_entry(&consensus), 0)];
+        Self { consensus, tip, interlink, history_root: history.compute_root(), history }
+    }
+
+    /// Returns the network's rules.
+    pub fn consensus(&self) -> &Consensus {
+        &self.consensus
+    }
+
+    /// Returns the last block.
+    pub fn tip(&self) -> &BlockRecord {
+        &self.tip
+    }
+
+    /// Returns the history root that the next block must commit to.
+    pub fn history_root(&self) -> Hash {
+        self.history_root
+    }
+
+    /// Returns the interlink root of a next block with `content_hash`.
+    pub fn compute_interlink_root(&self, content_hash: Hash) -> Hash {
+        Witness::new(content_hash).absorb(self.interlink.iter().rev().map(|(entry, _)| *entry)).hash
+    }
+
+    /// Returns the valid timestamp for the next block that is nearest to `timestamp`.
+    pub fn clamp_timestamp(&self, timestamp: u64) -> u64 {
+        let parent_timestamp = self.tip.header.timestamp;
+        timestamp.clamp(parent_timestamp + 1, parent_timestamp + self.consensus.maximum_timestamp_step())
+    }
+
+    /// Returns the next block with nonce 0.
+    pub fn build_template(&self, timestamp: u64, payload_root: Hash) -> BlockTemplate {
+        let parent = &self.tip.header;
+        let height = parent.height + 1;
+        let work = parent.work.saturating_add(self.consensus.compute_difficulty(height, parent.timestamp));
+        let header = Header { height, timestamp, parent_timestamp: parent.timestamp, work, nonce: 0 };
+        let content_hash = compute_content_hash(&payload_root, &self.history_root);
+        BlockTemplate {
+            header,
+            payload_root,
+            content_hash,
+            interlink_root: self.compute_interlink_root(content_hash),
+        }
+    }
+
+    /// Validates the next header and makes it the tip. On error the state is unchanged.
+    ///
+    /// Work, interlink and history root are derived, so a block that commits to other values has
+    /// another hash: `expected_hash`, if given, is compared with the derived one. Transactions are
+    /// checked separately, by [`crate::payload::check_payload`].
+    pub fn connect_header(
+        &mut self,
+        compact: &CompactHeader,
+        expected_hash: Option<Hash>,
+    ) -> Result<ConnectedBlock, ValidationError> {
+        let mut template = self.build_template(compact.timestamp, compact.payload_root);
+        template.header.nonce = compact.nonce;
+        let derived_hash = template.compute_hash();
+        if let Some(hash) = expected_hash.filter(|hash| *hash != derived_hash) {
+            return Err(ValidationError::WrongCommitment {
+                height: template.header.height,
+                hash,
+                expected_hash: derived_hash,
+            });
+        }
+        self.consensus.check_header(&template.header, &derived_hash)?;
+        Ok(self.connect_unchecked(&template, derived_hash))
+    }
+
+    /// Mines the next block, at the valid timestamp nearest to `timestamp`, and makes it the tip.
+    pub fn mine_block(&mut self, timestamp: u64, payload_root: Hash) -> ConnectedBlock {
+        let mut template = self.build_template(self.clamp_timestamp(timestamp), payload_root);
+        let difficulty = template.header.work - self.tip.header.work;
+        let hash = template
+            .find_nonce(0..u64::MAX, |hash| hash.meets_difficulty(difficulty))
+            .expect("searching 2^64 nonces takes centuries");
+        self.connect_unchecked(&template, hash)
+    }
+
+    /// Makes `template`, whose hash is `hash`, the tip without validating it.
+    pub fn connect_unchecked(&mut self, template: &BlockTemplate, hash: Hash) -> ConnectedBlock {
+        let level = self.consensus.compute_level(&hash);
+        while self.interlink.pop_if(|(entry, _)| entry.level <= level).is_some() {}
+        let higher_level_height = self.interlink.last().map_or(0, |(_, height)| *height);
+        self.interlink.push((InterlinkEntry { hash, level }, self.history.leaf_count()));
+        let inner_nodes = self.history.append_subtree(0, hash);
+        self.history_root = self.history.compute_root();
+        let BlockTemplate { header, payload_root, content_hash, .. } = *template;
+        self.tip = BlockRecord { header, hash, payload_root, content_hash, higher_level_height };
+        ConnectedBlock { record: self.tip, inner_nodes }
+    }
+}

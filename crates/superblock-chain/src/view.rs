@@ -1,0 +1,118 @@
+//! Read access to one chain.
+
+use crate::{
+    BlockReference, CompactHeader, Consensus, Hash, Header, SealedHeader, Transaction, Work,
+    history::NodePosition,
+    interlink::{InterlinkEntry, Witness},
+};
+
+/// What a prover needs to know about one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockRecord {
+    /// The numeric header fields.
+    pub header: Header,
+    /// The block hash.
+    pub hash: Hash,
+    /// The Merkle root of the transactions.
+    pub payload_root: Hash,
+    /// The commitment to `payload_root` and the history root.
+    pub content_hash: Hash,
+    /// The height of the latest ancestor with a higher level; 0 for genesis. These links are the
+    /// per-level index: followed from a block's parent, they enumerate the block's interlink.
+    pub higher_level_height: u64,
+}
+
+impl BlockRecord {
+    /// Returns the reference to this block.
+    pub fn to_reference(&self) -> BlockReference {
+        self.header.to_reference(self.hash)
+    }
+
+    /// Returns the fields that cannot be derived from the block's ancestors.
+    pub fn to_compact_header(&self) -> CompactHeader {
+        CompactHeader {
+            timestamp: self.header.timestamp,
+            nonce: self.header.nonce,
+            payload_root: self.payload_root,
+        }
+    }
+
+    /// Returns the entry that points to this block.
+    pub fn to_interlink_entry(&self, consensus: &Consensus) -> InterlinkEntry {
+        InterlinkEntry { hash: self.hash, level: consensus.compute_level(&self.hash) }
+    }
+}
+
+/// A chain could not be read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message documents its variant and fields")]
+pub enum ReadError {
+    #[error("height {height} is above the tip at height {tip_height}")]
+    AboveTip { height: u64, tip_height: u64 },
+    #[error("stored data for height {height} is corrupt: {cause}")]
+    Corrupt { height: u64, cause: String },
+}
+
+/// An immutable chain from genesis to a tip.
+pub trait ChainView: Send + Sync {
+    /// Returns the rules of this chain's network.
+    fn consensus(&self) -> &Consensus;
+
+    /// Returns the height of the tip.
+    fn tip_height(&self) -> u64;
+
+    /// Returns the block at `height`.
+    fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError>;
+
+    /// Returns a node of the tree over all block hashes, the tip's included.
+    fn read_history_node(&self, position: NodePosition) -> Result<Hash, ReadError>;
+
+    /// Returns the transactions of the block at `height`.
+    fn read_transactions(&self, height: u64) -> Result<Vec<Transaction>, ReadError>;
+
+    /// Returns the height of the oldest block that contains the transaction with `id`.
+    fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError>;
+
+    /// Returns the tip.
+    fn read_tip(&self) -> Result<BlockRecord, ReadError> {
+        self.read_record(self.tip_height())
+    }
+
+    /// Returns the blocks in the interlink of a block at `height`, from its parent to genesis.
+    /// `height` may be one above the tip.
+    fn read_interlink(&self, height: u64) -> Result<Vec<BlockRecord>, ReadError> {
+        let mut records = Vec::with_capacity(16);
+        let mut next_height = height.checked_sub(1);
+        while let Some(height) = next_height {
+            let record = self.read_record(height)?;
+            next_height = (height > 0).then(|| record.higher_level_height.min(height - 1));
+            records.push(record);
+        }
+        Ok(records)
+    }
+
+    /// Returns the complete header at `height`.
+    fn read_sealed_header(&self, height: u64) -> Result<SealedHeader, ReadError> {
+        let record = self.read_record(height)?;
+        let interlink = self.read_interlink(height)?;
+        let entries = interlink.iter().map(|ancestor| ancestor.to_interlink_entry(self.consensus()));
+        Ok(SealedHeader {
+            header: record.header,
+            interlink_root: Witness::new(record.content_hash).absorb(entries).hash,
+        })
+    }
+
+    /// Returns the lowest height whose cumulative work reaches `work`, or else the tip's height.
+    fn find_height_by_work(&self, work: Work) -> Result<u64, ReadError> {
+        let (mut low, mut high) = (0, self.tip_height());
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.read_record(middle)?.header.work < work {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        Ok(low)
+    }
+}

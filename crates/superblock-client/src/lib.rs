@@ -1,0 +1,1 @@
+//! The superblock light client.

@@ -1,0 +1,1 @@
+//! The superblock full node.

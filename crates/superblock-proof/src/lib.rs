@@ -1,0 +1,1 @@
+//! Superblock proofs, their comparison, audits and inclusion proofs.

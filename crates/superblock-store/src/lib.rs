@@ -1,0 +1,1 @@
+//! Durable chain storage and indexes.

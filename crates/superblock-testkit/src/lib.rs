@@ -1,0 +1,1 @@
+//! History generator, hostile nodes, devnet, simulator, load and history checker.

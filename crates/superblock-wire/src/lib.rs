@@ -1,0 +1,1 @@
+//! Messages, the network file and the authenticated transport.
