@@ -1,0 +1,17 @@
+//! The subcommands, one module each.
+//!
+//! Each module has a `clap::Args` struct named `Arguments`, whose documentation and `after_help`
+//! example form its `--help`, and `fn run(Arguments, Output) -> anyhow::Result<ExitStatus>`.
+//! Duration flags use `value_parser = humantime::parse_duration`.
+
+use crate::output::{ExitStatus, Output};
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+impl Command {
+    pub fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
+        let _ = output;
+        match self {}
+    }
+}

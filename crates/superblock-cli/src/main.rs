@@ -1,0 +1,64 @@
+//! The `superblock` command.
+#![allow(
+    dead_code,
+    unreachable_code,
+    unused_variables,
+    reason = "the subcommands that use these items are not written yet"
+)]
+
+mod commands;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::{
+    commands::Command,
+    output::{ExitStatus, Output},
+};
+
+const AFTER_HELP: &str = "\
+Example:
+  superblock demo
+
+Exit status: 0 success, 1 error or violated promise, 2 usage, 3 cannot decide.
+Logs go to standard error. RUST_LOG sets their level, for example RUST_LOG=debug.";
+
+/// A proof-of-work node network that serves compact chain proofs, and its light client.
+#[derive(Parser)]
+#[command(name = "superblock", version, after_help = AFTER_HELP)]
+struct Arguments {
+    /// Print results and logs as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let output = Output { is_json: arguments.json };
+    output.start_logging();
+    let status = arguments.command.run(output).unwrap_or_else(|error| {
+        output.print_error(&error);
+        ExitStatus::Failure
+    });
+    ExitCode::from(status as u8)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn every_subcommand_has_an_example() {
+        Arguments::command().debug_assert();
+        for subcommand in Arguments::command().get_subcommands_mut() {
+            let help = subcommand.render_long_help().to_string();
+            assert!(help.contains("Example"), "{} --help has no example", subcommand.get_name());
+        }
+    }
+}
