@@ -1,1 +1,3 @@
 //! History generator, hostile nodes, devnet, simulator, load and history checker.
+
+pub mod generator;
