@@ -1,1 +1,15 @@
-//! Messages, the network file and the authenticated transport.
+//! What nodes and clients exchange: messages, the authenticated [`transport`], keys, peer
+//! addresses and the [`NetworkFile`].
+
+mod atomic_file;
+mod key;
+mod network_file;
+mod peer_address;
+mod text_file;
+pub mod transport;
+
+pub use atomic_file::{FileAccess, write_atomically};
+pub use key::{KeyPair, ParseKeyError, PublicKey};
+pub use network_file::NetworkFile;
+pub use peer_address::{Host, ParsePeerError, PeerAddress};
+pub use text_file::{FileError, TextFile};

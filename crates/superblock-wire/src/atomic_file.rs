@@ -1,0 +1,53 @@
+//! Durable, atomic file replacement.
+
+use std::{
+    io::{self, Write},
+    path::Path,
+};
+
+/// Who may read a new file. Only Unix enforces this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileAccess {
+    /// Mode 0600.
+    Private,
+    /// Mode 0666, less the process's umask.
+    Public,
+}
+
+/// Replaces the file at `path` with `contents` and flushes it. A reader, even after a crash, sees
+/// either the old contents or the new ones.
+pub fn write_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
+    write_temporary_file(path, contents, access)?.persist(path)?;
+    flush_directory(get_directory(path))
+}
+
+/// Like [`write_atomically`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
+pub(crate) fn create_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
+    write_temporary_file(path, contents, access)?.persist_noclobber(path)?;
+    flush_directory(get_directory(path))
+}
+
+fn write_temporary_file(
+    path: &Path,
+    contents: &[u8],
+    access: FileAccess,
+) -> io::Result<tempfile::NamedTempFile> {
+    let mut builder = tempfile::Builder::new();
+    #[cfg(unix)]
+    builder.permissions(std::os::unix::fs::PermissionsExt::from_mode(match access {
+        FileAccess::Private => 0o600,
+        FileAccess::Public => 0o666,
+    }));
+    let mut file = builder.tempfile_in(get_directory(path))?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+fn get_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn flush_directory(directory: &Path) -> io::Result<()> {
+    if cfg!(unix) { std::fs::File::open(directory)?.sync_all() } else { Ok(()) }
+}

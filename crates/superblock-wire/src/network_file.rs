@@ -1,0 +1,102 @@
+//! `network.toml`: all that a node or a wallet must know in advance.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+use superblock_chain::{Consensus, Hash, Parameters, Work};
+use toml::Spanned;
+
+use crate::{FileAccess, FileError, PeerAddress, TextFile, write_atomically};
+
+const FORMAT_VERSION: u32 = 1;
+
+/// The validated contents of a network file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NetworkFile {
+    /// The network parameters and the genesis block.
+    pub consensus: Consensus,
+    /// A client never adopts a tip with less cumulative work.
+    pub minimum_work: Work,
+    /// The address book.
+    pub peers: Vec<PeerAddress>,
+}
+
+/// Parsed first, so that a newer file is refused for its version and not for an unknown key.
+#[derive(Deserialize)]
+struct VersionField {
+    format_version: Spanned<u32>,
+}
+
+#[serde_as]
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Fields {
+    format_version: u32,
+    genesis_hash: Spanned<Hash>,
+    #[serde_as(as = "DisplayFromStr")]
+    minimum_work: Work,
+    #[serde(default)]
+    peers: Vec<PeerAddress>,
+    parameters: Spanned<Parameters>,
+}
+
+impl NetworkFile {
+    /// Returns a network with no peers and no minimum work.
+    pub fn new(consensus: Consensus) -> Self {
+        Self { consensus, minimum_work: 0, peers: Vec::new() }
+    }
+
+    /// Returns the hash of the genesis block, which identifies the network.
+    pub fn genesis_hash(&self) -> Hash {
+        self.consensus.genesis().hash
+    }
+
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        Self::parse(&TextFile::read(path)?)
+    }
+
+    /// Validates the contents of `file`.
+    pub fn parse(file: &TextFile) -> Result<Self, FileError> {
+        let VersionField { format_version } = file.parse_toml()?;
+        if *format_version.get_ref() != FORMAT_VERSION {
+            let cause = format!(
+                "format_version is {}, but this release reads only version {FORMAT_VERSION}",
+                format_version.get_ref()
+            );
+            return Err(file.create_error(format_version.span(), cause));
+        }
+        let Fields { genesis_hash, minimum_work, peers, parameters, .. } = file.parse_toml()?;
+        let parameters_span = parameters.span();
+        let consensus = Consensus::new(parameters.into_inner())
+            .map_err(|cause| file.create_error(parameters_span, cause))?;
+        let derived_hash = consensus.genesis().hash;
+        if *genesis_hash.get_ref() != derived_hash {
+            let cause = format!(
+                "genesis_hash is {}, but the [parameters] table gives {derived_hash}",
+                genesis_hash.get_ref()
+            );
+            return Err(file.create_error(genesis_hash.span(), cause));
+        }
+        Ok(Self { consensus, minimum_work, peers })
+    }
+
+    /// Returns the text of the file.
+    pub fn to_toml(&self) -> String {
+        let fields = Fields {
+            format_version: FORMAT_VERSION,
+            genesis_hash: Spanned::new(0..0, self.genesis_hash()),
+            minimum_work: self.minimum_work,
+            peers: self.peers.clone(),
+            parameters: Spanned::new(0..0, self.consensus.parameters().clone()),
+        };
+        toml::to_string_pretty(&fields).expect("validated parameters fit TOML's integers")
+    }
+
+    /// Replaces the file at `path` atomically.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        write_atomically(path, self.to_toml().as_bytes(), FileAccess::Public)
+            .map_err(|cause| FileError::Write { path: path.to_owned(), cause })
+    }
+}

@@ -1,0 +1,130 @@
+//! Length-prefixed frames and byte counts.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use super::{LENGTH_PREFIX_SIZE, MAXIMUM_MESSAGE_LENGTH, TransportError};
+
+/// The least that one read asks for, so that a short frame and its prefix cost one system call.
+const READ_AHEAD_LENGTH: usize = 512;
+
+/// Counts the bytes on the wire, handshakes and partial frames included. Clones share the counts,
+/// so one counter can total several connections and outlive them.
+#[derive(Clone, Default)]
+pub struct ByteCounter(Arc<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    sent: AtomicU64,
+    received: AtomicU64,
+    receive_listener: Option<Box<dyn Fn(usize) + Send + Sync>>,
+}
+
+impl ByteCounter {
+    /// Returns a counter that calls `listener` with the byte count of each read from the stream.
+    /// Those bytes are not authenticated yet.
+    pub fn with_receive_listener(listener: impl Fn(usize) + Send + Sync + 'static) -> Self {
+        Self(Arc::new(Counts { receive_listener: Some(Box::new(listener)), ..Counts::default() }))
+    }
+
+    /// Returns the number of bytes written.
+    pub fn sent_byte_count(&self) -> u64 {
+        self.0.sent.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of bytes read.
+    pub fn received_byte_count(&self) -> u64 {
+        self.0.received.load(Ordering::Relaxed)
+    }
+
+    fn record_received(&self, byte_count: usize) {
+        self.0.received.fetch_add(byte_count as u64, Ordering::Relaxed);
+        if let Some(listener) = &self.0.receive_listener {
+            listener(byte_count);
+        }
+    }
+}
+
+/// Appends one frame of `message.len() + overhead` bytes, whose body `encrypt` writes.
+pub(super) fn append_frame(
+    frames: &mut Vec<u8>,
+    message: &[u8],
+    overhead: usize,
+    encrypt: impl FnOnce(&[u8], &mut [u8]) -> Result<usize, snow::Error>,
+) -> Result<(), TransportError> {
+    check_length(message.len(), MAXIMUM_MESSAGE_LENGTH)?;
+    let body_length = message.len() + overhead - LENGTH_PREFIX_SIZE;
+    frames.extend((body_length as u16).to_be_bytes());
+    let body_start = frames.len();
+    frames.resize(body_start + body_length, 0);
+    encrypt(message, &mut frames[body_start..]).map_err(|_| TransportError::Authentication)?;
+    Ok(())
+}
+
+fn check_length(length: usize, limit: usize) -> Result<(), TransportError> {
+    if length > limit { Err(TransportError::MessageTooLong { length, limit }) } else { Ok(()) }
+}
+
+pub(super) struct FrameReader<R> {
+    stream: R,
+    /// Bytes that were read but not yet returned.
+    buffer: Vec<u8>,
+    counter: ByteCounter,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub(super) fn new(stream: R, counter: ByteCounter) -> Self {
+        Self { stream, buffer: Vec::new(), counter }
+    }
+
+    /// Reads one frame of at most `length_limit + overhead` bytes and returns what `decrypt` makes
+    /// of its body. Cancel safe.
+    pub(super) async fn read_frame(
+        &mut self,
+        length_limit: usize,
+        overhead: usize,
+        decrypt: impl FnOnce(&[u8], &mut [u8]) -> Result<usize, snow::Error>,
+    ) -> Result<Vec<u8>, TransportError> {
+        self.fill_buffer(LENGTH_PREFIX_SIZE).await?;
+        let frame_length =
+            LENGTH_PREFIX_SIZE + usize::from(u16::from_be_bytes([self.buffer[0], self.buffer[1]]));
+        let message_length = frame_length.checked_sub(overhead).ok_or(TransportError::Authentication)?;
+        check_length(message_length, length_limit)?;
+        self.fill_buffer(frame_length).await?;
+        // The remainder gets a new allocation, so that an idle connection keeps no large buffer.
+        let remainder = self.buffer[frame_length..].to_vec();
+        let frame = std::mem::replace(&mut self.buffer, remainder);
+        let mut message = vec![0; message_length];
+        decrypt(&frame[LENGTH_PREFIX_SIZE..frame_length], &mut message)
+            .map_err(|_| TransportError::Authentication)?;
+        Ok(message)
+    }
+
+    async fn fill_buffer(&mut self, length: usize) -> Result<(), TransportError> {
+        while self.buffer.len() < length {
+            self.buffer.reserve_exact(length.max(READ_AHEAD_LENGTH) - self.buffer.len());
+            match self.stream.read_buf(&mut self.buffer).await? {
+                0 => return Err(TransportError::Closed),
+                byte_count => self.counter.record_received(byte_count),
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct FrameWriter<W> {
+    pub(super) stream: W,
+    pub(super) counter: ByteCounter,
+}
+
+impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+    pub(super) async fn write_bytes(&mut self, bytes: &[u8]) -> Result<(), TransportError> {
+        self.stream.write_all(bytes).await?;
+        self.counter.0.sent.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Ok(self.stream.flush().await?)
+    }
+}

@@ -1,0 +1,145 @@
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use superblock_chain::Hash;
+use superblock_wire::{
+    KeyPair, PublicKey,
+    transport::{
+        ByteCounter, Connection, HANDSHAKE_OVERHEAD, MAXIMUM_MESSAGE_LENGTH, MESSAGE_OVERHEAD,
+        TransportError, accept, connect,
+    },
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+
+const GENESIS_HASH: Hash = Hash([1; 32]);
+const BUFFER_SIZE: usize = 1 << 18;
+
+type Outcome = Result<(Connection<DuplexStream>, Vec<u8>), TransportError>;
+
+fn create_server_key() -> KeyPair {
+    KeyPair::from_private_key([2; 32])
+}
+
+async fn run_server(stream: DuplexStream) -> Outcome {
+    let (incoming, request) =
+        accept(stream, &GENESIS_HASH, &create_server_key(), 100, ByteCounter::default()).await?;
+    Ok((incoming.respond(&["first"]).await?, request))
+}
+
+async fn run_handshake(
+    genesis_hash: Hash,
+    server_key: PublicKey,
+    counter: ByteCounter,
+) -> (Outcome, Outcome) {
+    let (client_stream, server_stream) = duplex(BUFFER_SIZE);
+    tokio::join!(
+        connect(client_stream, &genesis_hash, &server_key, b"request", 100, counter),
+        run_server(server_stream)
+    )
+}
+
+async fn connect_pair(counter: ByteCounter) -> (Connection<DuplexStream>, Connection<DuplexStream>) {
+    let (client, server) = run_handshake(GENESIS_HASH, create_server_key().public_key(), counter).await;
+    let ((client, response), (server, request)) = (client.unwrap(), server.unwrap());
+    assert_eq!((request.as_slice(), response.as_slice()), (b"request".as_slice(), b"first".as_slice()));
+    (client, server)
+}
+
+#[tokio::test]
+async fn messages_arrive_in_order_with_the_documented_overhead() {
+    let counter = ByteCounter::default();
+    let (mut client, mut server) = connect_pair(counter.clone()).await;
+    let messages = [vec![], vec![3; 10], vec![4; MAXIMUM_MESSAGE_LENGTH], vec![5]];
+    server.writer.write_messages(&messages).await.unwrap();
+    for expected in &messages {
+        assert_eq!(&client.reader.read_message(expected.len()).await.unwrap(), expected);
+    }
+    client.writer.write_message(b"next").await.unwrap();
+    assert_eq!(server.reader.read_message(4).await.unwrap(), b"next");
+    assert_eq!(counter.sent_byte_count() as usize, 7 + HANDSHAKE_OVERHEAD + 4 + MESSAGE_OVERHEAD);
+    let expected_count = 5 + HANDSHAKE_OVERHEAD + 11 + MAXIMUM_MESSAGE_LENGTH + 4 * MESSAGE_OVERHEAD;
+    assert_eq!(counter.received_byte_count() as usize, expected_count);
+    drop(server);
+    assert!(matches!(client.reader.read_message(1).await, Err(TransportError::Closed)));
+}
+
+#[tokio::test]
+async fn another_key_or_network_fails_the_handshake() {
+    let other_key = KeyPair::generate().public_key();
+    for (genesis_hash, key) in [(GENESIS_HASH, other_key), (Hash::ZERO, create_server_key().public_key())] {
+        let (client, server) = run_handshake(genesis_hash, key, ByteCounter::default()).await;
+        assert!(matches!(client, Err(TransportError::HandshakeRefused)));
+        assert!(matches!(server, Err(TransportError::Authentication)));
+    }
+}
+
+#[tokio::test]
+async fn a_recorded_response_fails_on_another_connection() {
+    let key = create_server_key().public_key();
+    let (client_stream, mut relay_client_side) = duplex(BUFFER_SIZE);
+    let (mut relay_server_side, server_stream) = duplex(BUFFER_SIZE);
+    let (mut request, mut response) = ([0; HANDSHAKE_OVERHEAD], [0; HANDSHAKE_OVERHEAD + 5]);
+    let relay = async {
+        relay_client_side.read_exact(&mut request).await.unwrap();
+        relay_server_side.write_all(&request).await.unwrap();
+        relay_server_side.read_exact(&mut response).await.unwrap();
+        relay_client_side.write_all(&response).await.unwrap();
+    };
+    let client = connect(client_stream, &GENESIS_HASH, &key, b"", 100, ByteCounter::default());
+    assert!(tokio::join!(client, run_server(server_stream), relay).0.is_ok());
+
+    let (client_stream, mut replay_stream) = duplex(BUFFER_SIZE);
+    replay_stream.write_all(&response).await.unwrap();
+    let outcome = connect(client_stream, &GENESIS_HASH, &key, b"", 100, ByteCounter::default()).await;
+    assert!(matches!(outcome, Err(TransportError::Authentication)));
+}
+
+#[tokio::test]
+async fn the_length_limit_applies_before_the_body_arrives() {
+    let (mut client, mut server) = connect_pair(ByteCounter::default()).await;
+    let frames = server.writer.encrypt_messages(&[[0; 1000]]).unwrap();
+    server.writer.write_frames(&frames[..2]).await.unwrap();
+    let outcome = client.reader.read_message(999).await;
+    assert!(matches!(outcome, Err(TransportError::MessageTooLong { length: 1000, limit: 999 })));
+    let outcome = server.writer.write_message(&vec![0; MAXIMUM_MESSAGE_LENGTH + 1]).await;
+    assert!(matches!(outcome, Err(TransportError::MessageTooLong { .. })));
+}
+
+#[tokio::test]
+async fn a_dripped_frame_is_reported_and_survives_cancelled_reads() {
+    let reported_count = Arc::new(AtomicUsize::new(0));
+    let listener_count = reported_count.clone();
+    let counter = ByteCounter::with_receive_listener(move |byte_count| {
+        listener_count.fetch_add(byte_count, Ordering::Relaxed);
+    });
+    let (mut client, mut server) = connect_pair(counter).await;
+    reported_count.store(0, Ordering::Relaxed);
+    let frames = server.writer.encrypt_messages(&["dripped"]).unwrap();
+    let (last_byte, leading_bytes) = frames.split_last().unwrap();
+    for (index, byte) in leading_bytes.iter().enumerate() {
+        server.writer.write_frames(&[*byte]).await.unwrap();
+        tokio::select! {
+            biased;
+            _ = client.reader.read_message(100) => panic!("the frame is incomplete"),
+            () = tokio::task::yield_now() => {}
+        }
+        assert_eq!(reported_count.load(Ordering::Relaxed), index + 1);
+    }
+    server.writer.write_frames(&[*last_byte]).await.unwrap();
+    assert_eq!(client.reader.read_message(100).await.unwrap(), b"dripped");
+}
+
+#[tokio::test]
+async fn altered_reordered_and_short_frames_are_rejected() {
+    let mutations: [fn(&mut Vec<u8>); 3] =
+        [|frames| frames[4] ^= 1, |frames| frames.rotate_left(MESSAGE_OVERHEAD + 3), |frames| frames[1] = 15];
+    for mutate in mutations {
+        let (mut client, mut server) = connect_pair(ByteCounter::default()).await;
+        let mut frames = server.writer.encrypt_messages(&["one", "two"]).unwrap();
+        mutate(&mut frames);
+        server.writer.write_frames(&frames).await.unwrap();
+        assert!(matches!(client.reader.read_message(100).await, Err(TransportError::Authentication)));
+    }
+}
