@@ -3,11 +3,10 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 use crate::{
     BlockRecord, ChainView, Consensus, Hash, Header, ReadError, ValidationError,
-    header::NONCE_OFFSET,
+    hash::search_nonces,
     history::{Accumulator, InnerNodes, cover_range},
     interlink::{InterlinkEntry, Witness, compute_content_hash},
 };
@@ -53,18 +52,9 @@ impl BlockTemplate {
 
     /// Sets the nonce to the first of `nonces` whose hash satisfies `is_solution`, and returns
     /// that hash.
-    pub fn find_nonce(
-        &mut self,
-        nonces: Range<u64>,
-        mut is_solution: impl FnMut(&Hash) -> bool,
-    ) -> Option<Hash> {
+    pub fn find_nonce(&mut self, nonces: Range<u64>, is_solution: impl FnMut(&Hash) -> bool) -> Option<Hash> {
         let preimage = self.header.encode_preimage(&self.interlink_root);
-        let prefix_hasher = Sha256::new_with_prefix(&preimage[..NONCE_OFFSET]);
-        let (nonce, hash) = nonces
-            .map(|nonce| {
-                (nonce, Hash(prefix_hasher.clone().chain_update(nonce.to_be_bytes()).finalize().into()))
-            })
-            .find(|(_, hash)| is_solution(hash))?;
+        let (nonce, hash) = search_nonces(&preimage, nonces, is_solution)?;
         self.header.nonce = nonce;
         Some(hash)
     }
