@@ -13,3 +13,9 @@ pub use key::{KeyPair, ParseKeyError, PublicKey};
 pub use network_file::NetworkFile;
 pub use peer_address::{Host, ParsePeerError, PeerAddress};
 pub use text_file::{FileError, TextFile};
+
+pub mod message;
+mod responder;
+
+pub use message::{Claim, Request, Response, decode, encode};
+pub use responder::{RespondError, build_claim, build_responses, respond};

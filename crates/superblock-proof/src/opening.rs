@@ -1,0 +1,214 @@
+//! Openings of a tip's history: prefix roots, blocks by height and blocks by work.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use superblock_chain::{
+    ChainView, Consensus, Hash, Header, ReadError, Work,
+    history::Accumulator,
+    interlink::{Witness, compute_content_hash},
+};
+
+use crate::{Proof, ProofError, multiproof::Cuts, segment::decode_interlink};
+
+/// The limit on heights plus work points in one request.
+pub const MAXIMUM_OPENED_BLOCKS: usize = 32;
+/// The limit on prefix sizes in one request.
+pub const MAXIMUM_PREFIX_SIZES: usize = 64;
+
+/// The parts of a tip's history to open. Genesis and the tip are never part of the answer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpeningRequest {
+    /// Block counts whose history roots are requested.
+    pub prefix_sizes: Vec<u64>,
+    /// Heights whose blocks are requested.
+    pub heights: Vec<u64>,
+    /// For each point, the block whose parent's work is below it and whose own work reaches it.
+    pub work_points: Vec<Work>,
+}
+
+impl OpeningRequest {
+    /// Returns the most blocks that an answer can have.
+    pub fn count_blocks(&self) -> usize {
+        self.heights.len() + self.work_points.len()
+    }
+}
+
+/// What a block hash covers besides the numeric fields and the history root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockContent {
+    /// The Merkle root of the transactions.
+    pub payload_root: Hash,
+    /// The interlink from the parent backwards, without genesis.
+    pub interlink: Vec<Hash>,
+}
+
+impl BlockContent {
+    fn read(view: &dyn ChainView, height: u64, payload_root: Hash) -> Result<Self, ReadError> {
+        let mut interlink: Vec<Hash> =
+            view.read_interlink(height)?.iter().map(|record| record.hash).collect();
+        interlink.pop();
+        Ok(Self { payload_root, interlink })
+    }
+
+    /// Returns the hash of the block with `header`, this content and the history `tree`.
+    pub(crate) fn compute_hash(
+        &self,
+        consensus: &Consensus,
+        header: &Header,
+        tree: &mut Accumulator,
+    ) -> Result<Hash, ProofError> {
+        let witness = Witness::new(compute_content_hash(&self.payload_root, &tree.compute_root()));
+        Ok(header.compute_hash(&witness.absorb(decode_interlink(consensus, &self.interlink)?.iter()).hash))
+    }
+}
+
+/// A block without its history root. The verifier takes that root from the tree being opened,
+/// which forces the block to commit to that tree's prefix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenedBlock {
+    /// The numeric fields.
+    pub header: Header,
+    /// The payload root and interlink.
+    pub content: BlockContent,
+}
+
+impl OpenedBlock {
+    /// Reads the block at `height`.
+    pub fn read(view: &dyn ChainView, height: u64) -> Result<Self, ReadError> {
+        let record = view.read_record(height)?;
+        Ok(Self { header: record.header, content: BlockContent::read(view, height, record.payload_root)? })
+    }
+}
+
+/// The answer to an [`OpeningRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// Links the history root to the tip's hash.
+    pub tip: BlockContent,
+    /// The distinct requested blocks by ascending height.
+    pub blocks: Vec<OpenedBlock>,
+    /// The subtrees between the opened blocks and prefixes, from oldest to newest.
+    pub nodes: Vec<Hash>,
+}
+
+/// The facts that an [`Opening`] has established about a tip.
+#[derive(Clone, Debug)]
+pub struct VerifiedOpening {
+    /// History roots by block count. Includes the tip's own, and the one that also covers the tip.
+    pub prefix_roots: BTreeMap<u64, Hash>,
+    /// Each opened block with its hash. All have a valid puzzle.
+    pub blocks: Vec<(Header, Hash)>,
+    /// The history up to and including the block k deep, if that block was opened.
+    stable_tree: Option<Accumulator>,
+}
+
+impl Opening {
+    /// Answers `request` for the tip of `view`.
+    pub fn build(view: &dyn ChainView, request: &OpeningRequest) -> Result<Self, ReadError> {
+        let tip = view.read_tip()?;
+        let tip_height = tip.header.height;
+        let mut heights: BTreeSet<u64> = request.heights.iter().copied().collect();
+        for point in &request.work_points {
+            heights.insert(view.find_height_by_work(*point)?);
+        }
+        heights.retain(|height| (1..tip_height).contains(height));
+        Ok(Self {
+            tip: BlockContent::read(view, tip_height, tip.payload_root)?,
+            blocks: heights
+                .iter()
+                .map(|height| OpenedBlock::read(view, *height))
+                .collect::<Result<_, _>>()?,
+            nodes: Cuts::new(tip_height, &request.prefix_sizes, heights).read_nodes(view)?,
+        })
+    }
+
+    /// Checks that this is the answer to `request` for the tip with `tip_header` and `tip_hash`,
+    /// which must not be genesis. The caller applies the pair check, with [`crate::KnownHeaders`].
+    pub fn verify(
+        &self,
+        consensus: &Consensus,
+        tip_header: &Header,
+        tip_hash: Hash,
+        request: &OpeningRequest,
+    ) -> Result<VerifiedOpening, ProofError> {
+        self.check_selection(consensus, tip_header, request)?;
+        let mut verified =
+            VerifiedOpening { prefix_roots: BTreeMap::new(), blocks: Vec::new(), stable_tree: None };
+        let heights = self.blocks.iter().map(|block| block.header.height);
+        let cuts = Cuts::new(tip_header.height, &request.prefix_sizes, heights);
+        let mut tree = cuts.rebuild_tree(&self.nodes, |tree, is_leaf| {
+            verified.prefix_roots.insert(tree.leaf_count(), tree.compute_root());
+            if is_leaf {
+                let OpenedBlock { header, content } = &self.blocks[verified.blocks.len()];
+                let hash = content.compute_hash(consensus, header, tree)?;
+                tree.append_subtree(0, hash);
+                verified.blocks.push((*header, hash));
+                if header.height == consensus.get_stable_height(tip_header.height) {
+                    verified.stable_tree = Some(tree.clone());
+                }
+            }
+            Ok(())
+        })?;
+        if self.tip.compute_hash(consensus, tip_header, &mut tree)? != tip_hash {
+            return Err(ProofError::WrongHistory { hash: tip_hash });
+        }
+        verified.blocks.iter().try_for_each(|(header, hash)| consensus.check_header(header, hash))?;
+        tree.append_subtree(0, tip_hash);
+        verified.prefix_roots.insert(tree.leaf_count(), tree.compute_root());
+        Ok(verified)
+    }
+
+    /// Checks that the blocks are exactly the requested ones, by ascending height.
+    fn check_selection(
+        &self,
+        consensus: &Consensus,
+        tip_header: &Header,
+        request: &OpeningRequest,
+    ) -> Result<(), ProofError> {
+        let mut heights = request.heights.clone();
+        let mut points = request.work_points.clone();
+        heights.retain(|height| (1..tip_header.height).contains(height));
+        points.retain(|point| !covers_point(consensus, tip_header, *point));
+        let mut previous_height = 0;
+        for OpenedBlock { header, .. } in &self.blocks {
+            let unanswered_count = heights.len() + points.len();
+            heights.retain(|height| *height != header.height);
+            points.retain(|point| !covers_point(consensus, header, *point));
+            let is_ordered = previous_height < header.height && header.height < tip_header.height;
+            if !is_ordered || heights.len() + points.len() == unanswered_count {
+                return Err(points
+                    .first()
+                    .filter(|_| is_ordered)
+                    .map_or(ProofError::UnrequestedBlock { height: header.height }, |point| {
+                        ProofError::UncoveredWork { point: *point }
+                    }));
+            }
+            previous_height = header.height;
+        }
+        match (heights.first(), points.first()) {
+            (Some(&height), _) => Err(ProofError::MissingBlock { height }),
+            (_, Some(&point)) => Err(ProofError::UncoveredWork { point }),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Returns whether `point` lies in the work interval of the block with `header`.
+fn covers_point(consensus: &Consensus, header: &Header, point: Work) -> bool {
+    header.work.checked_sub(point).is_some_and(|distance| distance < consensus.compute_block_work(header))
+}
+
+impl VerifiedOpening {
+    /// If the block k deep was opened, checks that the tip's history is that block's history
+    /// followed by the blocks of `proof`, and returns true.
+    pub fn check_suffix(&self, proof: &Proof) -> Result<bool, ProofError> {
+        let Some(mut tree) = self.stable_tree.clone() else { return Ok(false) };
+        let height = tree.leaf_count() - 1;
+        for header in proof.get_headers_after(height) {
+            tree.append_subtree(0, header.hash);
+        }
+        let is_bound = self.prefix_roots.get(&tree.leaf_count()) == Some(&tree.compute_root());
+        if is_bound { Ok(true) } else { Err(ProofError::UnboundHistory { height }) }
+    }
+}

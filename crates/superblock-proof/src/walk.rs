@@ -1,0 +1,134 @@
+//! Proof verification from the tip back to genesis.
+//!
+//! Each header is authenticated by the one after it, so a wrong header is detected when it
+//! arrives, and the headers before it need not come from the same source. Merging an update into
+//! a stored proof is the same walk with two sources.
+
+use std::collections::HashMap;
+
+use superblock_chain::{Consensus, Hash};
+
+use crate::{Proof, ProofError, ProofHeader, windows::Windows};
+
+/// Headers by hash, for reuse in the proofs of other tips.
+#[derive(Clone, Debug, Default)]
+pub struct HeaderPool(HashMap<Hash, ProofHeader>);
+
+impl HeaderPool {
+    /// Adds `headers`. Of two copies, the one that shows more of its interlink is kept.
+    pub fn insert_headers(&mut self, headers: &[ProofHeader]) {
+        self.0.reserve(headers.len());
+        for header in headers {
+            if self.0.get(&header.hash).is_none_or(|known| header.witness.tag < known.witness.tag) {
+                self.0.insert(header.hash, header.clone());
+            }
+        }
+    }
+}
+
+/// The verified newest part of one tip's proof.
+#[derive(Clone, Debug)]
+pub struct ProofWalk {
+    /// From the tip backwards.
+    headers: Vec<ProofHeader>,
+    windows: Windows,
+    /// `None` once genesis is reached.
+    expected_hash: Option<Hash>,
+}
+
+impl ProofWalk {
+    /// Starts the proof of the tip with `tip_hash`.
+    pub fn new(consensus: &Consensus, tip_hash: Hash) -> Self {
+        Self {
+            headers: Vec::new(),
+            windows: Windows::new(consensus.parameters()),
+            expected_hash: Some(tip_hash),
+        }
+    }
+
+    /// Returns the verified headers, from the tip backwards.
+    pub fn headers(&self) -> &[ProofHeader] {
+        &self.headers
+    }
+
+    /// Returns whether the walk has reached genesis.
+    pub fn is_complete(&self) -> bool {
+        self.expected_hash.is_none()
+    }
+
+    /// Checks that `headers`, ordered from oldest to newest, are the proof's headers that precede
+    /// its newest `position` ones, and keeps those that are new. Headers before an error are kept.
+    pub fn accept_headers(
+        &mut self,
+        consensus: &Consensus,
+        position: usize,
+        headers: &[ProofHeader],
+    ) -> Result<(), ProofError> {
+        for (index, header) in (position..).zip(headers.iter().rev()) {
+            let expected_hash = self.headers.get(index).map(|known| known.hash).or(self.expected_hash);
+            if Some(header.hash) != expected_hash {
+                let (height, hash) = (header.header.height, header.hash);
+                return Err(ProofError::UnexpectedHeader {
+                    height,
+                    hash,
+                    expected_hash: expected_hash.unwrap_or(Hash::ZERO),
+                });
+            }
+            if index >= self.headers.len() {
+                self.push_header(consensus, header)?;
+            }
+        }
+        self.extend_from_pool(consensus, &HeaderPool::default())
+    }
+
+    /// Continues with headers from `pool`, and genesis, for as long as they suffice. An error
+    /// shows that the tip's chain is invalid.
+    pub fn extend_from_pool(&mut self, consensus: &Consensus, pool: &HeaderPool) -> Result<(), ProofError> {
+        while let Some(hash) = self.expected_hash {
+            let result = match pool.0.get(&hash) {
+                Some(header) => self.push_header(consensus, header),
+                None if hash == consensus.genesis().hash => {
+                    self.push_header(consensus, &ProofHeader::from_genesis(consensus))
+                }
+                None => break,
+            };
+            match result {
+                Err(ProofError::Omission { .. }) => break,
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends the header with the expected hash. On error the walk is unchanged.
+    fn push_header(&mut self, consensus: &Consensus, header: &ProofHeader) -> Result<(), ProofError> {
+        consensus.check_header(&header.header, &header.hash)?;
+        let mut windows = self.windows;
+        let level = windows.count_header(header.level);
+        if header.witness.tag > level {
+            return Err(ProofError::Omission { height: header.header.height, level });
+        }
+        let header = header.skip_below(level);
+        if let Some(newer) = self.headers.last() {
+            consensus.check_pair(&header.header, &newer.header)?;
+            let is_parent = header.header.height + 1 == newer.header.height;
+            if is_parent != (newer.witness.tag == 0) || header.build_next_interlink() != newer.interlink {
+                return Err(ProofError::InconsistentInterlink { height: newer.header.height });
+            }
+        }
+        self.windows = windows;
+        self.expected_hash = header.interlink.iter().next().map(|entry| entry.hash);
+        self.headers.push(header);
+        Ok(())
+    }
+
+    /// Returns the proof, or [`ProofError::Truncated`] if the walk has not reached genesis.
+    pub fn to_proof(&self) -> Result<Proof, ProofError> {
+        if !self.is_complete() {
+            return Err(ProofError::Truncated {
+                height: self.headers.last().map_or(0, |oldest| oldest.header.height),
+            });
+        }
+        Ok(Proof::from_headers(self.headers.iter().rev().cloned().collect()))
+    }
+}
