@@ -1,1 +1,48 @@
 //! Durable chain storage and indexes.
+//!
+//! A data directory holds immutable, memory-mapped *segments* and one small *log*. The log lists
+//! the segments and holds the newest blocks, the *tail*. [`Store`] is the only writer of a
+//! directory. [`StoreView`] is an immutable chain that stays readable after any later commit.
+//!
+//! ```
+//! use superblock_chain::{ChainState, ChainView, Consensus, Hash, Parameters};
+//! use superblock_store::{Block, Store};
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let data_directory = tempfile::tempdir()?;
+//! let consensus = Consensus::new(Parameters::default())?;
+//! let store = Store::open(&data_directory, &consensus)?;
+//! let mut state = ChainState::load(&*store.view(), 0)?;
+//! let blocks = (1..=100).map(|height| {
+//!     let connected = state.mine_block(1_500_000_000 + 60 * height, Hash::ZERO);
+//!     Block { connected, transactions: Vec::new() }
+//! });
+//! let view = store.commit(0, blocks)?;
+//! assert_eq!(view.find_height(&state.tip().hash)?, Some(100));
+//! # Ok(())
+//! # }
+//! ```
+
+mod block;
+mod branch;
+mod directory;
+mod error;
+mod frame;
+mod log;
+mod maintenance;
+mod sealer;
+mod segment;
+mod share;
+mod store;
+mod tail;
+mod view;
+
+pub use block::Block;
+pub use branch::Branch;
+pub use error::StoreError;
+pub use share::share_history;
+pub use store::{Limits, Store};
+pub use view::StoreView;
+
+/// The version of the files that this release writes, and the newest that it reads.
+pub const FORMAT_VERSION: u32 = 1;

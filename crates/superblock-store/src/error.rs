@@ -1,0 +1,56 @@
+//! Failures of a data directory.
+
+use std::{io, path::PathBuf};
+
+use superblock_chain::{Hash, ReadError, ValidationError};
+
+use crate::FORMAT_VERSION;
+
+/// A data directory could not be opened, changed or verified.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message documents its variant and fields")]
+pub enum StoreError {
+    #[error("data directory {directory} is in use by another process")]
+    InUse { directory: PathBuf },
+    #[error(
+        "data directory {directory} belongs to network {name:?} with genesis block {genesis_hash:.16}, expected network {expected_name:?} with genesis block {expected_genesis_hash:.16}"
+    )]
+    OtherNetwork {
+        directory: PathBuf,
+        name: Box<str>,
+        genesis_hash: Hash,
+        expected_name: Box<str>,
+        expected_genesis_hash: Hash,
+    },
+    #[error(
+        "{path} has format version {version}, but this release reads versions up to {FORMAT_VERSION}: upgrade superblock"
+    )]
+    NewerFormat { path: PathBuf, version: u32 },
+    #[error("{directory} is not a data directory: it has no chain.log")]
+    NotFound { directory: PathBuf },
+    #[error("data directory {directory} already holds a chain")]
+    AlreadyExists { directory: PathBuf },
+    #[error(
+        "{path} is corrupt: {cause}; restore the data directory from a backup, or remove chain.log and the segment files to download the chain again"
+    )]
+    CorruptLog { path: PathBuf, cause: String },
+    #[error("cannot {operation} {path}: {cause}")]
+    Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error("the store refuses changes after an earlier failure, until it is opened again: {cause}")]
+    Failed { cause: String },
+    #[error("the block at height {height} is not a child of the block at height {parent_height}")]
+    Disconnected { height: u64, parent_height: u64 },
+    #[error(
+        "the supplied blocks end in {hash} at height {height}, expected {expected_hash} at height {expected_height}"
+    )]
+    WrongBlocks { height: u64, hash: Hash, expected_height: u64, expected_hash: Hash },
+    #[error("the branch forks from block {hash:.16} at height {height}, which is no longer on the chain")]
+    StaleBranch { height: u64, hash: Hash },
+    #[error("height {height} is not in a sealed segment")]
+    NotSealed { height: u64 },
+    #[error(transparent)]
+    Invalid(#[from] ValidationError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}

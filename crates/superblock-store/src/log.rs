@@ -1,0 +1,113 @@
+//! The log: a checkpoint of the whole chain, followed by one frame per later commit.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use superblock_chain::{Consensus, Hash, Parameters};
+
+use crate::{
+    Block, FORMAT_VERSION, StoreError, StoreView,
+    directory::{AppendFile, Directory},
+    frame::{Frame, decode_frames},
+    segment::{Descriptor, Segment},
+};
+
+pub(crate) const LOG_FILE_NAME: &str = "chain.log";
+pub(crate) const TEMPORARY_LOG_FILE_NAME: &str = "chain.log.tmp";
+const EMPTY_COMMIT_BYTES: usize = 64;
+
+/// The first frame. The format version precedes it.
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    parameters: Parameters,
+    segments: Vec<Descriptor>,
+}
+
+/// Replaces all blocks from `first_height` on with `blocks`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub(crate) first_height: u64,
+    /// The hash of the last block that is kept.
+    pub(crate) parent_hash: Hash,
+    pub(crate) blocks: Vec<Block>,
+}
+
+/// The open log of a store.
+pub(crate) struct Log {
+    file: Box<dyn AppendFile>,
+    id: u64,
+    frame_count: u32,
+    byte_count: usize,
+}
+
+impl Log {
+    /// Atomically and durably replaces the log of `directory` with one that describes `view`.
+    pub(crate) fn create(directory: &dyn Directory, view: &StoreView) -> Result<Self, StoreError> {
+        let file = directory.create_file(TEMPORARY_LOG_FILE_NAME)?;
+        let mut log = Self { file, id: rand::random(), frame_count: 0, byte_count: 0 };
+        let parameters = view.consensus.parameters().clone();
+        let segments: Vec<_> = view.segments.iter().map(|segment| segment.descriptor).collect();
+        let parent_hash = segments.last().map_or(Hash::ZERO, |descriptor| descriptor.last_hash);
+        log.append_frame(&(FORMAT_VERSION, Checkpoint { parameters, segments }))?;
+        let blocks = view.tail.iter_blocks().cloned().collect();
+        log.append_commit(&Commit { first_height: view.tail.first_height(), parent_hash, blocks })?;
+        // The entries of new segments must be durable before the log that names them.
+        directory.flush()?;
+        directory.rename_file(TEMPORARY_LOG_FILE_NAME, LOG_FILE_NAME)?;
+        directory.flush()?;
+        Ok(log)
+    }
+
+    /// Returns the size of the commits, orphaned blocks included, as [`Block::estimate_size`] counts it.
+    pub(crate) fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Appends `commit` and flushes it.
+    pub(crate) fn append_commit(&mut self, commit: &Commit) -> Result<(), StoreError> {
+        self.byte_count +=
+            commit.blocks.iter().map(Block::estimate_size).sum::<usize>().max(EMPTY_COMMIT_BYTES);
+        self.append_frame(commit)?;
+        self.file.flush()
+    }
+
+    fn append_frame(&mut self, value: &impl Serialize) -> Result<(), StoreError> {
+        let body = postcard::to_stdvec(value).expect("every sequence in a frame has a known length");
+        let frame = Frame { log_id: self.id, sequence_number: self.frame_count, body: &body };
+        self.frame_count += 1;
+        self.file.append(&frame.encode())
+    }
+}
+
+/// Returns the chain that the log `bytes` describe, with the segments of `directory` mapped.
+pub(crate) fn replay_log(directory: &dyn Directory, bytes: &[u8]) -> Result<StoreView, StoreError> {
+    let path = directory.path().join(LOG_FILE_NAME);
+    let make_error = |cause: String| StoreError::CorruptLog { path: path.clone(), cause };
+    let make_frame_error =
+        |number: usize| make_error(format!("both copies of frame {number} are unreadable"));
+    let make_decode_error = |error: postcard::Error| make_error(format!("cannot decode a frame: {error}"));
+
+    let frames = decode_frames(bytes).map_err(make_frame_error)?;
+    let (first_body, commit_bodies) = frames.bodies.split_first().ok_or_else(|| make_frame_error(0))?;
+    let (version, checkpoint_bytes) = postcard::take_from_bytes(first_body).map_err(make_decode_error)?;
+    if version > FORMAT_VERSION {
+        return Err(StoreError::NewerFormat { path, version });
+    }
+    // The first commit was flushed together with the checkpoint, so it cannot be a torn write.
+    if commit_bodies.is_empty() {
+        return Err(make_frame_error(1));
+    }
+    if frames.skipped_byte_count > 0 {
+        let byte_count = frames.skipped_byte_count;
+        tracing::warn!(path = %path.display(), byte_count, "skipped an incomplete write or a damaged frame copy");
+    }
+
+    let checkpoint: Checkpoint = postcard::from_bytes(checkpoint_bytes).map_err(make_decode_error)?;
+    let consensus = Consensus::new(checkpoint.parameters).map_err(|error| make_error(error.to_string()))?;
+    let segments = checkpoint.segments.into_iter().map(|descriptor| Segment::open(directory, descriptor));
+    let mut view = StoreView::from_segments(Arc::new(consensus), segments.collect::<Result<_, _>>()?);
+    for body in commit_bodies {
+        view.apply_commit(postcard::from_bytes(body).map_err(make_decode_error)?);
+    }
+    Ok(view)
+}

@@ -1,0 +1,135 @@
+//! The byte layout of a segment. Integers are little-endian.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+use superblock_chain::{BlockRecord, Hash, Header, history::count_inner_nodes};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::index::IndexLocation;
+use crate::FORMAT_VERSION;
+
+const FILE_EXTENSION: &str = ".segment";
+pub(super) const CHECKSUM_LENGTH: usize = 4;
+pub(super) const FILE_HEADER_LENGTH: usize = 12;
+pub(super) const RECORD_LENGTH: usize = 156;
+pub(super) const NODE_LENGTH: usize = 32;
+
+/// What the log knows about one segment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Descriptor {
+    /// Random. It names the file and seeds its checksums and indexes.
+    pub(crate) id: u64,
+    pub(crate) first_height: u64,
+    /// The height after the last block that is on the chain. After a reorg the file holds more.
+    pub(crate) end_height: u64,
+    /// The hash of the block before `end_height`, which authenticates the blocks of a repair.
+    pub(crate) last_hash: Hash,
+    pub(super) payloads_offset: u64,
+    pub(super) block_index: IndexLocation,
+    pub(super) transaction_index: IndexLocation,
+}
+
+impl Descriptor {
+    pub(crate) fn heights(&self) -> Range<u64> {
+        self.first_height..self.end_height
+    }
+
+    pub(crate) fn format_file_name(&self) -> String {
+        format!("{:012}-{:016x}{FILE_EXTENSION}", self.first_height, self.id)
+    }
+
+    /// Returns the size of the file's payloads and transaction index.
+    pub(crate) fn count_transaction_bytes(&self) -> u64 {
+        let index = self.transaction_index;
+        self.block_index.offset - self.payloads_offset + index.get_bucket_offset(index.bucket_count)
+            - index.offset
+    }
+
+    pub(super) fn get_record_offset(&self, height: u64) -> u64 {
+        let node_count = count_inner_nodes(height) - count_inner_nodes(self.first_height);
+        get_stride(FILE_HEADER_LENGTH)
+            + (height - self.first_height) * get_stride(RECORD_LENGTH)
+            + node_count * get_stride(NODE_LENGTH)
+    }
+
+    pub(super) fn get_node_offset(&self, height: u64, node_index: u32) -> u64 {
+        self.get_record_offset(height)
+            + get_stride(RECORD_LENGTH)
+            + u64::from(node_index) * get_stride(NODE_LENGTH)
+    }
+}
+
+pub(crate) fn is_segment_file(name: &str) -> bool {
+    name.ends_with(FILE_EXTENSION)
+}
+
+/// Returns the size of an entry of `length` bytes with its checksum.
+pub(super) const fn get_stride(length: usize) -> u64 {
+    (length + CHECKSUM_LENGTH) as u64
+}
+
+/// The seed binds an entry to its file and offset, which detects misdirected writes.
+#[inline]
+pub(super) fn compute_checksum(segment_id: u64, offset: u64, entry: &[u8]) -> [u8; CHECKSUM_LENGTH] {
+    (xxh3_64_with_seed(entry, segment_id ^ offset) as u32).to_le_bytes()
+}
+
+pub(super) fn encode_file_header() -> Vec<u8> {
+    [b"SBSEGMNT".as_slice(), &FORMAT_VERSION.to_le_bytes()].concat()
+}
+
+pub(super) fn decode_hash(bytes: &mut &[u8]) -> Hash {
+    let mut hash = Hash::ZERO;
+    bytes.copy_to_slice(&mut hash.0);
+    hash
+}
+
+/// A block record with the location of its payload.
+pub(super) struct StoredRecord {
+    pub(super) record: BlockRecord,
+    /// Relative to the payload section.
+    pub(super) payload_offset: u64,
+    /// Zero for a block without transactions.
+    pub(super) payload_length: u32,
+}
+
+impl StoredRecord {
+    pub(super) fn encode(&self) -> [u8; RECORD_LENGTH] {
+        let BlockRecord { header, hash, payload_root, content_hash, higher_level_height } = &self.record;
+        let mut entry = [0; RECORD_LENGTH];
+        let mut bytes = entry.as_mut_slice();
+        bytes.put_u64_le(header.timestamp);
+        bytes.put_u64_le(header.parent_timestamp);
+        bytes.put_u128_le(header.work);
+        bytes.put_u64_le(header.nonce);
+        bytes.put_slice(&hash.0);
+        bytes.put_slice(&payload_root.0);
+        bytes.put_slice(&content_hash.0);
+        bytes.put_u64_le(*higher_level_height);
+        bytes.put_u64_le(self.payload_offset);
+        bytes.put_u32_le(self.payload_length);
+        entry
+    }
+
+    /// `bytes` must have [`RECORD_LENGTH`].
+    #[inline]
+    pub(super) fn decode(height: u64, mut bytes: &[u8]) -> Self {
+        let header = Header {
+            height,
+            timestamp: bytes.get_u64_le(),
+            parent_timestamp: bytes.get_u64_le(),
+            work: bytes.get_u128_le(),
+            nonce: bytes.get_u64_le(),
+        };
+        let record = BlockRecord {
+            header,
+            hash: decode_hash(&mut bytes),
+            payload_root: decode_hash(&mut bytes),
+            content_hash: decode_hash(&mut bytes),
+            higher_level_height: bytes.get_u64_le(),
+        };
+        Self { record, payload_offset: bytes.get_u64_le(), payload_length: bytes.get_u32_le() }
+    }
+}

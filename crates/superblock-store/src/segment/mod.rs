@@ -1,0 +1,143 @@
+//! Sealed segments: immutable files of consecutive blocks.
+//!
+//! A file is a sequence of *entries*, each followed by its own checksum, in five sections: the file
+//! header, each block's record followed by the history nodes that it completes, the payloads, the
+//! block index and the transaction index. The section offsets are in the log's [`Descriptor`].
+
+mod index;
+mod layout;
+mod writer;
+
+use bytes::Bytes;
+use superblock_chain::{BlockRecord, ConnectedBlock, Hash, ReadError, Transaction};
+
+pub(crate) use self::{
+    index::MAXIMUM_BLOCK_COUNT,
+    layout::{Descriptor, is_segment_file},
+    writer::SegmentWriter,
+};
+use self::{
+    index::{BUCKET_LENGTH, IndexLocation},
+    layout::{CHECKSUM_LENGTH, NODE_LENGTH, RECORD_LENGTH, StoredRecord},
+};
+use crate::{Block, StoreError, directory::Directory};
+
+/// Read access to one segment. Every method verifies the checksum of each entry that it reads.
+#[derive(Clone)]
+pub(crate) struct Segment {
+    pub(crate) descriptor: Descriptor,
+    /// Empty if the file is missing, so that its reads fail like any other corrupt ones.
+    bytes: Bytes,
+}
+
+impl Segment {
+    pub(crate) fn open(directory: &dyn Directory, descriptor: Descriptor) -> Result<Self, StoreError> {
+        Ok(Self {
+            descriptor,
+            bytes: directory.map_file(&descriptor.format_file_name())?.unwrap_or_default(),
+        })
+    }
+
+    pub(crate) fn is_missing(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    #[cold]
+    fn make_error(&self, height: u64, offset: u64, problem: &str) -> ReadError {
+        let file_name = self.descriptor.format_file_name();
+        ReadError::Corrupt { height, cause: format!("the entry at offset {offset} of {file_name} {problem}") }
+    }
+
+    /// Returns the entry of `length` bytes at `offset`. Errors name `height`.
+    #[inline]
+    fn read_entry(&self, height: u64, offset: u64, length: usize) -> Result<&[u8], ReadError> {
+        let rest = usize::try_from(offset).ok().and_then(|offset| self.bytes.get(offset..));
+        let (entry, checksum) = rest
+            .and_then(|rest| rest.get(..length + CHECKSUM_LENGTH))
+            .ok_or_else(|| self.make_error(height, offset, "is absent: the file is missing or truncated"))?
+            .split_at(length);
+        if checksum != layout::compute_checksum(self.descriptor.id, offset, entry) {
+            return Err(self.make_error(height, offset, "has a wrong checksum"));
+        }
+        Ok(entry)
+    }
+
+    fn read_stored_record(&self, height: u64) -> Result<StoredRecord, ReadError> {
+        let entry = self.read_entry(height, self.descriptor.get_record_offset(height), RECORD_LENGTH)?;
+        Ok(StoredRecord::decode(height, entry))
+    }
+
+    pub(crate) fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
+        Ok(self.read_stored_record(height)?.record)
+    }
+
+    /// Returns the history node of depth `node_index + 1` that the block at `height` completes.
+    pub(crate) fn read_inner_node(&self, height: u64, node_index: u32) -> Result<Hash, ReadError> {
+        let offset = self.descriptor.get_node_offset(height, node_index);
+        Ok(layout::decode_hash(&mut self.read_entry(height, offset, NODE_LENGTH)?))
+    }
+
+    fn read_payload(&self, stored: &StoredRecord) -> Result<Vec<Transaction>, ReadError> {
+        if stored.payload_length == 0 {
+            return Ok(Vec::new());
+        }
+        let height = stored.record.header.height;
+        let offset = self.descriptor.payloads_offset + stored.payload_offset;
+        postcard::from_bytes(self.read_entry(height, offset, stored.payload_length as usize)?)
+            .map_err(|_| self.make_error(height, offset, "is not a list of transactions"))
+    }
+
+    pub(crate) fn read_transactions(&self, height: u64) -> Result<Vec<Transaction>, ReadError> {
+        self.read_payload(&self.read_stored_record(height)?)
+    }
+
+    pub(crate) fn read_block(&self, height: u64) -> Result<Block, ReadError> {
+        let stored = self.read_stored_record(height)?;
+        let nodes = (0..height.trailing_ones()).map(|node_index| self.read_inner_node(height, node_index));
+        let connected =
+            ConnectedBlock { record: stored.record, inner_nodes: nodes.collect::<Result<_, _>>()? };
+        Ok(Block { connected, transactions: self.read_payload(&stored)? })
+    }
+
+    pub(crate) fn find_height(&self, hash: &Hash) -> Result<Option<u64>, ReadError> {
+        self.search_index(self.descriptor.block_index, hash, |height| {
+            Ok(self.read_record(height)?.hash == *hash)
+        })
+    }
+
+    pub(crate) fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
+        self.search_index(self.descriptor.transaction_index, id, |height| {
+            Ok(self.read_transactions(height)?.iter().any(|transaction| transaction.compute_id() == *id))
+        })
+    }
+
+    fn read_bucket(&self, index: IndexLocation, bucket_index: u32) -> Result<&[u8], ReadError> {
+        self.read_entry(self.descriptor.first_height, index.get_bucket_offset(bucket_index), BUCKET_LENGTH)
+    }
+
+    /// Returns the lowest height that `index` holds for `key` and that satisfies `contains_key`.
+    fn search_index(
+        &self,
+        index: IndexLocation,
+        key: &Hash,
+        contains_key: impl Fn(u64) -> Result<bool, ReadError>,
+    ) -> Result<Option<u64>, ReadError> {
+        let read_bucket = |bucket_index| self.read_bucket(index, bucket_index);
+        for block_index in
+            index.find_candidates(index::compute_digest(self.descriptor.id, key), read_bucket)?
+        {
+            let height = self.descriptor.first_height + u64::from(block_index);
+            if height < self.descriptor.end_height && contains_key(height)? {
+                return Ok(Some(height));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Removes a segment that the log does not name. After a failure the next open removes it.
+pub(crate) fn remove_file(directory: &dyn Directory, descriptor: &Descriptor) {
+    if let Err(error) = directory.remove_file(&descriptor.format_file_name()) {
+        tracing::warn!(%error, "an unused segment remains on disk");
+    }
+}

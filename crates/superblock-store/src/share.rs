@@ -1,0 +1,31 @@
+//! Creation of a data directory from another one.
+
+use std::path::Path;
+
+use crate::{
+    StoreError, StoreView,
+    directory::{Directory, SystemDirectory},
+    log::{LOG_FILE_NAME, Log, TEMPORARY_LOG_FILE_NAME},
+};
+
+/// Creates the data directory `destination` with the chain of `source`, where a node may be running.
+///
+/// Segments become hard links, or copies across file systems. The two directories are independent
+/// afterwards, because no store writes to an existing segment. An interrupted call can be repeated.
+///
+/// # Errors
+/// [`StoreError::AlreadyExists`] if `destination` holds a chain.
+pub fn share_history(source: impl AsRef<Path>, destination: impl AsRef<Path>) -> Result<(), StoreError> {
+    let view = StoreView::open(&source)?;
+    let directory = SystemDirectory::open_exclusive(destination.as_ref())?;
+    if directory.list_files()?.iter().any(|name| name == LOG_FILE_NAME) {
+        return Err(StoreError::AlreadyExists { directory: directory.path().to_owned() });
+    }
+    for segment in view.segments.iter() {
+        let file_name = segment.descriptor.format_file_name();
+        directory.remove_file(&file_name)?;
+        directory.link_file(source.as_ref(), &file_name)?;
+    }
+    directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
+    Log::create(&directory, &view).map(drop)
+}

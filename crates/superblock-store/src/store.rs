@@ -1,0 +1,219 @@
+//! The writer of a data directory.
+
+use std::{
+    collections::HashSet,
+    fmt,
+    path::Path,
+    sync::{Arc, Mutex, OnceLock, PoisonError, RwLock},
+};
+
+use superblock_chain::{ChainView, Consensus};
+
+use crate::{
+    Block, Branch, StoreError, StoreView,
+    directory::{Directory, SystemDirectory},
+    log::{Commit, LOG_FILE_NAME, Log, TEMPORARY_LOG_FILE_NAME},
+    sealer::Sealer,
+    segment::{self, MAXIMUM_BLOCK_COUNT, is_segment_file},
+};
+
+/// The sizes at which a store seals and merges. They are not part of the file format.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The size of the commits in the log above which the tail is sealed. A block counts as 256
+    /// bytes, and a transaction as its length plus 64.
+    pub tail_byte_count: usize,
+    /// The blocks per segment. Values above 2^18 act as 2^18.
+    pub segment_block_count: u64,
+    /// The size of its transactions at which a segment ends early.
+    pub segment_transaction_byte_count: u64,
+    /// The number of segments above which [`Store::merge_segments`] acts.
+    pub segment_count: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            tail_byte_count: 1 << 20,
+            segment_block_count: MAXIMUM_BLOCK_COUNT,
+            segment_transaction_byte_count: 64 << 20,
+            segment_count: 256,
+        }
+    }
+}
+
+/// What a store shares with its branches.
+pub(crate) struct Context {
+    pub(crate) directory: Arc<dyn Directory>,
+    pub(crate) limits: Limits,
+    /// After a failed write or flush the disk's state is unknown, and a retry can report false success.
+    failure: OnceLock<String>,
+}
+
+impl Context {
+    pub(crate) fn record_failure<T>(&self, result: Result<T, StoreError>) -> Result<T, StoreError> {
+        if let Err(error @ StoreError::Io { .. }) = &result {
+            self.failure.get_or_init(|| error.to_string());
+        }
+        result
+    }
+
+    pub(crate) fn check_health(&self) -> Result<(), StoreError> {
+        self.failure.get().map_or(Ok(()), |cause| Err(StoreError::Failed { cause: cause.clone() }))
+    }
+}
+
+/// The exclusive writer of one data directory. All methods may be called from any thread.
+///
+/// After any [`StoreError::Io`], every change fails with [`StoreError::Failed`]. The next open finds
+/// the chain from either before or after the failed change.
+pub struct Store {
+    pub(crate) context: Arc<Context>,
+    log: Mutex<Log>,
+    /// Replaced only while `log` is locked, and only after the flush.
+    view: RwLock<Arc<StoreView>>,
+}
+
+impl Store {
+    /// Opens and locks `directory`, or creates it with the genesis block. Reads only the log.
+    ///
+    /// # Errors
+    /// [`StoreError::InUse`], [`StoreError::OtherNetwork`], [`StoreError::NewerFormat`] and
+    /// [`StoreError::CorruptLog`] leave the chain's files unchanged.
+    pub fn open(directory: impl AsRef<Path>, consensus: &Consensus) -> Result<Self, StoreError> {
+        Self::open_with_limits(directory, consensus, Limits::default())
+    }
+
+    /// Like [`Self::open`]. Small `limits` give short chains several segments.
+    pub fn open_with_limits(
+        directory: impl AsRef<Path>,
+        consensus: &Consensus,
+        limits: Limits,
+    ) -> Result<Self, StoreError> {
+        Self::open_directory(
+            Arc::new(SystemDirectory::open_exclusive(directory.as_ref())?),
+            consensus,
+            limits,
+        )
+    }
+
+    pub(crate) fn open_directory(
+        directory: Arc<dyn Directory>,
+        consensus: &Consensus,
+        limits: Limits,
+    ) -> Result<Self, StoreError> {
+        let file_names = directory.list_files()?;
+        let mut segment_names: HashSet<_> =
+            file_names.into_iter().filter(|name| is_segment_file(name)).collect();
+        let view = match StoreView::load(&*directory) {
+            Err(StoreError::NotFound { .. }) if segment_names.is_empty() => {
+                StoreView::from_genesis(consensus)
+            }
+            Err(StoreError::NotFound { directory }) => {
+                let cause = format!("the file is missing beside {} segment files", segment_names.len());
+                return Err(StoreError::CorruptLog { path: directory.join(LOG_FILE_NAME), cause });
+            }
+            result => result?,
+        };
+        view.check_network(directory.path(), consensus)?;
+
+        // The log that was read may exist only in the page cache, even if a flush now succeeds.
+        // Writing a new one makes it durable, drops a torn frame and restores damaged frame copies.
+        directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
+        let log = Log::create(&*directory, &view)?;
+        for segment in view.segments.iter() {
+            segment_names.remove(&segment.descriptor.format_file_name());
+        }
+        segment_names.iter().try_for_each(|name| directory.remove_file(name))?;
+        let context = Arc::new(Context { directory, limits, failure: OnceLock::new() });
+        Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)) })
+    }
+
+    /// Returns the chain of the last completed commit. It never waits for the disk.
+    pub fn view(&self) -> Arc<StoreView> {
+        self.view.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Stages `blocks` above `fork_height` and commits them, as [`Self::commit_branch`] describes.
+    /// To append, pass the tip's height. `blocks` may be a lazy iterator over a whole history.
+    pub fn commit(
+        &self,
+        fork_height: u64,
+        blocks: impl IntoIterator<Item = Block>,
+    ) -> Result<Arc<StoreView>, StoreError> {
+        let mut branch = self.begin_branch(fork_height)?;
+        blocks.into_iter().try_for_each(|block| branch.append_block(block))?;
+        self.commit_branch(branch)
+    }
+
+    /// Returns an empty branch on the current block at `fork_height`.
+    pub fn begin_branch(&self, fork_height: u64) -> Result<Branch, StoreError> {
+        self.context.check_health()?;
+        Ok(Branch::new(&self.context, self.view().read_record(fork_height)?))
+    }
+
+    /// Atomically replaces all blocks above the fork block with `branch`, and returns the new chain
+    /// once it is durable. A commit that fits the tail costs one write and one flush. The store does
+    /// not compare work: fork choice is the caller's.
+    ///
+    /// # Errors
+    /// [`StoreError::StaleBranch`] if the fork block has left the chain; nothing changes.
+    pub fn commit_branch(&self, branch: Branch) -> Result<Arc<StoreView>, StoreError> {
+        let Branch { fork, byte_count, blocks, mut sealer, .. } = branch;
+        sealer.as_mut().map(Sealer::flush).transpose()?;
+        self.change_chain(|log, mut view| {
+            let height = fork.header.height;
+            if height > view.tip_height() || view.read_record(height)?.hash != fork.hash {
+                return Err(StoreError::StaleBranch { height, hash: fork.hash });
+            }
+            let commit = Commit { first_height: height + 1, parent_hash: fork.hash, blocks };
+            if sealer.is_none() && log.byte_count() + byte_count <= self.context.limits.tail_byte_count {
+                log.append_commit(&commit)?;
+                view.apply_commit(commit);
+                return Ok(view);
+            }
+            view.truncate(commit.first_height, commit.parent_hash);
+            let mut tail_sealer = Sealer::new(&self.context);
+            view.tail
+                .iter_blocks()
+                .chain(&commit.blocks)
+                .try_for_each(|block| tail_sealer.append_block(block))?;
+            let mut segments = view.segments.to_vec();
+            for sealer in [tail_sealer].into_iter().chain(sealer) {
+                segments.extend(sealer.finish()?);
+            }
+            let view = StoreView::from_segments(view.consensus, segments);
+            *log = Log::create(&*self.context.directory, &view)?;
+            Ok(view)
+        })
+    }
+
+    /// Runs `change`, which makes a modification of the current chain durable, and publishes the result.
+    pub(crate) fn change_chain(
+        &self,
+        change: impl FnOnce(&mut Log, StoreView) -> Result<StoreView, StoreError>,
+    ) -> Result<Arc<StoreView>, StoreError> {
+        let mut log = self.log.lock().map_err(|error| StoreError::Failed { cause: error.to_string() })?;
+        self.context.check_health()?;
+        let old_view = self.view();
+        let view = Arc::new(self.context.record_failure(change(&mut log, (*old_view).clone()))?);
+        *self.view.write().unwrap_or_else(PoisonError::into_inner) = view.clone();
+        drop(log);
+        if !Arc::ptr_eq(&old_view.segments, &view.segments) {
+            let used_ids: HashSet<_> = view.segments.iter().map(|segment| segment.descriptor.id).collect();
+            for segment in old_view.segments.iter().filter(|old| !used_ids.contains(&old.descriptor.id)) {
+                segment::remove_file(&*self.context.directory, &segment.descriptor);
+            }
+        }
+        Ok(view)
+    }
+}
+
+impl fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Store")
+            .field("directory", &self.context.directory.path())
+            .finish_non_exhaustive()
+    }
+}

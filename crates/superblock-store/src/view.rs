@@ -1,0 +1,182 @@
+//! An immutable chain: sealed segments followed by the tail.
+
+use std::{fmt, ops::Range, path::Path, sync::Arc};
+
+use superblock_chain::{
+    BlockRecord, ChainView, ConnectedBlock, Consensus, Hash, ReadError, Transaction, history::NodePosition,
+};
+
+use crate::{
+    Block, StoreError,
+    directory::{Directory, SystemDirectory},
+    log::{Commit, LOG_FILE_NAME, replay_log},
+    segment::Segment,
+    tail::Tail,
+};
+
+/// How often a reader loads a directory whose writer removes segments at the same time.
+const MAXIMUM_LOAD_ATTEMPT_COUNT: usize = 8;
+
+/// The stored chain at one moment. Later reorgs, seals and file removals do not affect it.
+#[derive(Clone)]
+pub struct StoreView {
+    pub(crate) consensus: Arc<Consensus>,
+    /// Covers the heights below the tail without gaps, in ascending order.
+    pub(crate) segments: Arc<Vec<Segment>>,
+    pub(crate) tail: Tail,
+}
+
+enum Location<'a> {
+    Tail(&'a Block),
+    Segment(&'a Segment),
+}
+
+impl StoreView {
+    /// Reads the chain in `directory` without locking or changing it. A node may be running there;
+    /// the view may then include a commit whose flush is still in progress.
+    pub fn open(directory: impl AsRef<Path>) -> Result<Arc<Self>, StoreError> {
+        let directory = SystemDirectory::open_unlocked(directory.as_ref());
+        let mut view = Self::load(&directory)?;
+        for _ in 1..MAXIMUM_LOAD_ATTEMPT_COUNT {
+            if view.segments.iter().any(Segment::is_missing) {
+                view = Self::load(&directory)?;
+            }
+        }
+        Ok(Arc::new(view))
+    }
+
+    pub(crate) fn load(directory: &dyn Directory) -> Result<Self, StoreError> {
+        let bytes = directory.read_file(LOG_FILE_NAME)?;
+        replay_log(
+            directory,
+            &bytes.ok_or_else(|| StoreError::NotFound { directory: directory.path().into() })?,
+        )
+    }
+
+    pub(crate) fn from_segments(consensus: Arc<Consensus>, segments: Vec<Segment>) -> Self {
+        let tail = Tail::new(segments.last().map_or(0, |segment| segment.descriptor.end_height));
+        Self { consensus, segments: Arc::new(segments), tail }
+    }
+
+    pub(crate) fn from_genesis(consensus: &Consensus) -> Self {
+        let mut view = Self::from_segments(Arc::new(consensus.clone()), Vec::new());
+        let connected = ConnectedBlock { record: *consensus.genesis(), inner_nodes: Default::default() };
+        view.tail.push_block(Block { connected, transactions: Vec::new() });
+        view
+    }
+
+    /// Checks that this chain, which was read from `directory`, belongs to the network `expected`.
+    pub fn check_network(&self, directory: &Path, expected: &Consensus) -> Result<(), StoreError> {
+        if self.consensus.genesis() == expected.genesis() {
+            return Ok(());
+        }
+        Err(StoreError::OtherNetwork {
+            directory: directory.to_owned(),
+            name: self.consensus.parameters().name.as_str().into(),
+            genesis_hash: self.consensus.genesis().hash,
+            expected_name: expected.parameters().name.as_str().into(),
+            expected_genesis_hash: expected.genesis().hash,
+        })
+    }
+
+    /// Returns the height of the block with `hash`, if it is on this chain.
+    pub fn find_height(&self, hash: &Hash) -> Result<Option<u64>, ReadError> {
+        if let Some(height) = self.tail.find_height(hash) {
+            return Ok(Some(height));
+        }
+        self.segments.iter().rev().find_map(|segment| segment.find_height(hash).transpose()).transpose()
+    }
+
+    /// Returns the block at `height` with its history nodes and transactions.
+    pub fn read_block(&self, height: u64) -> Result<Block, ReadError> {
+        match self.locate_height(height)? {
+            Location::Tail(block) => Ok(block.clone()),
+            Location::Segment(segment) => segment.read_block(height),
+        }
+    }
+
+    /// Returns the number of sealed segments.
+    pub fn segment_count(&self) -> usize {
+        self.segments.len()
+    }
+
+    /// Returns the heights of the sealed segment that holds `height`, or `None` above the last one.
+    pub fn find_segment_heights(&self, height: u64) -> Option<Range<u64>> {
+        self.find_segment(height).map(|segment| segment.descriptor.heights())
+    }
+
+    pub(crate) fn find_segment(&self, height: u64) -> Option<&Segment> {
+        self.segments.get(self.segments.partition_point(|segment| segment.descriptor.end_height <= height))
+    }
+
+    fn locate_height(&self, height: u64) -> Result<Location<'_>, ReadError> {
+        let location = self.tail.get_block(height).map(Location::Tail);
+        location
+            .or_else(|| self.find_segment(height).map(Location::Segment))
+            .ok_or_else(|| ReadError::AboveTip { height, tip_height: self.tip_height() })
+    }
+
+    /// Removes the blocks from `end_height` on. A segment that is cut keeps its file.
+    pub(crate) fn truncate(&mut self, end_height: u64, last_hash: Hash) {
+        if end_height < self.tail.first_height() {
+            let segments = Arc::make_mut(&mut self.segments);
+            segments.retain(|segment| segment.descriptor.first_height < end_height);
+            if let Some(segment) = segments.last_mut() {
+                segment.descriptor.end_height = end_height;
+                segment.descriptor.last_hash = last_hash;
+            }
+        }
+        self.tail.truncate(end_height);
+    }
+
+    pub(crate) fn apply_commit(&mut self, commit: Commit) {
+        self.truncate(commit.first_height, commit.parent_hash);
+        commit.blocks.into_iter().for_each(|block| self.tail.push_block(block));
+    }
+}
+
+impl fmt::Debug for StoreView {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("StoreView").field("tip_height", &self.tip_height()).finish_non_exhaustive()
+    }
+}
+
+impl ChainView for StoreView {
+    fn consensus(&self) -> &Consensus {
+        &self.consensus
+    }
+
+    fn tip_height(&self) -> u64 {
+        self.tail.end_height() - 1
+    }
+
+    fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
+        match self.locate_height(height)? {
+            Location::Tail(block) => Ok(block.connected.record),
+            Location::Segment(segment) => segment.read_record(height),
+        }
+    }
+
+    fn read_history_node(&self, position: NodePosition) -> Result<Hash, ReadError> {
+        let height = position.get_last_height();
+        let Some(node_index) = position.depth.checked_sub(1) else {
+            return Ok(self.read_record(height)?.hash);
+        };
+        match self.locate_height(height)? {
+            Location::Tail(block) => Ok(block.connected.inner_nodes[node_index as usize]),
+            Location::Segment(segment) => segment.read_inner_node(height, node_index),
+        }
+    }
+
+    fn read_transactions(&self, height: u64) -> Result<Vec<Transaction>, ReadError> {
+        match self.locate_height(height)? {
+            Location::Tail(block) => Ok(block.transactions.clone()),
+            Location::Segment(segment) => segment.read_transactions(height),
+        }
+    }
+
+    fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
+        let sealed_height = self.segments.iter().find_map(|segment| segment.find_transaction(id).transpose());
+        Ok(sealed_height.transpose()?.or_else(|| self.tail.find_transaction(id)))
+    }
+}
