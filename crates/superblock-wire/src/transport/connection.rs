@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use snow::{HandshakeState, StatelessTransportState};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
 };
 
 use super::{
     MESSAGE_OVERHEAD, TransportError,
-    frame::{FrameReader, FrameWriter, append_frame},
+    frame::{FrameReader, FrameWriter, FramedStream, append_frame},
 };
 
 /// A connection after its handshake. The halves may move to different tasks; the stream closes
@@ -23,22 +23,18 @@ pub struct Connection<S = TcpStream> {
 }
 
 impl<S> Connection<S> {
-    pub(super) fn new(
-        handshake: HandshakeState,
-        frame_reader: FrameReader<ReadHalf<S>>,
-        frame_writer: FrameWriter<WriteHalf<S>>,
-    ) -> Self {
+    pub(super) fn new(handshake: HandshakeState, stream: FramedStream<S>) -> Self {
         let keys = Arc::new(handshake.into_stateless_transport_mode().expect("both messages were processed"));
         Self {
-            reader: MessageReader { frame_reader, keys: keys.clone(), nonce: 0 },
-            writer: MessageWriter { frame_writer, keys, nonce: 0 },
+            reader: MessageReader { frame_reader: stream.reader, keys: keys.clone(), nonce: 0 },
+            writer: MessageWriter { frame_writer: stream.writer, keys, nonce: 0 },
         }
     }
 }
 
 /// The receiving half of a [`Connection`].
 pub struct MessageReader<S = TcpStream> {
-    frame_reader: FrameReader<ReadHalf<S>>,
+    frame_reader: FrameReader<S>,
     keys: Arc<StatelessTransportState>,
     nonce: u64,
 }
@@ -47,8 +43,9 @@ impl<S: AsyncRead> MessageReader<S> {
     /// Returns the next message. One longer than `length_limit` fails as soon as its length prefix
     /// arrives. Cancel safe: a partly read frame is kept for the next call.
     pub async fn read_message(&mut self, length_limit: usize) -> Result<Vec<u8>, TransportError> {
+        self.frame_reader.receive_frame(length_limit, MESSAGE_OVERHEAD).await?;
         let decrypt = |body: &[u8], message: &mut [u8]| self.keys.read_message(self.nonce, body, message);
-        let message = self.frame_reader.read_frame(length_limit, MESSAGE_OVERHEAD, decrypt).await?;
+        let message = self.frame_reader.take_message(MESSAGE_OVERHEAD, decrypt)?;
         self.nonce += 1;
         Ok(message)
     }
@@ -56,7 +53,7 @@ impl<S: AsyncRead> MessageReader<S> {
 
 /// The sending half of a [`Connection`]. After a cancelled write the connection must be dropped.
 pub struct MessageWriter<S = TcpStream> {
-    frame_writer: FrameWriter<WriteHalf<S>>,
+    frame_writer: FrameWriter<S>,
     keys: Arc<StatelessTransportState>,
     nonce: u64,
 }

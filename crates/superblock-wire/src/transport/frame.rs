@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 
 use super::{LENGTH_PREFIX_SIZE, MAXIMUM_MESSAGE_LENGTH, TransportError};
 
@@ -69,36 +69,60 @@ fn check_length(length: usize, limit: usize) -> Result<(), TransportError> {
     if length > limit { Err(TransportError::MessageTooLong { length, limit }) } else { Ok(()) }
 }
 
-pub(super) struct FrameReader<R> {
-    stream: R,
+pub(super) struct FramedStream<S> {
+    pub(super) reader: FrameReader<S>,
+    pub(super) writer: FrameWriter<S>,
+}
+
+impl<S: AsyncRead + AsyncWrite> FramedStream<S> {
+    pub(super) fn new(stream: S, counter: ByteCounter) -> Self {
+        let (read_half, write_half) = tokio::io::split(stream);
+        Self {
+            reader: FrameReader { stream: read_half, buffer: Vec::new(), counter: counter.clone() },
+            writer: FrameWriter { stream: write_half, counter },
+        }
+    }
+}
+
+pub(super) struct FrameReader<S> {
+    stream: ReadHalf<S>,
     /// Bytes that were read but not yet returned.
     buffer: Vec<u8>,
     counter: ByteCounter,
 }
 
-impl<R: AsyncRead + Unpin> FrameReader<R> {
-    pub(super) fn new(stream: R, counter: ByteCounter) -> Self {
-        Self { stream, buffer: Vec::new(), counter }
-    }
-
-    /// Reads one frame of at most `length_limit + overhead` bytes and returns what `decrypt` makes
-    /// of its body. Cancel safe.
-    pub(super) async fn read_frame(
+impl<S: AsyncRead> FrameReader<S> {
+    /// Buffers one frame of at most `length_limit + overhead` bytes. Cancel safe.
+    pub(super) async fn receive_frame(
         &mut self,
         length_limit: usize,
         overhead: usize,
+    ) -> Result<(), TransportError> {
+        self.fill_buffer(LENGTH_PREFIX_SIZE).await?;
+        let frame_length = self.get_frame_length();
+        check_length(
+            frame_length.checked_sub(overhead).ok_or(TransportError::Authentication)?,
+            length_limit,
+        )?;
+        self.fill_buffer(frame_length).await
+    }
+
+    fn get_frame_length(&self) -> usize {
+        LENGTH_PREFIX_SIZE + usize::from(u16::from_be_bytes([self.buffer[0], self.buffer[1]]))
+    }
+
+    /// Removes the frame that [`Self::receive_frame`] buffered and returns what `decrypt` makes of
+    /// its body.
+    pub(super) fn take_message(
+        &mut self,
+        overhead: usize,
         decrypt: impl FnOnce(&[u8], &mut [u8]) -> Result<usize, snow::Error>,
     ) -> Result<Vec<u8>, TransportError> {
-        self.fill_buffer(LENGTH_PREFIX_SIZE).await?;
-        let frame_length =
-            LENGTH_PREFIX_SIZE + usize::from(u16::from_be_bytes([self.buffer[0], self.buffer[1]]));
-        let message_length = frame_length.checked_sub(overhead).ok_or(TransportError::Authentication)?;
-        check_length(message_length, length_limit)?;
-        self.fill_buffer(frame_length).await?;
+        let frame_length = self.get_frame_length();
         // The remainder gets a new allocation, so that an idle connection keeps no large buffer.
         let remainder = self.buffer[frame_length..].to_vec();
         let frame = std::mem::replace(&mut self.buffer, remainder);
-        let mut message = vec![0; message_length];
+        let mut message = vec![0; frame_length - overhead];
         decrypt(&frame[LENGTH_PREFIX_SIZE..frame_length], &mut message)
             .map_err(|_| TransportError::Authentication)?;
         Ok(message)
@@ -116,12 +140,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 }
 
-pub(super) struct FrameWriter<W> {
-    pub(super) stream: W,
-    pub(super) counter: ByteCounter,
+pub(super) struct FrameWriter<S> {
+    pub(super) stream: WriteHalf<S>,
+    counter: ByteCounter,
 }
 
-impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+impl<S: AsyncWrite> FrameWriter<S> {
     pub(super) async fn write_bytes(&mut self, bytes: &[u8]) -> Result<(), TransportError> {
         self.stream.write_all(bytes).await?;
         self.counter.0.sent.fetch_add(bytes.len() as u64, Ordering::Relaxed);

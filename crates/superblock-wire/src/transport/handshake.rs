@@ -3,13 +3,13 @@
 use snow::{Builder, HandshakeState};
 use superblock_chain::Hash;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf},
+    io::{AsyncRead, AsyncWrite},
     net::TcpStream,
 };
 
 use super::{
     ByteCounter, Connection, HANDSHAKE_OVERHEAD, PROTOCOL_VERSION, TransportError,
-    frame::{FrameReader, FrameWriter, append_frame},
+    frame::{FramedStream, append_frame},
 };
 use crate::{KeyPair, PublicKey};
 
@@ -31,24 +31,22 @@ fn start_handshake(genesis_hash: &Hash, role: Role<'_>) -> Result<HandshakeState
 
 /// A stream whose handshake is in progress.
 struct Handshake<S> {
-    state: HandshakeState,
-    reader: FrameReader<ReadHalf<S>>,
-    writer: FrameWriter<WriteHalf<S>>,
+    /// Boxed, because it would otherwise enlarge the future of every idle connection.
+    state: Box<HandshakeState>,
+    stream: FramedStream<S>,
 }
 
 impl<S: AsyncRead + AsyncWrite> Handshake<S> {
-    fn new(stream: S, genesis_hash: &Hash, role: Role<'_>, counter: ByteCounter) -> Self {
-        let (read_half, write_half) = tokio::io::split(stream);
-        Self {
-            state: start_handshake(genesis_hash, role).expect("the protocol name and key sizes are constant"),
-            reader: FrameReader::new(read_half, counter.clone()),
-            writer: FrameWriter { stream: write_half, counter },
-        }
+    fn new(stream: FramedStream<S>, genesis_hash: &Hash, role: Role<'_>) -> Self {
+        let state =
+            start_handshake(genesis_hash, role).expect("the protocol name and key sizes are constant");
+        Self { state: Box::new(state), stream }
     }
 
-    async fn read_message(&mut self, length_limit: usize) -> Result<Vec<u8>, TransportError> {
-        let decrypt = |body: &[u8], message: &mut [u8]| self.state.read_message(body, message);
-        self.reader.read_frame(length_limit, HANDSHAKE_OVERHEAD, decrypt).await
+    fn take_message(&mut self) -> Result<Vec<u8>, TransportError> {
+        self.stream
+            .reader
+            .take_message(HANDSHAKE_OVERHEAD, |body, message| self.state.read_message(body, message))
     }
 
     fn encrypt_message(&mut self, message: &[u8]) -> Result<Vec<u8>, TransportError> {
@@ -60,7 +58,7 @@ impl<S: AsyncRead + AsyncWrite> Handshake<S> {
     }
 
     fn finish(self) -> Connection<S> {
-        Connection::new(self.state, self.reader, self.writer)
+        Connection::new(*self.state, self.stream)
     }
 }
 
@@ -74,11 +72,12 @@ pub async fn connect<S: AsyncRead + AsyncWrite>(
     response_length_limit: usize,
     counter: ByteCounter,
 ) -> Result<(Connection<S>, Vec<u8>), TransportError> {
-    let mut handshake = Handshake::new(stream, genesis_hash, Role::Client { server_key }, counter);
+    let stream = FramedStream::new(stream, counter);
+    let mut handshake = Handshake::new(stream, genesis_hash, Role::Client { server_key });
     let frame = handshake.encrypt_message(first_request)?;
-    handshake.writer.write_bytes(&frame).await?;
-    match handshake.read_message(response_length_limit).await {
-        Ok(first_response) => Ok((handshake.finish(), first_response)),
+    handshake.stream.writer.write_bytes(&frame).await?;
+    match handshake.stream.reader.receive_frame(response_length_limit, HANDSHAKE_OVERHEAD).await {
+        Ok(()) => handshake.take_message().map(|first_response| (handshake.finish(), first_response)),
         Err(TransportError::Closed) => Err(TransportError::HandshakeRefused),
         Err(error) => Err(error),
     }
@@ -92,9 +91,33 @@ pub async fn accept<S: AsyncRead + AsyncWrite>(
     request_length_limit: usize,
     counter: ByteCounter,
 ) -> Result<(IncomingConnection<S>, Vec<u8>), TransportError> {
-    let mut handshake = Handshake::new(stream, genesis_hash, Role::Server { key_pair }, counter);
-    let first_request = handshake.read_message(request_length_limit).await?;
-    Ok((IncomingConnection(handshake), first_request))
+    EncryptedRequest::receive(stream, request_length_limit, counter).await?.decrypt(genesis_hash, key_pair)
+}
+
+/// The two steps of [`accept`], for a server that schedules its key exchanges.
+pub struct EncryptedRequest<S = TcpStream>(FramedStream<S>);
+
+impl<S: AsyncRead + AsyncWrite> EncryptedRequest<S> {
+    /// Reads handshake message 1, with a request of at most `length_limit` bytes.
+    pub async fn receive(
+        stream: S,
+        length_limit: usize,
+        counter: ByteCounter,
+    ) -> Result<Self, TransportError> {
+        let mut stream = FramedStream::new(stream, counter);
+        stream.reader.receive_frame(length_limit, HANDSHAKE_OVERHEAD).await?;
+        Ok(Self(stream))
+    }
+
+    /// Runs the first key exchange and returns the client's first request.
+    pub fn decrypt(
+        self,
+        genesis_hash: &Hash,
+        key_pair: &KeyPair,
+    ) -> Result<(IncomingConnection<S>, Vec<u8>), TransportError> {
+        let mut handshake = Handshake::new(self.0, genesis_hash, Role::Server { key_pair });
+        handshake.take_message().map(|first_request| (IncomingConnection(handshake), first_request))
+    }
 }
 
 /// A connection whose client waits for the first response.

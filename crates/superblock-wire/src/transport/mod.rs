@@ -16,7 +16,7 @@ mod handshake;
 
 pub use connection::{Connection, MessageReader, MessageWriter};
 pub use frame::ByteCounter;
-pub use handshake::{IncomingConnection, accept, connect};
+pub use handshake::{EncryptedRequest, IncomingConnection, accept, connect};
 
 /// The version of the transport and the messages. Peers with different versions cannot connect.
 pub const PROTOCOL_VERSION: u8 = 1;
