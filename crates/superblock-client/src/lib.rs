@@ -1,1 +1,3 @@
 //! The superblock light client.
+
+pub mod decision;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use superblock_chain::{
     ChainView, Hash, ReadError,
-    history::{Accumulator, cover_range},
+    history::{Accumulator, NodePosition, cover_range},
 };
 
 use crate::ProofError;
@@ -30,15 +30,15 @@ impl Cuts {
         Self(cuts)
     }
 
+    /// Returns the subtrees between the cuts, from oldest to newest.
+    pub(crate) fn list_positions(&self) -> impl Iterator<Item = NodePosition> {
+        let starts =
+            std::iter::once(0).chain(self.0.iter().map(|(size, is_leaf)| size + u64::from(*is_leaf)));
+        starts.zip(self.0.keys()).flat_map(|(start, end)| cover_range(start..*end))
+    }
+
     pub(crate) fn read_nodes(&self, view: &dyn ChainView) -> Result<Vec<Hash>, ReadError> {
-        let (mut nodes, mut start) = (Vec::new(), 0);
-        for (&size, &is_leaf) in &self.0 {
-            for position in cover_range(start..size) {
-                nodes.push(view.read_history_node(position)?);
-            }
-            start = size + u64::from(is_leaf);
-        }
-        Ok(nodes)
+        self.list_positions().map(|position| view.read_history_node(position)).collect()
     }
 
     /// Rebuilds the tree from `nodes`. `visit_cut` receives the prefix at each cut, the whole tree

@@ -32,6 +32,21 @@ impl OpeningRequest {
     pub fn count_blocks(&self) -> usize {
         self.heights.len() + self.work_points.len()
     }
+
+    /// Returns a bound on the encoded size of an honest answer for the tip with `tip_header`.
+    ///
+    /// Opening a leaf splits one subtree into at most one node per depth. An interlink has at most
+    /// one entry per level, and on average one per two doublings of the work.
+    pub fn compute_byte_limit(&self, tip_header: &Header) -> usize {
+        const FIELD_BYTES: usize = 100;
+        const INTERLINK_MARGIN: usize = 16;
+        let tree_depth = (u64::BITS - tip_header.height.leading_zeros()) as usize;
+        let interlink_length = (Work::BITS - tip_header.work.leading_zeros()) as usize + INTERLINK_MARGIN;
+        let prefix_node_count = Cuts::new(tip_header.height, &self.prefix_sizes, []).list_positions().count();
+        let hash_count =
+            prefix_node_count + self.count_blocks() * (tree_depth + interlink_length) + interlink_length;
+        hash_count * size_of::<Hash>() + (self.count_blocks() + 1) * FIELD_BYTES
+    }
 }
 
 /// What a block hash covers besides the numeric fields and the history root.

@@ -1,0 +1,164 @@
+//! Connections, timeouts, retries and replacements.
+
+use std::time::Duration;
+
+use superblock_wire::{Request, encode, message::UPDATE_HEADER_LIMIT};
+
+use super::{
+    Action, ConnectionId, SyncMachine,
+    peer::{Job, Peer, PeerState, PendingRequest},
+    responses::WrongReply,
+};
+
+/// The limit on contacted peers, as a multiple of `peer_count`.
+const CONTACT_LIMIT_FACTOR: usize = 4;
+/// A peer with this many failures is not contacted again.
+const FAILURE_LIMIT: u32 = 3;
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const LAST_BACKOFF: Duration = Duration::from_secs(1);
+
+impl SyncMachine {
+    pub(super) fn get_connection(&self, index: usize) -> ConnectionId {
+        ConnectionId { peer: index, generation: self.peers[index].generation }
+    }
+
+    pub(super) fn connect_peer(&mut self, index: usize) {
+        let is_first_connection = index == 0 && self.peers[index].generation == 0;
+        let stored =
+            self.stored.as_ref().filter(|_| is_first_connection && self.options.requests_update_first);
+        let stored_height = stored.map(|stored| stored.proof.tip().header.height);
+        let peer = &mut self.peers[index];
+        peer.state = PeerState::Connected;
+        peer.generation += 1;
+        let request = stored_height.map_or(Request::Claim, |stored_height| Request::Update { stored_height });
+        self.actions.push_back(Action::Connect {
+            connection: self.get_connection(index),
+            peer: index,
+            request: encode(&request),
+        });
+        self.expect_response(index, Job::Claim, 1, 2);
+        if stored_height.is_some() {
+            self.expect_response(index, Job::Proof, UPDATE_HEADER_LIMIT, 2);
+            self.expect_response(index, Job::Ancestry, 0, 2);
+        }
+    }
+
+    /// Closes the peer's connection, if it has one, and puts the peer in `state`.
+    pub(super) fn disconnect_peer(&mut self, index: usize, state: PeerState) {
+        if self.peers[index].state == PeerState::Connected {
+            self.actions.push_back(Action::Close { connection: self.get_connection(index) });
+        }
+        self.peers[index].pending.clear();
+        self.peers[index].state = state;
+    }
+
+    /// A wrong reply eliminates the peer. Its tip stands for as long as another peer claims it.
+    pub(super) fn eliminate_peer(&mut self, index: usize, error: &WrongReply) {
+        if let Some((tip, _)) = self.peers[index].claim {
+            self.tips[tip].has_wrong_reply = true;
+        }
+        self.disconnect_peer(index, PeerState::Eliminated(error.to_string()));
+    }
+
+    /// Eliminates all claimants of a tip whose own commitments contradict each other.
+    pub(super) fn eliminate_claimants(&mut self, tip: usize, error: &WrongReply) {
+        for index in 0..self.peers.len() {
+            if self.peers[index].claim.is_some_and(|(claimed_tip, _)| claimed_tip == tip)
+                && !matches!(self.peers[index].state, PeerState::Eliminated(_))
+            {
+                self.eliminate_peer(index, error);
+            }
+        }
+    }
+
+    /// A peer that has claimed is retried twice and another peer once, before it counts as silent.
+    pub(super) fn fail_connection(&mut self, index: usize, is_oversized: bool) {
+        let now = self.clock.now();
+        let peer = &mut self.peers[index];
+        if peer.pending.is_empty() && peer.generation < 2 * FAILURE_LIMIT {
+            return self.disconnect_peer(index, PeerState::Idle);
+        }
+        peer.was_late = true;
+        peer.failure_count += 1;
+        let state = match (peer.failure_count, peer.claim) {
+            (1, _) => PeerState::Backoff(now + FIRST_BACKOFF),
+            (2, Some(_)) => PeerState::Backoff(now + LAST_BACKOFF),
+            _ if is_oversized => PeerState::Silent("its messages were larger than requested"),
+            _ => PeerState::Silent("its connections failed"),
+        };
+        self.disconnect_peer(index, state);
+    }
+
+    fn get_expiry(&self, request: &PendingRequest, has_claimed: bool) -> Duration {
+        let is_first_exchange = request.job == Job::Claim || !has_claimed;
+        let timeout =
+            if is_first_exchange { self.options.claim_timeout } else { self.options.request_timeout };
+        request.sent_at.saturating_add(self.clock.scale_timeout(timeout))
+    }
+
+    pub(super) fn get_hedge_time(&self, request: &PendingRequest) -> Duration {
+        request.sent_at.saturating_add(self.clock.scale_hedge_delay(self.options.hedge_delay))
+    }
+
+    pub(super) fn is_late(&self, request: &PendingRequest) -> bool {
+        self.get_hedge_time(request) <= self.clock.now()
+    }
+
+    /// Returns the next time at which a request becomes late or expires, or a backoff ends.
+    pub(super) fn find_next_timer(&self) -> Option<Duration> {
+        let timers = self.peers.iter().flat_map(|peer| {
+            let backoff_end = if let PeerState::Backoff(time) = peer.state { Some(time) } else { None };
+            let expiry = peer.pending.front().map(|request| self.get_expiry(request, peer.claim.is_some()));
+            let hedge_times = peer.pending.iter().map(|request| self.get_hedge_time(request));
+            hedge_times.filter(|time| *time > self.clock.now()).chain(expiry).chain(backoff_end)
+        });
+        timers.min()
+    }
+
+    /// At the deadline, peers that are being retried are given up. A peer within its first
+    /// timeout stays awaited, and so prevents a decision.
+    pub(super) fn expire_requests(&mut self, is_past_deadline: bool) {
+        for index in 0..self.peers.len() {
+            let peer = &self.peers[index];
+            let is_abandoned = is_past_deadline && peer.failure_count > 0 && peer.is_awaited();
+            let oldest = peer.pending.front();
+            let is_late = oldest.is_some_and(|request| self.is_late(request));
+            let is_expired = oldest
+                .is_some_and(|request| self.get_expiry(request, peer.claim.is_some()) <= self.clock.now());
+            self.peers[index].was_late |= is_late;
+            if is_expired || is_abandoned {
+                self.peers[index].failure_count += FAILURE_LIMIT - 1;
+                self.disconnect_peer(index, PeerState::Silent("it timed out"));
+            }
+        }
+    }
+
+    /// Keeps `peer_count` responsive peers: from the candidates first, then by retrying silent ones.
+    pub(super) fn contact_peers(&mut self) {
+        let peer_count = self.options.peer_count;
+        let is_responsive = |peer: &&Peer| {
+            peer.is_completing() && (!peer.was_late || matches!(peer.state, PeerState::Eliminated(_)))
+        };
+        let missing_count = peer_count.saturating_sub(self.peers.iter().filter(is_responsive).count());
+        // Replacements can be silent too, and each further wave delays the decision.
+        let contact_count =
+            if self.peers.is_empty() || missing_count == 0 { missing_count } else { 2 * missing_count + 1 };
+        let contact_limit = self.candidate_count.min(peer_count.saturating_mul(CONTACT_LIMIT_FACTOR));
+        for index in self.peers.len()..contact_limit.min(self.peers.len() + contact_count) {
+            self.peers.push(Peer::new());
+            self.connect_peer(index);
+        }
+        let needs_retries = self.peers.iter().filter(|peer| peer.is_completing()).count() < peer_count;
+        let now = self.clock.now();
+        for index in 0..self.peers.len() {
+            let peer = &mut self.peers[index];
+            match peer.state {
+                PeerState::Backoff(time) if time <= now => self.connect_peer(index),
+                PeerState::Silent(_) if needs_retries && peer.failure_count < FAILURE_LIMIT => {
+                    peer.state = PeerState::Backoff(now + LAST_BACKOFF);
+                }
+                _ => {}
+            }
+        }
+    }
+}

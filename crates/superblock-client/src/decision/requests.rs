@@ -1,0 +1,184 @@
+//! The choice of the peer that is asked for each job, with hedging.
+
+use superblock_proof::{MAXIMUM_ARGUMENT_HEADERS, OpeningRequest};
+use superblock_wire::{
+    Request, encode,
+    message::{MAXIMUM_MESSAGE_BYTES, SEGMENT_HEADER_LIMIT},
+};
+
+use super::{
+    Action, SyncMachine,
+    peer::{Job, Peer, PeerState, PendingRequest},
+};
+
+/// A job with at most this many headers is cheap enough to be answered more than once.
+const SMALL_JOB_HEADERS: usize = 16;
+/// The limit of a second proof request, when the first one ended too early for a merge.
+const MERGE_RETRY_HEADERS: u16 = 2 * SEGMENT_HEADER_LIMIT as u16;
+/// A peer's proof request with this index asks for all remaining headers.
+pub(super) const LAST_PROOF_REQUEST_INDEX: usize = 2;
+
+const MAXIMUM_CLAIM_BYTES: usize = 160;
+/// Covers an interlink of 129 entries, or a history path, with the other fields of its message.
+const MAXIMUM_PATH_BYTES: usize = 4300;
+const MAXIMUM_PROOF_HEADER_BYTES: usize = 80;
+
+impl SyncMachine {
+    /// Records that a response is due after `round_trip_count` more round trips.
+    pub(super) fn expect_response(
+        &mut self,
+        index: usize,
+        job: Job,
+        header_limit: usize,
+        round_trip_count: usize,
+    ) {
+        let tip = self.peers[index].claim.map(|(tip, _)| &self.tips[tip]);
+        let byte_limit = match (job, tip) {
+            (Job::Claim, _) => MAXIMUM_CLAIM_BYTES,
+            (Job::Opening(opening), Some(tip)) => tip
+                .get_opening_request(opening)
+                .map_or(0, |request| request.compute_byte_limit(&tip.header))
+                .min(MAXIMUM_MESSAGE_BYTES),
+            _ => MAXIMUM_PATH_BYTES + header_limit * MAXIMUM_PROOF_HEADER_BYTES,
+        };
+        let request = PendingRequest {
+            job,
+            sent_at: self.clock.now(),
+            round_trip_count: self.round_trip_count + round_trip_count,
+            header_limit,
+            byte_limit,
+            position: tip.map_or(0, |tip| tip.walk.headers().len()),
+        };
+        self.peers[index].pending.push_back(request);
+    }
+
+    pub(super) fn find_largest_header_limit(&self) -> usize {
+        self.peers
+            .iter()
+            .flat_map(|peer| &peer.pending)
+            .map(|request| request.header_limit)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Sends the arguments and openings that the disputes have queued.
+    pub(super) fn dispatch_disputes(&mut self) {
+        for tip in self.rank_live_tips() {
+            if self.tips[tip].argument_height.is_some() && self.tips[tip].argument.is_none() {
+                self.dispatch_job(tip, Job::Argument);
+            }
+            for opening in self.tips[tip].flush_openings() {
+                self.dispatch_job(tip, Job::Opening(opening));
+            }
+        }
+    }
+
+    /// Returns whether a claimant of `tip` is working on `job` and is not late.
+    pub(super) fn is_job_on_time(&self, tip: usize, job: Job) -> bool {
+        let claimants = self.peers.iter().filter(|peer| peer.is_claimant(tip));
+        claimants.filter_map(|peer| peer.find_request(job)).any(|request| !self.is_late(request))
+    }
+
+    /// Asks another claimant of `tip` for `job`, unless one is answering on time. Once a claimant
+    /// has failed, small jobs go to all others at once, so that liars do not fail one by one.
+    pub(super) fn dispatch_job(&mut self, tip: usize, job: Job) {
+        let header_limit = self.get_header_limit(tip, job);
+        let is_suspect = self.tips[tip].has_wrong_reply
+            || self.peers.iter().any(|peer| peer.is_claimant(tip) && peer.was_late);
+        let asks_all = is_suspect && matches!(job, Job::Opening(_)) && header_limit <= SMALL_JOB_HEADERS;
+        while asks_all || !self.is_job_on_time(tip, job) {
+            let is_available =
+                |peer: &Peer| peer.is_claimant(tip) && !peer.is_awaited() && peer.find_request(job).is_none();
+            let available = self.peers.iter().enumerate().filter(|(_, peer)| is_available(peer));
+            let best = available.min_by_key(|(_, peer)| {
+                (peer.was_late, peer.state == PeerState::Idle, peer.proof_request_count, peer.claim_rank)
+            });
+            let Some((index, peer)) = best else { return };
+            if peer.state == PeerState::Idle {
+                if !self.is_job_on_time(tip, Job::Claim) {
+                    self.connect_peer(index);
+                }
+                return;
+            }
+            let request = encode(&self.build_request(index, tip, job));
+            self.actions.push_back(Action::Send { connection: self.get_connection(index), request });
+            self.expect_response(index, job, header_limit, 1);
+        }
+    }
+
+    fn get_header_limit(&self, tip: usize, job: Job) -> usize {
+        match job {
+            Job::Claim => 1,
+            Job::Proof => SEGMENT_HEADER_LIMIT,
+            Job::Ancestry => 0,
+            Job::Argument => MAXIMUM_ARGUMENT_HEADERS,
+            Job::Opening(index) => {
+                self.tips[tip].get_opening_request(index).map_or(0, OpeningRequest::count_blocks)
+            }
+        }
+    }
+
+    fn build_request(&mut self, index: usize, tip: usize, job: Job) -> Request {
+        match job {
+            Job::Claim => Request::Claim,
+            Job::Proof => self.build_proof_request(index, tip),
+            Job::Ancestry => Request::Ancestry {
+                stored_height: self.stored.as_ref().map_or(0, |stored| stored.proof.tip().header.height),
+            },
+            Job::Argument => Request::Argument { after_height: self.tips[tip].argument_height.unwrap_or(0) },
+            Job::Opening(opening) => {
+                Request::Opening(self.tips[tip].get_opening_request(opening).cloned().unwrap_or_default())
+            }
+        }
+    }
+
+    /// Asks first for the headers above the highest proof that the pool probably shares with this
+    /// one. If the merge fails, after a deep reorg for example, it asks for more and then for all.
+    fn build_proof_request(&mut self, index: usize, tip: usize) -> Request {
+        let before_height =
+            self.tips[tip].walk.headers().last().map_or(u64::MAX, |oldest| oldest.header.height);
+        let get_shared_height =
+            |height: u64| self.consensus.get_stable_height(height.min(self.tips[tip].header.height));
+        let stored_height =
+            self.stored.as_ref().map(|stored| get_shared_height(stored.proof.tip().header.height));
+        let other_heights =
+            (0..self.tips.len()).filter(|other| self.tips[*other].proof.is_some()).map(|other| {
+                let search = self.find_fork_search(tip, other);
+                search.map_or(get_shared_height(self.tips[other].header.height), |search| {
+                    search.get_common_height()
+                })
+            });
+        let shared_height = other_heights.chain(stored_height).max().unwrap_or(0);
+        let request_index = &mut self.peers[index].proof_request_count;
+        if shared_height == 0 {
+            *request_index = LAST_PROOF_REQUEST_INDEX;
+        }
+        let (after_height, header_limit) = match *request_index {
+            0 if shared_height < before_height - 1 => (shared_height, u16::MAX),
+            0 | 1 => (0, MERGE_RETRY_HEADERS),
+            _ => (0, u16::MAX),
+        };
+        Request::Proof { after_height, before_height, header_limit }
+    }
+
+    /// Disconnects peers whose next large response has become redundant, so that it is not
+    /// downloaded twice. They keep their claims.
+    pub(super) fn cancel_redundant_requests(&mut self, tip: usize) {
+        for index in 0..self.peers.len() {
+            let peer = &self.peers[index];
+            let evidence = &self.tips[tip];
+            let is_redundant = |request: &PendingRequest| match request.job {
+                Job::Claim | Job::Ancestry => false,
+                Job::Proof => evidence.walk.is_complete() || request.position < evidence.walk.headers().len(),
+                Job::Argument => evidence.argument.is_some(),
+                Job::Opening(opening) => {
+                    request.header_limit > SMALL_JOB_HEADERS
+                        && evidence.get_opening_request(opening).is_none()
+                }
+            };
+            if peer.is_claimant(tip) && peer.pending.iter().any(is_redundant) {
+                self.disconnect_peer(index, PeerState::Idle);
+            }
+        }
+    }
+}
