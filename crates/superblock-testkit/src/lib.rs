@@ -1,3 +1,4 @@
 //! History generator, hostile nodes, devnet, simulator, load and history checker.
 
+pub mod adversary;
 pub mod generator;

@@ -1,0 +1,266 @@
+//! Hostile peers.
+//!
+//! [`Adversary::build`] mines the chain of one [`Strategy`] with real hashes, and a [`Session`]
+//! turns each request of one connection into [`Action`]s. Neither performs I/O, and equal options
+//! on an equal honest chain give an equal adversary. The seed also selects the strategy's variant.
+
+mod context;
+mod difficulty_forks;
+mod fault;
+mod miner;
+mod padded_forks;
+mod session;
+mod sewn_forks;
+mod strategy;
+mod suppression;
+mod valid_forks;
+
+use std::{sync::Arc, time::Duration};
+
+use rand::Rng;
+use superblock_chain::{BlockReference, ChainView, MemoryChain, ReadError};
+use superblock_proof::{Proof, Prover};
+
+use self::{
+    context::{BuildContext, Fork},
+    miner::Miner,
+    session::{HostileTip, Trigger},
+};
+pub use self::{
+    fault::{Fault, Responsiveness},
+    miner::HashMeter,
+    session::{Action, Session},
+    strategy::{ParseStrategyError, Strategy},
+    suppression::build_suppression_filter,
+};
+
+/// The default number of honest blocks after the fork point.
+pub const DEFAULT_FORK_DEPTH: u64 = 50_000;
+/// The default fraction of all hash power that an adversary has.
+pub const DEFAULT_HASH_SHARE: f64 = 0.3;
+
+/// The number of sibling tips of a peer that resets connections to get new samples.
+const SIBLING_TIP_COUNT: usize = 8;
+/// The depth of the fork whose headers an impostor mixes into the honest proof.
+const DECOY_DEPTH: u64 = 100;
+
+/// Describes one adversary.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct AdversaryOptions {
+    /// The strategy. [`Strategy::Mixed`] is resolved with `seed` as the index.
+    pub strategy: Strategy,
+    /// Selects the fork and the variant.
+    pub seed: u64,
+    /// The number of honest blocks after the fork point; a shorter chain forks at genesis.
+    pub fork_depth: u64,
+    /// The adversary's fraction of all hash power, above 0 and below 0.5.
+    pub hash_share: f64,
+    /// Whether a valid fork keeps blocks that luck puts at or above the honest work.
+    pub may_outmine: bool,
+    /// The least lead of a padded higher claim, in honest blocks.
+    pub minimum_lead_blocks: u64,
+    /// The client's request timeout, which late responses just meet.
+    pub client_timeout: Duration,
+    /// Replaces the fault that the seed selects.
+    pub fault: Option<Fault>,
+}
+
+impl AdversaryOptions {
+    /// Returns the options of a 30% miner that forks 50,000 blocks deep.
+    pub fn new(strategy: Strategy, seed: u64) -> Self {
+        Self {
+            strategy,
+            seed,
+            fork_depth: DEFAULT_FORK_DEPTH,
+            hash_share: DEFAULT_HASH_SHARE,
+            may_outmine: false,
+            minimum_lead_blocks: 1,
+            client_timeout: Duration::from_secs(3),
+            fault: None,
+        }
+    }
+}
+
+/// An adversary cannot be built.
+#[derive(Debug, Clone, PartialEq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message documents its variant and fields")]
+pub enum BuildError {
+    #[error("hash share is {0}, expected above 0 and below 0.5")]
+    HashShare(f64),
+    #[error("fork depth is 0, expected at least 1")]
+    ForkDepth,
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}
+
+/// The chains and the behaviour of one hostile peer. Any number of peers and connections may share it.
+pub struct Adversary {
+    options: AdversaryOptions,
+    honest: Arc<dyn ChainView>,
+    fork_height: u64,
+    tips: Vec<HostileTip>,
+    decoy: Option<Proof>,
+    meter: HashMeter,
+    trigger: Trigger,
+    fault: Fault,
+    /// Whether claims name the honest chain's blocks as their ancestors.
+    has_honest_ancestors: bool,
+    variant: String,
+}
+
+impl Adversary {
+    /// Mines the chain that `options` describe, as a fork of `honest`.
+    pub fn build(mut options: AdversaryOptions, honest: Arc<dyn ChainView>) -> Result<Arc<Self>, BuildError> {
+        if !(options.hash_share > 0.0 && options.hash_share < 0.5) {
+            return Err(BuildError::HashShare(options.hash_share));
+        }
+        if options.fork_depth == 0 {
+            return Err(BuildError::ForkDepth);
+        }
+        options.strategy = options.strategy.resolve(options.seed as u32 as usize);
+        let mut context = BuildContext::new(options, honest.clone())?;
+        let (trigger, fault) = choose_behaviour(&mut context);
+        let mut fork = build_fork(&mut context)?;
+        let is_honest_chain = matches!(options.strategy, Strategy::Impostor | Strategy::Stale);
+        let has_honest_ancestors =
+            !is_honest_chain && context.choose_variant("forged_ancestors", &[false, true]);
+        let fork_height = context.fork_point.height;
+        let mut tips = vec![HostileTip::new(Prover::new(fork.chain.clone())?, fork.history.clone())];
+        if options.strategy == Strategy::Stall && fault == Fault::Reset {
+            for _ in 1..SIBLING_TIP_COUNT {
+                tips.push(HostileTip::new(Prover::new(mine_sibling_tip(&mut context, &mut fork)?)?, None));
+            }
+        }
+        let decoy = if fault == Fault::Mix {
+            context.set_fork_depth(DECOY_DEPTH)?;
+            Some(Prover::new(valid_forks::build_private_fork(&mut context)?.chain)?.proof().clone())
+        } else {
+            None
+        };
+        let (meter, variant) = (fork.meter, context.variant.join(" "));
+        Ok(Arc::new(Self {
+            options,
+            honest,
+            fork_height,
+            tips,
+            decoy,
+            meter,
+            trigger,
+            fault,
+            has_honest_ancestors,
+            variant,
+        }))
+    }
+
+    /// Returns the options, with the strategy resolved.
+    pub fn options(&self) -> &AdversaryOptions {
+        &self.options
+    }
+
+    /// Returns the honest chain that this adversary was built against.
+    pub fn honest_chain(&self) -> &Arc<dyn ChainView> {
+        &self.honest
+    }
+
+    /// Returns the height up to which every chain of [`Self::provers`] equals the honest chain.
+    pub fn fork_height(&self) -> u64 {
+        self.fork_height
+    }
+
+    /// Returns the prover of the first tip. Its view is the whole chain that the interlink leads to.
+    pub fn prover(&self) -> &Prover {
+        &self.tips[0].prover
+    }
+
+    /// Returns the prover of every tip that a connection may claim.
+    pub fn provers(&self) -> impl Iterator<Item = &Prover> {
+        self.tips.iter().map(|tip| &tip.prover)
+    }
+
+    /// Returns the first tip.
+    pub fn tip(&self) -> BlockReference {
+        self.prover().tip()
+    }
+
+    /// Returns the blocks of the first tip's history tree. Only sewing makes them differ from the prover's.
+    pub fn history_chain(&self) -> &Arc<dyn ChainView> {
+        self.tips[0].history.as_ref().unwrap_or(self.prover().view())
+    }
+
+    /// Returns the puzzle hashes that the chains cost.
+    pub fn meter(&self) -> HashMeter {
+        self.meter
+    }
+
+    /// Returns what replaces the responses that this adversary does not send properly.
+    pub fn fault(&self) -> Fault {
+        self.fault
+    }
+
+    /// Returns the seeded choices, as `name=value` pairs.
+    pub fn variant(&self) -> &str {
+        &self.variant
+    }
+}
+
+fn choose_behaviour(context: &mut BuildContext) -> (Trigger, Fault) {
+    use Fault::*;
+    use Trigger::{FromRandomResponse, FromResponse, Refutation};
+    let (triggers, faults): (&[Trigger], &[Fault]) = match context.options.strategy {
+        Strategy::Impostor => (
+            &[FromResponse(1), FromRandomResponse(8)],
+            &[Thin, Truncate, Mix, Fragment, WrongOpening, Silence, Reset, Trickle, Delay],
+        ),
+        Strategy::Stall => (
+            &[Refutation, FromResponse(1), FromResponse(1), FromRandomResponse(4), FromResponse(0)],
+            &[Silence, Reset, Drip, Trickle, Delay],
+        ),
+        Strategy::Garbage => (
+            &[FromResponse(0), FromResponse(1), FromRandomResponse(6)],
+            &[None, None, Fragment, RandomMessage, RandomFrame, HugeCount, Flood, Repeat],
+        ),
+        Strategy::PrivateFork
+        | Strategy::SuperblockFork
+        | Strategy::Suppression
+        | Strategy::CloseRace
+        | Strategy::Stale => (&[Refutation], &[None]),
+        _ => (&[Refutation], &[None, None, Silence, Reset]),
+    };
+    let forced_fault = context.options.fault;
+    let fault = context.choose_variant("fault", forced_fault.as_ref().map_or(faults, std::slice::from_ref));
+    (context.choose_variant("trigger", triggers), fault)
+}
+
+fn build_fork(context: &mut BuildContext) -> Result<Fork, ReadError> {
+    match context.options.strategy {
+        Strategy::PrivateFork | Strategy::Suppression | Strategy::Mixed => {
+            valid_forks::build_private_fork(context)
+        }
+        Strategy::SuperblockFork => valid_forks::build_superblock_fork(context),
+        Strategy::CloseRace => valid_forks::build_close_race(context),
+        Strategy::Stale => valid_forks::build_stale_chain(context),
+        Strategy::InflatedWork => padded_forks::build_inflated_work(context),
+        Strategy::InflatedSuperblocks => padded_forks::build_inflated_superblocks(context),
+        Strategy::NearClaim => padded_forks::build_near_claim(context),
+        Strategy::Stall => padded_forks::build_padded_fork(context, context.compute_higher_claim(0.0)),
+        Strategy::EasyFork => difficulty_forks::build_easy_fork(context),
+        Strategy::DifficultyRaising => difficulty_forks::build_difficulty_raising(context),
+        Strategy::Garbage => difficulty_forks::build_large_proof(context),
+        Strategy::ChainSewing => sewn_forks::build_chain_sewing(context),
+        Strategy::HiddenForkPoint => sewn_forks::build_hidden_fork_point(context),
+        Strategy::Impostor => {
+            context.set_fork_depth(0)?;
+            Ok(Fork { chain: context.honest.clone(), history: None, meter: HashMeter::default() })
+        }
+    }
+}
+
+/// Returns the chain of `fork` with another solution in place of its tip.
+fn mine_sibling_tip(context: &mut BuildContext, fork: &mut Fork) -> Result<Arc<dyn ChainView>, ReadError> {
+    let tip = fork.chain.read_tip()?.header;
+    let parent_chain = MemoryChain::fork(fork.chain.clone(), tip.height - 1)?;
+    let mut miner = Miner::new(parent_chain, 0, tip.timestamp, context.random.random());
+    miner.solve_waived(miner.build_template(tip.timestamp));
+    fork.meter.waived_count += miner.meter.waived_count;
+    Ok(Arc::new(miner.chain))
+}

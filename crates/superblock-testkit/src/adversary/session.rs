@@ -1,0 +1,204 @@
+//! One connection of an adversary, without I/O.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use superblock_chain::ChainView;
+use superblock_proof::{AncestryProof, KnownHeaders, Opening, OpeningRequest, ProofError, Prover};
+use superblock_wire::{
+    Request, RespondError, Response, build_responses, encode,
+    message::{get_ancestor_heights, shorten_hash},
+};
+
+use super::{Adversary, Fault, fault::FaultContext};
+
+/// One step of a connection's script. Steps run in order, and requests are answered in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Sends one message.
+    Send(Vec<u8>),
+    /// Waits before the next step.
+    Delay(Duration),
+    /// Sends one message's frame in parts.
+    Drip {
+        /// The message.
+        message: Vec<u8>,
+        /// The bytes in each part.
+        chunk_length: usize,
+        /// The time before each part.
+        interval: Duration,
+    },
+    /// Writes bytes to the stream without a frame or encryption.
+    SendRaw(Vec<u8>),
+    /// Sends one message repeatedly until the client closes the connection. No step follows.
+    Flood(Vec<u8>),
+    /// Keeps the connection open and never sends again. No step follows.
+    StaySilent,
+    /// Closes the connection. No step follows.
+    Close,
+}
+
+impl Action {
+    /// Returns whether no step can follow this one.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Flood(_) | Self::StaySilent | Self::Close)
+    }
+}
+
+/// Which responses get the adversary's [`Fault`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Trigger {
+    /// Each response that would refute the claim.
+    Refutation,
+    /// Each response from this index on, and each refuting one. The claim has index 0.
+    FromResponse(u64),
+    /// Like [`Self::FromResponse`], with an index from 1 to this that each connection draws.
+    FromRandomResponse(u64),
+}
+
+/// The state of one connection. It answers for one tip.
+pub struct Session {
+    adversary: Arc<Adversary>,
+    tip_index: usize,
+    first_faulty_index: u64,
+    response_count: u64,
+    has_ended: bool,
+    random: Pcg64Mcg,
+}
+
+impl Session {
+    /// Starts a connection. `connection_seed` should differ between connections.
+    pub fn new(adversary: Arc<Adversary>, connection_seed: u64) -> Self {
+        let mut random = Pcg64Mcg::seed_from_u64(adversary.options.seed.rotate_left(32) ^ connection_seed);
+        let first_faulty_index = match adversary.trigger {
+            Trigger::Refutation => u64::MAX,
+            Trigger::FromResponse(index) => index,
+            // Early indexes are likelier, because a client asks most peers for few responses.
+            Trigger::FromRandomResponse(last_index) => {
+                random.random_range(1..=last_index).min(random.random_range(1..=last_index))
+            }
+        };
+        let tip_index = random.random_range(0..adversary.tips.len());
+        Self { adversary, tip_index, first_faulty_index, response_count: 0, has_ended: false, random }
+    }
+
+    /// Returns the script for `request`. It is empty after a final action.
+    pub fn respond(&mut self, request: &Request) -> Vec<Action> {
+        if self.has_ended {
+            return Vec::new();
+        }
+        let adversary = self.adversary.clone();
+        let tip = &adversary.tips[self.tip_index];
+        let Ok(responses) = tip.build_responses(&adversary, request) else {
+            self.has_ended = true;
+            return vec![Action::Close];
+        };
+        let mut context = FaultContext {
+            prover: &tip.prover,
+            decoy: adversary.decoy.as_ref(),
+            delay: adversary.options.client_timeout.mul_f64(0.85),
+            random: &mut self.random,
+        };
+        let (mut actions, mut is_first) = (Vec::new(), true);
+        for response in responses {
+            let is_faulty = adversary.fault != Fault::None
+                && (self.response_count >= self.first_faulty_index || tip.is_refuting(request, &response));
+            self.response_count += 1;
+            if is_faulty {
+                actions.extend(adversary.fault.build_actions(response, is_first, &mut context));
+                is_first = false;
+            } else {
+                actions.push(Action::Send(encode(&response)));
+            }
+            self.has_ended = actions.last().is_some_and(Action::is_final);
+            if self.has_ended {
+                break;
+            }
+        }
+        actions
+    }
+}
+
+/// One tip that an adversary claims.
+pub(super) struct HostileTip {
+    pub prover: Prover,
+    /// The blocks of the tip's history tree, if they differ from the prover's.
+    pub history: Option<Arc<dyn ChainView>>,
+    /// The headers of the proof, or `None` if the proof does not verify.
+    proof_headers: Option<KnownHeaders>,
+}
+
+impl HostileTip {
+    pub fn new(prover: Prover, history: Option<Arc<dyn ChainView>>) -> Self {
+        let proof_headers = verify_proof(&prover).ok();
+        Self { prover, history, proof_headers }
+    }
+
+    /// Returns the responses that are most consistent with the claim.
+    fn build_responses(
+        &self,
+        adversary: &Adversary,
+        request: &Request,
+    ) -> Result<Vec<Response>, RespondError> {
+        let mut responses = build_responses(&self.prover, true, request)?;
+        for response in &mut responses {
+            match (response, request, self.history.as_deref()) {
+                (Response::Claim(claim), _, _) if adversary.has_honest_ancestors => {
+                    let heights = get_ancestor_heights(adversary.honest.consensus(), claim.tip.header.height);
+                    for (ancestor, height) in claim.ancestors.iter_mut().zip(heights) {
+                        if let Ok(record) = adversary.honest.read_record(height) {
+                            *ancestor = shorten_hash(&record.hash);
+                        }
+                    }
+                }
+                (Response::Opening(opening), Request::Opening(request), Some(history)) => {
+                    *opening = Opening::build(history, request)?;
+                }
+                (
+                    Response::Ancestry(ancestry),
+                    Request::Update { stored_height } | Request::Ancestry { stored_height },
+                    Some(history),
+                ) => *ancestry = AncestryProof::build(history, *stored_height)?,
+                _ => {}
+            }
+        }
+        Ok(responses)
+    }
+
+    /// Returns whether a client could use `response` as evidence against this tip.
+    fn is_refuting(&self, request: &Request, response: &Response) -> bool {
+        match (request, response) {
+            (Request::Opening(request), Response::Opening(opening)) => {
+                self.check_opening(request, opening).is_err()
+            }
+            (_, Response::Segment { .. }) => self.proof_headers.is_none(),
+            _ => false,
+        }
+    }
+
+    fn check_opening(&self, request: &OpeningRequest, opening: &Opening) -> Result<(), ProofError> {
+        let (consensus, proof) = (self.prover.view().consensus(), self.prover.proof());
+        let tip = proof.tip();
+        let verified = opening.verify(consensus, &tip.header, tip.hash, request)?;
+        verified.check_suffix(proof)?;
+        let mut known_headers = match &self.proof_headers {
+            Some(proof_headers) => proof_headers.clone(),
+            None => KnownHeaders::new(consensus, tip.header, tip.hash)?,
+        };
+        verified
+            .blocks
+            .into_iter()
+            .try_for_each(|(header, hash)| known_headers.insert_header(consensus, header, hash))
+    }
+}
+
+fn verify_proof(prover: &Prover) -> Result<KnownHeaders, ProofError> {
+    let consensus = prover.view().consensus();
+    let proof = superblock_proof::Proof::verify_file(consensus, &prover.proof().encode_file())?;
+    let mut known_headers = KnownHeaders::new(consensus, prover.proof().tip().header, prover.tip().hash)?;
+    for header in proof.headers() {
+        known_headers.insert_header(consensus, header.header, header.hash)?;
+    }
+    Ok(known_headers)
+}

@@ -1,0 +1,197 @@
+//! Chains whose interlink and history tree lead to different blocks.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use superblock_chain::{
+    BlockRecord, BlockTemplate, ChainView, Consensus, Hash, ReadError, Transaction, history::NodePosition,
+};
+
+use super::{
+    context::{BuildContext, Fork},
+    miner::Miner,
+    padded_forks::{PaddingLayout, PaddingPlan},
+};
+
+/// The blocks of `older` up to `last_older_height`, then those of `newer`, with the history tree of
+/// `newer`. Each block keeps the interlink that it has in its own chain.
+struct SewnView {
+    older: Arc<dyn ChainView>,
+    last_older_height: u64,
+    newer: Arc<dyn ChainView>,
+}
+
+impl SewnView {
+    fn select_chain(&self, height: u64) -> &dyn ChainView {
+        if height <= self.last_older_height { &*self.older } else { &*self.newer }
+    }
+}
+
+impl ChainView for SewnView {
+    fn consensus(&self) -> &Consensus {
+        self.newer.consensus()
+    }
+
+    fn tip_height(&self) -> u64 {
+        self.newer.tip_height()
+    }
+
+    fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
+        self.select_chain(height).read_record(height)
+    }
+
+    fn read_history_node(&self, position: NodePosition) -> Result<Hash, ReadError> {
+        self.newer.read_history_node(position)
+    }
+
+    fn read_transactions(&self, height: u64) -> Result<Vec<Transaction>, ReadError> {
+        self.select_chain(height).read_transactions(height)
+    }
+
+    fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
+        self.newer.find_transaction(id)
+    }
+
+    fn read_interlink(&self, height: u64) -> Result<Vec<BlockRecord>, ReadError> {
+        self.select_chain(height).read_interlink(height)
+    }
+}
+
+/// Which commitment of the first block after the seam leads away from the honest chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Seam {
+    /// The history tree has private and pre-mined blocks among the honest ones.
+    History,
+    /// The interlink leads to a light fork, and the history tree to the honest chain.
+    Interlink,
+    /// The interlink and the history tree both have honest blocks after private ones.
+    Both,
+}
+
+/// Appends a light fork with the heights, timestamps and work of the honest blocks up to
+/// `last_height`. It solves its last `tail_length` blocks, and others while more than `reserve`
+/// hashes remain.
+fn copy_honest_headers(
+    context: &mut BuildContext,
+    miner: &mut Miner,
+    last_height: u64,
+    tail_length: u64,
+    reserve: u64,
+) -> Result<(), ReadError> {
+    let last_work = context.honest.read_record(last_height)?.header.work;
+    let tail_height = last_height.saturating_sub(tail_length);
+    let tail_work = last_work - context.honest.read_record(tail_height)?.header.work;
+    for height in miner.tip().height + 1..=last_height {
+        let template = miner.build_template(context.honest.read_record(height)?.header.timestamp);
+        let spare_count = miner.meter.get_remaining_count().saturating_sub(reserve + 2 * tail_work as u64);
+        let probability = spare_count as f64 / (last_work - miner.tip().work) as f64;
+        let is_attempted = height > tail_height || context.random.random::<f64>() < probability;
+        if !(is_attempted && miner.solve_metered(template)) {
+            miner.append_padding(template);
+        }
+    }
+    Ok(())
+}
+
+/// Appends the blocks of `source` up to `last_height` unchanged, whatever their commitments.
+fn sew_blocks(miner: &mut Miner, source: &dyn ChainView, last_height: u64) -> Result<(), ReadError> {
+    for height in miner.tip().height + 1..=last_height {
+        let BlockRecord { header, payload_root, content_hash, .. } = source.read_record(height)?;
+        let interlink_root = source.read_sealed_header(height)?.interlink_root;
+        let template = BlockTemplate { header, payload_root, content_hash, interlink_root };
+        miner.chain.append_unchecked(&template, Vec::new());
+    }
+    Ok(())
+}
+
+/// Appends private blocks, then blocks of a discarded fork, then honest blocks up to `last_height`.
+fn sew_three_chains(
+    context: &mut BuildContext,
+    miner: &mut Miner,
+    last_height: u64,
+    reserve: u64,
+) -> Result<(), ReadError> {
+    let fork_height = miner.tip().height;
+    let run_length = ((last_height - fork_height) / 16).max(1);
+    let [private_height, premined_height] =
+        [1, 2].map(|count| last_height.min(fork_height + count * run_length));
+    copy_honest_headers(context, miner, premined_height, 0, reserve)?;
+    let premined = miner.switch_chain(context.honest.clone(), fork_height)?;
+    copy_honest_headers(context, miner, private_height, 0, reserve)?;
+    sew_blocks(miner, &premined, premined_height)?;
+    sew_blocks(miner, &*context.honest, last_height)
+}
+
+/// Builds the two chains of `seam` up to `seam_height`, then lets `mine_tip` continue on both.
+fn build_sewn_fork(
+    context: &mut BuildContext,
+    seam: Seam,
+    seam_height: u64,
+    mine_tip: impl FnOnce(&BuildContext, Miner) -> Fork,
+) -> Result<Fork, ReadError> {
+    let mut miner = context.start_miner()?;
+    let honest = context.honest.clone();
+    let tip_work = context.honest_tip.work - honest.read_record(seam_height)?.header.work;
+    let reserve =
+        (tip_work as f64 * context.get_hash_ratio()) as u64 + 8 * miner.compute_next_difficulty() as u64;
+    if seam == Seam::Interlink {
+        copy_honest_headers(context, &mut miner, seam_height, context.get_contiguous_length(), reserve)?;
+    } else {
+        sew_three_chains(context, &mut miner, seam_height, reserve)?;
+    }
+    let sewn: Arc<dyn ChainView> = Arc::new(miner.switch_chain(honest.clone(), seam_height)?);
+    let (linked, history) = match seam {
+        Seam::History => (honest, sewn),
+        Seam::Interlink => (sewn, honest),
+        Seam::Both => (sewn.clone(), sewn),
+    };
+    let base = SewnView { older: linked, last_older_height: u64::MAX, newer: history.clone() };
+    miner.switch_chain(Arc::new(base), seam_height)?;
+    // The blocks after the seam can use only the hashes since the honest block there.
+    miner.meter.spent_count = miner.meter.spent_count.max(miner.meter.budget.saturating_sub(reserve));
+    let fork = mine_tip(context, miner);
+    let history = SewnView { older: history, last_older_height: seam_height, newer: fork.chain.clone() };
+    Ok(Fork { history: Some(Arc::new(history)), ..fork })
+}
+
+/// Builds `seam` just deep enough that the budget pays for a proof without visible padding.
+fn build_recent_fork(context: &mut BuildContext, seam: Seam, is_leader: bool) -> Result<Fork, ReadError> {
+    let recent_depth = (2.0 * context.get_contiguous_length() as f64 / context.get_hash_ratio()) as u64;
+    let depth = context.honest_tip.height - context.fork_point.height;
+    let seam_height = context.honest_tip.height - recent_depth.min(depth / 2);
+    let claimed_work =
+        if is_leader { context.compute_higher_claim(0.0) } else { context.honest_tip.work.saturating_sub(1) };
+    build_sewn_fork(context, seam, seam_height, |context, miner| {
+        PaddingPlan::new(claimed_work, PaddingLayout::Late).mine_fork(context, miner)
+    })
+}
+
+pub(super) fn build_hidden_fork_point(context: &mut BuildContext) -> Result<Fork, ReadError> {
+    let seam = context.choose_variant("seam", &[Seam::History, Seam::Interlink]);
+    let is_leader = context.choose_variant("is_leader", &[true, false]);
+    build_recent_fork(context, seam, is_leader)
+}
+
+pub(super) fn build_chain_sewing(context: &mut BuildContext) -> Result<Fork, ReadError> {
+    let seam = context.choose_variant("seam", &[Seam::History, Seam::Both, Seam::Interlink, Seam::Interlink]);
+    if seam != Seam::Interlink {
+        return build_recent_fork(context, seam, true);
+    }
+    // Only blocks of the suffix commit to the honest history, so every sample passes.
+    let suffix_length = context.consensus().suffix_length();
+    let block_count =
+        context.choose_variant("sewn_block_count", &[1, suffix_length.div_ceil(2), suffix_length]);
+    context.set_fork_depth(context.options.fork_depth.max(2 * suffix_length))?;
+    let seam_height =
+        (context.honest_tip.height + 1).saturating_sub(block_count).max(context.fork_point.height);
+    build_sewn_fork(context, seam, seam_height, |context, mut miner| {
+        for height in seam_height + 1..=context.honest_tip.height + 1 {
+            let honest_timestamp = context.honest.read_record(height).map(|record| record.header.timestamp);
+            let template = miner.build_template(honest_timestamp.unwrap_or(miner.tip().timestamp + 1));
+            if !miner.solve_metered(template) {
+                miner.solve_waived(template);
+            }
+        }
+        miner.into()
+    })
+}

@@ -1,0 +1,97 @@
+//! The names of the hostile strategies.
+
+use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString, VariantArray, VariantNames};
+
+/// What a hostile node does. `docs/adversaries.md` lists the seeded variants of each strategy.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    Display,
+    EnumString,
+    VariantArray,
+    VariantNames,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case", parse_err_ty = ParseStrategyError, parse_err_fn = ParseStrategyError::new)]
+pub enum Strategy {
+    /// A valid fork, mined with the hash share.
+    PrivateFork,
+    /// A valid, lighter fork whose superblocks beat the honest best argument.
+    SuperblockFork,
+    /// A higher claim, padded with blocks that have no proof of work.
+    InflatedWork,
+    /// [`Self::InflatedWork`] with as many superblocks as the claim implies.
+    InflatedSuperblocks,
+    /// More blocks than the honest chain, at a lower difficulty, with future timestamps.
+    EasyFork,
+    /// A higher claim that rests on a few very hard blocks.
+    DifficultyRaising,
+    /// [`Self::PrivateFork`] against a history from [`super::build_suppression_filter`].
+    Suppression,
+    /// Blocks of different chains in one history or interlink.
+    ChainSewing,
+    /// A recent fork whose history or interlink diverges much earlier.
+    HiddenForkPoint,
+    /// A padded claim just below the honest work.
+    NearClaim,
+    /// A valid fork with 85% to 99% of the honest work after the fork point.
+    CloseRace,
+    /// An earlier state of the honest chain.
+    Stale,
+    /// The honest tip, followed by wrong or late responses.
+    Impostor,
+    /// A higher claim, followed by late responses or none.
+    Stall,
+    /// Malformed, oversized or endless responses, and large proofs of cheap chains.
+    Garbage,
+    /// Another strategy for each hostile node; see [`Self::resolve`].
+    Mixed,
+}
+
+/// A string names no [`Strategy`].
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("unknown strategy {0:?}, expected one of: {names}", names = <Strategy as VariantNames>::VARIANTS.join(", "))]
+pub struct ParseStrategyError(String);
+
+impl ParseStrategyError {
+    fn new(text: &str) -> Self {
+        Self(text.to_owned())
+    }
+}
+
+impl Strategy {
+    /// Every strategy, [`Self::Mixed`] last.
+    pub const ALL: &[Self] = <Self as VariantArray>::VARIANTS;
+
+    /// The strategies of [`Self::Mixed`], ordered so that any seven consecutive ones are diverse.
+    /// It omits `close-race`, which may cause a refusal, and `suppression`, which needs its own history.
+    const MIXED: [Self; 13] = [
+        Self::SuperblockFork,
+        Self::InflatedWork,
+        Self::Impostor,
+        Self::NearClaim,
+        Self::ChainSewing,
+        Self::Stall,
+        Self::Garbage,
+        Self::PrivateFork,
+        Self::InflatedSuperblocks,
+        Self::Stale,
+        Self::HiddenForkPoint,
+        Self::EasyFork,
+        Self::DifficultyRaising,
+    ];
+
+    /// Returns the strategy of the hostile node with `hostile_index`, which is never [`Self::Mixed`].
+    pub fn resolve(self, hostile_index: usize) -> Self {
+        if self == Self::Mixed { Self::MIXED[hostile_index % Self::MIXED.len()] } else { self }
+    }
+}
