@@ -1,0 +1,153 @@
+//! The prover against the definition of a proof, and merged proofs against fresh ones.
+
+use std::collections::BTreeSet;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use superblock_chain::{ChainView, MemoryChain};
+use superblock_proof::{HeaderPool, MAXIMUM_ARGUMENT_HEADERS, Proof, ProofWalk, compute_score};
+
+use crate::fixture::{append_levels, build_proof, build_prover, create_chain, extend_chain, fork_chain};
+
+/// Scans the whole chain: genesis, the last k blocks, and at each level the last 2m superblocks
+/// of the rest, extended back to the m-th last of the level above and capped at 3m.
+fn select_heights_naively(chain: &MemoryChain) -> Vec<u64> {
+    let consensus = chain.consensus();
+    let m = consensus.parameters().m as usize;
+    let stable_height = chain.tip_height().saturating_sub(consensus.parameters().k.into());
+    let get_level = |height| consensus.compute_level(&chain.read_record(height).unwrap().hash);
+    let mut heights: BTreeSet<u64> = (stable_height + 1..=chain.tip_height()).chain([0]).collect();
+    let mut superblocks: Vec<u64> = (1..=stable_height).rev().collect();
+    for level in 0..=128 {
+        let higher: Vec<u64> =
+            superblocks.iter().copied().filter(|height| get_level(*height) > level).collect();
+        let start_height = higher.get(m - 1).copied().unwrap_or(0);
+        let extended_count = superblocks.iter().filter(|height| **height >= start_height).count();
+        heights.extend(superblocks.iter().take(extended_count.clamp(2 * m, 3 * m)));
+        superblocks = higher;
+    }
+    heights.into_iter().collect()
+}
+
+fn check_prover(chain: &MemoryChain) {
+    let prover = build_prover(chain);
+    let proof = prover.proof();
+    let expected = select_heights_naively(chain).into_iter().map(|height| chain.read_record(height).unwrap());
+    assert_eq!(
+        proof.headers().iter().map(|header| (header.header, header.hash)).collect::<Vec<_>>(),
+        expected.map(|record| (record.header, record.hash)).collect::<Vec<_>>()
+    );
+    assert_eq!(Proof::verify_file(chain.consensus(), &proof.encode_file()).as_ref(), Ok(proof));
+    assert_eq!(prover.sealed_tip().compute_hash(), prover.tip().hash);
+    let stable_height = chain.consensus().get_stable_height(chain.tip_height());
+    assert_eq!(proof.get_stable_header(chain.consensus()).header.height, stable_height);
+}
+
+#[test]
+fn every_short_chain_has_the_defined_proof() {
+    for (m, k) in [(1, 1), (2, 5), (15, 24)] {
+        let mut chain = create_chain(m, k);
+        for seed in 0..300 {
+            check_prover(&chain);
+            chain = extend_chain(chain, 1, seed);
+        }
+    }
+}
+
+#[test]
+fn suppressed_and_stuffed_chains_have_the_defined_proof() {
+    let mut chain = extend_chain(create_chain(3, 4), 300, 0);
+    for (count, levels) in [(200, 0..=1), (30, 6..=128), (100, 0..=2), (40, 4..=4), (20, 0..=128)] {
+        for _ in 0..10 {
+            chain = append_levels(chain, count / 10, |level| levels.contains(&level));
+            check_prover(&chain);
+        }
+    }
+}
+
+/// Updates `stored` to the tip of `chain` and returns the number of extra requests.
+fn merge_update(stored: &Proof, chain: &MemoryChain, after_height: u64) -> usize {
+    let (consensus, prover) = (chain.consensus(), build_prover(chain));
+    let mut pool = HeaderPool::default();
+    pool.insert_headers(stored.headers());
+    let mut walk = ProofWalk::new(consensus, prover.tip().hash);
+    let mut indexes = prover.find_header_range(after_height, u64::MAX, usize::MAX);
+    for request_count in 0..200 {
+        let headers = prover.slice_segment(indexes).decode(consensus).unwrap();
+        walk.accept_headers(consensus, walk.headers().len(), &headers).unwrap();
+        walk.extend_from_pool(consensus, &pool).unwrap();
+        if walk.is_complete() {
+            assert_eq!(walk.to_proof().as_ref(), Ok(prover.proof()));
+            return request_count;
+        }
+        let before_height = walk.headers().last().map_or(u64::MAX, |oldest| oldest.header.height);
+        indexes = prover.find_header_range(0, before_height, 3);
+        assert!((1..=3).contains(&indexes.len()));
+    }
+    panic!("the walk did not reach genesis");
+}
+
+#[test]
+fn proofs_match_and_merge_across_random_extensions_and_reorgs() {
+    for seed in 0..30 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut chain = create_chain(rng.random_range(1..=8), rng.random_range(1..=8));
+        for _ in 0..25 {
+            let stored = build_proof(&chain);
+            let [depth, block_count] = [8, 10].map(|maximum_bits| {
+                let bits = rng.random_range(0..maximum_bits);
+                rng.random_range(0..1 << bits)
+            });
+            let fork_height = chain.tip_height().saturating_sub(depth);
+            chain = extend_chain(fork_chain(&chain, fork_height), block_count, rng.random());
+            check_prover(&chain);
+            let stable_height = stored.get_stable_header(chain.consensus()).header.height;
+            let request_count = merge_update(&stored, &chain, stable_height);
+            if fork_height >= stable_height && block_count >= depth {
+                assert_eq!(request_count, 0, "the compression is not online with seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_pool_keeps_the_copy_that_shows_more_of_its_interlink() {
+    let chain = extend_chain(create_chain(2, 3), 200, 0);
+    let (older, newer) = (build_proof(&chain), build_proof(&extend_chain(chain.clone(), 30, 1)));
+    for proofs in [[&older, &newer], [&newer, &older]] {
+        let mut pool = HeaderPool::default();
+        proofs.iter().for_each(|proof| pool.insert_headers(proof.headers()));
+        let mut walk = ProofWalk::new(chain.consensus(), older.tip().hash);
+        walk.extend_from_pool(chain.consensus(), &pool).unwrap();
+        assert_eq!(walk.to_proof().as_ref(), Ok(&older));
+    }
+}
+
+#[test]
+fn overlapping_segments_are_accepted_once() {
+    let chain = extend_chain(create_chain(2, 3), 200, 0);
+    let proof = build_proof(&chain);
+    let headers = proof.headers();
+    let mut walk = ProofWalk::new(chain.consensus(), proof.tip().hash);
+    walk.accept_headers(chain.consensus(), 0, &headers[10..]).unwrap();
+    assert!(walk.accept_headers(chain.consensus(), 1, &headers[10..]).is_err());
+    walk.accept_headers(chain.consensus(), 2, &headers[1..headers.len() - 2]).unwrap();
+    assert_eq!(walk.to_proof(), Ok(proof));
+}
+
+#[test]
+fn an_argument_has_the_score_of_the_proof() {
+    let chain = extend_chain(create_chain(15, 12), 5000, 0);
+    let (consensus, prover) = (chain.consensus(), build_prover(&chain));
+    for after_height in (0..5000).step_by(97).chain(4950..=5001) {
+        let argument = prover.build_argument(after_height).decode(consensus).unwrap();
+        assert!(argument.len() <= MAXIMUM_ARGUMENT_HEADERS);
+        for header in &argument {
+            assert!(header.header.height > after_height);
+            assert_eq!(header.hash, chain.read_record(header.header.height).unwrap().hash);
+        }
+        let expected_score = compute_score(consensus, prover.proof().get_headers_after(after_height), 0);
+        if expected_score.count <= MAXIMUM_ARGUMENT_HEADERS {
+            assert_eq!(compute_score(consensus, &argument, 0), expected_score);
+        }
+    }
+}
