@@ -1,10 +1,4 @@
 //! The `superblock` command.
-#![allow(
-    dead_code,
-    unreachable_code,
-    unused_variables,
-    reason = "the subcommands that use these items are not written yet"
-)]
 
 mod commands;
 mod output;

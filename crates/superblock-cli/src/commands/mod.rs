@@ -4,14 +4,22 @@
 //! example form its `--help`, and `fn run(Arguments, Output) -> anyhow::Result<ExitStatus>`.
 //! Duration flags use `value_parser = humantime::parse_duration`.
 
+mod devnet;
+mod generate;
+
 use crate::output::{ExitStatus, Output};
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    Devnet(devnet::Arguments),
+    Generate(generate::Arguments),
+}
 
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        let _ = output;
-        match self {}
+        match self {
+            Self::Devnet(arguments) => devnet::run(arguments, output),
+            Self::Generate(arguments) => generate::run(arguments, output),
+        }
     }
 }

@@ -1,0 +1,281 @@
+//! One node process of a devnet.
+
+use std::{
+    fmt,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+use superblock_chain::BlockReference;
+use superblock_store::share_history;
+use superblock_wire::{KeyPair, PeerAddress};
+
+use super::{ReservedPort, process_group::ProcessGroup};
+use crate::interrupt::Interrupt;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time that a node gets between SIGTERM and SIGKILL.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The number of log lines quoted in an error.
+const QUOTED_LINE_COUNT: usize = 5;
+
+/// Whether a node follows the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// A `superblock node` process.
+    Honest,
+    /// A `superblock hostile-node` process.
+    Hostile,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The reply to `GET /v1/status`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct NodeStatus {
+    /// Whether the node vouches for its tip.
+    pub ready: bool,
+    /// The node's tip.
+    pub tip: BlockReference,
+}
+
+/// A node whose key, addresses and files persist across restarts. Dropping it kills its process.
+#[derive(Debug)]
+pub struct DevnetNode {
+    /// Whether the node follows the protocol.
+    pub role: Role,
+    /// The executable and its arguments without `peers`. A change applies at the next start.
+    pub arguments: Vec<String>,
+    /// The node's `--peer` values, which may be proxies. A change applies at the next start.
+    pub peers: Vec<PeerAddress>,
+    directory: PathBuf,
+    peer_address: PeerAddress,
+    ports: [ReservedPort; 2],
+    process: Option<Child>,
+    process_group: Arc<ProcessGroup>,
+}
+
+impl DevnetNode {
+    /// Creates `directory` and its key if they are missing, reserves two ports, and appends the
+    /// flags for the key and the ports to `arguments`.
+    pub(super) fn prepare(
+        role: Role,
+        mut arguments: Vec<String>,
+        directory: PathBuf,
+        process_group: Arc<ProcessGroup>,
+    ) -> anyhow::Result<Self> {
+        fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        let key_path = directory.join("node.key");
+        let key = KeyPair::load_or_generate(&key_path)?.public_key();
+        let reserve_port = || ReservedPort::reserve().context("cannot reserve a loopback port");
+        let ports = [reserve_port()?, reserve_port()?];
+        arguments.extend(["--key-file".to_owned(), key_path.display().to_string()]);
+        for (flag, port) in ["--listen", "--http"].into_iter().zip(&ports) {
+            arguments.extend([flag.to_owned(), port.address().to_string()]);
+        }
+        let peer_address = PeerAddress::new(key, ports[0].address());
+        Ok(Self {
+            role,
+            arguments,
+            peers: Vec::new(),
+            directory,
+            peer_address,
+            ports,
+            process: None,
+            process_group,
+        })
+    }
+
+    /// Returns the key and address that the node listens on.
+    pub fn peer_address(&self) -> &PeerAddress {
+        &self.peer_address
+    }
+
+    /// Returns the base URL of the node's HTTP API.
+    pub fn get_http_url(&self) -> String {
+        format!("http://{}", self.ports[1].address())
+    }
+
+    /// Returns the data directory. A hostile node leaves its own empty.
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.directory.join("data")
+    }
+
+    /// Returns the file to which every run of the node appends its standard output and error.
+    pub fn get_log_path(&self) -> PathBuf {
+        self.directory.join("node.log")
+    }
+
+    /// Returns the process id, unless the node is known to have exited.
+    pub fn get_pid(&self) -> Option<u32> {
+        self.process.as_ref().map(Child::id)
+    }
+
+    /// Returns the complete command line.
+    pub fn build_command(&self) -> Vec<String> {
+        let peer_arguments = self.peers.iter().flat_map(|peer| ["--peer".to_owned(), peer.to_string()]);
+        self.arguments.iter().cloned().chain(peer_arguments).collect()
+    }
+
+    /// Starts the process without waiting until it is ready.
+    pub fn start(&mut self) -> anyhow::Result<()> {
+        self.check_stopped()?;
+        let log_path = self.get_log_path();
+        let log_file = File::options()
+            .create(true)
+            .append(true)
+            .open(&log_path)
+            .with_context(|| format!("cannot open {}", log_path.display()))?;
+        let words = self.build_command();
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]).stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
+        let process = self.process_group.spawn_member(&mut command);
+        self.process = Some(process.with_context(|| format!("cannot start {}", words[0]))?);
+        Ok(())
+    }
+
+    /// Returns the exit status if the process has exited since the last call.
+    pub fn poll_exit(&mut self) -> io::Result<Option<ExitStatus>> {
+        let status = self.process.as_mut().map(Child::try_wait).transpose()?.flatten();
+        self.process.take_if(|_| status.is_some());
+        Ok(status)
+    }
+
+    /// Sends SIGKILL and waits for the exit. Does nothing if the node is not running.
+    pub fn kill(&mut self) -> io::Result<()> {
+        self.send_signal(Signal::KILL)?;
+        self.process.take().map(|mut process| process.wait()).transpose().map(drop)
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause(&self) -> io::Result<()> {
+        self.send_signal(Signal::STOP)
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&self) -> io::Result<()> {
+        self.send_signal(Signal::CONT)
+    }
+
+    /// Sends SIGTERM to all `nodes`, waits for their exits, and kills those that exceed the timeout.
+    pub fn terminate_all(nodes: &mut [Self]) -> io::Result<()> {
+        nodes.iter().try_for_each(|node| node.send_signal(Signal::TERM).and_then(|()| node.resume()))?;
+        let deadline = Instant::now() + TERMINATION_TIMEOUT;
+        for node in nodes {
+            while node.poll_exit()?.is_none() && node.process.is_some() && Instant::now() < deadline {
+                thread::sleep(POLL_INTERVAL);
+            }
+            node.kill()?;
+        }
+        Ok(())
+    }
+
+    /// The process id cannot have been reused, because `process` is cleared when it is reaped.
+    fn send_signal(&self, signal: Signal) -> io::Result<()> {
+        self.process.as_ref().map_or(Ok(()), |process| Ok(kill_process(Pid::from_child(process), signal)?))
+    }
+
+    fn check_stopped(&mut self) -> anyhow::Result<()> {
+        self.poll_exit()?;
+        ensure!(self.process.is_none(), "the node in {} is running", self.directory.display());
+        Ok(())
+    }
+
+    /// Removes the data directory of this stopped node. The key remains.
+    pub fn erase_disk(&mut self) -> anyhow::Result<()> {
+        self.check_stopped()?;
+        remove_directory(&self.get_data_directory())
+    }
+
+    /// Copies the node's chain to the new directory `backup_directory`. The node may be running.
+    pub fn back_up_disk(&self, backup_directory: &Path) -> anyhow::Result<()> {
+        Ok(share_history(self.get_data_directory(), backup_directory)?)
+    }
+
+    /// Replaces the chain of this stopped node with that of a backup or a history.
+    pub fn restore_disk(&mut self, backup_directory: &Path) -> anyhow::Result<()> {
+        self.erase_disk()?;
+        Ok(share_history(backup_directory, self.get_data_directory())?)
+    }
+
+    /// Returns the body of a successful `GET` of `path`, such as `/v1/proof`.
+    pub fn fetch_body(&self, path: &str) -> anyhow::Result<Vec<u8>> {
+        let url = self.get_http_url() + path;
+        let request = ureq::get(&url).config().proxy(None).timeout_global(Some(HTTP_TIMEOUT)).build();
+        request
+            .call()
+            .and_then(|response| response.into_body().read_to_vec())
+            .with_context(|| format!("GET {url}"))
+    }
+
+    /// Queries the node's readiness and tip.
+    pub fn fetch_status(&self) -> anyhow::Result<NodeStatus> {
+        Ok(serde_json::from_slice(&self.fetch_body("/v1/status")?)?)
+    }
+
+    /// Polls until the node is ready and its status satisfies `condition`.
+    ///
+    /// # Errors
+    /// Fails, quoting the end of the log, if the process exits or `timeout` passes.
+    pub fn wait_until(
+        &mut self,
+        condition: impl Fn(&NodeStatus) -> bool,
+        timeout: Duration,
+        interrupt: &Interrupt,
+    ) -> anyhow::Result<NodeStatus> {
+        let start = Instant::now();
+        loop {
+            interrupt.check()?;
+            if let Some(exit_status) = self.poll_exit()? {
+                bail!("a node ended with {exit_status}; {}", self.quote_log());
+            }
+            match self.fetch_status() {
+                Ok(status) if status.ready && condition(&status) => return Ok(status),
+                result if start.elapsed() > timeout => {
+                    let status =
+                        result.map_or_else(|error| format!("{error:#}"), |status| format!("{status:?}"));
+                    bail!(
+                        "timeout after {timeout:?} while a node's status is {status}; {}",
+                        self.quote_log()
+                    );
+                }
+                _ => thread::sleep(POLL_INTERVAL),
+            }
+        }
+    }
+
+    fn quote_log(&self) -> String {
+        let log = fs::read_to_string(self.get_log_path()).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let last_lines = lines[lines.len().saturating_sub(QUOTED_LINE_COUNT)..].join("\n");
+        format!("{} ends with:\n{last_lines}", self.get_log_path().display())
+    }
+}
+
+impl Drop for DevnetNode {
+    fn drop(&mut self) {
+        let _ = self.kill();
+    }
+}
+
+/// Removes `directory` recursively if it exists.
+pub(super) fn remove_directory(directory: &Path) -> anyhow::Result<()> {
+    if directory.exists() {
+        fs::remove_dir_all(directory).with_context(|| format!("cannot remove {}", directory.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,36 @@
+//! Cooperative cancellation of long operations.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+/// A flag that long operations poll, so that they can clean up. The default is never set.
+#[derive(Clone, Debug, Default)]
+pub struct Interrupt(Arc<AtomicBool>);
+
+/// An operation stopped because its [`Interrupt`] was set.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("interrupted by SIGINT or SIGTERM")]
+pub struct Interrupted;
+
+impl Interrupt {
+    /// Returns a flag that SIGINT and SIGTERM set. They no longer terminate this process.
+    pub fn register_signals() -> io::Result<Self> {
+        let interrupt = Self::default();
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, interrupt.0.clone())?;
+        }
+        Ok(interrupt)
+    }
+
+    /// Fails once the flag is set.
+    pub fn check(&self) -> Result<(), Interrupted> {
+        if self.0.load(Ordering::Relaxed) { Err(Interrupted) } else { Ok(()) }
+    }
+}
