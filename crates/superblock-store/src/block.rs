@@ -1,7 +1,7 @@
 //! The unit of a commit.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use superblock_chain::{BlockRecord, ConnectedBlock, Transaction};
+use superblock_chain::{BlockRecord, ConnectedBlock, Consensus, Transaction};
 
 /// The memory of a block's record, history nodes and index entry, rounded.
 const BLOCK_OVERHEAD_BYTES: usize = 256;
@@ -18,6 +18,11 @@ pub struct Block {
 }
 
 impl Block {
+    pub(crate) fn from_genesis(consensus: &Consensus) -> Self {
+        let connected = ConnectedBlock { record: *consensus.genesis(), inner_nodes: Default::default() };
+        Self { connected, transactions: Vec::new() }
+    }
+
     pub(crate) fn height(&self) -> u64 {
         self.connected.record.header.height
     }

@@ -3,10 +3,11 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
+    ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use bytes::Bytes;
 use memmap2::Mmap;
 
 use crate::StoreError;
@@ -21,7 +22,7 @@ pub(crate) trait Directory: Send + Sync {
     fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>, StoreError>;
     /// Maps an immutable file, which stays readable after its removal. Returns `None` if the file
     /// does not exist.
-    fn map_file(&self, name: &str) -> Result<Option<Bytes>, StoreError>;
+    fn map_file(&self, name: &str) -> Result<Option<Arc<dyn MappedFile>>, StoreError>;
     /// Fails if the file exists, so that no write can pass through a hard link.
     fn create_file(&self, name: &str) -> Result<Box<dyn AppendFile>, StoreError>;
     fn rename_file(&self, name: &str, new_name: &str) -> Result<(), StoreError>;
@@ -33,6 +34,30 @@ pub(crate) trait Directory: Send + Sync {
 pub(crate) trait AppendFile: Send {
     fn append(&mut self, bytes: &[u8]) -> Result<(), StoreError>;
     fn flush(&mut self) -> Result<(), StoreError>;
+}
+
+/// The content of an immutable file.
+pub(crate) trait MappedFile: AsRef<[u8]> + Send + Sync {
+    /// Starts to read `offsets`, which lie within the file, in the background.
+    fn prefetch_bytes(&self, _offsets: Range<usize>) {}
+}
+
+impl MappedFile for Vec<u8> {}
+
+impl MappedFile for Mmap {
+    #[cfg(unix)]
+    fn prefetch_bytes(&self, offsets: Range<usize>) {
+        // Linux limits one request to the device's read-ahead window, by default 128 KiB.
+        const REQUEST_LENGTH: usize = 128 * 1024;
+        for offset in offsets.clone().step_by(REQUEST_LENGTH) {
+            // A failed hint only costs time.
+            let _ = self.advise_range(
+                memmap2::Advice::WillNeed,
+                offset,
+                REQUEST_LENGTH.min(offsets.end - offset),
+            );
+        }
+    }
 }
 
 /// Returns a function that adds `operation` and `path` to an I/O error.
@@ -117,7 +142,7 @@ impl Directory for SystemDirectory {
     }
 
     #[expect(unsafe_code, reason = "memory mapping has no safe interface")]
-    fn map_file(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+    fn map_file(&self, name: &str) -> Result<Option<Arc<dyn MappedFile>>, StoreError> {
         let path = self.path.join(name);
         let result = File::open(&path).and_then(|file| {
             // SAFETY: no store writes to or truncates a segment after sealing it.
@@ -125,7 +150,7 @@ impl Directory for SystemDirectory {
             // Read-ahead would multiply the I/O of an audit, whose reads are scattered.
             #[cfg(unix)]
             mapping.advise(memmap2::Advice::Random)?;
-            Ok(Bytes::from_owner(mapping))
+            Ok(Arc::new(mapping) as _)
         });
         ignore_not_found(result).map_err(add_context("map", &path))
     }

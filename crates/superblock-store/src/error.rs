@@ -13,16 +13,8 @@ use crate::FORMAT_VERSION;
 pub enum StoreError {
     #[error("data directory {directory} is in use by another process")]
     InUse { directory: PathBuf },
-    #[error(
-        "data directory {directory} belongs to network {name:?} with genesis block {genesis_hash:.16}, expected network {expected_name:?} with genesis block {expected_genesis_hash:.16}"
-    )]
-    OtherNetwork {
-        directory: PathBuf,
-        name: Box<str>,
-        genesis_hash: Hash,
-        expected_name: Box<str>,
-        expected_genesis_hash: Hash,
-    },
+    #[error("data directory {directory} belongs to {network}, expected {expected_network}")]
+    OtherNetwork { directory: PathBuf, network: String, expected_network: String },
     #[error(
         "{path} has format version {version}, but this release reads versions up to {FORMAT_VERSION}: upgrade superblock"
     )]

@@ -33,8 +33,11 @@ mod maintenance;
 mod sealer;
 mod segment;
 mod share;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 mod store;
 mod tail;
+mod verify;
 mod view;
 
 pub use block::Block;
@@ -42,6 +45,7 @@ pub use branch::Branch;
 pub use error::StoreError;
 pub use share::share_history;
 pub use store::{Limits, Store};
+pub use verify::{Defect, Verification};
 pub use view::StoreView;
 
 /// The version of the files that this release writes, and the newest that it reads.

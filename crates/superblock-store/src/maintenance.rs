@@ -4,7 +4,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use superblock_chain::{ChainState, CompactHeader, Transaction, payload};
+use superblock_chain::{CompactHeader, Transaction, payload};
 
 use crate::{Block, Limits, Store, StoreError, StoreView, log::Log, sealer::Sealer, segment::Segment};
 
@@ -32,14 +32,12 @@ impl Store {
         let view = self.view();
         let segment = view.find_segment(height).ok_or(StoreError::NotSealed { height })?;
         let descriptor = segment.descriptor;
-        let genesis_view = StoreView::from_genesis(&view.consensus);
-        let (genesis_block, mut state) = match descriptor.first_height.checked_sub(1) {
-            None => (Some(genesis_view.read_block(0)?), ChainState::load(&genesis_view, 0)?),
-            Some(parent_height) => (None, ChainState::load(&*view, parent_height)?),
-        };
+        let mut state = view.load_parent_state(descriptor.first_height)?;
         let block_count = descriptor.end_height - descriptor.first_height.max(1);
         let mut sealer = Sealer::new(&self.context);
-        genesis_block.iter().try_for_each(|block| sealer.append_block(block))?;
+        if descriptor.first_height == 0 {
+            sealer.append_block(&Block::from_genesis(&view.consensus))?;
+        }
         for (header, transactions) in blocks.into_iter().take(block_count as usize) {
             payload::check_payload(&transactions, header.payload_root)?;
             sealer.append_block(&Block { connected: state.connect_header(&header, None)?, transactions })?;
@@ -65,6 +63,7 @@ impl Store {
             return Ok(false);
         };
         let mut sealer = Sealer::new(&self.context);
+        view.prefetch_blocks(heights.clone());
         for height in heights {
             sealer.append_block(&view.read_block(height)?)?;
         }

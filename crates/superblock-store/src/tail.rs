@@ -1,5 +1,7 @@
 //! The unsealed blocks in memory. The collections are persistent, so a clone costs O(1).
 
+use std::ops::Range;
+
 use rpds::{HashTrieMapSync, VectorSync};
 use superblock_chain::{Hash, Transaction};
 
@@ -27,6 +29,10 @@ impl Tail {
     /// Returns the height after the last block.
     pub(crate) fn end_height(&self) -> u64 {
         self.first_height + self.blocks.len() as u64
+    }
+
+    pub(crate) fn heights(&self) -> Range<u64> {
+        self.first_height..self.end_height()
     }
 
     pub(crate) fn get_block(&self, height: u64) -> Option<&Block> {

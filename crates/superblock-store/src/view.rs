@@ -3,7 +3,7 @@
 use std::{fmt, ops::Range, path::Path, sync::Arc};
 
 use superblock_chain::{
-    BlockRecord, ChainView, ConnectedBlock, Consensus, Hash, ReadError, Transaction, history::NodePosition,
+    BlockRecord, ChainState, ChainView, Consensus, Hash, ReadError, Transaction, history::NodePosition,
 };
 
 use crate::{
@@ -60,8 +60,7 @@ impl StoreView {
 
     pub(crate) fn from_genesis(consensus: &Consensus) -> Self {
         let mut view = Self::from_segments(Arc::new(consensus.clone()), Vec::new());
-        let connected = ConnectedBlock { record: *consensus.genesis(), inner_nodes: Default::default() };
-        view.tail.push_block(Block { connected, transactions: Vec::new() });
+        view.tail.push_block(Block::from_genesis(consensus));
         view
     }
 
@@ -70,13 +69,14 @@ impl StoreView {
         if self.consensus.genesis() == expected.genesis() {
             return Ok(());
         }
-        Err(StoreError::OtherNetwork {
-            directory: directory.to_owned(),
-            name: self.consensus.parameters().name.as_str().into(),
-            genesis_hash: self.consensus.genesis().hash,
-            expected_name: expected.parameters().name.as_str().into(),
-            expected_genesis_hash: expected.genesis().hash,
-        })
+        let [network, expected_network] = [&self.consensus, expected].map(|consensus| {
+            format!(
+                "network {:?} with genesis block {:.16}",
+                consensus.parameters().name,
+                consensus.genesis().hash
+            )
+        });
+        Err(StoreError::OtherNetwork { directory: directory.to_owned(), network, expected_network })
     }
 
     /// Returns the height of the block with `hash`, if it is on this chain.
@@ -92,6 +92,20 @@ impl StoreView {
         match self.locate_height(height)? {
             Location::Tail(block) => Ok(block.clone()),
             Location::Segment(segment) => segment.read_block(height),
+        }
+    }
+
+    /// Starts to read the blocks at `heights` into the page cache. Mappings have no read-ahead, so
+    /// call this before reading a long run that may be cold.
+    pub fn prefetch_blocks(&self, heights: Range<u64>) {
+        self.segments.iter().for_each(|segment| segment.prefetch_blocks(&heights));
+    }
+
+    /// Returns the state before the block at `height`; for genesis, the state after it.
+    pub(crate) fn load_parent_state(&self, height: u64) -> Result<ChainState, ReadError> {
+        match height.checked_sub(1) {
+            Some(parent_height) => ChainState::load(self, parent_height),
+            None => Ok(ChainState::new((*self.consensus).clone())),
         }
     }
 

@@ -62,7 +62,9 @@ impl Descriptor {
 }
 
 pub(crate) fn is_segment_file(name: &str) -> bool {
-    name.ends_with(FILE_EXTENSION)
+    name.strip_suffix(FILE_EXTENSION).and_then(|stem| stem.split_once('-')).is_some_and(|(height, id)| {
+        height.parse::<u64>().is_ok() && id.len() == 16 && u64::from_str_radix(id, 16).is_ok()
+    })
 }
 
 /// Returns the size of an entry of `length` bytes with its checksum.

@@ -4,11 +4,13 @@
 //! header, each block's record followed by the history nodes that it completes, the payloads, the
 //! block index and the transaction index. The section offsets are in the log's [`Descriptor`].
 
+mod check;
 mod index;
 mod layout;
 mod writer;
 
-use bytes::Bytes;
+use std::{ops::Range, sync::Arc};
+
 use superblock_chain::{BlockRecord, ConnectedBlock, Hash, ReadError, Transaction};
 
 pub(crate) use self::{
@@ -20,26 +22,53 @@ use self::{
     index::{BUCKET_LENGTH, IndexLocation},
     layout::{CHECKSUM_LENGTH, NODE_LENGTH, RECORD_LENGTH, StoredRecord},
 };
-use crate::{Block, StoreError, directory::Directory};
+use crate::{
+    Block, StoreError,
+    directory::{Directory, MappedFile},
+};
 
 /// Read access to one segment. Every method verifies the checksum of each entry that it reads.
 #[derive(Clone)]
 pub(crate) struct Segment {
     pub(crate) descriptor: Descriptor,
     /// Empty if the file is missing, so that its reads fail like any other corrupt ones.
-    bytes: Bytes,
+    file: Arc<dyn MappedFile>,
 }
 
 impl Segment {
     pub(crate) fn open(directory: &dyn Directory, descriptor: Descriptor) -> Result<Self, StoreError> {
-        Ok(Self {
-            descriptor,
-            bytes: directory.map_file(&descriptor.format_file_name())?.unwrap_or_default(),
-        })
+        let file = directory.map_file(&descriptor.format_file_name())?;
+        Ok(Self { descriptor, file: file.unwrap_or_else(|| Arc::new(Vec::new())) })
+    }
+
+    fn bytes(&self) -> &[u8] {
+        (*self.file).as_ref()
     }
 
     pub(crate) fn is_missing(&self) -> bool {
-        self.bytes.is_empty()
+        self.bytes().is_empty()
+    }
+
+    fn prefetch_bytes(&self, offsets: Range<u64>) {
+        let clamp_offset = |offset: u64| offset.min(self.bytes().len() as u64) as usize;
+        self.file.prefetch_bytes(clamp_offset(offsets.start)..clamp_offset(offsets.end));
+    }
+
+    /// Starts to read the records and payloads of those `heights` that this segment holds.
+    pub(crate) fn prefetch_blocks(&self, heights: &Range<u64>) {
+        let descriptor = &self.descriptor;
+        let (start, end) =
+            (heights.start.max(descriptor.first_height), heights.end.min(descriptor.end_height));
+        if start >= end {
+            return;
+        }
+        self.prefetch_bytes(descriptor.get_record_offset(start)..descriptor.get_record_offset(end));
+        if let (Ok(first), Ok(last)) = (self.read_stored_record(start), self.read_stored_record(end - 1)) {
+            let end_offset = last.payload_offset + u64::from(last.payload_length);
+            self.prefetch_bytes(
+                descriptor.payloads_offset + first.payload_offset..descriptor.payloads_offset + end_offset,
+            );
+        }
     }
 
     #[cold]
@@ -51,7 +80,7 @@ impl Segment {
     /// Returns the entry of `length` bytes at `offset`. Errors name `height`.
     #[inline]
     fn read_entry(&self, height: u64, offset: u64, length: usize) -> Result<&[u8], ReadError> {
-        let rest = usize::try_from(offset).ok().and_then(|offset| self.bytes.get(offset..));
+        let rest = usize::try_from(offset).ok().and_then(|offset| self.bytes().get(offset..));
         let (entry, checksum) = rest
             .and_then(|rest| rest.get(..length + CHECKSUM_LENGTH))
             .ok_or_else(|| self.make_error(height, offset, "is absent: the file is missing or truncated"))?

@@ -1,0 +1,118 @@
+//! Revalidation of a whole stored chain.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use rayon::prelude::*;
+use serde::Serialize;
+use superblock_chain::{ReadError, payload};
+
+use crate::{StoreError, StoreView, log::LOG_FILE_NAME, segment::Segment};
+
+/// The number of blocks in one parallel task.
+const TASK_BLOCK_COUNT: u64 = 16_384;
+
+/// The first defect of one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Defect {
+    /// The segment's file, or the log for the tail.
+    pub file_name: String,
+    /// The height of the file's first block.
+    pub first_height: u64,
+    /// The height of the file's last block.
+    pub last_height: u64,
+    /// What is wrong.
+    pub cause: String,
+}
+
+/// The result of [`StoreView::verify_chain`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Verification {
+    /// By ascending height. The chain is valid if there is none.
+    pub defects: Vec<Defect>,
+    /// The blocks that passed. Blocks whose validation depends on a defective one are not counted.
+    pub verified_block_count: u64,
+}
+
+impl StoreView {
+    /// Checks every checksum, consensus rule, history node, payload and index entry, on all cores.
+    /// Calls `report_progress` with the block count of each finished task.
+    ///
+    /// Each task starts from the stored state before its first block. That is sound because the
+    /// earlier tasks derive and compare that state, beginning at genesis.
+    pub fn verify_chain(&self, report_progress: impl Fn(u64) + Sync) -> Verification {
+        let files = self.segments.iter().map(|segment| segment.descriptor.heights());
+        let tasks: Vec<_> = files
+            .chain(std::iter::once(self.tail.heights()))
+            .flat_map(|heights| {
+                let end = heights.end;
+                heights
+                    .step_by(TASK_BLOCK_COUNT as usize)
+                    .map(move |start| start..end.min(start + TASK_BLOCK_COUNT))
+            })
+            .collect();
+        let results: Vec<_> = tasks
+            .into_par_iter()
+            .map(|heights| {
+                let result = self.verify_blocks(heights.clone());
+                report_progress(heights.end - heights.start);
+                (heights, result)
+            })
+            .collect();
+
+        let mut verified_block_count = 0;
+        let mut defects = BTreeMap::new();
+        for (heights, result) in results {
+            let Err(error) = result else {
+                verified_block_count += heights.end - heights.start;
+                continue;
+            };
+            let defect = self.describe_defect(heights.start, &error);
+            defects.entry(defect.first_height).or_insert(defect);
+        }
+        Verification { defects: defects.into_values().collect(), verified_block_count }
+    }
+
+    fn describe_defect(&self, task_height: u64, error: &StoreError) -> Defect {
+        let height = match error {
+            StoreError::Read(ReadError::Corrupt { height, .. }) => *height,
+            _ => task_height,
+        };
+        let (file_name, heights) = match self.find_segment(height) {
+            Some(Segment { descriptor, .. }) => (descriptor.format_file_name(), descriptor.heights()),
+            None => (LOG_FILE_NAME.to_owned(), self.tail.heights()),
+        };
+        Defect {
+            file_name,
+            first_height: heights.start,
+            last_height: heights.end - 1,
+            cause: error.to_string(),
+        }
+    }
+
+    /// Verifies `heights`, which lie in one file.
+    fn verify_blocks(&self, heights: Range<u64>) -> Result<(), StoreError> {
+        self.prefetch_blocks(heights.clone());
+        let segment = self.find_segment(heights.start);
+        segment.map(|segment| segment.check_sections(&heights)).transpose()?;
+        // An older defect must not hide this file's, whose checksums can still be verified.
+        let mut state = self.load_parent_state(heights.start).map_err(|error| {
+            heights.clone().find_map(|height| self.read_block(height).err()).unwrap_or(error)
+        })?;
+        for height in heights {
+            let block = self.read_block(height)?;
+            let record = &block.connected.record;
+            let is_consistent = if height == 0 {
+                record == self.consensus.genesis()
+            } else {
+                payload::check_payload(&block.transactions, record.payload_root)?;
+                state.connect_header(&record.to_compact_header(), Some(record.hash))? == block.connected
+            };
+            if !is_consistent {
+                let cause = "the record or its history nodes differ from the derived ones".to_owned();
+                return Err(ReadError::Corrupt { height, cause }.into());
+            }
+            segment.map(|segment| segment.check_index_entries(record, &block.transactions)).transpose()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,165 @@
+//! Damage to files that were flushed, and its repair.
+
+use std::{fs, path::Path};
+
+use superblock_chain::{ChainView, Hash, ReadError, Transaction};
+use superblock_store::{Block, StoreError, StoreView, share_history};
+
+use crate::model::{Model, build_consensus, create_directory, list_segments, open_store};
+
+/// Calls `check` once per byte of `path`, with one bit of that byte flipped.
+fn flip_every_byte(path: &Path, check: impl Fn(usize)) {
+    let bytes = fs::read(path).unwrap();
+    for offset in 0..bytes.len() {
+        flip_bit(path, offset);
+        check(offset);
+        flip_bit(path, offset);
+    }
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 1 << (offset % 8);
+    std::io::Write::write_all(&mut fs::File::options().write(true).open(path).unwrap(), &bytes).unwrap();
+}
+
+#[test]
+fn flipped_bit_anywhere_in_a_segment_is_detected_and_never_served() {
+    let (directory, model) = create_directory();
+    let path = &list_segments(&directory)[2];
+    flip_every_byte(path, |offset| {
+        let view = StoreView::open(&directory).unwrap();
+        for error in model.compare_reads(&view) {
+            assert!(matches!(error, ReadError::Corrupt { height: 17..33, .. }), "offset {offset}: {error}");
+        }
+        let defects = view.verify_chain(|_| {}).defects;
+        assert!(
+            matches!(&defects[..], [defect] if path.ends_with(&defect.file_name)),
+            "offset {offset}: {defects:?}"
+        );
+    });
+}
+
+#[test]
+fn flipped_bit_anywhere_in_the_log_loses_nothing() {
+    let (directory, model) = create_directory();
+    flip_every_byte(&directory.path().join("chain.log"), |_| {
+        model.assert_matches(&StoreView::open(&directory).unwrap());
+    });
+}
+
+#[test]
+fn lost_frame_in_the_middle_of_the_log_is_an_error_and_not_a_truncation() {
+    let (directory, model) = create_directory();
+    let path = directory.path().join("chain.log");
+    let hash = model.chain.read_record(42).unwrap().hash;
+    let bytes = fs::read(&path).unwrap();
+    (0..bytes.len())
+        .filter(|offset| bytes[*offset..].starts_with(&hash.0))
+        .for_each(|offset| flip_bit(&path, offset));
+    let damaged_bytes = fs::read(&path).unwrap();
+    let error = open_store(&directory).unwrap_err();
+    assert!(error.to_string().contains("both copies of frame 3 are unreadable"), "{error}");
+    assert_eq!(fs::read(&path).unwrap(), damaged_bytes);
+}
+
+#[test]
+fn log_frames_inside_a_torn_transaction_are_ignored() {
+    let (directory, model) = create_directory();
+    let path = directory.path().join("chain.log");
+    let foreign_log = fs::read(&path).unwrap();
+    let store = superblock_store::Store::open(&directory, &build_consensus()).unwrap();
+    let acknowledged_length = fs::read(&path).unwrap().len();
+    let mut block = model.mine_blocks(1, 1).blocks.remove(0);
+    block.transactions = vec![Transaction(foreign_log)];
+    store.commit(44, [block]).unwrap();
+    drop(store);
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..acknowledged_length.midpoint(bytes.len()) - 1]).unwrap();
+    model.assert_matches(&open_store(&directory).unwrap().view());
+}
+
+#[test]
+fn repair_replaces_the_file_and_keeps_the_tip_and_other_directories() {
+    let (source, model) = create_directory();
+    let directory = tempfile::tempdir().unwrap();
+    share_history(&source, &directory).unwrap();
+    let shared_path = &list_segments(&source)[2];
+    flip_bit(shared_path, 100);
+    let damaged_bytes = fs::read(shared_path).unwrap();
+
+    let store = open_store(&directory).unwrap();
+    let model = model.mine_blocks(1, 1);
+    let view = model.commit_to(&store).unwrap();
+    assert!(matches!(view.read_record(17), Err(ReadError::Corrupt { height: 17, .. })));
+    assert_eq!(view.find_segment_heights(17), Some(17..33));
+    model.assert_matches(&store.repair_segment(17, model.list_peer_blocks(17)).unwrap());
+    drop(store);
+    model.assert_matches(&open_store(&directory).unwrap().view());
+    assert_eq!(fs::read(shared_path).unwrap(), damaged_bytes);
+}
+
+#[test]
+fn repair_rejects_blocks_of_another_chain() {
+    let (directory, model) = create_directory();
+    let segment_paths = list_segments(&directory);
+    let store = open_store(&directory).unwrap();
+    let blocks = model.list_peer_blocks(17);
+    let fork_blocks = model.mine_branch(31, 5, 1).list_peer_blocks(17);
+    for blocks in [fork_blocks, blocks[..15].to_vec()] {
+        assert!(matches!(
+            store.repair_segment(17, blocks),
+            Err(StoreError::WrongBlocks { expected_height: 32, .. })
+        ));
+    }
+    let mut forged_blocks = blocks.clone();
+    forged_blocks[3].1.push(Transaction(vec![1]));
+    assert!(matches!(store.repair_segment(17, forged_blocks), Err(StoreError::Invalid(_))));
+    assert!(matches!(store.repair_segment(44, blocks), Err(StoreError::NotSealed { height: 44 })));
+    assert_eq!(list_segments(&directory), segment_paths);
+    model.assert_matches(&store.view());
+}
+
+#[test]
+fn missing_truncated_and_cut_segments_are_repaired_oldest_first() {
+    let (directory, model) = create_directory();
+    let model = model.mine_branch(36, 2, 1);
+    model.commit_to(&open_store(&directory).unwrap()).unwrap();
+    let paths = list_segments(&directory);
+    fs::remove_file(&paths[0]).unwrap();
+    fs::remove_file(&paths[1]).unwrap();
+    fs::write(&paths[2], []).unwrap();
+    fs::write(&paths[3], &fs::read(&paths[3]).unwrap()[..300]).unwrap();
+
+    let store = open_store(&directory).unwrap();
+    let result = store.repair_segment(17, model.list_peer_blocks(17));
+    assert!(matches!(result, Err(StoreError::Read(ReadError::Corrupt { height: ..17, .. }))));
+    let defects = store.view().verify_chain(|_| {}).defects;
+    assert_eq!(defects.iter().map(|defect| defect.last_height).collect::<Vec<_>>(), [0, 16, 32, 36]);
+    for defect in defects {
+        store.repair_segment(defect.last_height, model.list_peer_blocks(defect.first_height)).unwrap();
+    }
+    model.assert_matches(&store.view());
+}
+
+#[test]
+fn verification_finds_invalid_blocks_with_valid_checksums() {
+    let mutations: [fn(&mut Block); 5] = [
+        |block| block.connected.record.header.nonce += 1,
+        |block| block.connected.record.header.work += 1,
+        |block| block.connected.record.higher_level_height ^= 1,
+        |block| block.connected.inner_nodes[0] = Hash::ZERO,
+        |block| block.transactions.push(Transaction(vec![1])),
+    ];
+    let model = Model::new(build_consensus()).mine_blocks(20, 1);
+    for (mutate, block_count) in mutations.into_iter().flat_map(|mutate| [(mutate, 4), (mutate, 20)]) {
+        let directory = tempfile::tempdir().unwrap();
+        let mut blocks = model.blocks[..block_count].to_vec();
+        mutate(&mut blocks[2]);
+        let view = open_store(&directory).unwrap().commit(0, blocks).unwrap();
+        let defects = view.verify_chain(|_| {}).defects;
+        assert!(
+            defects.first().is_some_and(|defect| (defect.first_height..=defect.last_height).contains(&3))
+        );
+    }
+}

@@ -1,0 +1,60 @@
+//! Data directories of each format version, which every later release must open.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use bytes::BufMut;
+use superblock_chain::ChainView;
+use superblock_store::{FORMAT_VERSION, Store, StoreView};
+
+use crate::model::{open_store, populate_store};
+
+fn get_fixture_path(version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{version}"))
+}
+
+#[test]
+fn version_1_opens_and_accepts_a_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(get_fixture_path(1)).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+    }
+    let store = Store::open(&directory, StoreView::open(&directory).unwrap().consensus()).unwrap();
+    let view = store.view();
+    let verification = view.verify_chain(|_| {});
+    assert_eq!((verification.defects, verification.verified_block_count), (vec![], 39));
+    assert_eq!(
+        view.read_tip().unwrap().hash.to_string(),
+        "09df8c444ede4df1f39b35dc947d589a411ca7b40e6be7203905fad9bdf2b8b5"
+    );
+    let new_view = store.commit(37, [view.read_block(38).unwrap()]).unwrap();
+    assert_eq!(new_view.read_tip(), view.read_tip());
+}
+
+#[test]
+fn newer_version_is_refused_and_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut frame = b"SBLG".to_vec();
+    frame.put_bytes(0, 12);
+    frame.put_u64_le(2);
+    frame.put_slice(&[FORMAT_VERSION as u8 + 1, 0xff]);
+    frame.put_u64_le(xxhash_rust::xxh3::xxh3_64(&frame));
+    let path = directory.path().join("chain.log");
+    fs::write(&path, &frame).unwrap();
+    let message = open_store(&directory).unwrap_err().to_string();
+    assert!(message.contains(&format!("has format version {}", FORMAT_VERSION + 1)), "{message}");
+    assert_eq!(fs::read(&path).unwrap(), frame);
+}
+
+#[test]
+#[ignore = "run once for each new format version"]
+fn write_current_fixture() {
+    let path = get_fixture_path(FORMAT_VERSION);
+    assert!(!path.exists(), "{} already exists", path.display());
+    let store = open_store(&path).unwrap();
+    let view = populate_store(&store).mine_branch(36, 2, 1).commit_to(&store).unwrap();
+    fs::remove_file(path.join("chain.lock")).unwrap();
+    println!("tip {}", view.read_tip().unwrap().hash);
+}

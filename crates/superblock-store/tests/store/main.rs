@@ -1,0 +1,8 @@
+//! Tests of the store through its public interface.
+
+mod corruption;
+mod crash;
+mod directory;
+mod fixture;
+mod model;
+mod reorg;
