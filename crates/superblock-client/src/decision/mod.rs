@@ -4,15 +4,18 @@
 //! until it is shown to have at least the work that every remaining peer committed to.
 //! `docs/security.md` has the rules and the proof.
 
+mod audit;
 mod clock;
 mod connections;
 mod disputes;
+mod download;
 mod fork_search;
 mod options;
 mod outcome;
 mod peer;
 mod report;
 mod requests;
+mod requirements;
 mod responses;
 mod tip;
 mod verdict;
@@ -97,7 +100,6 @@ pub struct SyncMachine {
     /// By the indexes of two tips, the lower first.
     fork_searches: BTreeMap<(usize, usize), ForkSearch>,
     pool: HeaderPool,
-    audited_leader_count: u32,
     round_trip_count: usize,
     actions: VecDeque<Action>,
     is_finished: bool,
@@ -133,7 +135,6 @@ impl SyncMachine {
             tips: Vec::new(),
             fork_searches: BTreeMap::new(),
             pool,
-            audited_leader_count: 0,
             round_trip_count: 0,
             actions: VecDeque::new(),
             is_finished: false,

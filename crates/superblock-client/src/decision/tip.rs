@@ -27,8 +27,6 @@ pub(super) struct Tip {
     /// The tip's interlink, once any opening has shown it.
     pub(super) interlink: Vec<Hash>,
     pub(super) samples: SampleLog,
-    /// The security level of this tip's audit, fixed when it first leads with a proof.
-    pub(super) security_bits: Option<f64>,
     pub(super) prefix_roots: BTreeMap<u64, Hash>,
     /// Whether one of its claimants gave a wrong reply.
     pub(super) has_wrong_reply: bool,
@@ -58,7 +56,6 @@ impl Tip {
             argument: None,
             interlink: Vec::new(),
             samples: SampleLog::new(header.work),
-            security_bits: None,
             prefix_roots: BTreeMap::new(),
             has_wrong_reply: false,
             is_proof_in_known_headers: false,

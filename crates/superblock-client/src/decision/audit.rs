@@ -1,0 +1,75 @@
+//! The audit of the leader against all requirements.
+
+use std::task::Poll;
+
+use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof, ProofError};
+
+use super::{
+    HEADER_BUDGET, SyncMachine, UndecidedReason, requirements::Requirement, responses::WrongReply,
+    verdict::Verdict,
+};
+
+impl SyncMachine {
+    /// Ready once the leader has answered enough samples for every requirement.
+    pub(super) fn require_audit(
+        &mut self,
+        leader: usize,
+        proof: &Proof,
+        mut requirements: Vec<Requirement>,
+    ) -> Verdict<()> {
+        let is_exact =
+            |requirement: &Requirement| proof.compute_fork_level(requirement.fork_point.height) == 0;
+        requirements.retain(|requirement| requirement.is_from_history || !is_exact(requirement));
+        if requirements.is_empty() {
+            return Poll::Ready(Ok(()));
+        }
+        // Samples of a longer span also serve the shorter ones.
+        requirements.sort_unstable_by_key(|requirement| requirement.fork_point.height);
+        let mut has_passed = match self.require_consistency(leader, proof, !requirements.iter().all(is_exact))
+        {
+            Ok(is_bound) => is_bound,
+            Err(error) => {
+                self.eliminate_claimants(leader, &WrongReply::Audit(error));
+                return Poll::Pending;
+            }
+        };
+        let security_bits = self.compute_security_bits(leader);
+        let remaining_budget = HEADER_BUDGET.saturating_sub(self.count_headers());
+        let tip = &mut self.tips[leader];
+        for requirement in &requirements {
+            let fork_point = &requirement.fork_point;
+            has_passed &= tip.require_block(fork_point.height).is_some();
+            if !is_exact(requirement) {
+                let missing_count =
+                    tip.samples.count_missing_samples(fork_point.work, requirement.work, security_bits).max(
+                        MINIMUM_SAMPLE_COUNT.saturating_sub(tip.samples.count_samples_after(fork_point.work)),
+                    );
+                if tip.count_required_blocks(fork_point, missing_count) > remaining_budget {
+                    return Poll::Ready(Err(UndecidedReason::HeaderBudget));
+                }
+                has_passed &= tip.require_samples(fork_point, missing_count, &mut self.rng);
+            }
+        }
+        if has_passed { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Checks the proof against the opened blocks and, before sampling, binds the history to it.
+    fn require_consistency(
+        &mut self,
+        leader: usize,
+        proof: &Proof,
+        is_sampled: bool,
+    ) -> Result<bool, ProofError> {
+        let tip = &mut self.tips[leader];
+        tip.cross_check_proof(&self.consensus, proof)?;
+        Ok(!is_sampled || tip.require_bound_history(&self.consensus, proof)?)
+    }
+
+    /// The i-th distinct tip gets the share `1 / (i * (i + 1))` of the error probability, and those
+    /// shares sum to less than 1. Tips are numbered before any sample is drawn: screening samples
+    /// count towards the audit, so a share assigned after them would reward the luckiest liar.
+    fn compute_security_bits(&self, tip: usize) -> f64 {
+        let ordinal = (tip + 1) as f64;
+        f64::from(self.options.security_bits) + (ordinal * (ordinal + 1.0)).log2()
+    }
+}
