@@ -1,1 +1,26 @@
 //! The superblock full node.
+//!
+//! A tip changes on one path only: validate, write, flush, then publish one [`Snapshot`]. The proof
+//! server, the HTTP API and the peer network read snapshots through a [`NodeHandle`].
+
+#![allow(dead_code, unused_imports, reason = "no function starts the services yet")]
+
+mod chain_service;
+mod config;
+mod events;
+mod handle;
+mod metrics;
+mod miner;
+pub mod peer;
+mod pool;
+mod readiness;
+mod snapshot;
+mod sync;
+
+pub use config::{MinerConfig, NodeConfig, PeerConfig};
+pub use events::{NodeEvent, TipState};
+pub use handle::{NodeHandle, NodeInbox, PeerInfo, Reorg};
+pub use metrics::NodeMetrics;
+pub use pool::SubmitError;
+pub use snapshot::Snapshot;
+pub use sync::MAXIMUM_CLOCK_DRIFT;

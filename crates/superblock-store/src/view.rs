@@ -58,7 +58,8 @@ impl StoreView {
         Self { consensus, segments: Arc::new(segments), tail }
     }
 
-    pub(crate) fn from_genesis(consensus: &Consensus) -> Self {
+    /// Returns the chain that holds only the genesis block, in memory.
+    pub fn from_genesis(consensus: &Consensus) -> Self {
         let mut view = Self::from_segments(Arc::new(consensus.clone()), Vec::new());
         view.tail.push_block(Block::from_genesis(consensus));
         view

@@ -4,6 +4,7 @@
 mod atomic_file;
 mod key;
 mod network_file;
+mod network_group;
 mod peer_address;
 mod text_file;
 pub mod transport;
@@ -11,6 +12,7 @@ pub mod transport;
 pub use atomic_file::{FileAccess, write_atomically};
 pub use key::{KeyPair, ParseKeyError, PublicKey};
 pub use network_file::NetworkFile;
+pub use network_group::NetworkGroup;
 pub use peer_address::{Host, ParsePeerError, PeerAddress};
 pub use text_file::{FileError, TextFile};
 

@@ -1,0 +1,226 @@
+//! The only path by which a tip changes: write, flush, then publish. Callers validate first.
+
+use std::{sync::Arc, time::SystemTime};
+
+use parking_lot::Mutex;
+use superblock_chain::{BlockRecord, ChainView, Hash, ReadError};
+use superblock_store::{Block, Branch, Store, StoreError, StoreView};
+use tokio::{sync::mpsc, time::Instant};
+
+use crate::{NodeEvent, NodeHandle, NodeInbox, Reorg, Snapshot, SubmitError, TipState, pool::Origin};
+
+/// Returns the Unix time.
+pub(crate) fn read_clock() -> std::time::Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Returns whether `view` holds the block with `hash` at `height`.
+pub(crate) fn contains_block(view: &dyn ChainView, height: u64, hash: Hash) -> Result<bool, ReadError> {
+    Ok(height <= view.tip_height() && view.read_record(height)?.hash == hash)
+}
+
+/// Runs `job` on a thread that may block.
+pub(crate) fn run_blocking<T: Send + 'static>(
+    job: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> + Send + 'static {
+    let task = tokio::task::spawn_blocking(job);
+    async move {
+        match task.await.map_err(tokio::task::JoinError::try_into_panic) {
+            Ok(output) => output,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down, and drops this future next.
+            Err(Err(_)) => std::future::pending().await,
+        }
+    }
+}
+
+/// The store with its published snapshot. Methods that write block the calling thread.
+pub(crate) struct ChainService {
+    pub store: Store,
+    pub handle: NodeHandle,
+    /// Makes the fork choice, the flush and the publication one step.
+    commit_lock: Mutex<()>,
+    /// Orders readiness changes and new snapshots without waiting for the disk.
+    publish_lock: Mutex<()>,
+    /// Declared after `store`, so that the receiver sees it close once the directory is unlocked.
+    failures: mpsc::Sender<StoreError>,
+}
+
+/// Validated blocks that are not part of the chain yet.
+pub(crate) struct StagedBranch {
+    branch: Branch,
+    has_transactions: bool,
+    service: Arc<ChainService>,
+}
+
+impl StagedBranch {
+    pub fn tip(&self) -> &BlockRecord {
+        self.branch.tip()
+    }
+
+    pub fn count_blocks(&self) -> u64 {
+        self.branch.tip().header.height - self.branch.fork().header.height
+    }
+
+    pub fn append_block(&mut self, block: Block) -> Result<(), StoreError> {
+        self.has_transactions |= !block.transactions.is_empty();
+        self.branch.append_block(block)
+    }
+
+    /// Makes this branch the chain if it has more work, and returns whether it did. `is_partial`
+    /// means that more blocks follow, so the node does not vouch for the new tip.
+    pub fn commit(self, is_partial: bool) -> Result<bool, StoreError> {
+        let ChainService { store, handle, commit_lock, .. } = &*self.service;
+        let _guard = commit_lock.lock();
+        let old_view = store.view();
+        let (old_tip, new_tip) = (old_view.read_tip()?.to_reference(), self.tip().to_reference());
+        if new_tip.work <= old_tip.work {
+            return Ok(false);
+        }
+        let (branch_fork_height, start_time) = (self.branch.fork().header.height, Instant::now());
+        let view = store.commit_branch(self.branch)?;
+        let flush_time = Instant::now();
+        let fork_height = find_fork_height(&old_view, &view, branch_fork_height);
+        self.service.publish_view(view.clone(), Some(fork_height), !is_partial);
+
+        let metrics = handle.metrics();
+        metrics.publish_seconds.observe(flush_time.elapsed().as_secs_f64());
+        metrics.flush_seconds.observe((flush_time - start_time).as_secs_f64());
+        metrics.tip_change_count.inc();
+        let depth = old_tip.height - fork_height;
+        if depth > 0 {
+            metrics.reorg_depth.observe(depth as f64);
+            handle.record_reorg(Reorg {
+                timestamp: read_clock().as_secs(),
+                fork_height,
+                depth,
+                old_tip,
+                new_tip,
+            });
+        }
+        if self.has_transactions {
+            handle.pool().remove_confirmed(&*view).unwrap_or_else(|error| handle.report_read_error(&error));
+        }
+        requeue_transactions(handle, &old_view, fork_height)
+            .unwrap_or_else(|error| handle.report_read_error(&error));
+        Ok(true)
+    }
+}
+
+/// Returns the height of the last common block. It is above `common_height` when another peer
+/// delivered a prefix of the same branch first. An unreadable block counts as different.
+fn find_fork_height(old_view: &StoreView, new_view: &StoreView, mut common_height: u64) -> u64 {
+    let mut last_candidate = old_view.tip_height();
+    while common_height < last_candidate {
+        let height = (common_height + 1).midpoint(last_candidate);
+        match old_view.read_record(height).and_then(|record| contains_block(new_view, height, record.hash)) {
+            Ok(true) => common_height = height,
+            Ok(false) | Err(_) => last_candidate = height - 1,
+        }
+    }
+    common_height
+}
+
+/// Returns the transactions of the blocks of `old_view` above `fork_height` to the pool.
+fn requeue_transactions(
+    handle: &NodeHandle,
+    old_view: &StoreView,
+    fork_height: u64,
+) -> Result<(), ReadError> {
+    for height in fork_height + 1..=old_view.tip_height() {
+        for transaction in old_view.read_transactions(height)? {
+            match handle.queue_transaction(transaction, Origin::OrphanedBlock) {
+                Ok(_) | Err(SubmitError::Invalid(_)) => {}
+                Err(SubmitError::Read(error)) => return Err(error),
+                Err(SubmitError::PoolFull { byte_limit }) => {
+                    tracing::warn!(height, byte_limit, "the pool has no room for more orphaned transactions");
+                    return Ok(());
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+impl ChainService {
+    /// Publishes the chain of `store`. If corruption prevents its proof, only the genesis block is
+    /// served until the repair. `failures` receives the error that must stop the node.
+    pub fn start(store: Store, failures: mpsc::Sender<StoreError>) -> (Arc<Self>, NodeInbox) {
+        let view = store.view();
+        let genesis_view = Arc::new(StoreView::from_genesis(view.consensus()));
+        let (handle, inbox) =
+            NodeHandle::new(Snapshot::new(genesis_view, false).expect("the view is in memory"));
+        let service =
+            Self { store, handle, commit_lock: Mutex::new(()), publish_lock: Mutex::new(()), failures };
+        service.republish_chain();
+        (Arc::new(service), inbox)
+    }
+
+    /// Returns an empty branch on the block with `hash` at `height`.
+    pub fn begin_branch(self: &Arc<Self>, height: u64, hash: Hash) -> Result<StagedBranch, StoreError> {
+        match self.store.begin_branch(height) {
+            Ok(branch) if branch.fork().hash == hash => {
+                Ok(StagedBranch { branch, has_transactions: false, service: self.clone() })
+            }
+            Ok(_) | Err(StoreError::Read(ReadError::AboveTip { .. })) => {
+                Err(StoreError::StaleBranch { height, hash })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Publishes the stored chain again, after its files changed.
+    pub fn republish_chain(&self) {
+        let _guard = self.commit_lock.lock();
+        self.publish_view(self.store.view(), None, true);
+    }
+
+    /// `fork_height` is set for a new tip. The node stays ready only if `can_stay_ready`.
+    fn publish_view(&self, view: Arc<StoreView>, fork_height: Option<u64>, can_stay_ready: bool) {
+        let result = Snapshot::new(view, false);
+        self.handle.metrics().proof_build_count.inc();
+        let _guard = self.publish_lock.lock();
+        let old_snapshot = self.handle.load_snapshot();
+        match result {
+            Ok(snapshot) => self.publish_snapshot(
+                snapshot.with_readiness(old_snapshot.is_ready() && can_stay_ready),
+                fork_height,
+            ),
+            Err(error) => {
+                self.handle.report_read_error(&error);
+                self.publish_snapshot(old_snapshot.with_readiness(false), None);
+            }
+        }
+    }
+
+    /// The event precedes the publication, so no client sees a tip that the log lacks.
+    fn publish_snapshot(&self, snapshot: Snapshot, fork_height: Option<u64>) {
+        let state = TipState { tip: snapshot.tip(), is_ready: snapshot.is_ready() };
+        match fork_height {
+            Some(fork_height) => NodeEvent::TipChanged { state, fork_height }.log(),
+            None => NodeEvent::StatusChanged { state }.log(),
+        }
+        self.handle.publish_snapshot(snapshot);
+    }
+
+    /// Changes the readiness that was decided for `snapshot`. A node becomes ready only if that
+    /// snapshot still has the published and the stored tip.
+    pub fn set_readiness(&self, snapshot: &Snapshot, is_ready: bool) {
+        let _guard = self.publish_lock.lock();
+        let current = self.handle.load_snapshot();
+        let is_stored =
+            || self.store.view().read_tip().is_ok_and(|record| record.hash == snapshot.tip().hash);
+        if current.is_ready() != is_ready && (!is_ready || (current.tip() == snapshot.tip() && is_stored())) {
+            self.publish_snapshot(current.with_readiness(is_ready), None);
+        }
+    }
+
+    /// Starts a repair after corrupt data, and stops the node after a failed write or flush.
+    pub fn report_error(&self, error: StoreError) {
+        match error {
+            StoreError::Read(error) => self.handle.report_read_error(&error),
+            StoreError::Io { .. } | StoreError::Failed { .. } => drop(self.failures.try_send(error)),
+            _ => tracing::debug!(%error, "the store refused a change"),
+        }
+    }
+}

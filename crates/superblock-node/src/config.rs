@@ -1,0 +1,92 @@
+//! The settings of one node.
+
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+
+use superblock_wire::{KeyPair, NetworkFile, PeerAddress};
+
+pub(crate) const DEFAULT_PEER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Everything that [`crate::Node::start`] needs.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// The network. Its `peers` are the seeds; a node without seeds is ready alone.
+    pub network: NetworkFile,
+    /// The directory of the chain, which is created if it is missing.
+    pub data_directory: PathBuf,
+    /// The key that clients and peers expect.
+    pub key_pair: KeyPair,
+    /// The socket for clients and peers. Port 0 selects a free port.
+    pub listen_address: SocketAddr,
+    /// The socket of the HTTP API, if any.
+    pub http_address: Option<SocketAddr>,
+    /// The settings of the peer network.
+    pub peers: PeerConfig,
+    /// The settings of the miner, if the node mines.
+    pub miner: Option<MinerConfig>,
+}
+
+impl NodeConfig {
+    /// Returns a node with a new key on a free loopback port, without HTTP API and miner.
+    pub fn new(network: NetworkFile, data_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            network,
+            data_directory: data_directory.into(),
+            key_pair: KeyPair::generate(),
+            listen_address: ([127, 0, 0, 1], 0).into(),
+            http_address: None,
+            peers: PeerConfig::default(),
+            miner: None,
+        }
+    }
+
+    /// Returns the distinct seeds without this node, which may be in its own address book.
+    pub(crate) fn list_seeds(&self) -> Vec<PeerAddress> {
+        let mut seeds = self.network.peers.clone();
+        seeds.retain(|seed| seed.key != self.key_pair.public_key());
+        seeds.sort();
+        seeds.dedup();
+        seeds
+    }
+}
+
+/// The settings of the peer network.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerConfig {
+    /// Whether the node exchanges addresses. Without discovery it dials only its seeds.
+    pub is_discovery_enabled: bool,
+    /// The address that other nodes should dial, if it differs from the listening socket.
+    pub advertised_address: Option<SocketAddr>,
+    /// The number of connections that the node opens.
+    pub outbound_limit: usize,
+    /// The number of connections that the node accepts from other nodes.
+    pub inbound_limit: usize,
+    /// The time after which a silent peer or an unanswered request ends a connection.
+    pub timeout: Duration,
+    /// The mean time between replacements of one outbound peer, which reconnect partitions.
+    pub rotation_interval: Duration,
+    /// How long a syncing node that hears only a minority of its seeds, and has no recent tip that a
+    /// ready peer confirms, waits before it becomes ready.
+    pub minority_timeout: Duration,
+}
+
+impl Default for PeerConfig {
+    fn default() -> Self {
+        Self {
+            is_discovery_enabled: true,
+            advertised_address: None,
+            outbound_limit: 8,
+            inbound_limit: 64,
+            timeout: DEFAULT_PEER_TIMEOUT,
+            rotation_interval: Duration::from_secs(10),
+            minority_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+/// The settings of the miner, which waits an exponentially distributed time before each block.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MinerConfig {
+    /// The mean wait, whatever the difficulty. By default the miner keeps a constant hash rate
+    /// instead: the one that gives one block per block interval at its first block's difficulty.
+    pub block_interval: Option<Duration>,
+}

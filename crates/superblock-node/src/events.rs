@@ -1,0 +1,85 @@
+//! The log events from which a node's history can be reconstructed.
+
+use serde::Deserialize;
+use serde_json::Value;
+use superblock_chain::{BlockReference, CompactHeader, Hash};
+
+use crate::chain_service::read_clock;
+
+/// What a node serves from the time of an event on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct TipState {
+    /// The flushed tip.
+    #[serde(flatten)]
+    pub tip: BlockReference,
+    /// Whether the node vouches for the tip.
+    pub is_ready: bool,
+}
+
+/// An event that is logged at level `info` with the target `superblock_node::events`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(tag = "message", rename_all = "snake_case")]
+pub enum NodeEvent {
+    /// A new tip was flushed and is about to be published. This acknowledges that it is saved.
+    TipChanged {
+        /// The new tip.
+        #[serde(flatten)]
+        state: TipState,
+        /// The height of the last block that the previous chain shares.
+        fork_height: u64,
+    },
+    /// The node started, changed its readiness, or republished its chain after a repair or a merge.
+    StatusChanged {
+        /// The tip and the readiness.
+        #[serde(flatten)]
+        state: TipState,
+    },
+    /// The miner found a block, which is not saved yet.
+    BlockMined {
+        /// The block.
+        #[serde(flatten)]
+        block: BlockReference,
+        /// The hash of its parent.
+        parent_hash: Hash,
+        /// The fields from which the parent's state rebuilds the block.
+        #[serde(flatten)]
+        header: CompactHeader,
+    },
+}
+
+macro_rules! log_event {
+    ($name:literal, $block:expr, $($fields:tt)*) => {
+        tracing::info!(
+            hash = %$block.hash,
+            height = $block.height,
+            work = %$block.work,
+            $($fields)*,
+            unix_micros = read_clock().as_micros() as u64,
+            $name
+        )
+    };
+}
+
+impl NodeEvent {
+    pub(crate) fn log(self) {
+        match self {
+            Self::TipChanged { state, fork_height } => {
+                log_event!("tip_changed", state.tip, fork_height, is_ready = state.is_ready);
+            }
+            Self::StatusChanged { state } => {
+                log_event!("status_changed", state.tip, is_ready = state.is_ready)
+            }
+            Self::BlockMined { block, parent_hash, header } => {
+                let CompactHeader { timestamp, nonce, payload_root } = header;
+                log_event!("block_mined", block, %parent_hash, timestamp, nonce, %payload_root);
+            }
+        }
+    }
+
+    /// Returns the event on one line of the log of `superblock node --json`, with its Unix time in
+    /// microseconds, or `None` for any other line.
+    pub fn parse_log_line(line: &str) -> Option<(u64, Self)> {
+        let fields = serde_json::from_str::<Value>(line).ok()?.get_mut("fields")?.take();
+        Some((fields["unix_micros"].as_u64()?, serde_json::from_value(fields).ok()?))
+    }
+}

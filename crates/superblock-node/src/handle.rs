@@ -1,0 +1,204 @@
+//! The interface between the node's core and its proof server and HTTP API.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::SocketAddr,
+    sync::Arc,
+};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use serde::Serialize;
+use superblock_chain::{BlockReference, Hash, ReadError, Transaction};
+use superblock_wire::{PeerAddress, transport::Connection};
+use tokio::sync::{mpsc, watch};
+
+use crate::{
+    NodeMetrics, Snapshot, SubmitError,
+    peer::{Peer, protocol::SyncStatus},
+    pool::{Origin, TransactionPool},
+};
+
+/// The number of reorgs that [`NodeHandle::list_reorgs`] keeps.
+const RECENT_REORG_COUNT: usize = 32;
+/// The number of accepted peer connections that can wait for the peer network.
+const INBOUND_QUEUE_LENGTH: usize = 64;
+
+/// One connected peer.
+#[derive(Clone, Debug, Serialize)]
+pub struct PeerInfo {
+    /// The remote end of the TCP connection.
+    pub socket_address: SocketAddr,
+    /// The authenticated address of an outbound peer; `None` for an inbound peer.
+    pub peer: Option<PeerAddress>,
+    /// The tip that the peer announced last, which is unverified.
+    pub tip: BlockReference,
+    /// The readiness that the peer announced last.
+    pub is_ready: bool,
+}
+
+/// A tip change that removed blocks.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Reorg {
+    /// Unix time in seconds.
+    pub timestamp: u64,
+    /// The height of the last common block.
+    pub fork_height: u64,
+    /// The number of removed blocks.
+    pub depth: u64,
+    /// The tip before the reorg.
+    pub old_tip: BlockReference,
+    /// The tip after the reorg.
+    pub new_tip: BlockReference,
+}
+
+/// The queues that the node's core reads.
+pub struct NodeInbox {
+    /// The connections passed to [`NodeHandle::accept_peer`].
+    pub inbound_peers: mpsc::Receiver<(Connection, SocketAddr)>,
+    /// The heights passed to [`NodeHandle::report_read_error`].
+    pub corrupt_heights: mpsc::Receiver<u64>,
+}
+
+struct SharedState {
+    snapshot: ArcSwap<Snapshot>,
+    snapshot_changes: watch::Sender<()>,
+    pool: TransactionPool,
+    peers: Mutex<BTreeMap<u64, Arc<Peer>>>,
+    reorgs: Mutex<VecDeque<Reorg>>,
+    metrics: NodeMetrics,
+    inbound_peers: mpsc::Sender<(Connection, SocketAddr)>,
+    corrupt_heights: mpsc::Sender<u64>,
+}
+
+/// A cheaply cloned reference to a running node. No method blocks on the node's core.
+#[derive(Clone)]
+pub struct NodeHandle(Arc<SharedState>);
+
+impl NodeHandle {
+    /// Returns a handle that serves `snapshot`, with the receiving ends of its queues.
+    pub fn new(snapshot: Snapshot) -> (Self, NodeInbox) {
+        let (inbound_sender, inbound_peers) = mpsc::channel(INBOUND_QUEUE_LENGTH);
+        let (corrupt_sender, corrupt_heights) = mpsc::channel(16);
+        let metrics = NodeMetrics::default();
+        metrics.record_snapshot(&snapshot);
+        let state = SharedState {
+            snapshot: ArcSwap::from_pointee(snapshot),
+            snapshot_changes: watch::Sender::new(()),
+            pool: TransactionPool::new(metrics.pool_transaction_count.clone()),
+            peers: Mutex::default(),
+            reorgs: Mutex::default(),
+            metrics,
+            inbound_peers: inbound_sender,
+            corrupt_heights: corrupt_sender,
+        };
+        (Self(Arc::new(state)), NodeInbox { inbound_peers, corrupt_heights })
+    }
+
+    /// Returns the current snapshot without taking a lock.
+    pub fn load_snapshot(&self) -> Arc<Snapshot> {
+        self.0.snapshot.load_full()
+    }
+
+    /// Makes `snapshot` current. Its chain must have been flushed.
+    pub fn publish_snapshot(&self, snapshot: Snapshot) {
+        let snapshot = Arc::new(snapshot);
+        self.0.snapshot.store(snapshot.clone());
+        self.0.snapshot_changes.send_replace(());
+        self.0.metrics.record_snapshot(&snapshot);
+    }
+
+    /// Returns a receiver that is notified after each published snapshot.
+    pub fn subscribe_snapshots(&self) -> watch::Receiver<()> {
+        self.0.snapshot_changes.subscribe()
+    }
+
+    /// Returns the first snapshot, the current one included, that satisfies `predicate`.
+    pub async fn wait_for_snapshot(&self, mut predicate: impl FnMut(&Snapshot) -> bool) -> Arc<Snapshot> {
+        let mut changes = self.subscribe_snapshots();
+        loop {
+            let snapshot = self.load_snapshot();
+            if predicate(&snapshot) {
+                return snapshot;
+            }
+            changes.changed().await.expect("this handle holds the sender");
+        }
+    }
+
+    /// Queues `transaction` for relay and mining and returns its id. A transaction that is already
+    /// queued or confirmed is not queued again.
+    pub fn submit_transaction(&self, transaction: Transaction) -> Result<Hash, SubmitError> {
+        self.queue_transaction(transaction, Origin::Local)
+    }
+
+    pub(crate) fn queue_transaction(
+        &self,
+        transaction: Transaction,
+        origin: Origin,
+    ) -> Result<Hash, SubmitError> {
+        self.0.pool.insert(transaction, origin, || self.load_snapshot().view().clone())
+    }
+
+    /// Passes a connection whose handshake is complete to the peer network, or closes it if
+    /// the queue is full.
+    pub fn accept_peer(&self, connection: Connection, remote_address: SocketAddr) {
+        self.0.inbound_peers.try_send((connection, remote_address)).ok();
+    }
+
+    /// Starts a repair from peers if `error` reports corrupt data.
+    pub fn report_read_error(&self, error: &ReadError) {
+        if let ReadError::Corrupt { height, .. } = error {
+            // A full queue loses nothing: the next read of that block reports it again.
+            self.0.corrupt_heights.try_send(*height).ok();
+        }
+    }
+
+    /// Returns the connected peers, oldest connection first.
+    pub fn list_peers(&self) -> Vec<PeerInfo> {
+        let describe_peer = |peer: &Arc<Peer>| {
+            let announcement = peer.announcement.borrow();
+            PeerInfo {
+                socket_address: peer.socket_address,
+                peer: peer.address.clone(),
+                tip: announcement.tip,
+                is_ready: announcement.status == SyncStatus::Ready,
+            }
+        };
+        self.list_connections().iter().map(describe_peer).collect()
+    }
+
+    pub(crate) fn list_connections(&self) -> Vec<Arc<Peer>> {
+        self.0.peers.lock().values().cloned().collect()
+    }
+
+    /// Returns the latest reorgs since the node started, newest first.
+    pub fn list_reorgs(&self) -> Vec<Reorg> {
+        self.0.reorgs.lock().iter().copied().collect()
+    }
+
+    /// Returns the metrics of the chain, the peer network and the transaction pool.
+    pub fn metrics(&self) -> &NodeMetrics {
+        &self.0.metrics
+    }
+
+    pub(crate) fn pool(&self) -> &TransactionPool {
+        &self.0.pool
+    }
+
+    pub(crate) fn record_reorg(&self, reorg: Reorg) {
+        let mut reorgs = self.0.reorgs.lock();
+        reorgs.push_front(reorg);
+        reorgs.truncate(RECENT_REORG_COUNT);
+    }
+
+    pub(crate) fn insert_peer(&self, peer: Arc<Peer>) {
+        self.0.peers.lock().insert(peer.id, peer);
+        self.0.metrics.peer_count.inc();
+    }
+
+    pub(crate) fn remove_peer(&self, peer_id: u64) {
+        if self.0.peers.lock().remove(&peer_id).is_some() {
+            self.0.metrics.peer_count.dec();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Prometheus metrics of the chain, the peer network and the transaction pool.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::{Metric, Registry},
+};
+
+use crate::Snapshot;
+
+macro_rules! define_metrics {
+    ($(#[doc = $help:literal] $field:ident as $name:literal: $kind:ty = $initial:expr,)*) => {
+        /// One node's metrics. Each field's documentation is its help text.
+        pub struct NodeMetrics {
+            $(#[doc = $help] pub $field: $kind,)*
+        }
+
+        impl Default for NodeMetrics {
+            fn default() -> Self {
+                Self { $($field: $initial,)* }
+            }
+        }
+
+        impl NodeMetrics {
+            /// Adds every metric to `registry`.
+            pub fn register(&self, registry: &mut Registry) {
+                $(register_metric(registry, $name, $help, self.$field.clone());)*
+            }
+        }
+    };
+}
+
+fn register_metric(registry: &mut Registry, name: &str, help: &str, metric: impl Metric) {
+    // The registry appends a full stop.
+    registry.register(name, help.trim().trim_end_matches('.'), metric);
+}
+
+/// Returns buckets from 62.5 µs to 2 s.
+pub(crate) fn create_duration_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_062_5, 2.0, 16))
+}
+
+define_metrics! {
+    /// 1 if the node vouches for its tip, 0 while it is syncing.
+    ready as "ready": Gauge = Gauge::default(),
+    /// Height of the tip.
+    tip_height as "tip_height": Gauge = Gauge::default(),
+    /// Cumulative work of the tip.
+    tip_work as "tip_work": Gauge<f64, AtomicU64> = Gauge::default(),
+    /// Flushed tip changes.
+    tip_change_count as "tip_changes": Counter = Counter::default(),
+    /// Proofs built, one per tip.
+    proof_build_count as "proof_builds": Counter = Counter::default(),
+    /// Blocks removed per reorg.
+    reorg_depth as "reorg_depth": Histogram = Histogram::new(exponential_buckets(1.0, 4.0, 12)),
+    /// Time to write and flush a tip change.
+    flush_seconds as "flush_seconds": Histogram = create_duration_histogram(),
+    /// Time from the flush to the published proof.
+    publish_seconds as "publish_seconds": Histogram = create_duration_histogram(),
+    /// Blocks mined by this node.
+    mined_block_count as "mined_blocks": Counter = Counter::default(),
+    /// Corrupt block ranges replaced with data from peers.
+    repair_count as "repairs": Counter = Counter::default(),
+    /// Connected peers, inbound and outbound.
+    peer_count as "peers": Gauge = Gauge::default(),
+    /// Peers disconnected for invalid data.
+    penalty_count as "peer_penalties": Counter = Counter::default(),
+    /// Header batches served to peers.
+    served_batch_count as "served_header_batches": Counter = Counter::default(),
+    /// Transactions in the pool.
+    pool_transaction_count as "pool_transactions": Gauge = Gauge::default(),
+}
+
+impl NodeMetrics {
+    pub(crate) fn record_snapshot(&self, snapshot: &Snapshot) {
+        self.ready.set(snapshot.is_ready().into());
+        self.tip_height.set(snapshot.tip().height as i64);
+        self.tip_work.set(snapshot.tip().work as f64);
+    }
+}

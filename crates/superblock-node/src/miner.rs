@@ -1,0 +1,147 @@
+//! The rate-limited miner. It mines only while the node is ready.
+
+use std::{sync::Arc, time::Duration};
+
+use superblock_chain::{ChainState, ChainView, Hash, Transaction, Work, payload};
+use superblock_store::{Block, StoreError};
+use tokio::time::sleep;
+
+use crate::{
+    MinerConfig, NodeEvent, Snapshot,
+    chain_service::{ChainService, StagedBranch, read_clock, run_blocking},
+    sync::MAXIMUM_CLOCK_DRIFT,
+};
+
+/// The nonces per job, after which the miner checks for a new tip and for shutdown.
+const NONCES_PER_JOB: u64 = 1 << 20;
+/// The blocks per commit while bridging a pause.
+const MAXIMUM_BRIDGE_LENGTH: u64 = 1 << 16;
+/// The pause after an error, and while the tip is too far ahead of the clock.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The result of one job.
+enum Progress {
+    /// A block at the current time was committed.
+    Mined,
+    /// No solution was found, a pause was bridged, or another block arrived first.
+    Unfinished,
+    /// The next timestamp would be too far ahead of the clock.
+    AheadOfClock,
+}
+
+pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
+    let mut first_difficulty: Option<Work> = None;
+    loop {
+        run_jobs(&chain, bridge_pause).await;
+        let snapshot = chain.handle.load_snapshot();
+        let (consensus, tip) = (snapshot.view().consensus(), snapshot.prover().sealed_tip().header);
+        let difficulty = consensus.compute_difficulty(tip.height + 1, tip.timestamp);
+        let relative_difficulty = difficulty as f64 / *first_difficulty.get_or_insert(difficulty) as f64;
+        let mean_seconds = config
+            .block_interval
+            .map_or(consensus.parameters().block_interval as f64 * relative_difficulty, |interval| {
+                interval.as_secs_f64()
+            });
+        drop(snapshot);
+        let seconds = -mean_seconds * (1.0 - rand::random::<f64>()).ln();
+        sleep(Duration::try_from_secs_f64(seconds.abs()).unwrap_or(Duration::MAX)).await;
+        run_jobs(&chain, mine_block).await;
+    }
+}
+
+/// Runs `job` on the current ready tip until it is finished.
+async fn run_jobs(
+    chain: &Arc<ChainService>,
+    job: fn(&Arc<ChainService>, ChainState, &Snapshot) -> Result<Progress, StoreError>,
+) {
+    loop {
+        let (service, snapshot) = (chain.clone(), chain.handle.wait_for_snapshot(Snapshot::is_ready).await);
+        let load_state = |snapshot: &Snapshot| ChainState::load(&**snapshot.view(), snapshot.tip().height);
+        match run_blocking(move || job(&service, load_state(&snapshot)?, &snapshot)).await {
+            Ok(Progress::Mined) => return,
+            Ok(Progress::Unfinished) | Err(StoreError::StaleBranch { .. }) => continue,
+            Ok(Progress::AheadOfClock) => {}
+            Err(error) => chain.report_error(error),
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Mines empty blocks in maximal timestamp steps until the clock is within one step.
+fn bridge_pause(
+    chain: &Arc<ChainService>,
+    mut state: ChainState,
+    _: &Snapshot,
+) -> Result<Progress, StoreError> {
+    let now = read_clock().as_secs();
+    let mut branch = chain.begin_branch(state.tip().header.height, state.tip().hash)?;
+    let mut is_solved = true;
+    while is_solved && state.clamp_timestamp(now) < now && branch.count_blocks() < MAXIMUM_BRIDGE_LENGTH {
+        // Miners that start at nonce 0 find the same blocks, so a pause causes no deep fork.
+        is_solved = append_block(&mut state, &mut branch, now, Vec::new(), 0)?
+            || append_block(&mut state, &mut branch, now, Vec::new(), draw_nonce())?;
+    }
+    let block_count = branch.count_blocks();
+    if block_count == 0 {
+        return Ok(if is_solved { Progress::Mined } else { Progress::Unfinished });
+    }
+    tracing::info!(block_count, "bridging a pause in maximal timestamp steps");
+    commit_blocks(chain, branch).map(|_| Progress::Unfinished)
+}
+
+/// Mines one block at the current time with the oldest transactions of the pool.
+fn mine_block(
+    chain: &Arc<ChainService>,
+    mut state: ChainState,
+    snapshot: &Snapshot,
+) -> Result<Progress, StoreError> {
+    let (now, parent_hash) = (read_clock().as_secs(), state.tip().hash);
+    if state.clamp_timestamp(now) < now {
+        return bridge_pause(chain, state, snapshot).map(|_| Progress::Unfinished);
+    }
+    // The margin keeps the block valid for peers whose clocks are slow.
+    if state.clamp_timestamp(now) > now + MAXIMUM_CLOCK_DRIFT.as_secs() * 3 / 4 {
+        return Ok(Progress::AheadOfClock);
+    }
+    let transactions = chain.handle.pool().select_payload(&**snapshot.view())?;
+    let mut branch = chain.begin_branch(snapshot.tip().height, parent_hash)?;
+    if !append_block(&mut state, &mut branch, now, transactions, draw_nonce())? {
+        return Ok(Progress::Unfinished);
+    }
+    let record = state.tip();
+    NodeEvent::BlockMined { block: record.to_reference(), parent_hash, header: record.to_compact_header() }
+        .log();
+    commit_blocks(chain, branch)
+}
+
+/// Returns a first nonce at which two miners almost never meet.
+fn draw_nonce() -> u64 {
+    rand::random::<u32>().into()
+}
+
+/// Searches one job's nonces for the next block, and returns whether it appended one.
+fn append_block(
+    state: &mut ChainState,
+    branch: &mut StagedBranch,
+    now: u64,
+    transactions: Vec<Transaction>,
+    first_nonce: u64,
+) -> Result<bool, StoreError> {
+    let mut template = state.build_template(state.clamp_timestamp(now), payload::compute_root(&transactions));
+    let difficulty = state.consensus().compute_block_work(&template.header);
+    let is_solution = |hash: &Hash| hash.meets_difficulty(difficulty);
+    let Some(hash) = template.find_nonce(first_nonce..first_nonce + NONCES_PER_JOB, is_solution) else {
+        return Ok(false);
+    };
+    branch.append_block(Block { connected: state.connect_unchecked(&template, hash), transactions })?;
+    Ok(true)
+}
+
+fn commit_blocks(chain: &ChainService, branch: StagedBranch) -> Result<Progress, StoreError> {
+    let block_count = branch.count_blocks();
+    if !branch.commit(false)? {
+        return Ok(Progress::Unfinished);
+    }
+    chain.handle.metrics().mined_block_count.inc_by(block_count);
+    Ok(Progress::Mined)
+}

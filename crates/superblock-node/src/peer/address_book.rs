@@ -1,0 +1,215 @@
+//! The addresses that a node can dial, with their backoff and bans.
+
+use std::{
+    collections::HashMap,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
+
+use rand::seq::IteratorRandom;
+use superblock_wire::{NetworkGroup, PeerAddress, PublicKey};
+use tokio::time::Instant;
+
+use super::protocol::{GossipAddress, MAXIMUM_ADDRESS_COUNT};
+
+/// The limit on discovered addresses.
+const CAPACITY: usize = 1024;
+/// The consecutive failures after which a discovered address is removed.
+const MAXIMUM_FAILURE_COUNT: u32 = 8;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+
+struct Entry {
+    /// Who supplied a discovered address; `None` for a seed.
+    source: Option<Source>,
+    failure_count: u32,
+    last_failure_time: Option<Instant>,
+}
+
+/// Who supplied an address: the network group of a public peer, or else the peer's IP address.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Source {
+    Public(NetworkGroup),
+    Private(IpAddr),
+}
+
+impl From<IpAddr> for Source {
+    fn from(ip_address: IpAddr) -> Self {
+        NetworkGroup::from_ip_address(ip_address).map_or(Self::Private(ip_address), Self::Public)
+    }
+}
+
+/// Returns the elements of the most frequent key.
+pub(super) fn select_largest_group<T>(elements: impl Iterator<Item = (Source, T)>) -> Vec<T> {
+    let mut groups: HashMap<Source, Vec<T>> = HashMap::new();
+    elements.for_each(|(source, element)| groups.entry(source).or_default().push(element));
+    groups.into_values().max_by_key(Vec::len).unwrap_or_default()
+}
+
+/// Seeds, which stay forever, and discovered addresses.
+pub(super) struct AddressBook {
+    own_key: PublicKey,
+    seed_count: usize,
+    entries: HashMap<PeerAddress, Entry>,
+}
+
+impl AddressBook {
+    pub fn new(own_key: PublicKey, seeds: &[PeerAddress]) -> Self {
+        let create_entry = |seed: &PeerAddress| {
+            (seed.clone(), Entry { source: None, failure_count: 0, last_failure_time: None })
+        };
+        let entries: HashMap<_, _> = seeds.iter().map(create_entry).collect();
+        Self { own_key, seed_count: entries.len(), entries }
+    }
+
+    pub fn is_seed(&self, address: &PeerAddress) -> bool {
+        self.entries.get(address).is_some_and(|entry| entry.source.is_none())
+    }
+
+    /// Adds an address from the peer at `source_ip`. A full book evicts from its largest source, so
+    /// one source cannot displace the others' addresses.
+    pub fn insert_discovered(&mut self, gossip: GossipAddress, source_ip: IpAddr) {
+        let address = PeerAddress::new(gossip.key, gossip.socket_address);
+        if gossip.key == self.own_key
+            || self.entries.contains_key(&address)
+            || !is_usable_by(gossip.socket_address, source_ip)
+        {
+            return;
+        }
+        if self.entries.len() >= self.seed_count + CAPACITY {
+            let discovered =
+                self.entries.iter().filter_map(|(address, entry)| Some((entry.source?, address)));
+            let evicted = select_largest_group(discovered).into_iter().choose(&mut rand::rng()).cloned();
+            self.entries.remove(&evicted.expect("a full book holds discovered addresses"));
+        }
+        self.entries.insert(
+            address,
+            Entry { source: Some(source_ip.into()), failure_count: 0, last_failure_time: None },
+        );
+    }
+
+    /// Returns random addresses without recent failures that the peer at `receiver_ip` can use.
+    pub fn sample_addresses(&self, receiver_ip: IpAddr) -> Vec<GossipAddress> {
+        self.entries
+            .iter()
+            .filter(|(_, entry)| entry.failure_count < MAXIMUM_FAILURE_COUNT / 2)
+            .filter_map(|(address, _)| {
+                Some(GossipAddress { key: address.key, socket_address: address.to_socket_address()? })
+            })
+            .filter(|gossip| is_usable_by(gossip.socket_address, receiver_ip))
+            .choose_multiple(&mut rand::rng(), MAXIMUM_ADDRESS_COUNT)
+    }
+
+    /// Returns a random seed, or a random discovered address, that `is_eligible` and whose backoff,
+    /// capped at `maximum_backoff`, has passed.
+    pub fn choose_address(
+        &self,
+        is_seed: bool,
+        now: Instant,
+        maximum_backoff: Duration,
+        is_eligible: impl Fn(&PeerAddress) -> bool,
+    ) -> Option<PeerAddress> {
+        let is_due = |entry: &Entry| {
+            let backoff = (INITIAL_BACKOFF * (1 << entry.failure_count.min(16))).min(maximum_backoff);
+            entry.last_failure_time.is_none_or(|time| now >= time + backoff)
+        };
+        self.entries
+            .iter()
+            .filter(|(address, entry)| {
+                entry.source.is_none() == is_seed && is_due(entry) && is_eligible(address)
+            })
+            .choose(&mut rand::rng())
+            .map(|(address, _)| address.clone())
+    }
+
+    /// Records the end of a connection or of an attempt. `was_stable` resets the backoff. Returns the
+    /// number of consecutive failures.
+    pub fn record_disconnection(&mut self, address: &PeerAddress, was_stable: bool, now: Instant) -> u32 {
+        let Some(entry) = self.entries.get_mut(address) else { return 0 };
+        entry.failure_count = if was_stable { 0 } else { entry.failure_count.saturating_add(1) };
+        entry.last_failure_time = Some(now);
+        let failure_count = entry.failure_count;
+        if entry.source.is_some() && failure_count >= MAXIMUM_FAILURE_COUNT {
+            self.entries.remove(address);
+        }
+        failure_count
+    }
+}
+
+/// Returns whether `address` may be exchanged with the peer at `peer_ip`. A public peer cannot
+/// direct a node to a private address, and only a peer on this host can direct it to loopback.
+fn is_usable_by(address: SocketAddr, peer_ip: IpAddr) -> bool {
+    let ip_address = address.ip().to_canonical();
+    let is_public = |ip_address| NetworkGroup::from_ip_address(ip_address).is_some();
+    let is_private = match ip_address {
+        IpAddr::V4(ip_address) => ip_address.is_private(),
+        IpAddr::V6(ip_address) => ip_address.is_unique_local(),
+    };
+    address.port() != 0
+        && !ip_address.is_multicast()
+        && !ip_address.is_unspecified()
+        && (is_public(ip_address)
+            || (is_private && !is_public(peer_ip))
+            || (ip_address.is_loopback() && peer_ip.to_canonical().is_loopback()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_gossip(index: u32, socket_address: &str) -> GossipAddress {
+        let mut key = PublicKey([1; 32]);
+        key.0[..4].copy_from_slice(&index.to_be_bytes());
+        GossipAddress { key, socket_address: socket_address.parse().unwrap() }
+    }
+
+    #[test]
+    fn one_source_cannot_displace_other_addresses() {
+        let seed = PeerAddress::new(PublicKey([2; 32]), "20.0.0.1:1".parse().unwrap());
+        let mut book = AddressBook::new(PublicKey([0; 32]), std::slice::from_ref(&seed));
+        let honest = create_gossip(0, "21.0.0.1:1");
+        book.insert_discovered(honest, "22.0.0.1".parse().unwrap());
+        for index in 1..3000 {
+            book.insert_discovered(create_gossip(index, "23.0.0.1:1"), [24, 0, 0, index as u8].into());
+        }
+        assert_eq!(book.entries.len(), CAPACITY + 1);
+        assert!(book.is_seed(&seed));
+        assert!(book.entries.contains_key(&PeerAddress::new(honest.key, honest.socket_address)));
+    }
+
+    #[test]
+    fn peers_cannot_direct_a_node_to_a_narrower_network() {
+        for (address, peer_ip, expected) in [
+            ("20.0.0.1:1", "21.0.0.1", true),
+            ("10.0.0.1:1", "21.0.0.1", false),
+            ("10.0.0.1:1", "10.0.0.2", true),
+            ("127.0.0.1:1", "10.0.0.2", false),
+            ("[::ffff:127.0.0.1]:1", "21.0.0.1", false),
+            ("127.0.0.1:1", "127.0.0.1", true),
+            ("169.254.0.1:1", "10.0.0.2", false),
+            ("0.0.0.0:1", "127.0.0.1", false),
+            ("20.0.0.1:0", "21.0.0.1", false),
+        ] {
+            assert_eq!(
+                is_usable_by(address.parse().unwrap(), peer_ip.parse().unwrap()),
+                expected,
+                "{address}"
+            );
+        }
+    }
+
+    #[test]
+    fn failures_delay_a_seed_and_remove_a_discovered_address() {
+        let seed = PeerAddress::new(PublicKey([2; 32]), "20.0.0.1:1".parse().unwrap());
+        let mut book = AddressBook::new(PublicKey([0; 32]), std::slice::from_ref(&seed));
+        book.insert_discovered(create_gossip(0, "21.0.0.1:1"), "22.0.0.1".parse().unwrap());
+        let (now, backoff) = (Instant::now(), Duration::from_secs(2));
+        let discovered = book.choose_address(false, now, backoff, |_| true).unwrap();
+        for _ in 0..40 {
+            book.record_disconnection(&seed, false, now);
+            book.record_disconnection(&discovered, false, now);
+        }
+        assert_eq!(book.choose_address(true, now + backoff / 2, backoff, |_| true), None);
+        assert_eq!(book.choose_address(true, now + backoff, backoff, |_| true), Some(seed));
+        assert_eq!(book.choose_address(false, now + backoff, backoff, |_| true), None);
+    }
+}

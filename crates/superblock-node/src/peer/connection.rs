@@ -1,0 +1,257 @@
+//! One established peer connection: announcements, pipelined requests and timeouts.
+
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use superblock_wire::PeerAddress;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
+    time::{Instant, sleep},
+};
+
+use super::{
+    PeerError, Violation,
+    link::{Link, LinkReader, LinkWriter},
+    protocol::{Announcement, MAXIMUM_PENDING_REQUESTS, Message, PeerRequest, PeerResponse},
+};
+
+/// The number of keepalive messages per timeout.
+const KEEPALIVE_COUNT: u32 = 4;
+
+/// What the local node publishes to every peer.
+#[derive(Clone)]
+pub(crate) struct LocalFeeds {
+    pub announcement: watch::Receiver<Announcement>,
+    pub pool_sequence: watch::Receiver<u64>,
+}
+
+struct PendingRequest {
+    request: PeerRequest,
+    response_sender: oneshot::Sender<PeerResponse>,
+    start_time: Instant,
+    /// Held until the response arrives, even if the caller has gone.
+    _permit: OwnedSemaphorePermit,
+}
+
+/// The remote end of a connection.
+pub(crate) struct Peer {
+    pub id: u64,
+    pub socket_address: SocketAddr,
+    /// The authenticated address of an outbound peer.
+    pub address: Option<PeerAddress>,
+    pub announcement: watch::Sender<Announcement>,
+    pub pool_sequence: watch::Sender<u64>,
+    /// The headers validated in the current attempt to follow this peer.
+    pub validated_header_count: AtomicU64,
+    /// Whether the peer's chain continues beyond the clock drift limit.
+    pub is_deferred: AtomicBool,
+    latency: Mutex<Duration>,
+    request_permits: Arc<Semaphore>,
+    requests: mpsc::UnboundedSender<PendingRequest>,
+    close_reasons: mpsc::Sender<PeerError>,
+}
+
+/// The I/O side of a [`Peer`].
+pub(crate) struct ConnectionDriver {
+    peer: Arc<Peer>,
+    requests: mpsc::UnboundedReceiver<PendingRequest>,
+    close_reasons: mpsc::Receiver<PeerError>,
+}
+
+impl Peer {
+    /// Returns a peer whose first round trip took `latency`, and the driver that must run for it.
+    pub fn new(
+        id: u64,
+        socket_address: SocketAddr,
+        address: Option<PeerAddress>,
+        announcement: Announcement,
+        latency: Duration,
+    ) -> (Arc<Self>, ConnectionDriver) {
+        let (request_sender, requests) = mpsc::unbounded_channel();
+        let (close_sender, close_reasons) = mpsc::channel(1);
+        let peer = Arc::new(Self {
+            id,
+            socket_address,
+            address,
+            announcement: watch::Sender::new(announcement),
+            pool_sequence: watch::Sender::new(0),
+            validated_header_count: AtomicU64::new(0),
+            is_deferred: AtomicBool::new(false),
+            latency: Mutex::new(latency),
+            request_permits: Arc::new(Semaphore::new(MAXIMUM_PENDING_REQUESTS)),
+            requests: request_sender,
+            close_reasons: close_sender,
+        });
+        (peer.clone(), ConnectionDriver { peer, requests, close_reasons })
+    }
+
+    pub fn is_outbound(&self) -> bool {
+        self.address.is_some()
+    }
+
+    /// Returns a response that `request` accepts, or `Unavailable` once the connection has ended.
+    pub async fn send_request(&self, request: PeerRequest) -> PeerResponse {
+        let permit =
+            self.request_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let (response_sender, response) = oneshot::channel();
+        let pending =
+            PendingRequest { request, response_sender, start_time: Instant::now(), _permit: permit };
+        self.requests.send(pending).ok();
+        response.await.unwrap_or(PeerResponse::Unavailable)
+    }
+
+    /// Returns the expected time until a new request is answered.
+    pub fn estimate_delay(&self) -> Duration {
+        let pending_count = MAXIMUM_PENDING_REQUESTS - self.request_permits.available_permits();
+        *self.latency.lock() * (pending_count as u32 + 1)
+    }
+
+    /// Ends the connection. The first reason wins.
+    pub fn close(&self, reason: PeerError) {
+        self.close_reasons.try_send(reason).ok();
+    }
+
+    pub fn record_validated_headers(&self, header_count: usize) {
+        self.validated_header_count.fetch_add(header_count as u64, Relaxed);
+    }
+}
+
+/// The state that a connection's reading and writing loops share.
+struct Exchange<'a> {
+    peer: &'a Peer,
+    timeout: Duration,
+    sent_requests: Mutex<VecDeque<PendingRequest>>,
+    last_message_time: Mutex<Instant>,
+    last_response_time: Mutex<Instant>,
+}
+
+impl ConnectionDriver {
+    /// Runs the connection until it fails. `respond` answers the peer's requests, one at a time.
+    pub async fn run<F: Future<Output = PeerResponse>>(
+        mut self,
+        link: Link,
+        feeds: LocalFeeds,
+        timeout: Duration,
+        respond: impl Fn(PeerRequest) -> F,
+    ) -> PeerError {
+        let exchange = Exchange {
+            peer: &self.peer,
+            timeout,
+            sent_requests: Mutex::default(),
+            last_message_time: Mutex::new(Instant::now()),
+            last_response_time: Mutex::new(Instant::now()),
+        };
+        let (received_sender, mut received_requests) = mpsc::channel(MAXIMUM_PENDING_REQUESTS);
+        let (response_sender, responses) = mpsc::channel(1);
+        let answer_requests = async {
+            while let Some(request) = received_requests.recv().await {
+                response_sender.send(respond(request).await).await.ok();
+            }
+            std::future::pending().await
+        };
+        let result: Result<Infallible, PeerError> = tokio::select! {
+            biased;
+            Some(reason) = self.close_reasons.recv() => Err(reason),
+            result = exchange.read_messages(link.reader, received_sender) => result,
+            result = answer_requests => result,
+            result = exchange.write_messages(link.writer, feeds, &mut self.requests, responses) => result,
+            result = exchange.enforce_timeouts() => result,
+        };
+        let Err(error) = result;
+        error
+    }
+}
+
+impl Exchange<'_> {
+    async fn read_messages(
+        &self,
+        mut reader: LinkReader,
+        received_requests: mpsc::Sender<PeerRequest>,
+    ) -> Result<Infallible, PeerError> {
+        loop {
+            let message = reader.read_message().await?;
+            *self.last_message_time.lock() = Instant::now();
+            match message {
+                Message::Hello(_) => return Err(Violation::MessageOrder.into()),
+                Message::Announcement(announcement) => {
+                    drop(self.peer.announcement.send_replace(announcement))
+                }
+                Message::PoolSequence(sequence) => {
+                    self.peer
+                        .pool_sequence
+                        .send_if_modified(|old| std::mem::replace(old, sequence) != sequence);
+                }
+                Message::Request(request) => received_requests.try_send(request).map_err(|_| {
+                    let limit = MAXIMUM_PENDING_REQUESTS;
+                    Violation::Limit { name: "pending requests", length: limit + 1, limit }
+                })?,
+                Message::Response(response) => self.deliver_response(response)?,
+            }
+        }
+    }
+
+    fn deliver_response(&self, response: PeerResponse) -> Result<(), Violation> {
+        let pending = self.sent_requests.lock().pop_front();
+        let pending = pending
+            .filter(|pending| pending.request.accepts(&response))
+            .ok_or(Violation::UnexpectedResponse)?;
+        *self.last_response_time.lock() = Instant::now();
+        let mut latency = self.peer.latency.lock();
+        *latency = (*latency * 3 + pending.start_time.elapsed()) / 4;
+        pending.response_sender.send(response).ok();
+        Ok(())
+    }
+
+    async fn write_messages(
+        &self,
+        mut writer: LinkWriter,
+        mut feeds: LocalFeeds,
+        requests: &mut mpsc::UnboundedReceiver<PendingRequest>,
+        mut responses: mpsc::Receiver<PeerResponse>,
+    ) -> Result<Infallible, PeerError> {
+        feeds.pool_sequence.mark_changed();
+        loop {
+            let message = tokio::select! {
+                biased;
+                Ok(()) = feeds.announcement.changed() => {
+                    Message::Announcement(feeds.announcement.borrow_and_update().clone())
+                }
+                Some(pending) = requests.recv() => {
+                    let message = Message::Request(pending.request.clone());
+                    self.sent_requests.lock().push_back(pending);
+                    message
+                }
+                Some(response) = responses.recv() => Message::Response(response),
+                Ok(()) = feeds.pool_sequence.changed() => {
+                    Message::PoolSequence(*feeds.pool_sequence.borrow_and_update())
+                }
+                () = sleep(self.timeout / KEEPALIVE_COUNT) => Message::PoolSequence(*feeds.pool_sequence.borrow()),
+            };
+            PeerError::apply_timeout("completed write", self.timeout, writer.write_message(&message)).await?;
+        }
+    }
+
+    /// A request's timeout starts when it is the oldest, so a slow link can have many in flight.
+    async fn enforce_timeouts(&self) -> Result<Infallible, PeerError> {
+        loop {
+            let oldest_request_time = self.sent_requests.lock().front().map(|pending| pending.start_time);
+            let response_wait =
+                oldest_request_time.map(|time| (time.max(*self.last_response_time.lock()), "response"));
+            let message_wait = (*self.last_message_time.lock(), "message");
+            let (start_time, expected) = response_wait.map_or(message_wait, |wait| wait.min(message_wait));
+            match self.timeout.checked_sub(start_time.elapsed()) {
+                Some(remaining) => sleep(remaining).await,
+                None => return Err(PeerError::Timeout { expected, timeout: self.timeout }),
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Peer messages over the transport. A message is split into fragments of a fixed length, and the
+//! first shorter fragment, which may be empty, ends it.
+
+use superblock_chain::Hash;
+use superblock_wire::{
+    PeerAddress, Request, decode, encode,
+    transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
+};
+
+use super::{
+    PeerError, Violation,
+    protocol::{Hello, MAXIMUM_MESSAGE_BYTES, Message, check_length},
+};
+
+const FRAGMENT_LENGTH: usize = 16 * 1024;
+
+/// Both directions of a peer connection.
+pub struct Link {
+    /// The receiving half.
+    pub reader: LinkReader,
+    /// The sending half.
+    pub writer: LinkWriter,
+}
+
+/// The receiving half of a [`Link`].
+pub struct LinkReader(MessageReader);
+
+/// The sending half of a [`Link`].
+pub struct LinkWriter(MessageWriter);
+
+impl From<Connection> for Link {
+    fn from(connection: Connection) -> Self {
+        Self { reader: LinkReader(connection.reader), writer: LinkWriter(connection.writer) }
+    }
+}
+
+impl Link {
+    /// Connects to the peer network of the node at `address`, and returns its resolved address too.
+    pub async fn connect(
+        address: &PeerAddress,
+        genesis_hash: &Hash,
+    ) -> Result<(Self, std::net::SocketAddr), TransportError> {
+        let stream = address.connect_tcp().await?;
+        let socket_address = stream.peer_addr()?;
+        let request = encode(&Request::JoinPeerNetwork);
+        let (connection, _) =
+            transport::connect(stream, genesis_hash, &address.key, &request, 0, ByteCounter::default())
+                .await?;
+        Ok((connection.into(), socket_address))
+    }
+
+    /// Sends `hello` and returns the peer's.
+    pub async fn exchange_hello(&mut self, hello: Hello) -> Result<Hello, PeerError> {
+        self.writer.write_message(&Message::Hello(hello)).await?;
+        match self.reader.read_message().await? {
+            Message::Hello(hello) => Ok(hello),
+            _ => Err(Violation::MessageOrder.into()),
+        }
+    }
+}
+
+impl LinkReader {
+    /// Returns the next message. After a cancelled call the link must be dropped.
+    pub async fn read_message(&mut self) -> Result<Message, PeerError> {
+        let mut bytes = Vec::new();
+        loop {
+            let fragment = self.0.read_message(FRAGMENT_LENGTH).await?;
+            check_length("bytes", bytes.len() + fragment.len(), MAXIMUM_MESSAGE_BYTES)?;
+            bytes.extend_from_slice(&fragment);
+            if fragment.len() < FRAGMENT_LENGTH {
+                let message: Message =
+                    decode(&bytes).map_err(|error| Violation::Encoding(error.to_string()))?;
+                message.check_limits()?;
+                return Ok(message);
+            }
+        }
+    }
+}
+
+impl LinkWriter {
+    /// Sends one message. After a cancelled call the link must be dropped.
+    pub async fn write_message(&mut self, message: &Message) -> Result<(), PeerError> {
+        let bytes = encode(message);
+        let (full_fragments, last_fragment) = bytes.split_at(bytes.len() - bytes.len() % FRAGMENT_LENGTH);
+        let fragments: Vec<_> = full_fragments.chunks(FRAGMENT_LENGTH).chain([last_fragment]).collect();
+        Ok(self.0.write_messages(&fragments).await?)
+    }
+}

@@ -1,0 +1,18 @@
+//! The network of full nodes. Its protocol is public so that tools can act as peers.
+
+mod address_book;
+mod connection;
+mod error;
+pub mod link;
+mod network;
+pub mod protocol;
+mod relay;
+mod responder;
+mod selection;
+mod submit;
+
+pub(crate) use connection::{LocalFeeds, Peer};
+pub use error::{PeerError, Violation};
+pub(crate) use network::PeerNetwork;
+pub use responder::respond_from_chain;
+pub use submit::{SubmitChainError, submit_chain};

@@ -1,0 +1,314 @@
+//! The task that opens, accepts and ends peer connections, and announces the node's state.
+
+use std::{
+    collections::VecDeque,
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use superblock_chain::ChainView;
+use superblock_wire::{PeerAddress, transport::Connection};
+use tokio::{
+    sync::{mpsc, watch},
+    task::{AbortHandle, JoinError, JoinSet},
+    time::{Instant, sleep},
+};
+
+use super::{
+    LocalFeeds, Peer, PeerError,
+    address_book::AddressBook,
+    link::Link,
+    protocol::{Announcement, GossipAddress, Hello, SyncStatus},
+    relay::pull_transactions,
+    responder::respond_from_node,
+    selection::PeerSelector,
+};
+use crate::{
+    NodeConfig, PeerConfig, Snapshot,
+    chain_service::read_clock,
+    readiness::{Observation, PeerObservation, ReadinessRules, ReadinessTracker},
+    sync::{SyncContext, follow_peer},
+};
+
+/// The time between evaluations of timers while the node is syncing, and while it is ready.
+const SYNCING_TICK: Duration = Duration::from_millis(25);
+const READY_TICK: Duration = Duration::from_millis(250);
+/// A connection that lasted this long resets its address's backoff.
+const STABLE_DURATION: Duration = Duration::from_secs(30);
+/// The inbound connections that may wait for their `Hello`. A further one replaces the oldest.
+const MAXIMUM_OPENING_COUNT: usize = 256;
+
+/// The far end of an attempt or a connection.
+#[derive(Clone)]
+enum Endpoint {
+    Outbound(PeerAddress),
+    Inbound(SocketAddr),
+}
+
+/// A connection after both `Hello` messages.
+struct OpenedLink {
+    link: Link,
+    socket_address: SocketAddr,
+    hello: Hello,
+    feeds: LocalFeeds,
+    latency: Duration,
+}
+
+enum ConnectionEvent {
+    Opened(Endpoint, Result<Box<OpenedLink>, PeerError>),
+    Closed { peer_id: u64, endpoint: Endpoint, error: PeerError, duration: Duration },
+}
+
+pub(crate) struct PeerNetwork {
+    context: Arc<SyncContext>,
+    config: PeerConfig,
+    advertised_address: Option<GossipAddress>,
+    selector: PeerSelector,
+    rules: ReadinessRules,
+    tracker: ReadinessTracker,
+    announcement: watch::Sender<Announcement>,
+    tasks: JoinSet<ConnectionEvent>,
+    inbound_openings: VecDeque<AbortHandle>,
+    next_peer_id: u64,
+}
+
+impl PeerNetwork {
+    /// Returns the network of a node that listens on `listen_address`. A node without seeds is
+    /// ready when this returns.
+    pub fn new(context: Arc<SyncContext>, node_config: &NodeConfig, listen_address: SocketAddr) -> Self {
+        let (config, key, seeds) =
+            (node_config.peers, node_config.key_pair.public_key(), node_config.list_seeds());
+        let socket_address = config.advertised_address.unwrap_or(listen_address);
+        let genesis = superblock_chain::MemoryChain::new(node_config.network.consensus.clone());
+        let mut network = Self {
+            config,
+            advertised_address: config.is_discovery_enabled.then_some(GossipAddress { key, socket_address }),
+            selector: PeerSelector::new(config, AddressBook::new(key, &seeds), Instant::now()),
+            rules: ReadinessRules {
+                minimum_work: context.minimum_work,
+                seed_count: seeds.len(),
+                outbound_limit: config.outbound_limit,
+                minority_timeout: config.minority_timeout,
+            },
+            tracker: ReadinessTracker::default(),
+            announcement: watch::Sender::new(
+                Announcement::read(&genesis, SyncStatus::Behind).expect("the chain is in memory"),
+            ),
+            tasks: JoinSet::new(),
+            inbound_openings: VecDeque::new(),
+            next_peer_id: 0,
+            context,
+        };
+        network.update_status(&[]);
+        network
+    }
+
+    pub async fn run(mut self, mut inbound_peers: mpsc::Receiver<(Connection, SocketAddr)>) {
+        let mut snapshots = self.context.chain.handle.subscribe_snapshots();
+        loop {
+            let peers = self.list_peers();
+            while let Some(address) = self.selector.begin_dial(&peers, Instant::now()) {
+                self.open_outbound(address);
+            }
+            let tick =
+                if self.update_status(&peers) == SyncStatus::Ready { READY_TICK } else { SYNCING_TICK };
+            drop(peers);
+            tokio::select! {
+                Ok(()) = snapshots.changed() => {}
+                Some((connection, address)) = inbound_peers.recv() => self.open_inbound(connection, address),
+                Some(result) = self.tasks.join_next() => match result.map_err(JoinError::try_into_panic) {
+                    Ok(event) => self.handle_event(event),
+                    Err(Ok(panic)) => std::panic::resume_unwind(panic),
+                    Err(Err(_)) => {}
+                },
+                () = sleep(tick) => {}
+            }
+        }
+    }
+
+    fn list_peers(&self) -> Vec<Arc<Peer>> {
+        self.context.chain.handle.list_connections()
+    }
+
+    /// Decides the readiness, publishes it to clients and announces it with the tip.
+    fn update_status(&mut self, peers: &[Arc<Peer>]) -> SyncStatus {
+        let chain = &self.context.chain;
+        let snapshot = chain.handle.load_snapshot();
+        let mut status =
+            self.tracker.update_status(&self.rules, &self.observe_state(&snapshot, peers), Instant::now());
+        if (status == SyncStatus::Ready) != snapshot.is_ready() {
+            chain.set_readiness(&snapshot, status == SyncStatus::Ready);
+            if !chain.handle.load_snapshot().is_ready() && status == SyncStatus::Ready {
+                status = SyncStatus::Behind;
+            }
+        }
+        let is_current = |old: &Announcement| (old.tip, old.status) == (snapshot.tip(), status);
+        if !is_current(&self.announcement.borrow()) {
+            match Announcement::read(&**snapshot.view(), status) {
+                Ok(announcement) => drop(self.announcement.send_replace(announcement)),
+                Err(error) => chain.handle.report_read_error(&error),
+            }
+        }
+        status
+    }
+
+    fn observe_state(&self, snapshot: &Snapshot, peers: &[Arc<Peer>]) -> Observation {
+        let observe_peer = |peer: &Arc<Peer>| {
+            let announcement = peer.announcement.borrow();
+            PeerObservation {
+                key: peer.address.as_ref().map(|address| address.key),
+                is_seed: peer.address.as_ref().is_some_and(|address| self.selector.book.is_seed(address)),
+                claimed_work: announcement.tip.work,
+                status: announcement.status,
+                is_deferred: peer.is_deferred.load(Relaxed),
+                validated_header_count: peer.validated_header_count.load(Relaxed),
+            }
+        };
+        let tip_age = read_clock().as_secs().saturating_sub(snapshot.prover().sealed_tip().header.timestamp);
+        Observation {
+            is_ready: snapshot.is_ready(),
+            tip_work: snapshot.tip().work,
+            is_tip_recent: tip_age <= snapshot.view().consensus().maximum_timestamp_step(),
+            is_dialing: !self.selector.dials.is_empty(),
+            last_partial_commit_time: *self.context.last_partial_commit_time.lock(),
+            peers: peers.iter().map(observe_peer).collect(),
+        }
+    }
+
+    fn open_outbound(&mut self, address: PeerAddress) {
+        let genesis_hash = self.context.chain.store.view().consensus().genesis().hash;
+        let endpoint = Endpoint::Outbound(address.clone());
+        self.spawn_opening(
+            endpoint,
+            Vec::new(),
+            async move { Ok(Link::connect(&address, &genesis_hash).await?) },
+        );
+    }
+
+    fn open_inbound(&mut self, connection: Connection, remote_address: SocketAddr) {
+        let ip_address = remote_address.ip().to_canonical();
+        let socket_address = SocketAddr::new(ip_address, remote_address.port());
+        if !self.selector.accepts_inbound(ip_address, Instant::now()) {
+            return;
+        }
+        let addresses = match self.config.is_discovery_enabled {
+            true => self.selector.book.sample_addresses(ip_address),
+            false => Vec::new(),
+        };
+        let link = async move { Ok((connection.into(), socket_address)) };
+        let opening = self.spawn_opening(Endpoint::Inbound(socket_address), addresses, link);
+        self.inbound_openings.retain(|opening| !opening.is_finished());
+        self.inbound_openings.push_back(opening);
+        if self.inbound_openings.len() > MAXIMUM_OPENING_COUNT {
+            self.inbound_openings.pop_front().inspect(|oldest| oldest.abort());
+        }
+    }
+
+    fn spawn_opening(
+        &mut self,
+        endpoint: Endpoint,
+        addresses: Vec<GossipAddress>,
+        connect: impl Future<Output = Result<(Link, SocketAddr), PeerError>> + Send + 'static,
+    ) -> AbortHandle {
+        let pool_sequence = self.context.chain.handle.pool().subscribe();
+        let mut feeds = LocalFeeds { announcement: self.announcement.subscribe(), pool_sequence };
+        let (advertised_address, start_time) = (self.advertised_address, Instant::now());
+        let open = PeerError::apply_timeout("Hello", self.config.timeout / 2, async move {
+            let (mut link, socket_address) = connect.await?;
+            let announcement = feeds.announcement.borrow_and_update().clone();
+            let hello = link.exchange_hello(Hello { advertised_address, addresses, announcement }).await?;
+            Ok(Box::new(OpenedLink { link, socket_address, hello, feeds, latency: start_time.elapsed() / 2 }))
+        });
+        self.tasks.spawn(async move { ConnectionEvent::Opened(endpoint, open.await) })
+    }
+
+    fn handle_event(&mut self, event: ConnectionEvent) {
+        match event {
+            ConnectionEvent::Opened(endpoint, result) => {
+                if let Endpoint::Outbound(address) = &endpoint {
+                    self.selector.dials.remove(address);
+                }
+                match result {
+                    Ok(opened) => self.start_session(endpoint, *opened),
+                    Err(error) => self.record_failure(&endpoint, &error, Duration::ZERO),
+                }
+            }
+            ConnectionEvent::Closed { peer_id, endpoint, error, duration } => {
+                self.context.chain.handle.remove_peer(peer_id);
+                self.record_failure(&endpoint, &error, duration);
+            }
+        }
+    }
+
+    fn record_failure(&mut self, endpoint: &Endpoint, error: &PeerError, duration: Duration) {
+        let (name, address, ip_address): (_, _, Option<IpAddr>) = match endpoint {
+            Endpoint::Outbound(address) => (address.to_string(), Some(address), None),
+            Endpoint::Inbound(socket_address) => {
+                (socket_address.to_string(), None, Some(socket_address.ip()))
+            }
+        };
+        if let Some(address) = address {
+            let was_stable = duration >= STABLE_DURATION || matches!(error, PeerError::Evicted);
+            let failure_count = self.selector.book.record_disconnection(address, was_stable, Instant::now());
+            if self.selector.book.is_seed(address) && failure_count >= 4 && failure_count.is_power_of_two() {
+                tracing::warn!(peer = name, failure_count, %error, "cannot stay connected to a seed");
+            }
+        }
+        if let PeerError::Violation(violation) = error {
+            tracing::warn!(peer = name, %violation, "banned a peer");
+            self.context.chain.handle.metrics().penalty_count.inc();
+            self.selector.ban_peer(address, ip_address, Instant::now());
+        } else {
+            tracing::debug!(peer = name, %error, "a peer connection ended");
+        }
+    }
+
+    /// Only outbound peers supply lists of addresses. An inbound peer can add only itself.
+    fn learn_addresses(&mut self, hello: &Hello, source_ip: IpAddr, is_outbound: bool) {
+        let own_address = hello.advertised_address.map(|mut gossip| {
+            if gossip.socket_address.ip().is_unspecified() {
+                gossip.socket_address.set_ip(source_ip);
+            }
+            gossip
+        });
+        for gossip in if is_outbound { &hello.addresses[..] } else { own_address.as_slice() } {
+            self.selector.book.insert_discovered(*gossip, source_ip);
+        }
+    }
+
+    fn start_session(&mut self, endpoint: Endpoint, opened: OpenedLink) {
+        let OpenedLink { link, socket_address, hello, feeds, latency } = opened;
+        let address = match &endpoint {
+            Endpoint::Outbound(address) => Some(address.clone()),
+            Endpoint::Inbound(_) => None,
+        };
+        if self.config.is_discovery_enabled {
+            self.learn_addresses(&hello, socket_address.ip(), address.is_some());
+        }
+        self.next_peer_id += 1;
+        let (peer, driver) =
+            Peer::new(self.next_peer_id, socket_address, address, hello.announcement, latency);
+        let (context, timeout) = (self.context.clone(), self.config.timeout);
+        let tip_work = context.chain.handle.load_snapshot().tip().work;
+        if let Some(evicted) = self.selector.select_eviction(&self.list_peers(), &peer, tip_work) {
+            context.chain.handle.remove_peer(evicted.id);
+            evicted.close(PeerError::Evicted);
+        }
+        context.chain.handle.insert_peer(peer.clone());
+        tracing::debug!(%socket_address, is_outbound = peer.is_outbound(), "a peer connected");
+        self.tasks.spawn(async move {
+            let (handle, start_time) = (&context.chain.handle, Instant::now());
+            let respond = |request| {
+                let handle = handle.clone();
+                context.run_for_peer(&peer, move || respond_from_node(&handle, &request))
+            };
+            let Err(error) = tokio::select! {
+                error = driver.run(link, feeds, timeout, respond) => Err(error),
+                result = follow_peer(&context, &peer) => result,
+                result = pull_transactions(handle, &peer) => result,
+            };
+            ConnectionEvent::Closed { peer_id: peer.id, endpoint, error, duration: start_time.elapsed() }
+        });
+    }
+}

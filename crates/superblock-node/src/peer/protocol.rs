@@ -1,0 +1,244 @@
+//! The messages between full nodes and their limits. `docs/peer-protocol.md` describes them.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use serde_with::{FromInto, serde_as};
+use superblock_chain::{
+    BlockReference, ChainView, CompactHeader, Hash, ReadError, Transaction,
+    payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
+};
+use superblock_wire::PublicKey;
+
+use super::Violation;
+
+/// The limit on the length of every list that has no other limit.
+pub const MAXIMUM_BATCH_LENGTH: usize = MAXIMUM_TRANSACTION_COUNT;
+/// The limit on the heights in [`PeerRequest::Hashes`].
+pub const MAXIMUM_HASH_COUNT: usize = 128;
+/// The limit on the headers in an [`Announcement`].
+pub const MAXIMUM_RECENT_COUNT: usize = 8;
+/// The limit on the addresses in a [`Hello`].
+pub const MAXIMUM_ADDRESS_COUNT: usize = 32;
+/// The limit on one peer's unanswered requests.
+pub const MAXIMUM_PENDING_REQUESTS: usize = 16;
+/// The limit on an encoded message: one full payload and its length prefixes.
+pub const MAXIMUM_MESSAGE_BYTES: usize = MAXIMUM_PAYLOAD_BYTES + 16 * 1024;
+
+/// One message in either direction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Each side's first message.
+    Hello(Hello),
+    /// The sender's tip or status changed.
+    Announcement(Announcement),
+    /// The newest sequence number of the sender's transaction pool. Also the keepalive message.
+    PoolSequence(u64),
+    /// Requires exactly one response.
+    Request(PeerRequest),
+    /// Answers the oldest unanswered request.
+    Response(PeerResponse),
+}
+
+/// A node's introduction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Where the sender listens. An unspecified IP address stands for the connection's source.
+    pub advertised_address: Option<GossipAddress>,
+    /// A random sample of the sender's address book.
+    pub addresses: Vec<GossipAddress>,
+    /// The sender's tip.
+    pub announcement: Announcement,
+}
+
+/// An unverified address of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GossipAddress {
+    /// The key that the node must prove.
+    pub key: PublicKey,
+    /// The node's listening socket.
+    pub socket_address: SocketAddr,
+}
+
+/// How far a node has caught up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SyncStatus {
+    /// The node is connecting, or knows of a chain that may have more work.
+    Behind,
+    /// The node knows of no more work, but does not vouch for its tip yet.
+    Settled,
+    /// The node vouches for its tip.
+    Ready,
+}
+
+/// A node's flushed tip.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// The tip. A node's work never decreases.
+    pub tip: BlockReference,
+    /// The node's readiness.
+    pub status: SyncStatus,
+    /// The last headers up to the tip, so that a new block needs no request.
+    pub recent: HeaderBatch,
+}
+
+impl Announcement {
+    /// Returns the announcement of the tip of `view`.
+    pub fn read(view: &dyn ChainView, status: SyncStatus) -> Result<Self, ReadError> {
+        let tip = view.read_tip()?.to_reference();
+        let parent_height = tip.height.saturating_sub(MAXIMUM_RECENT_COUNT as u64);
+        Ok(Self { tip, status, recent: HeaderBatch::read(view, parent_height, tip.height)? })
+    }
+}
+
+/// Consecutive headers of one chain. A batch whose headers do not lead from `parent_hash` to
+/// `last_hash` is invalid, whichever chain its sender is on.
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderBatch {
+    /// The height of the block before the first header.
+    pub parent_height: u64,
+    /// The hash of the block before the first header.
+    pub parent_hash: Hash,
+    /// The hash of the last header.
+    pub last_hash: Hash,
+    /// The headers, oldest first.
+    #[serde_as(as = "Vec<FromInto<EncodedHeader>>")]
+    pub headers: Vec<CompactHeader>,
+}
+
+impl HeaderBatch {
+    /// Returns the headers of `view` after `parent_height` up to `last_height`.
+    pub fn read(view: &dyn ChainView, parent_height: u64, last_height: u64) -> Result<Self, ReadError> {
+        let last_hash = view.read_record(last_height)?.hash;
+        let parent_hash = view.read_record(parent_height)?.hash;
+        let headers = (parent_height..last_height)
+            .map(|height| Ok(view.read_record(height + 1)?.to_compact_header()))
+            .collect::<Result<_, ReadError>>()?;
+        Ok(Self { parent_height, parent_hash, last_hash, headers })
+    }
+}
+
+/// Omits the root of an empty payload, which leaves about 7 bytes.
+#[derive(Serialize, Deserialize)]
+struct EncodedHeader(u64, u64, Option<Hash>);
+
+impl From<CompactHeader> for EncodedHeader {
+    fn from(header: CompactHeader) -> Self {
+        Self(header.timestamp, header.nonce, Some(header.payload_root).filter(|root| *root != Hash::ZERO))
+    }
+}
+
+impl From<EncodedHeader> for CompactHeader {
+    fn from(EncodedHeader(timestamp, nonce, payload_root): EncodedHeader) -> Self {
+        Self { timestamp, nonce, payload_root: payload_root.unwrap_or(Hash::ZERO) }
+    }
+}
+
+/// A range of headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderRange {
+    /// The height of the block before the first header.
+    pub parent_height: u64,
+    /// The height of the last header.
+    pub last_height: u64,
+    /// If set, only a chain with this hash at `last_height` can answer.
+    pub last_hash: Option<Hash>,
+}
+
+/// A request, which is answered from the receiver's current chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerRequest {
+    /// The block hashes at these heights.
+    Hashes(Vec<u64>),
+    /// A batch of headers.
+    Headers(HeaderRange),
+    /// The transactions of the blocks with these heights and payload roots.
+    Bodies(Vec<(u64, Hash)>),
+    /// The ids in the pool whose sequence numbers are above this one.
+    TransactionIds(u64),
+    /// The pool's transactions with these ids.
+    Transactions(Vec<Hash>),
+}
+
+/// The answer to the [`PeerRequest`] of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerResponse {
+    /// The current chain does not hold the data.
+    Unavailable,
+    /// One hash per height.
+    Hashes(Vec<Hash>),
+    /// The whole range.
+    Headers(HeaderBatch),
+    /// A non-empty prefix of the bodies.
+    Bodies(Vec<Vec<Transaction>>),
+    /// Sequence numbers and ids, oldest first.
+    TransactionIds(Vec<(u64, Hash)>),
+    /// The transactions that the pool still holds among the first `id_count` ids.
+    Transactions {
+        /// The length of the answered prefix, at least 1.
+        id_count: usize,
+        /// The transactions.
+        transactions: Vec<Transaction>,
+    },
+}
+
+pub(super) fn check_length(name: &'static str, length: usize, limit: usize) -> Result<(), Violation> {
+    (length <= limit).then_some(()).ok_or(Violation::Limit { name, length, limit })
+}
+
+impl Message {
+    /// Checks the lengths of the lists outside responses, which [`PeerRequest::accepts`] checks.
+    pub(super) fn check_limits(&self) -> Result<(), Violation> {
+        let check_announcement = |Announcement { recent, .. }: &Announcement| {
+            check_length("recent headers", recent.headers.len(), MAXIMUM_RECENT_COUNT)
+        };
+        match self {
+            Self::Hello(hello) => {
+                check_length("addresses", hello.addresses.len(), MAXIMUM_ADDRESS_COUNT)?;
+                check_announcement(&hello.announcement)
+            }
+            Self::Announcement(announcement) => check_announcement(announcement),
+            Self::Request(PeerRequest::Hashes(heights)) => {
+                check_length("heights", heights.len(), MAXIMUM_HASH_COUNT)
+            }
+            Self::Request(PeerRequest::Headers(range)) => {
+                let length = range.last_height.wrapping_sub(range.parent_height);
+                check_length("headers", length.try_into().unwrap_or(usize::MAX), MAXIMUM_BATCH_LENGTH)
+            }
+            Self::Request(PeerRequest::Bodies(blocks)) => {
+                check_length("bodies", blocks.len(), MAXIMUM_BATCH_LENGTH)
+            }
+            Self::Request(PeerRequest::Transactions(ids)) => {
+                check_length("transaction ids", ids.len(), MAXIMUM_BATCH_LENGTH)
+            }
+            Self::Request(PeerRequest::TransactionIds(_)) | Self::PoolSequence(_) | Self::Response(_) => {
+                Ok(())
+            }
+        }
+    }
+}
+
+impl PeerRequest {
+    /// Returns whether `response` has the type and the length that this request permits.
+    pub(super) fn accepts(&self, response: &PeerResponse) -> bool {
+        match (self, response) {
+            (_, PeerResponse::Unavailable) => true,
+            (Self::Hashes(heights), PeerResponse::Hashes(hashes)) => hashes.len() == heights.len(),
+            (Self::Headers(range), PeerResponse::Headers(batch)) => {
+                batch.parent_height == range.parent_height
+                    && batch.headers.len() as u64 == range.last_height - range.parent_height
+                    && range.last_hash.is_none_or(|hash| hash == batch.last_hash)
+            }
+            (Self::Bodies(blocks), PeerResponse::Bodies(bodies)) => {
+                (1..=blocks.len()).contains(&bodies.len())
+                    && bodies.iter().all(|body| body.len() <= MAXIMUM_TRANSACTION_COUNT)
+            }
+            (Self::TransactionIds(_), PeerResponse::TransactionIds(ids)) => ids.len() <= MAXIMUM_BATCH_LENGTH,
+            (Self::Transactions(ids), PeerResponse::Transactions { id_count, transactions }) => {
+                (1..=ids.len()).contains(id_count) && transactions.len() <= *id_count
+            }
+            _ => false,
+        }
+    }
+}

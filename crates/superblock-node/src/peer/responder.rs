@@ -1,0 +1,76 @@
+//! Answers a peer's request from one chain and the transaction pool.
+
+use superblock_chain::{ChainView, Hash, ReadError, Transaction, payload::MAXIMUM_PAYLOAD_BYTES};
+
+use super::protocol::{HeaderBatch, MAXIMUM_BATCH_LENGTH, PeerRequest, PeerResponse};
+
+/// The longest encoding of a transaction's length.
+const LENGTH_PREFIX_BYTES: usize = 3;
+
+/// Returns the response to a request for chain data. Pool requests get `Unavailable`.
+pub fn respond_from_chain(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResponse, ReadError> {
+    match read_response(view, request) {
+        Err(ReadError::AboveTip { .. }) => Ok(PeerResponse::Unavailable),
+        result => result,
+    }
+}
+
+fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResponse, ReadError> {
+    let read_hash = |height: u64| view.read_record(height).map(|record| record.hash);
+    Ok(match request {
+        PeerRequest::Hashes(heights) => {
+            PeerResponse::Hashes(heights.iter().copied().map(read_hash).collect::<Result<_, _>>()?)
+        }
+        PeerRequest::Headers(range) => {
+            let hash = read_hash(range.last_height)?;
+            if range.last_hash.is_some_and(|expected_hash| expected_hash != hash) {
+                return Ok(PeerResponse::Unavailable);
+            }
+            PeerResponse::Headers(HeaderBatch::read(view, range.parent_height, range.last_height)?)
+        }
+        PeerRequest::Bodies(blocks) => match read_bodies(view, blocks)? {
+            bodies if bodies.is_empty() => PeerResponse::Unavailable,
+            bodies => PeerResponse::Bodies(bodies),
+        },
+        PeerRequest::TransactionIds(_) | PeerRequest::Transactions(_) => PeerResponse::Unavailable,
+    })
+}
+
+/// Returns the bodies of the longest prefix of `blocks` that `view` holds and that fits a message.
+fn read_bodies(view: &dyn ChainView, blocks: &[(u64, Hash)]) -> Result<Vec<Vec<Transaction>>, ReadError> {
+    let (mut bodies, mut byte_count) = (Vec::new(), 0);
+    for &(height, payload_root) in blocks {
+        if height > view.tip_height() || view.read_record(height)?.payload_root != payload_root {
+            break;
+        }
+        let body = view.read_transactions(height)?;
+        byte_count += body.iter().map(|transaction| transaction.0.len() + LENGTH_PREFIX_BYTES).sum::<usize>();
+        if byte_count > MAXIMUM_PAYLOAD_BYTES && !bodies.is_empty() {
+            break;
+        }
+        bodies.push(body);
+    }
+    Ok(bodies)
+}
+
+/// Returns a node's response, and reports corrupt data for repair.
+pub(super) fn respond_from_node(handle: &crate::NodeHandle, request: &PeerRequest) -> PeerResponse {
+    match request {
+        PeerRequest::TransactionIds(sequence) => {
+            PeerResponse::TransactionIds(handle.pool().list_ids(*sequence, MAXIMUM_BATCH_LENGTH))
+        }
+        PeerRequest::Transactions(ids) => {
+            let (id_count, transactions) = handle.pool().read_transactions(ids);
+            PeerResponse::Transactions { id_count, transactions }
+        }
+        _ => {
+            let response = respond_from_chain(&**handle.load_snapshot().view(), request)
+                .inspect_err(|error| handle.report_read_error(error))
+                .unwrap_or(PeerResponse::Unavailable);
+            if matches!(response, PeerResponse::Headers(_)) {
+                handle.metrics().served_batch_count.inc();
+            }
+            response
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The immutable state that a node serves for one flushed tip.
+
+use std::sync::Arc;
+
+use superblock_chain::{BlockReference, ChainView, ReadError};
+use superblock_proof::Prover;
+use superblock_store::StoreView;
+
+/// One flushed chain with its proof and the node's readiness. A reader that holds a snapshot
+/// cannot observe two forks, or the readiness of a later tip.
+#[derive(Clone)]
+pub struct Snapshot {
+    prover: Arc<Prover>,
+    view: Arc<StoreView>,
+    tip: BlockReference,
+    is_ready: bool,
+}
+
+impl Snapshot {
+    /// Builds the proof for the tip of `view`.
+    pub fn new(view: Arc<StoreView>, is_ready: bool) -> Result<Self, ReadError> {
+        let tip = view.read_tip()?.to_reference();
+        Ok(Self { prover: Arc::new(Prover::new(view.clone())?), view, tip, is_ready })
+    }
+
+    /// Returns the same chain and proof with another readiness.
+    pub fn with_readiness(&self, is_ready: bool) -> Self {
+        Self { is_ready, ..self.clone() }
+    }
+
+    /// Returns the prover, which holds the cached proof.
+    pub fn prover(&self) -> &Prover {
+        &self.prover
+    }
+
+    /// Returns the chain.
+    pub fn view(&self) -> &Arc<StoreView> {
+        &self.view
+    }
+
+    /// Returns the last block.
+    pub fn tip(&self) -> BlockReference {
+        self.tip
+    }
+
+    /// Returns whether the node had caught up with its peers, and so vouches for the tip.
+    pub fn is_ready(&self) -> bool {
+        self.is_ready
+    }
+}

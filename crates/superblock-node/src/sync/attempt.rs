@@ -1,0 +1,173 @@
+//! One attempt to adopt the chain that a peer announced.
+//!
+//! Nothing is stored until validated headers show more work than the local chain. A fork that needs
+//! several batches to show it is downloaded twice: the first pass keeps one hash per batch, and the
+//! second must match those hashes. A low-work flood therefore costs no disk and almost no memory.
+
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use superblock_chain::{BlockRecord, BlockReference, ChainState, ChainView, Hash, Work};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    SyncContext, SyncError,
+    download::Download,
+    fork::find_fork_height,
+    import::{ImportPlan, UNPROVEN_PAYLOAD_LIMIT, import_blocks},
+    validate::{ValidatedBatch, validate_batch},
+};
+use crate::{
+    chain_service::contains_block,
+    peer::{Peer, Violation, protocol::HeaderBatch},
+};
+
+/// How long an attempt delays the others for the same tip.
+const STAGGER_DELAY: Duration = Duration::from_secs(1);
+
+pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Result<(), SyncError> {
+    let announcement = peer.announcement.borrow().clone();
+    let claim = announcement.tip;
+    let recent_batch = connect_recent_headers(context, &announcement.recent, claim)?;
+    let needs_requests = recent_batch
+        .as_ref()
+        .is_none_or(|(_, batch)| batch.blocks.iter().any(|block| block.record.payload_root != Hash::ZERO));
+    let gate_guard = match needs_requests {
+        true => Some(wait_for_turn(context, peer, claim).await),
+        false => None,
+    };
+    let download = Download::new(context, peer);
+    let mut attempt = pin!(async {
+        if context.read_stored_work()? >= claim.work {
+            return Err(SyncError::Overtaken);
+        }
+        match recent_batch {
+            Some((fork, batch)) => {
+                let plan = ImportPlan { fork, claim, proven_tip: fork };
+                import_blocks(context, plan, download.stream_blocks(stream::iter([Ok(batch)]))).await
+            }
+            None => download_chain(context, peer, &download).await,
+        }
+    });
+    tokio::select! {
+        result = &mut attempt => return result,
+        () = sleep(STAGGER_DELAY) => drop(gate_guard),
+    }
+    attempt.await
+}
+
+async fn wait_for_turn(context: &SyncContext, peer: &Peer, claim: BlockReference) -> impl Send + use<> {
+    let guard = context.start_gate.lock_key((claim.hash, peer.is_outbound())).await;
+    loop {
+        let deadline = *context.fast_import_deadline.lock();
+        if deadline <= Instant::now() {
+            return guard;
+        }
+        sleep_until(deadline.min(Instant::now() + STAGGER_DELAY / 10)).await;
+    }
+}
+
+/// Returns the announced headers that are not stored, with their parent, if `recent` starts on the
+/// stored chain.
+fn connect_recent_headers(
+    context: &SyncContext,
+    recent: &HeaderBatch,
+    claim: BlockReference,
+) -> Result<Option<(BlockRecord, ValidatedBatch)>, SyncError> {
+    let view = context.chain.store.view();
+    if recent.last_hash != claim.hash || !contains_block(&*view, recent.parent_height, recent.parent_hash)? {
+        return Ok(None);
+    }
+    let mut unknown = recent.clone();
+    while unknown.parent_height < view.tip_height()
+        && unknown.headers.first() == Some(&view.read_record(unknown.parent_height + 1)?.to_compact_header())
+    {
+        unknown.parent_height += 1;
+        unknown.headers.remove(0);
+    }
+    let state = ChainState::load(&*view, unknown.parent_height)?;
+    let fork = *state.tip();
+    let (state, batch) =
+        validate_batch(state, &unknown).map_err(|error| SyncError::Violation(error.into()))?;
+    check_claim(claim, state.tip())?;
+    Ok(Some((fork, batch)))
+}
+
+/// Checks that `record`, the last validated block, is the claimed tip.
+pub(super) fn check_claim(claim: BlockReference, record: &BlockRecord) -> Result<(), SyncError> {
+    let (claimed_work, work) = (claim.work, record.header.work);
+    match (record.hash == claim.hash, work >= claimed_work) {
+        (_, true) => Ok(()),
+        (true, false) => Err(SyncError::Violation(Violation::InflatedClaim { claimed_work, work })),
+        (false, false) => Err(SyncError::Undelivered),
+    }
+}
+
+async fn download_chain(
+    context: &SyncContext,
+    peer: &Peer,
+    download: &Download<'_>,
+) -> Result<(), SyncError> {
+    peer.validated_header_count.store(0, Relaxed);
+    let claim = peer.announcement.borrow().tip;
+    let view = context.chain.store.view();
+    let state = ChainState::load(&*view, find_fork_height(&*view, peer, claim.height).await?)?;
+    drop(view);
+    let fork = *state.tip();
+
+    let mut batches = Box::pin(download.stream_headers(state.clone(), claim.height, Vec::new()));
+    let (mut checkpoints, mut proven_tip) = (Vec::new(), fork);
+    let last_batch = loop {
+        let Some(batch) = batches.try_next().await? else {
+            return check_claim(claim, &proven_tip).and(Err(SyncError::Overtaken));
+        };
+        if let Some(block) = batch.blocks.last() {
+            proven_tip = block.record;
+            check_unknown(context, &proven_tip)?;
+        }
+        if proven_tip.header.work >= get_required_work(context)? {
+            break batch;
+        }
+        if let Some(timestamp) = batch.deferred_timestamp {
+            return Err(SyncError::Deferred { timestamp });
+        }
+        checkpoints.push(proven_tip.hash);
+    };
+
+    let plan = ImportPlan { fork, claim, proven_tip };
+    if checkpoints.is_empty() {
+        let batches = stream::iter([Ok(last_batch)]).chain(batches);
+        return import_blocks(context, plan, download.stream_blocks(batches)).await;
+    }
+    drop(batches);
+    if last_batch.deferred_timestamp.is_none() {
+        checkpoints.push(proven_tip.hash);
+    }
+    let staging_guard = context.staging_gate.lock_key(proven_tip.hash).await;
+    check_unknown(context, &proven_tip)?;
+    // The blocks up to `proven_tip` can come from any peer, but later ones depend on the leader.
+    let mut staging_guard = Some(staging_guard);
+    let batches = download.stream_headers(state, claim.height, checkpoints);
+    let blocks = download.stream_blocks(batches).inspect_ok(|blocks| {
+        staging_guard.take_if(|_| blocks[0].connected.record.header.height > proven_tip.header.height);
+    });
+    import_blocks(context, plan, blocks).await
+}
+
+/// Returns the work that headers must show before their blocks are stored.
+fn get_required_work(context: &SyncContext) -> Result<Work, SyncError> {
+    let is_limit_reached = context.unproven_payload_bytes.load(Relaxed) >= UNPROVEN_PAYLOAD_LIMIT;
+    Ok((context.read_stored_work()? + 1).max(if is_limit_reached { context.minimum_work } else { 0 }))
+}
+
+/// Fails if the stored chain already holds `record`.
+pub(super) fn check_unknown(context: &SyncContext, record: &BlockRecord) -> Result<(), SyncError> {
+    match contains_block(&*context.chain.store.view(), record.header.height, record.hash)? {
+        true => Err(SyncError::Overtaken),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,108 @@
+//! Stages validated blocks and commits them whenever they have more work than the stored chain.
+
+use std::{pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use futures_util::{Stream, TryStreamExt, future::join};
+use superblock_chain::{BlockRecord, BlockReference, ChainView};
+use superblock_store::{Block, StoreError};
+use tokio::time::Instant;
+
+use super::{
+    SyncContext, SyncError,
+    attempt::{check_claim, check_unknown},
+};
+use crate::{
+    chain_service::{StagedBranch, run_blocking},
+    peer::protocol::MAXIMUM_BATCH_LENGTH,
+};
+
+/// The transaction bytes that a process stores for chains not yet shown to reach the network's
+/// minimum work. Below it an empty node catches up in one pass.
+pub(super) const UNPROVEN_PAYLOAD_LIMIT: u64 = 256 << 20;
+/// A long download is committed after this time, or after one full segment of the store.
+const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
+const COMMIT_BLOCK_COUNT: u64 = 1 << 18;
+
+/// What is known about a chain before its blocks are stored.
+#[derive(Clone, Copy)]
+pub(super) struct ImportPlan {
+    /// The parent of the first block.
+    pub fork: BlockRecord,
+    pub claim: BlockReference,
+    /// The last header that was validated in advance.
+    pub proven_tip: BlockRecord,
+}
+
+/// Imports `chunks`. If they end early, the heavier blocks among them are still committed.
+pub(super) async fn import_blocks(
+    context: &SyncContext,
+    plan: ImportPlan,
+    chunks: impl Stream<Item = Result<Vec<Block>, SyncError>>,
+) -> Result<(), SyncError> {
+    let mut chunks = pin!(chunks);
+    let mut branch = context.chain.begin_branch(plan.fork.header.height, plan.fork.hash)?;
+    let mut commit_time = Instant::now();
+    let mut next_chunk = chunks.try_next().await;
+    while let Ok(Some(blocks)) = next_chunk {
+        check_chunk(context, &plan, &blocks)?;
+        let is_last = blocks[blocks.len() - 1].connected.record.header.height >= plan.claim.height;
+        let staged = run_blocking(move || {
+            blocks.into_iter().try_for_each(|block| branch.append_block(block)).map(|()| branch)
+        });
+        let staged = async {
+            let branch = staged.await?;
+            if is_last { Ok(branch) } else { commit_if_due(context, branch, &mut commit_time).await }
+        };
+        let result;
+        (result, next_chunk) = join(staged, chunks.try_next()).await;
+        branch = result?;
+    }
+    let tip = *branch.tip();
+    let is_committed = branch.count_blocks() > 0 && run_blocking(move || branch.commit(false)).await?;
+    if is_committed {
+        *context.fast_import_deadline.lock() = Instant::now();
+    }
+    next_chunk.and_then(|_| check_claim(plan.claim, &tip))
+}
+
+/// Stops an attempt whose next `blocks` are already stored or would exceed the bounds on disk use.
+fn check_chunk(context: &SyncContext, plan: &ImportPlan, blocks: &[Block]) -> Result<(), SyncError> {
+    let record = &blocks[blocks.len() - 1].connected.record;
+    check_unknown(context, record)?;
+    let height_limit = plan.proven_tip.header.height + MAXIMUM_BATCH_LENGTH as u64;
+    if record.header.height > height_limit && record.header.work <= context.read_stored_work()? {
+        return Err(SyncError::Overtaken);
+    }
+    if record.header.work.max(plan.proven_tip.header.work) < context.minimum_work {
+        let transactions = blocks.iter().flat_map(|block| &block.transactions);
+        let byte_count = transactions.map(|transaction| transaction.0.len() as u64).sum();
+        if context.unproven_payload_bytes.fetch_add(byte_count, Relaxed) >= UNPROVEN_PAYLOAD_LIMIT {
+            return Err(SyncError::Overtaken);
+        }
+    }
+    Ok(())
+}
+
+/// Commits a part of a long download, and returns the branch that continues it.
+async fn commit_if_due(
+    context: &SyncContext,
+    branch: StagedBranch,
+    commit_time: &mut Instant,
+) -> Result<StagedBranch, StoreError> {
+    let (tip, block_count) = (*branch.tip(), branch.count_blocks());
+    let is_full = block_count >= COMMIT_BLOCK_COUNT;
+    // A partial commit suspends readiness, which must cost more than k blocks of real work.
+    let is_due = is_full
+        || (commit_time.elapsed() >= COMMIT_INTERVAL
+            && block_count > context.chain.store.view().consensus().suffix_length());
+    if !is_due || tip.header.work <= context.read_stored_work()? {
+        return Ok(branch);
+    }
+    *context.last_partial_commit_time.lock() = Some(Instant::now());
+    run_blocking(move || branch.commit(true)).await?;
+    *commit_time = Instant::now();
+    if is_full {
+        *context.fast_import_deadline.lock() = *commit_time + COMMIT_INTERVAL;
+    }
+    context.chain.begin_branch(tip.header.height, tip.hash)
+}

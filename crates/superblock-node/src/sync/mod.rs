@@ -1,0 +1,167 @@
+//! Follows peers' chains: fork choice, headers-first download and repair.
+//!
+//! Each connection runs its own [`follow_peer`], so no peer can block the chain of another. When
+//! several deliver the same blocks, the slower ones find them stored, stop and back off.
+
+mod attempt;
+mod download;
+mod fork;
+mod gate;
+mod import;
+mod maintenance;
+mod validate;
+
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use superblock_chain::{ChainView, Hash, ReadError, Work};
+use superblock_store::StoreError;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+
+use self::gate::KeyedGate;
+pub(crate) use self::maintenance::maintain_store;
+use crate::{
+    chain_service::{ChainService, read_clock, run_blocking},
+    peer::{Peer, PeerError, Violation},
+};
+
+/// How far a block's timestamp may be ahead of the local clock. A later block is deferred.
+pub const MAXIMUM_CLOCK_DRIFT: Duration = Duration::from_secs(2 * 60 * 60);
+/// The consecutive attempts that a peer may fail before it is disconnected.
+const MAXIMUM_ATTEMPT_COUNT: u32 = 5;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
+const MAXIMUM_BACKOFF: Duration = Duration::from_secs(8);
+/// The longest wait before a deferred chain is examined again, in case the clock was corrected.
+const MAXIMUM_DEFERRAL: Duration = Duration::from_secs(60);
+
+/// The state that the attempts of all peers share.
+pub(crate) struct SyncContext {
+    pub chain: Arc<ChainService>,
+    pub minimum_work: Work,
+    /// When a part of a longer heavier chain was last flushed.
+    pub last_partial_commit_time: Mutex<Option<Instant>>,
+    /// Until when a download runs so fast that no other is started.
+    fast_import_deadline: Mutex<Instant>,
+    /// The transaction bytes stored for chains that were not shown to reach `minimum_work`.
+    unproven_payload_bytes: AtomicU64,
+    /// Staggers the downloads of one tip, separately for inbound and outbound peers.
+    start_gate: KeyedGate<(Hash, bool)>,
+    /// Lets one attempt at a time stage a given deep fork on disk.
+    staging_gate: KeyedGate<Hash>,
+    inbound_threads: Arc<Semaphore>,
+    outbound_threads: Arc<Semaphore>,
+}
+
+/// An attempt to follow a peer ended before its claimed tip.
+enum SyncError {
+    /// The local chain changed, usually because another peer was faster.
+    Overtaken,
+    /// The peer's replies do not form its announced chain. A reorg causes this too.
+    Undelivered,
+    /// The chain continues with a block that has this future timestamp.
+    Deferred {
+        timestamp: u64,
+    },
+    Violation(Violation),
+    Store(StoreError),
+}
+
+impl From<StoreError> for SyncError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::StaleBranch { .. } => Self::Overtaken,
+            error => Self::Store(error),
+        }
+    }
+}
+
+impl From<ReadError> for SyncError {
+    fn from(error: ReadError) -> Self {
+        Self::Store(error.into())
+    }
+}
+
+impl SyncContext {
+    pub fn new(chain: Arc<ChainService>, minimum_work: Work) -> Self {
+        Self {
+            chain,
+            minimum_work,
+            last_partial_commit_time: Mutex::default(),
+            fast_import_deadline: Mutex::new(Instant::now()),
+            unproven_payload_bytes: AtomicU64::new(0),
+            start_gate: KeyedGate::default(),
+            staging_gate: KeyedGate::default(),
+            inbound_threads: Arc::new(Semaphore::new(1)),
+            outbound_threads: Arc::new(Semaphore::new(2)),
+        }
+    }
+
+    /// Runs `job` on behalf of `peer`. All inbound peers share one thread, and outbound peers two
+    /// others, in first-in, first-out order.
+    pub async fn run_for_peer<T: Send + 'static>(
+        &self,
+        peer: &Peer,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let threads = if peer.is_outbound() { &self.outbound_threads } else { &self.inbound_threads };
+        let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
+        run_blocking(move || {
+            let _permit = permit;
+            job()
+        })
+        .await
+    }
+
+    fn read_stored_work(&self) -> Result<Work, ReadError> {
+        Ok(self.chain.store.view().read_tip()?.header.work)
+    }
+}
+
+/// Adopts the chain of `peer` whenever it has more work.
+pub(crate) async fn follow_peer(context: &SyncContext, peer: &Arc<Peer>) -> Result<Infallible, PeerError> {
+    let handle = &context.chain.handle;
+    let mut announcements = peer.announcement.subscribe();
+    let (mut failure_count, mut backoff) = (0, INITIAL_BACKOFF);
+    loop {
+        let is_heavier =
+            |work: Work| work > handle.load_snapshot().tip().work && work >= context.minimum_work;
+        let claim = announcements
+            .wait_for(|remote| is_heavier(remote.tip.work))
+            .await
+            .expect("peer holds the sender")
+            .tip;
+        let result = attempt::adopt_chain(context, peer).await;
+        peer.is_deferred.store(matches!(result, Err(SyncError::Deferred { .. })), Relaxed);
+        match result {
+            Ok(()) | Err(SyncError::Overtaken) => failure_count = 0,
+            Err(SyncError::Undelivered) => failure_count += 1,
+            Err(SyncError::Violation(violation)) => return Err(violation.into()),
+            Err(SyncError::Store(error)) => context.chain.report_error(error),
+            Err(SyncError::Deferred { timestamp }) => {
+                let delay = Duration::from_secs(timestamp).saturating_sub(read_clock() + MAXIMUM_CLOCK_DRIFT);
+                tracing::debug!(peer = %peer.socket_address, timestamp, "deferred a block from the future");
+                let next_tip = announcements.wait_for(|remote| remote.tip != claim);
+                timeout(delay.min(MAXIMUM_DEFERRAL), next_tip).await.ok();
+            }
+        }
+        if failure_count >= MAXIMUM_ATTEMPT_COUNT {
+            return Err(PeerError::UnprovenClaim { attempt_count: failure_count });
+        }
+        let is_reached = handle.wait_for_snapshot(|snapshot| snapshot.tip().work >= claim.work);
+        tokio::select! {
+            biased;
+            _ = is_reached => (failure_count, backoff) = (0, INITIAL_BACKOFF),
+            () = sleep(backoff) => backoff = (backoff * 2).min(MAXIMUM_BACKOFF),
+        }
+    }
+}
