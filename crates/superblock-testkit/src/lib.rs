@@ -4,3 +4,4 @@ pub mod adversary;
 pub mod devnet;
 pub mod generator;
 pub mod interrupt;
+pub mod link;
