@@ -7,13 +7,16 @@
 
 mod chain_service;
 mod config;
+pub mod drawing;
 mod events;
 mod handle;
+pub mod http;
 mod metrics;
 mod miner;
 pub mod peer;
 mod pool;
 mod readiness;
+pub mod server;
 mod snapshot;
 mod sync;
 

@@ -1,0 +1,183 @@
+//! The JSON routes and the proof download.
+
+use std::{str::FromStr, sync::Arc};
+
+use axum::{
+    Json,
+    body::Bytes,
+    extract::{
+        Path, State,
+        rejection::{BytesRejection, PathRejection},
+    },
+    http::{HeaderMap, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use headers::{ETag, HeaderMapExt, IfNoneMatch};
+use serde::Serialize;
+use superblock_chain::{
+    BlockReference, ChainView, Hash, Level, ReadError, Transaction, payload::MAXIMUM_TRANSACTION_BYTES,
+};
+use superblock_store::StoreView;
+
+use super::{ApiError, HttpState};
+use crate::{NodeHandle, SubmitError};
+
+#[derive(Serialize)]
+pub(super) struct Status {
+    ready: bool,
+    tip: BlockReference,
+    stable_tip: BlockReference,
+    peer_count: usize,
+    genesis_hash: Hash,
+    version: &'static str,
+}
+
+pub(super) async fn get_status(State(state): State<Arc<HttpState>>) -> Json<Status> {
+    let snapshot = state.node.load_snapshot();
+    let consensus = snapshot.view().consensus();
+    Json(Status {
+        ready: snapshot.is_ready(),
+        tip: snapshot.tip(),
+        stable_tip: snapshot.prover().proof().get_stable_header(consensus).to_reference(),
+        peer_count: state.node.list_peers().len(),
+        genesis_hash: consensus.genesis().hash,
+        version: env!("CARGO_PKG_VERSION"),
+    })
+}
+
+pub(super) async fn get_health(State(state): State<Arc<HttpState>>) -> (StatusCode, &'static str) {
+    if state.node.load_snapshot().is_ready() {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "syncing\n")
+    }
+}
+
+pub(super) async fn get_proof(State(state): State<Arc<HttpState>>, request_headers: HeaderMap) -> Response {
+    let snapshot = state.node.load_snapshot();
+    // A tip has exactly one proof, so its hash identifies the file.
+    let etag: ETag =
+        format!("\"{}\"", snapshot.tip().hash).parse().expect("hexadecimal digits form an entity tag");
+    let condition = request_headers.typed_get::<IfNoneMatch>();
+    let mut response = if condition.is_some_and(|condition| !condition.precondition_passes(&etag)) {
+        StatusCode::NOT_MODIFIED.into_response()
+    } else {
+        let disposition = format!("attachment; filename=\"{}.proof\"", snapshot.tip().height);
+        ([(header::CONTENT_DISPOSITION, disposition)], snapshot.prover().proof().encode_file())
+            .into_response()
+    };
+    response.headers_mut().typed_insert(etag);
+    response.headers_mut().typed_insert(headers::CacheControl::new().with_no_cache());
+    response
+}
+
+#[derive(Clone, Copy)]
+enum BlockSelector {
+    Height(u64),
+    Hash(Hash),
+}
+
+impl FromStr for BlockSelector {
+    type Err = ApiError;
+
+    fn from_str(text: &str) -> Result<Self, ApiError> {
+        text.parse().map(Self::Hash).or_else(|_| text.parse().map(Self::Height)).map_err(|_| {
+            let message = format!("block {text:?} is neither a height nor a hash of 64 hexadecimal digits");
+            ApiError::new(StatusCode::BAD_REQUEST, message)
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct InterlinkBlock {
+    hash: Hash,
+    height: u64,
+    level: Level,
+}
+
+#[derive(Serialize)]
+pub(super) struct BlockDetails {
+    #[serde(flatten)]
+    reference: BlockReference,
+    parent_hash: Option<Hash>,
+    timestamp: u64,
+    level: Level,
+    interlink: Vec<InterlinkBlock>,
+    transactions: Vec<Hash>,
+}
+
+fn read_block_details(view: &StoreView, selector: BlockSelector) -> Result<Option<BlockDetails>, ReadError> {
+    let height = match selector {
+        BlockSelector::Height(height) => Some(height).filter(|height| *height <= view.tip_height()),
+        BlockSelector::Hash(hash) => view.find_height(&hash)?,
+    };
+    let Some(height) = height else { return Ok(None) };
+    let (consensus, record) = (view.consensus(), view.read_record(height)?);
+    let ancestors = view.read_interlink(height)?;
+    let interlink = ancestors.iter().map(|ancestor| InterlinkBlock {
+        hash: ancestor.hash,
+        height: ancestor.header.height,
+        level: consensus.compute_level(&ancestor.hash),
+    });
+    Ok(Some(BlockDetails {
+        reference: record.to_reference(),
+        parent_hash: ancestors.first().map(|parent| parent.hash),
+        timestamp: record.header.timestamp,
+        level: consensus.compute_level(&record.hash),
+        interlink: interlink.collect(),
+        transactions: view.read_transactions(height)?.iter().map(Transaction::compute_id).collect(),
+    }))
+}
+
+pub(super) async fn get_block(
+    State(state): State<Arc<HttpState>>,
+    path: Result<Path<String>, PathRejection>,
+) -> Result<Json<BlockDetails>, ApiError> {
+    let Path(text) = path.map_err(|rejection| ApiError::new(rejection.status(), rejection.body_text()))?;
+    let (selector, snapshot) = (text.parse()?, state.node.load_snapshot());
+    let tip_height = snapshot.tip().height;
+    let details = run_blocking(move || read_block_details(snapshot.view(), selector)).await;
+    details.map_err(|error| report_read_error(&state.node, &error))?.map(Json).ok_or_else(|| {
+        ApiError::new(
+            StatusCode::NOT_FOUND,
+            format!("block {text} is not in the chain, whose tip has height {tip_height}"),
+        )
+    })
+}
+
+#[derive(Serialize)]
+pub(super) struct QueuedTransaction {
+    id: Hash,
+}
+
+pub(super) async fn post_transaction(
+    State(state): State<Arc<HttpState>>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Json<QueuedTransaction>, ApiError> {
+    let body = body.map_err(|rejection| match rejection.status() {
+        status @ StatusCode::PAYLOAD_TOO_LARGE => ApiError::new(
+            status,
+            format!("the transaction exceeds the limit of {MAXIMUM_TRANSACTION_BYTES} bytes"),
+        ),
+        status => ApiError::new(status, rejection.body_text()),
+    })?;
+    let node = state.node.clone();
+    match run_blocking(move || node.submit_transaction(Transaction(body.into()))).await {
+        Ok(id) => Ok(Json(QueuedTransaction { id })),
+        Err(SubmitError::Invalid(error)) => Err(ApiError::new(StatusCode::BAD_REQUEST, error)),
+        Err(SubmitError::Read(error)) => Err(report_read_error(&state.node, &error)),
+        Err(error @ SubmitError::PoolFull { .. }) => {
+            Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))
+        }
+    }
+}
+
+fn report_read_error(node: &NodeHandle, error: &ReadError) -> ApiError {
+    node.report_read_error(error);
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error)
+}
+
+/// Runs a read that can wait for the disk.
+async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(job).await.expect("the job does not panic, and ends before its runtime")
+}

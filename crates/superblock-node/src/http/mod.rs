@@ -1,0 +1,94 @@
+//! The HTTP API, the metrics and the status page. `docs/http.md` describes each route.
+//!
+//! A handler loads the snapshot once, so no reply mixes two forks.
+
+mod api;
+mod error;
+mod metrics;
+mod status_page;
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    extract::DefaultBodyLimit,
+    http::{Method, StatusCode, Uri},
+    routing::{get, post},
+};
+use hyper::{
+    server::conn::http1,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use superblock_chain::payload::MAXIMUM_TRANSACTION_BYTES;
+use tokio::net::{TcpListener, TcpStream};
+
+use self::error::ApiError;
+use crate::{
+    NodeHandle,
+    server::{
+        ServerMetrics,
+        connection_table::{ConnectionSlot, ConnectionTable, TableMetrics},
+        listener::accept_connections,
+    },
+};
+
+/// Open connections. One more evicts the least recently active.
+const CONNECTION_LIMIT: usize = 256;
+/// The time in which the headers of the next request must arrive.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// The size limit of a request's headers.
+const MAXIMUM_HEADER_BYTES: usize = 32 << 10;
+
+struct HttpState {
+    node: NodeHandle,
+    server_metrics: ServerMetrics,
+    registry: Registry,
+}
+
+/// Serves HTTP/1.1 on `listener`. Dropping the future closes the listener and every connection.
+pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: ServerMetrics) {
+    let registry = metrics::build_registry(&node, &server_metrics);
+    let router = Router::new()
+        .route("/", get(status_page::get_status_page))
+        .route("/health", get(api::get_health))
+        .route("/metrics", get(metrics::get_metrics))
+        .route("/v1/status", get(api::get_status))
+        .route("/v1/blocks/{block}", get(api::get_block))
+        .route("/v1/proof", get(api::get_proof))
+        .route("/v1/transactions", post(api::post_transaction))
+        .fallback(async |uri: Uri| {
+            ApiError::new(StatusCode::NOT_FOUND, format!("no route has the path {}", uri.path()))
+        })
+        .method_not_allowed_fallback(async |method: Method| {
+            ApiError::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                format!("this route does not allow the method {method}"),
+            )
+        })
+        .layer(DefaultBodyLimit::max(MAXIMUM_TRANSACTION_BYTES))
+        .with_state(Arc::new(HttpState { node, server_metrics, registry }));
+    let table = ConnectionTable::new(CONNECTION_LIMIT, 0, TableMetrics::default());
+    accept_connections(listener, table, |stream, slot| serve_connection(router.clone(), stream, slot)).await
+}
+
+async fn serve_connection(router: Router, stream: TcpStream, slot: ConnectionSlot) {
+    let (router, slot) = (TowerToHyperService::new(router), Mutex::new(slot));
+    let service = service_fn(|request| {
+        slot.lock().record_activity(0);
+        router.call(request)
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAXIMUM_HEADER_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    if let Err(error) = connection.await {
+        tracing::debug!(%error, "closed an HTTP connection");
+    }
+}

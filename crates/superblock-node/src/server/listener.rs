@@ -1,0 +1,53 @@
+//! The listening socket and the accept loop, which the HTTP API uses too.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use super::connection_table::{ConnectionSlot, ConnectionTable};
+
+/// The operating system lowers this to its own maximum (`net.core.somaxconn` on Linux).
+const BACKLOG_LENGTH: u32 = 16_384;
+/// The pause after the process runs out of descriptors or memory.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Listens on `address` with the socket options that accepted connections inherit.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(cfg!(unix))?;
+    let options = SockRef::from(&socket);
+    options.set_tcp_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    {
+        // These bound the kernel memory of a client that stops reading, also after the close.
+        options.set_tcp_notsent_lowat(16 << 10)?;
+        options.set_tcp_user_timeout(Some(Duration::from_secs(60)))?;
+    }
+    socket.bind(address)?;
+    socket.listen(BACKLOG_LENGTH)
+}
+
+/// Spawns `serve` for each connection. A task ends when `table` evicts it or this future is dropped.
+pub(crate) async fn accept_connections<F>(
+    listener: TcpListener,
+    table: ConnectionTable,
+    serve: impl Fn(TcpStream, ConnectionSlot) -> F,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    loop {
+        match listener.accept().await {
+            Ok((stream, address)) => table.spawn_connection(address, |slot| serve(stream, slot)),
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::ConnectionAborted | io::ErrorKind::ConnectionReset
+                ) => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}

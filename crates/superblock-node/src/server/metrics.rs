@@ -1,0 +1,130 @@
+//! Prometheus metrics of the proof server.
+
+use std::{sync::Arc, time::Duration};
+
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family, histogram::Histogram},
+    registry::Registry,
+};
+use superblock_wire::message::Request;
+
+use super::connection_table::TableMetrics;
+use crate::metrics::create_duration_histogram;
+
+type Label = [(&'static str, &'static str); 1];
+
+/// Why the server closed a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Refusal {
+    Overload,
+    Timeout,
+    Quota,
+    Invalid,
+    ReadError,
+}
+
+/// In the order of the variants of [`Refusal`].
+const REFUSAL_LABELS: [&str; 5] = ["overload", "timeout", "quota", "invalid", "read_error"];
+
+fn get_request_label(request: &Request) -> &'static str {
+    match request {
+        Request::Claim => "claim",
+        Request::Update { .. } => "update",
+        Request::Proof { .. } => "proof",
+        Request::Ancestry { .. } => "ancestry",
+        Request::Argument { .. } => "argument",
+        Request::Opening(_) => "opening",
+        Request::Inclusion { .. } => "inclusion",
+        Request::Addresses => "addresses",
+        Request::JoinPeerNetwork => "join_peer_network",
+    }
+}
+
+/// The metrics of one proof server. Clones share the values.
+#[derive(Clone)]
+pub struct ServerMetrics(Arc<Metrics>);
+
+struct Metrics {
+    table: TableMetrics,
+    served_count: Counter,
+    refused_counts: Family<Label, Counter>,
+    request_seconds: Family<Label, Histogram, fn() -> Histogram>,
+    response_byte_count: Counter,
+}
+
+impl Default for ServerMetrics {
+    fn default() -> Self {
+        let (refused_counts, mut table) = (Family::<Label, Counter>::default(), TableMetrics::default());
+        // Every reason is exported from the start, so that a rate over it is defined.
+        REFUSAL_LABELS
+            .into_iter()
+            .for_each(|reason| drop(refused_counts.get_or_create(&[("reason", reason)])));
+        table.evicted_count = refused_counts.get_or_create_owned(&[("reason", "evicted")]);
+        Self(Arc::new(Metrics {
+            table,
+            served_count: Counter::default(),
+            refused_counts,
+            request_seconds: Family::new_with_constructor(create_duration_histogram),
+            response_byte_count: Counter::default(),
+        }))
+    }
+}
+
+impl ServerMetrics {
+    /// Adds every metric to `registry`.
+    pub fn register(&self, registry: &mut Registry) {
+        let Metrics { table, served_count, refused_counts, request_seconds, response_byte_count } = &*self.0;
+        registry.register("open_connections", "Open client connections", table.open_count.clone());
+        registry.register("accepted_connections", "Accepted TCP connections", table.accepted_count.clone());
+        registry.register(
+            "served_connections",
+            "Client connections whose first request was answered",
+            served_count.clone(),
+        );
+        registry.register(
+            "refused_connections",
+            "Connections that the server closed",
+            refused_counts.clone(),
+        );
+        registry.register(
+            "request_seconds",
+            "Time from reading a request to its encrypted responses",
+            request_seconds.clone(),
+        );
+        registry.register(
+            "response_bytes",
+            "Bytes of responses, handshakes included",
+            response_byte_count.clone(),
+        );
+    }
+
+    /// Returns the number of open client connections.
+    pub fn open_connection_count(&self) -> u64 {
+        self.0.table.open_count.get().unsigned_abs()
+    }
+
+    /// Returns the number of client connections whose first request was answered.
+    pub fn served_connection_count(&self) -> u64 {
+        self.0.served_count.get()
+    }
+
+    pub(super) fn table(&self) -> &TableMetrics {
+        &self.0.table
+    }
+
+    pub(super) fn record_served_connection(&self) {
+        self.0.served_count.inc();
+    }
+
+    pub(super) fn record_refusal(&self, refusal: Refusal) {
+        self.0.refused_counts.get_or_create(&[("reason", REFUSAL_LABELS[refusal as usize])]).inc();
+    }
+
+    pub(super) fn record_request(&self, request: &Request, latency: Duration, byte_count: usize) {
+        self.0
+            .request_seconds
+            .get_or_create(&[("request", get_request_label(request))])
+            .observe(latency.as_secs_f64());
+        self.0.response_byte_count.inc_by(byte_count as u64);
+    }
+}

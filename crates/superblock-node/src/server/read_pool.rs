@@ -1,0 +1,68 @@
+//! Threads for requests that can wait for the disk, so that they never delay a tip request.
+
+use std::sync::Arc;
+
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
+
+/// More threads than cores keep a disk busy while the page cache is cold.
+const THREADS_PER_CORE: usize = 4;
+
+/// Threads start on demand and end when idle.
+pub(super) struct ReadPool {
+    /// `None` only during the drop.
+    runtime: Option<Runtime>,
+    /// Jobs wait here, where a timeout or an eviction can cancel them.
+    free_threads: Arc<Semaphore>,
+}
+
+/// Only Linux has priorities per thread. With this nice value, [`THREADS_PER_CORE`] busy threads
+/// get under a third of a core that the server also needs.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(10) {
+        tracing::warn!(%error, "cannot lower the priority of a read thread");
+    }
+}
+
+impl ReadPool {
+    pub(super) fn new(core_count: usize) -> Self {
+        let thread_count = core_count * THREADS_PER_CORE;
+        let runtime = Builder::new_current_thread()
+            .max_blocking_threads(thread_count)
+            .thread_name("read-pool")
+            .on_thread_start(lower_thread_priority)
+            .build()
+            .expect("a runtime without drivers allocates only memory");
+        Self { runtime: Some(runtime), free_threads: Arc::new(Semaphore::new(thread_count)) }
+    }
+
+    /// Waits, in arrival order, until a thread is free. Cancel safe.
+    pub(super) async fn reserve_thread(&self) -> OwnedSemaphorePermit {
+        self.free_threads.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    /// Runs `job` on the reserved thread.
+    pub(super) async fn run_job<T: Send + 'static>(
+        &self,
+        reservation: OwnedSemaphorePermit,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let task = self.runtime.as_ref().expect("the pool is not dropped").spawn_blocking(move || {
+            let _reservation = reservation;
+            job()
+        });
+        task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+impl Drop for ReadPool {
+    fn drop(&mut self) {
+        // A plain drop would block, which an asynchronous context forbids.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
