@@ -18,6 +18,7 @@ pub(crate) enum Domain {
     Transaction = 5,
     PayloadNode = 6,
     Parameters = 7,
+    PayloadLeaf = 8,
 }
 
 /// The SHA-256 state before the first block (FIPS 180-4, section 5.3.3).

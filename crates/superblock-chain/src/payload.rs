@@ -16,7 +16,7 @@ pub const MAXIMUM_TRANSACTION_COUNT: usize = 1024;
 pub struct Transaction(#[serde(with = "serde_bytes")] pub Vec<u8>);
 
 impl Transaction {
-    /// Returns the transaction id, which is its leaf in the payload tree.
+    /// Returns the transaction id.
     pub fn compute_id(&self) -> Hash {
         Hash::compute(Domain::Transaction, &[&self.0])
     }
@@ -40,6 +40,15 @@ pub enum PathStep {
     Right(Hash),
 }
 
+/// Hashing the id again keeps an inner node, or the zero root, from passing as an id.
+fn compute_leaf(id: &Hash) -> Hash {
+    Hash::compute(Domain::PayloadLeaf, &[&id.0])
+}
+
+fn compute_leaf_row(transactions: &[Transaction]) -> Vec<Hash> {
+    transactions.iter().map(|transaction| compute_leaf(&transaction.compute_id())).collect()
+}
+
 fn compute_parent(left: &Hash, right: &Hash) -> Hash {
     Hash::compute(Domain::PayloadNode, &[&left.0, &right.0])
 }
@@ -50,7 +59,7 @@ fn compute_parent_row(row: &[Hash]) -> Vec<Hash> {
 
 /// Returns the payload root, which is zero without transactions.
 pub fn compute_root(transactions: &[Transaction]) -> Hash {
-    let mut row: Vec<Hash> = transactions.iter().map(Transaction::compute_id).collect();
+    let mut row = compute_leaf_row(transactions);
     while row.len() > 1 {
         row = compute_parent_row(&row);
     }
@@ -71,8 +80,9 @@ pub fn check_payload(transactions: &[Transaction], expected_root: Hash) -> Resul
 
 /// Returns the path of the transaction with `id`, or `None` if `transactions` lack it.
 pub fn build_path(transactions: &[Transaction], id: &Hash) -> Option<Vec<PathStep>> {
-    let mut row: Vec<Hash> = transactions.iter().map(Transaction::compute_id).collect();
-    let mut index = row.iter().position(|leaf| leaf == id)?;
+    let mut row = compute_leaf_row(transactions);
+    let expected_leaf = compute_leaf(id);
+    let mut index = row.iter().position(|leaf| *leaf == expected_leaf)?;
     let mut path = Vec::new();
     while row.len() > 1 {
         let make_step = if index % 2 == 0 { PathStep::Right } else { PathStep::Left };
@@ -85,7 +95,7 @@ pub fn build_path(transactions: &[Transaction], id: &Hash) -> Option<Vec<PathSte
 
 /// Returns the payload root that `path` leads to from the transaction with `id`.
 pub fn compute_path_root(id: &Hash, path: &[PathStep]) -> Hash {
-    path.iter().fold(*id, |node, step| match step {
+    path.iter().fold(compute_leaf(id), |node, step| match step {
         PathStep::Left(sibling) => compute_parent(sibling, &node),
         PathStep::Right(sibling) => compute_parent(&node, sibling),
     })

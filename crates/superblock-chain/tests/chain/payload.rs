@@ -51,3 +51,11 @@ fn size_limits_are_exact() {
         assert!(matches!(check_sizes(&sizes), Err(ValidationError::PayloadSize { .. })));
     }
 }
+
+#[test]
+fn a_tree_node_does_not_pass_as_a_transaction_id() {
+    for count in 0..3 {
+        let root = compute_root(&create_transactions(count));
+        assert_ne!(compute_path_root(&root, &[]), root);
+    }
+}

@@ -27,7 +27,7 @@ fn version_1_opens_and_accepts_a_commit() {
     assert_eq!((verification.defects, verification.verified_block_count), (vec![], 39));
     assert_eq!(
         view.read_tip().unwrap().hash.to_string(),
-        "09df8c444ede4df1f39b35dc947d589a411ca7b40e6be7203905fad9bdf2b8b5"
+        "0ede723f2371d077078fb270245fab3a0d58724d66211dd63636f9ee05f4b1a2"
     );
     let new_view = store.commit(37, [view.read_block(38).unwrap()]).unwrap();
     assert_eq!(new_view.read_tip(), view.read_tip());
