@@ -5,3 +5,4 @@ pub mod devnet;
 pub mod generator;
 pub mod interrupt;
 pub mod link;
+pub mod simulator;

@@ -1,0 +1,24 @@
+//! A deterministic simulation of syncs: the real client state machine against the real prover and
+//! adversary code, on a virtual clock.
+//!
+//! [`SyncSetup`] describes one sync with its [`SimulatedPeer`]s, and equal setups give equal results.
+//!
+//! ```
+//! # use superblock_testkit::{adversary::*, simulator::*};
+//! let honest = build_history(2000, 1);
+//! let options = AdversaryOptions { fork_depth: 1000, ..AdversaryOptions::new(Strategy::SuperblockFork, 1) };
+//! let adversary = Adversary::build(options, honest.view().clone()).unwrap();
+//! let mut peers = vec![SimulatedPeer::from_adversary(&adversary); 7];
+//! peers.push(SimulatedPeer::from_prover(&honest));
+//! let record = SyncSetup::new(&honest, peers).run_sync();
+//! assert_eq!(record.outcome.result.unwrap().tip, honest.tip());
+//! ```
+
+mod chains;
+mod connection;
+mod peer;
+mod sync;
+
+pub use chains::{HISTORY_END_TIME, build_branch, build_history, build_stored_chain};
+pub use peer::{ConnectionContext, Responder, SimulatedPeer, build_honest_actions};
+pub use sync::{PeerRecord, SyncRecord, SyncSetup};
