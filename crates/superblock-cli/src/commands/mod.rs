@@ -6,6 +6,7 @@
 
 mod devnet;
 mod generate;
+mod hostile_node;
 
 use crate::output::{ExitStatus, Output};
 
@@ -13,6 +14,7 @@ use crate::output::{ExitStatus, Output};
 pub enum Command {
     Devnet(devnet::Arguments),
     Generate(generate::Arguments),
+    HostileNode(hostile_node::Arguments),
 }
 
 impl Command {
@@ -20,6 +22,7 @@ impl Command {
         match self {
             Self::Devnet(arguments) => devnet::run(arguments, output),
             Self::Generate(arguments) => generate::run(arguments, output),
+            Self::HostileNode(arguments) => hostile_node::run(arguments, output),
         }
     }
 }

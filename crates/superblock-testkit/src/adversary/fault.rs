@@ -10,7 +10,8 @@ use superblock_wire::{Response, encode, message::MAXIMUM_MESSAGE_BYTES};
 use super::Action;
 
 /// What replaces a response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantArray)]
+#[strum(serialize_all = "kebab-case")]
 pub enum Fault {
     /// The response is sent as it is, even if it refutes the claim.
     None,
@@ -64,8 +65,10 @@ pub(super) struct FaultContext<'a, R> {
     pub prover: &'a Prover,
     /// The proof of another fork, for [`Fault::Mix`].
     pub decoy: Option<&'a Proof>,
-    /// The time that a late response takes.
+    /// The time that the late responses to one request take together.
     pub delay: Duration,
+    /// The number of responses to the request.
+    pub response_count: u32,
     pub random: &'a mut R,
 }
 
@@ -103,7 +106,8 @@ impl Fault {
             Self::Trickle => {
                 let frame_length = message.len() + superblock_wire::transport::HANDSHAKE_OVERHEAD;
                 let chunk_length = frame_length.div_ceil(TRICKLE_PART_COUNT as usize);
-                vec![Action::Drip { message, chunk_length, interval: context.delay / TRICKLE_PART_COUNT }]
+                let interval = context.delay / (TRICKLE_PART_COUNT * context.response_count);
+                vec![Action::Drip { message, chunk_length, interval }]
             }
             Self::Delay if is_first => vec![Action::Delay(context.delay), Action::Send(message)],
             Self::None | Self::Delay => vec![Action::Send(message)],

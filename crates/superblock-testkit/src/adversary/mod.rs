@@ -3,11 +3,13 @@
 //! [`Adversary::build`] mines the chain of one [`Strategy`] with real hashes, and a [`Session`]
 //! turns each request of one connection into [`Action`]s. Neither performs I/O, and equal options
 //! on an equal honest chain give an equal adversary. The seed also selects the strategy's variant.
+//! [`run_hostile_node`] serves an adversary on loopback sockets.
 
 mod context;
 mod difficulty_forks;
 mod fault;
 mod miner;
+mod node;
 mod padded_forks;
 mod session;
 mod sewn_forks;
@@ -19,6 +21,7 @@ use std::{sync::Arc, time::Duration};
 
 use rand::Rng;
 use superblock_chain::{BlockReference, ChainView, MemoryChain, ReadError};
+use superblock_client::decision::SyncOptions;
 use superblock_proof::{Proof, Prover};
 
 use self::{
@@ -29,6 +32,7 @@ use self::{
 pub use self::{
     fault::{Fault, Responsiveness},
     miner::HashMeter,
+    node::{HostileNodeOptions, run_hostile_node},
     session::{Action, Session},
     strategy::{ParseStrategyError, Strategy},
     suppression::build_suppression_filter,
@@ -75,9 +79,21 @@ impl AdversaryOptions {
             hash_share: DEFAULT_HASH_SHARE,
             may_outmine: false,
             minimum_lead_blocks: 1,
-            client_timeout: Duration::from_secs(3),
+            client_timeout: SyncOptions::default().request_timeout,
             fault: None,
         }
+    }
+
+    /// Returns the flags of `superblock hostile-node` for the options that it can set.
+    pub fn build_arguments(&self) -> Vec<String> {
+        let values = [
+            ("--strategy", self.strategy.to_string()),
+            ("--seed", self.seed.to_string()),
+            ("--fork-depth", self.fork_depth.to_string()),
+            ("--hash-share", self.hash_share.to_string()),
+        ];
+        let fault = self.fault.map(|fault| ("--fault", fault.to_string()));
+        values.into_iter().chain(fault).flat_map(|(flag, value)| [flag.to_owned(), value]).collect()
     }
 }
 
@@ -150,6 +166,15 @@ impl Adversary {
             has_honest_ancestors,
             variant,
         }))
+    }
+
+    /// Returns this adversary mined again against `honest`, once that chain has gained half of the
+    /// difference between the claim and the earlier honest work. A claim thus keeps its rank.
+    pub fn rebuild_if_outdated(&self, honest: Arc<dyn ChainView>) -> Result<Option<Arc<Self>>, BuildError> {
+        let earlier_work = self.honest.read_tip()?.header.work;
+        let gained_work = honest.read_tip()?.header.work.saturating_sub(earlier_work);
+        let is_outdated = gained_work > self.tip().work.abs_diff(earlier_work) / 2;
+        is_outdated.then(|| Self::build(self.options, honest)).transpose()
     }
 
     /// Returns the options, with the strategy resolved.

@@ -14,6 +14,7 @@ use superblock_wire::{
 use super::{Adversary, Fault, fault::FaultContext};
 
 /// One step of a connection's script. Steps run in order, and requests are answered in order.
+/// A script's times count from the arrival of its request, so pipelined requests wait concurrently.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Sends one message.
@@ -40,6 +41,14 @@ pub enum Action {
 }
 
 impl Action {
+    /// Returns the message that this step encrypts.
+    pub fn get_message(&self) -> Option<&[u8]> {
+        match self {
+            Self::Send(message) | Self::Drip { message, .. } | Self::Flood(message) => Some(message),
+            _ => None,
+        }
+    }
+
     /// Returns whether no step can follow this one.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Flood(_) | Self::StaySilent | Self::Close)
@@ -83,6 +92,11 @@ impl Session {
         Self { adversary, tip_index, first_faulty_index, response_count: 0, has_ended: false, random }
     }
 
+    /// Returns the adversary that answers on this connection.
+    pub fn adversary(&self) -> &Adversary {
+        &self.adversary
+    }
+
     /// Returns the script for `request`. It is empty after a final action.
     pub fn respond(&mut self, request: &Request) -> Vec<Action> {
         if self.has_ended {
@@ -98,6 +112,7 @@ impl Session {
             prover: &tip.prover,
             decoy: adversary.decoy.as_ref(),
             delay: adversary.options.client_timeout.mul_f64(0.85),
+            response_count: responses.len() as u32,
             random: &mut self.random,
         };
         let (mut actions, mut is_first) = (Vec::new(), true);

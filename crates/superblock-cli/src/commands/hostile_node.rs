@@ -1,0 +1,75 @@
+//! `superblock hostile-node`.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use superblock_testkit::adversary::{
+    AdversaryOptions, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, Fault, HostileNodeOptions, Strategy,
+    run_hostile_node,
+};
+use superblock_wire::{KeyPair, NetworkFile};
+
+use crate::output::{ExitStatus, Output};
+
+/// Run a test node on loopback that tries to mislead or delay light clients.
+///
+/// `devnet --hostile` starts these. docs/adversaries.md describes the strategies.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  \
+    superblock hostile-node --network history/network.toml --history-directory history \\\n    \
+    --key-file hostile.key --listen 127.0.0.1:7400 --http 127.0.0.1:7401 --strategy inflated-work")]
+pub struct Arguments {
+    /// The network file.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// The output of `superblock generate` to fork from. It is only read.
+    #[arg(long, value_name = "DIRECTORY")]
+    history_directory: PathBuf,
+    /// Keep up with the chain in this running honest node's data directory. It is only read.
+    #[arg(long, value_name = "DIRECTORY")]
+    honest_directory: Option<PathBuf>,
+    /// The node's private key, which is created if it is missing.
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+    /// The loopback address for clients.
+    #[arg(long, value_name = "ADDRESS")]
+    listen: SocketAddr,
+    /// The loopback address of /v1/status and /v1/proof.
+    #[arg(long, value_name = "ADDRESS")]
+    http: SocketAddr,
+    /// What the node does.
+    #[arg(long, value_name = "NAME")]
+    strategy: Strategy,
+    /// Selects the fork and the strategy's variant. Nodes with equal seeds serve the same fork.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The number of honest blocks after the fork point.
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_FORK_DEPTH)]
+    fork_depth: u64,
+    /// The adversary's fraction of all hash power.
+    #[arg(long, value_name = "FRACTION", default_value_t = DEFAULT_HASH_SHARE)]
+    hash_share: f64,
+    /// How responses are spoiled, such as none, silence, delay or flood [default: chosen by the seed].
+    #[arg(long, value_name = "NAME")]
+    fault: Option<Fault>,
+}
+
+pub fn run(arguments: Arguments, _: Output) -> anyhow::Result<ExitStatus> {
+    let Arguments { strategy, seed, fork_depth, hash_share, fault, .. } = arguments;
+    let options = HostileNodeOptions {
+        adversary: AdversaryOptions {
+            fork_depth,
+            hash_share,
+            fault,
+            ..AdversaryOptions::new(strategy, seed)
+        },
+        consensus: NetworkFile::load(&arguments.network)?.consensus,
+        key_pair: KeyPair::load_or_generate(&arguments.key_file)?,
+        history_directory: arguments.history_directory,
+        honest_directory: arguments.honest_directory,
+        listen_address: arguments.listen,
+        http_address: arguments.http,
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    runtime.block_on(run_hostile_node(options))?;
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,123 @@
+//! An [`Adversary`] as a node on real sockets.
+
+mod connection;
+mod http;
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use superblock_chain::{ChainView, Consensus};
+use superblock_store::StoreView;
+use superblock_wire::KeyPair;
+use tokio::{net::TcpListener, sync::watch, task::spawn_blocking, time::sleep};
+
+use super::{Adversary, AdversaryOptions, Session};
+
+/// The least time between two reads of the live honest chain.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Following the honest chain pauses this many times as long as it has computed.
+const PAUSE_FACTOR: u32 = 4;
+/// The lead of a higher claim over a live chain, which covers the time to mine the next fork.
+const LIVE_LEAD_BLOCKS: u64 = 8;
+
+/// Describes a hostile node.
+pub struct HostileNodeOptions {
+    /// What the node does.
+    pub adversary: AdversaryOptions,
+    /// The network's rules.
+    pub consensus: Consensus,
+    /// The node's identity.
+    pub key_pair: KeyPair,
+    /// The generated history. It is only read.
+    pub history_directory: PathBuf,
+    /// The data directory of a running honest node, whose chain the node keeps up with. It is only read.
+    pub honest_directory: Option<PathBuf>,
+    /// The loopback address for clients.
+    pub listen_address: SocketAddr,
+    /// The loopback address of `/v1/status` and `/v1/proof`.
+    pub http_address: SocketAddr,
+}
+
+/// Mines the adversary's chain and serves it until the future is dropped.
+pub async fn run_hostile_node(mut options: HostileNodeOptions) -> anyhow::Result<()> {
+    for address in [options.listen_address, options.http_address] {
+        ensure!(address.ip().is_loopback(), "a hostile node listens only on loopback, not on {address}");
+    }
+    let history = open_chain(&options.history_directory, &options.consensus)?;
+    let live_chain = options.honest_directory.as_ref().and_then(|directory| {
+        options.adversary.minimum_lead_blocks = LIVE_LEAD_BLOCKS;
+        open_chain(directory, &options.consensus).ok()
+    });
+    // The honest node's disk may be empty or behind the history.
+    let honest = live_chain.filter(|chain| chain.tip_height() > history.tip_height()).unwrap_or(history);
+    let adversary = spawn_blocking(move || Adversary::build(options.adversary, honest)).await??;
+    tracing::info!(
+        "serving {} with tip height {}, fork height {} and {}",
+        adversary.options().strategy,
+        adversary.tip().height,
+        adversary.fork_height(),
+        adversary.variant()
+    );
+    let (sender, receiver) = watch::channel(adversary);
+    let listener = bind_listener(options.listen_address).await?;
+    let http_listener = bind_listener(options.http_address).await?;
+    if let Some(directory) = options.honest_directory {
+        tokio::spawn(follow_honest_chain(directory, sender));
+    }
+    tokio::select! {
+        result = axum::serve(http_listener, http::build_router(receiver.clone())) => Ok(result?),
+        () = accept_connections(listener, Arc::new(options.key_pair), receiver) => Ok(()),
+    }
+}
+
+fn open_chain(directory: &Path, consensus: &Consensus) -> anyhow::Result<Arc<dyn ChainView>> {
+    let view = StoreView::open(directory)?;
+    view.check_network(directory, consensus)?;
+    Ok(view)
+}
+
+async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    key_pair: Arc<KeyPair>,
+    current: watch::Receiver<Arc<Adversary>>,
+) {
+    for connection_seed in 0.. {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                let session = Session::new(current.borrow().clone(), connection_seed);
+                tokio::spawn(connection::serve_connection(stream, key_pair.clone(), session));
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// Replaces the adversary whenever the chain in `directory` outdates it.
+async fn follow_honest_chain(directory: PathBuf, current: watch::Sender<Arc<Adversary>>) {
+    while !current.is_closed() {
+        let (start, adversary, directory) = (Instant::now(), current.borrow().clone(), directory.clone());
+        let rebuild = spawn_blocking(move || {
+            let honest = open_chain(&directory, adversary.honest_chain().consensus())?;
+            anyhow::Ok(adversary.rebuild_if_outdated(honest)?)
+        });
+        match rebuild.await.expect("building an adversary does not panic") {
+            Ok(Some(adversary)) => drop(current.send_replace(adversary)),
+            Ok(None) => {}
+            // A fault test may erase or replace the honest node's disk.
+            Err(error) => tracing::debug!("cannot follow the honest chain: {error:#}"),
+        }
+        sleep(POLL_INTERVAL.max(start.elapsed() * PAUSE_FACTOR)).await;
+    }
+}
