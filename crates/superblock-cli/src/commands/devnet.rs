@@ -6,6 +6,7 @@ use anyhow::Context;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
 use superblock_testkit::{
+    adversary::{AdversaryOptions, Strategy},
     devnet::{Devnet, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
@@ -42,7 +43,7 @@ pub struct Arguments {
     hostile_count: usize,
     /// What the hostile nodes do.
     #[arg(long, value_name = "NAME", default_value = "superblock-fork", requires = "hostile_count")]
-    strategy: String,
+    strategy: Strategy,
     /// Seeds a new history and the hostile nodes.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -66,7 +67,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         history: HistoryOptions::new(block_count.unwrap_or(DEFAULT_BLOCK_COUNT), seed),
         history_directory: arguments.history_directory,
         honest_count,
-        hostile_arguments: vec![vec!["--strategy".into(), arguments.strategy]; hostile_count],
+        adversaries: AdversaryOptions::list_for_nodes(arguments.strategy, seed, hostile_count),
         mining_interval: (!arguments.no_mine).then_some(arguments.mining_interval),
     };
     let interrupt = Interrupt::register_signals()?;

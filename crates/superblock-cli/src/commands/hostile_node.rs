@@ -48,7 +48,7 @@ pub struct Arguments {
     /// The adversary's fraction of all hash power.
     #[arg(long, value_name = "FRACTION", default_value_t = DEFAULT_HASH_SHARE)]
     hash_share: f64,
-    /// How responses are spoiled, such as none, silence, delay or flood [default: chosen by the seed].
+    /// What replaces the responses that the node does not send properly [default: chosen by the seed].
     #[arg(long, value_name = "NAME")]
     fault: Option<Fault>,
 }

@@ -84,6 +84,15 @@ impl AdversaryOptions {
         }
     }
 
+    /// Returns the options of `node_count` hostile nodes. They share one fork, except under
+    /// [`Strategy::Mixed`].
+    pub fn list_for_nodes(strategy: Strategy, seed: u64, node_count: usize) -> Vec<Self> {
+        let seed_step = u64::from(strategy == Strategy::Mixed);
+        (0..node_count as u64)
+            .map(|index| Self::new(strategy, seed.wrapping_add(index * seed_step)))
+            .collect()
+    }
+
     /// Returns the flags of `superblock hostile-node` for the options that it can set.
     pub fn build_arguments(&self) -> Vec<String> {
         let values = [

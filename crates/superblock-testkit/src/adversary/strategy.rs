@@ -19,6 +19,7 @@ use strum::{Display, EnumString, VariantArray, VariantNames};
     EnumString,
     VariantArray,
     VariantNames,
+    clap::ValueEnum,
 )]
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case", parse_err_ty = ParseStrategyError, parse_err_fn = ParseStrategyError::new)]

@@ -11,6 +11,7 @@ const SURVIVAL_PROBABILITY: f64 = 0.08;
 
 /// Returns the `is_kept` argument of [`HistoryPlan::mine_blocks`] that orphans most superblocks of
 /// the levels that decide a fork of `fork_depth`: those with at most 8m blocks after the fork point.
+/// A `fork_depth` of 0 keeps every block.
 pub fn build_suppression_filter(
     plan: &HistoryPlan,
     fork_depth: u64,

@@ -12,6 +12,7 @@ use superblock_wire::NetworkFile;
 
 use super::{DevnetOptions, node::remove_directory};
 use crate::{
+    adversary::{Strategy, build_suppression_filter},
     generator::{BlockTimeModel, HistoryPlan, NETWORK_FILE_NAME, get_unix_time, write_history},
     interrupt::Interrupt,
 };
@@ -36,12 +37,11 @@ pub(super) fn prepare_history(
         share_history(source, &partial_directory)?;
         network.save(&partial_directory.join(NETWORK_FILE_NAME))?;
     } else {
-        write_history(
-            &HistoryPlan::new(options.history.clone())?,
-            &partial_directory,
-            |_, _| true,
-            interrupt,
-        )?;
+        let plan = HistoryPlan::new(options.history.clone())?;
+        let suppressor =
+            options.adversaries.iter().find(|adversary| adversary.strategy == Strategy::Suppression);
+        let is_kept = build_suppression_filter(&plan, suppressor.map_or(0, |adversary| adversary.fork_depth));
+        write_history(&plan, &partial_directory, is_kept, interrupt)?;
     }
     fs::rename(&partial_directory, directory)
         .with_context(|| format!("cannot create {}", directory.display()))

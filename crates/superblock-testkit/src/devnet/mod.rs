@@ -26,6 +26,7 @@ use superblock_store::{StoreError, share_history};
 use superblock_wire::{FileAccess, NetworkFile, PeerAddress, write_atomically};
 
 use crate::{
+    adversary::AdversaryOptions,
     generator::{HistoryOptions, NETWORK_FILE_NAME},
     interrupt::Interrupt,
 };
@@ -51,8 +52,8 @@ pub struct DevnetOptions {
     pub history_directory: Option<PathBuf>,
     /// The number of honest nodes. They have the lowest indexes.
     pub honest_count: usize,
-    /// For each hostile node, the flags that select its behaviour, such as `--strategy`.
-    pub hostile_arguments: Vec<Vec<String>>,
+    /// One entry per hostile node. With `suppression`, a new history lacks most deciding superblocks.
+    pub adversaries: Vec<AdversaryOptions>,
     /// The mean time between blocks of all honest nodes together; `None` disables mining.
     pub mining_interval: Option<Duration>,
 }
@@ -66,7 +67,7 @@ impl DevnetOptions {
             history,
             history_directory: None,
             honest_count,
-            hostile_arguments: Vec::new(),
+            adversaries: Vec::new(),
             mining_interval: None,
         }
     }
@@ -115,7 +116,7 @@ pub struct Devnet {
 impl Devnet {
     /// Creates or reuses the history and each node's files. Starts no node.
     pub fn prepare(options: &DevnetOptions, interrupt: &Interrupt) -> anyhow::Result<Self> {
-        let node_count = options.honest_count.saturating_add(options.hostile_arguments.len());
+        let node_count = options.honest_count.saturating_add(options.adversaries.len());
         ensure!(
             (1..=MAXIMUM_NODE_COUNT).contains(&node_count),
             "node count is {node_count}, expected 1 to {MAXIMUM_NODE_COUNT}"
@@ -189,7 +190,13 @@ impl Devnet {
             Role::Hostile => {
                 fs::create_dir_all(&data_directory)?;
                 node.arguments.extend(["--history-directory".into(), format_path(&self.history_directory)]);
-                node.arguments.extend_from_slice(&options.hostile_arguments[index - options.honest_count]);
+                if let Some(honest_node) = self.nodes.first().filter(|node| node.role == Role::Honest) {
+                    node.arguments.extend([
+                        "--honest-directory".into(),
+                        format_path(&honest_node.get_data_directory()),
+                    ]);
+                }
+                node.arguments.extend(options.adversaries[index - options.honest_count].build_arguments());
             }
         }
         Ok(node)
