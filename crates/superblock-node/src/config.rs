@@ -4,6 +4,8 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use superblock_wire::{KeyPair, NetworkFile, PeerAddress};
 
+use crate::server::ServerLimits;
+
 pub(crate) const DEFAULT_PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Everything that [`crate::Node::start`] needs.
@@ -19,6 +21,8 @@ pub struct NodeConfig {
     pub listen_address: SocketAddr,
     /// The socket of the HTTP API, if any.
     pub http_address: Option<SocketAddr>,
+    /// The bounds on what clients can cost.
+    pub server_limits: ServerLimits,
     /// The settings of the peer network.
     pub peers: PeerConfig,
     /// The settings of the miner, if the node mines.
@@ -34,6 +38,7 @@ impl NodeConfig {
             key_pair: KeyPair::generate(),
             listen_address: ([127, 0, 0, 1], 0).into(),
             http_address: None,
+            server_limits: ServerLimits::default(),
             peers: PeerConfig::default(),
             miner: None,
         }

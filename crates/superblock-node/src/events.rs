@@ -3,6 +3,7 @@
 use serde::Deserialize;
 use serde_json::Value;
 use superblock_chain::{BlockReference, CompactHeader, Hash};
+use superblock_wire::PublicKey;
 
 use crate::chain_service::read_clock;
 
@@ -20,6 +21,14 @@ pub struct TipState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(tag = "message", rename_all = "snake_case")]
 pub enum NodeEvent {
+    /// The first event of a process, before it serves anything.
+    Started {
+        /// The node's key.
+        key: PublicKey,
+        /// The tip that was recovered from the disk, or genesis if that block is corrupt.
+        #[serde(flatten)]
+        state: TipState,
+    },
     /// A new tip was flushed and is about to be published. This acknowledges that it is saved.
     TipChanged {
         /// The new tip.
@@ -28,7 +37,7 @@ pub enum NodeEvent {
         /// The height of the last block that the previous chain shares.
         fork_height: u64,
     },
-    /// The node started, changed its readiness, or republished its chain after a repair or a merge.
+    /// The node changed its readiness, or published its stored chain after a start, repair or merge.
     StatusChanged {
         /// The tip and the readiness.
         #[serde(flatten)]
@@ -63,6 +72,7 @@ macro_rules! log_event {
 impl NodeEvent {
     pub(crate) fn log(self) {
         match self {
+            Self::Started { key, state } => log_event!("started", state.tip, %key, is_ready = state.is_ready),
             Self::TipChanged { state, fork_height } => {
                 log_event!("tip_changed", state.tip, fork_height, is_ready = state.is_ready);
             }

@@ -3,8 +3,6 @@
 //! A tip changes on one path only: validate, write, flush, then publish one [`Snapshot`]. The proof
 //! server, the HTTP API and the peer network read snapshots through a [`NodeHandle`].
 
-#![allow(dead_code, unused_imports, reason = "no function starts the services yet")]
-
 mod chain_service;
 mod config;
 pub mod drawing;
@@ -13,6 +11,7 @@ mod handle;
 pub mod http;
 mod metrics;
 mod miner;
+mod node;
 pub mod peer;
 mod pool;
 mod readiness;
@@ -24,6 +23,7 @@ pub use config::{MinerConfig, NodeConfig, PeerConfig};
 pub use events::{NodeEvent, TipState};
 pub use handle::{NodeHandle, NodeInbox, PeerInfo, Reorg};
 pub use metrics::NodeMetrics;
+pub use node::{Node, NodeError};
 pub use pool::SubmitError;
 pub use snapshot::Snapshot;
 pub use sync::MAXIMUM_CLOCK_DRIFT;

@@ -108,9 +108,6 @@ fn mine_block(
     if !append_block(&mut state, &mut branch, now, transactions, draw_nonce())? {
         return Ok(Progress::Unfinished);
     }
-    let record = state.tip();
-    NodeEvent::BlockMined { block: record.to_reference(), parent_hash, header: record.to_compact_header() }
-        .log();
     commit_blocks(chain, branch)
 }
 
@@ -133,7 +130,10 @@ fn append_block(
     let Some(hash) = template.find_nonce(first_nonce..first_nonce + NONCES_PER_JOB, is_solution) else {
         return Ok(false);
     };
+    let parent_hash = state.tip().hash;
     branch.append_block(Block { connected: state.connect_unchecked(&template, hash), transactions })?;
+    let (block, header) = (state.tip().to_reference(), state.tip().to_compact_header());
+    NodeEvent::BlockMined { block, parent_hash, header }.log();
     Ok(true)
 }
 

@@ -7,6 +7,9 @@
 mod devnet;
 mod generate;
 mod hostile_node;
+mod key;
+mod network_file;
+mod node;
 
 use crate::output::{ExitStatus, Output};
 
@@ -15,6 +18,9 @@ pub enum Command {
     Devnet(devnet::Arguments),
     Generate(generate::Arguments),
     HostileNode(hostile_node::Arguments),
+    Key(key::Arguments),
+    NetworkFile(network_file::Arguments),
+    Node(node::Arguments),
 }
 
 impl Command {
@@ -23,6 +29,9 @@ impl Command {
             Self::Devnet(arguments) => devnet::run(arguments, output),
             Self::Generate(arguments) => generate::run(arguments, output),
             Self::HostileNode(arguments) => hostile_node::run(arguments, output),
+            Self::Key(arguments) => key::run(arguments, output),
+            Self::NetworkFile(arguments) => network_file::run(arguments, output),
+            Self::Node(arguments) => node::run(arguments, output),
         }
     }
 }

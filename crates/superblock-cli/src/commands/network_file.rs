@@ -1,0 +1,57 @@
+//! `superblock network-file`.
+
+use std::{collections::HashSet, path::PathBuf};
+
+use anyhow::ensure;
+use serde_json::json;
+use superblock_chain::ChainView;
+use superblock_store::StoreView;
+use superblock_wire::{NetworkFile, PeerAddress};
+
+use crate::output::{ExitStatus, Output};
+
+/// Write a network file with a new address book, for wallets and nodes.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  \
+    superblock network-file --network history/network.toml --output network.toml \\\n    \
+    --peer \"$(superblock key show node.key)@node-a.example:7400\"")]
+pub struct Arguments {
+    /// The network file to start from. Its peers are kept.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Add a node, as key@host:port, or change the address of a listed key.
+    #[arg(long = "peer", value_name = "PEER")]
+    peers: Vec<PeerAddress>,
+    /// Raise minimum_work to the work of this directory's chain at --depth. Its node may be running.
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// The number of blocks below the tip at which minimum_work is read.
+    #[arg(long, value_name = "BLOCKS", default_value_t = 1440, requires = "data_directory")]
+    depth: u64,
+    /// The file to write. It may be the same as --network.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
+    let mut network = NetworkFile::load(&arguments.network)?;
+    let mut keys = HashSet::new();
+    for peer in &arguments.peers {
+        ensure!(keys.insert(peer.key), "--peer has the key {} twice; every node needs its own key", peer.key);
+    }
+    network.peers.retain(|peer| !keys.contains(&peer.key));
+    network.peers.extend(arguments.peers);
+    if let Some(directory) = &arguments.data_directory {
+        let view = StoreView::open(directory)?;
+        view.check_network(directory, &network.consensus)?;
+        let record = view.read_record(view.tip_height().saturating_sub(arguments.depth))?;
+        network.minimum_work = network.minimum_work.max(record.header.work);
+    }
+    network.save(&arguments.output)?;
+    let (path, peer_count, minimum_work) = (&arguments.output, network.peers.len(), network.minimum_work);
+    output.print_result(
+        &json!({ "path": path, "peer_count": peer_count, "minimum_work": minimum_work.to_string() }),
+        format_args!("Wrote {} with {peer_count} peers and minimum work {minimum_work}", path.display()),
+    )?;
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,114 @@
+//! Starts and stops all services of one node.
+
+use std::{io, net::SocketAddr, sync::Arc};
+
+use superblock_chain::ChainView;
+use superblock_store::{Store, StoreError};
+use superblock_wire::PeerAddress;
+use tokio::{net::TcpListener, sync::mpsc, task::JoinSet};
+
+use crate::{
+    NodeConfig, NodeEvent, NodeHandle, TipState,
+    chain_service::{ChainService, run_blocking},
+    http,
+    miner::run_miner,
+    peer::PeerNetwork,
+    server::{self, ServerMetrics},
+    sync::{SyncContext, maintain_store},
+};
+
+/// A node could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message documents its variant and fields")]
+pub enum NodeError {
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Open(StoreError),
+    #[error("the node stopped, because it can no longer save blocks: {0}")]
+    Save(StoreError),
+}
+
+/// A running full node. Dropping it stops its tasks without waiting for them.
+pub struct Node {
+    handle: NodeHandle,
+    address: PeerAddress,
+    http_address: Option<SocketAddr>,
+    tasks: JoinSet<()>,
+    /// Closes when the last user of the store has ended.
+    failures: mpsc::Receiver<StoreError>,
+}
+
+fn bind_socket(address: SocketAddr) -> Result<(TcpListener, SocketAddr), NodeError> {
+    server::bind_listener(address)
+        .and_then(|listener| listener.local_addr().map(|bound_address| (listener, bound_address)))
+        .map_err(|cause| NodeError::Listen { address, cause })
+}
+
+impl Node {
+    /// Opens the data directory, binds the sockets and spawns the services on the current runtime.
+    /// The stored chain's proof is served when this returns.
+    pub async fn start(config: NodeConfig) -> Result<Self, NodeError> {
+        let (directory, consensus) = (config.data_directory.clone(), config.network.consensus.clone());
+        let store =
+            run_blocking(move || Store::open(directory, &consensus)).await.map_err(NodeError::Open)?;
+        let (listener, listen_address) = bind_socket(config.listen_address)?;
+        let (http_listener, http_address) = config.http_address.map(bind_socket).transpose()?.unzip();
+
+        let key = config.key_pair.public_key();
+        let tip = store.view().read_tip().unwrap_or(*config.network.consensus.genesis()).to_reference();
+        NodeEvent::Started { key, state: TipState { tip, is_ready: false } }.log();
+
+        let (failure_sender, failures) = mpsc::channel(1);
+        let (chain, inbox) = ChainService::start(store, failure_sender);
+        let context = Arc::new(SyncContext::new(chain.clone(), config.network.minimum_work));
+        let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
+        tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));
+        tasks.spawn(maintain_store(context, inbox.corrupt_heights));
+        if let Some(miner_config) = config.miner {
+            tasks.spawn(run_miner(chain, miner_config));
+        }
+        if let Some(listener) = http_listener {
+            tasks.spawn(http::run(listener, handle.clone(), metrics.clone()));
+        }
+        let address = PeerAddress::new(key, listen_address);
+        tasks.spawn(server::run(listener, config.key_pair, handle.clone(), metrics, config.server_limits));
+        Ok(Self { handle, address, http_address, tasks, failures })
+    }
+
+    /// Returns the interface to the running node.
+    pub fn handle(&self) -> &NodeHandle {
+        &self.handle
+    }
+
+    /// Returns the node's key and its bound socket.
+    pub fn address(&self) -> &PeerAddress {
+        &self.address
+    }
+
+    /// Returns the bound socket of the HTTP API.
+    pub fn http_address(&self) -> Option<SocketAddr> {
+        self.http_address
+    }
+
+    /// Runs until `shutdown_signal` completes or a write to the disk fails, then stops the node.
+    /// A panic in any service resumes here, so that no node runs with a part missing.
+    pub async fn run_until(mut self, shutdown_signal: impl Future<Output = ()>) -> Result<(), NodeError> {
+        let failure = tokio::select! {
+            biased;
+            failure = self.failures.recv() => failure,
+            Some(Err(error)) = self.tasks.join_next() => std::panic::resume_unwind(error.into_panic()),
+            () = shutdown_signal => None,
+        };
+        self.tasks.shutdown().await;
+        let late_failure = self.failures.recv().await;
+        while self.failures.recv().await.is_some() {}
+        failure.or(late_failure).map_or(Ok(()), |error| Err(NodeError::Save(error)))
+    }
+
+    /// Closes the sockets, completes a commit in progress and unlocks the data directory.
+    pub async fn shut_down(self) -> Result<(), NodeError> {
+        self.run_until(async {}).await
+    }
+}
