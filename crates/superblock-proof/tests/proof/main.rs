@@ -7,3 +7,4 @@ mod inclusion;
 mod opening;
 mod prover;
 mod rejection;
+mod vectors;
