@@ -1,0 +1,175 @@
+//! The wallet API.
+
+mod attempt;
+mod follow;
+mod queries;
+
+use std::{fs, path::Path, pin::pin, sync::Arc, time::Duration};
+
+pub use follow::Follower;
+use superblock_chain::Hash;
+use superblock_proof::Proof;
+use superblock_wire::{NetworkFile, PeerAddress};
+use tokio::sync::{Mutex, Notify};
+
+use crate::{
+    ClientError, Environment, PaymentReport, Progress, SyncReport, UndecidedReason,
+    decision::SyncOptions,
+    state::{FileContents, State, StateFile},
+};
+
+/// A call starts again after a suspension at most this many times.
+const MAXIMUM_SUSPENSION_RESTARTS: usize = 2;
+
+/// Receives the progress of every call. It runs inside the sync, so it must return quickly.
+pub type ProgressListener = Arc<dyn Fn(Progress) + Send + Sync>;
+
+/// The optional settings of a [`Client`].
+#[derive(Clone, Default)]
+pub struct ClientOptions {
+    /// If not empty, the only peers that are contacted.
+    pub peers: Vec<PeerAddress>,
+    /// The SOCKS5 proxy, the clock and the resolver.
+    pub environment: Environment,
+    /// The decision's settings. Each call's timeout replaces `deadline`.
+    pub sync: SyncOptions,
+    /// Receives progress events.
+    pub on_progress: Option<ProgressListener>,
+}
+
+/// What a client holds between calls.
+#[derive(Default)]
+struct Memory {
+    /// The state of this client merged with the file's.
+    state: State,
+    /// Whether the file lacks part of `state`.
+    needs_save: bool,
+    /// The cause of a corruption that no report has carried yet.
+    state_recovery: Option<String>,
+    /// The proof of the tip that the wallet knows. Another process may have stored a later one.
+    reported_proof: Option<Proof>,
+}
+
+/// A light client for one network.
+///
+/// It holds no connection, thread or lock between calls. Calls need a Tokio runtime and run one at
+/// a time. To cancel a call, drop its future: that closes its connections, and a reorg that it
+/// found is reported by the next call.
+pub struct Client {
+    network: NetworkFile,
+    options: ClientOptions,
+    state_file: Option<StateFile>,
+    memory: Mutex<Memory>,
+    network_change: Notify,
+}
+
+/// What one call asks for besides the tip.
+#[derive(Clone, Copy, Default)]
+struct Call {
+    transaction_id: Option<Hash>,
+    /// Whether nobody is waiting for the result, so that it can afford another round trip.
+    is_background: bool,
+}
+
+impl Client {
+    /// Opens a client with default options. The state file is created by the first sync.
+    pub fn open(network_path: impl AsRef<Path>, state_path: impl AsRef<Path>) -> Result<Self, ClientError> {
+        Self::open_with_options(network_path.as_ref(), Some(state_path.as_ref()), ClientOptions::default())
+    }
+
+    /// Opens a client. Without `state_path`, the state stays in memory.
+    pub fn open_with_options(
+        network_path: &Path,
+        state_path: Option<&Path>,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        let network = NetworkFile::load(network_path)?;
+        if let Some(Ok(path)) = state_path.map(fs::canonicalize)
+            && fs::canonicalize(network_path).is_ok_and(|network_path| network_path == path)
+        {
+            return Err(ClientError::StateIsNetworkFile { path });
+        }
+        Self::new(network, state_path, options)
+    }
+
+    /// Like [`Self::open_with_options`], for a network file that is already parsed.
+    pub fn new(network: NetworkFile, state_path: Option<&Path>, options: ClientOptions) -> Result<Self, ClientError> {
+        if network.peers.is_empty() && options.peers.is_empty() {
+            return Err(ClientError::NoPeers);
+        }
+        let state_file = state_path.map(|path| StateFile::open(path, network.consensus.clone())).transpose()?;
+        let mut memory = Memory::default();
+        memory.load_state(state_file.as_ref())?;
+        memory.reported_proof = memory.state.chain.as_ref().map(|chain| chain.proof.clone());
+        Ok(Self { network, options, state_file, memory: Mutex::new(memory), network_change: Notify::new() })
+    }
+
+    /// Asks random peers for their tips and verifies the one with the most work. After `timeout`
+    /// the result is "cannot decide". A suspension restarts the sync and its timeout.
+    pub async fn sync(&self, timeout: Duration) -> Result<SyncReport, ClientError> {
+        Ok(self.run_call(Call::default(), timeout).await?.sync)
+    }
+
+    /// Syncs, then asks every peer that answered for a proof of the transaction with
+    /// `transaction_id`. Those peers learn the id.
+    pub async fn confirm(&self, transaction_id: Hash, timeout: Duration) -> Result<PaymentReport, ClientError> {
+        self.run_call(Call { transaction_id: Some(transaction_id), ..Call::default() }, timeout).await
+    }
+
+    /// Returns a follower that syncs every `interval`, each time within `timeout`.
+    pub fn follow(&self, interval: Duration, timeout: Duration) -> Follower<'_> {
+        Follower::new(self, interval, timeout)
+    }
+
+    /// Restarts a running call on new connections and wakes a waiting follower. Call it when the
+    /// device changes its network; otherwise the old connections fail only by timeout.
+    pub fn notify_network_change(&self) {
+        self.network_change.notify_waiters();
+    }
+
+    async fn run_call(&self, call: Call, timeout: Duration) -> Result<PaymentReport, ClientError> {
+        let clock = &self.options.environment.clock;
+        let start = clock.get_elapsed_time();
+        let mut deadline = start.saturating_add(timeout);
+        let Ok(mut memory) = tokio::time::timeout(timeout, self.memory.lock()).await else {
+            return Ok(attempt::create_undecided_report(UndecidedReason::Deadline, timeout));
+        };
+        let mut restart_count = 0;
+        loop {
+            let network_change = pin!(self.network_change.notified());
+            let (mut report, proof) = tokio::select! {
+                biased;
+                () = network_change => continue,
+                result = self.run_attempt(&mut memory, call, deadline) => result?,
+            };
+            if report.sync.result == Err(UndecidedReason::Suspended) && restart_count < MAXIMUM_SUSPENSION_RESTARTS {
+                restart_count += 1;
+                deadline = clock.get_elapsed_time().saturating_add(timeout);
+                continue;
+            }
+            // Nothing is awaited from here on, so a cancelled call consumes no notice.
+            memory.reported_proof = proof.or(memory.reported_proof.take());
+            report.sync.state_recovery = memory.state_recovery.take();
+            report.sync.elapsed = clock.get_elapsed_time().saturating_sub(start);
+            return Ok(report);
+        }
+    }
+}
+
+impl Memory {
+    /// Takes what other processes have stored.
+    fn load_state(&mut self, state_file: Option<&StateFile>) -> Result<(), ClientError> {
+        match state_file.map_or(Ok(FileContents::Missing), StateFile::read_contents)? {
+            FileContents::Valid(stored) => {
+                self.state.merge_chain(stored.chain.clone());
+                if !self.needs_save {
+                    self.state.peer_memory = stored.peer_memory.clone();
+                }
+                self.needs_save = self.state != stored;
+            }
+            FileContents::Corrupt(cause) => (self.state_recovery, self.needs_save) = (Some(cause), true),
+            FileContents::Missing => self.needs_save = self.state != State::default(),
+        }
+        Ok(())
+    }
+}

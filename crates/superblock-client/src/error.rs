@@ -1,0 +1,31 @@
+//! Errors of the wallet API.
+
+use std::{io, path::PathBuf};
+
+use superblock_chain::Hash;
+use superblock_wire::FileError;
+
+/// A mistake in the setup. What peers do never causes one: that is an undecided sync.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message documents its variant and fields")]
+pub enum ClientError {
+    #[error(transparent)]
+    NetworkFile(#[from] FileError),
+    #[error("the network file lists no peers, and none were given")]
+    NoPeers,
+    #[error("the state path {} is the network file", path.display())]
+    StateIsNetworkFile { path: PathBuf },
+    #[error("cannot access state file {}: {cause}", path.display())]
+    StateAccess { path: PathBuf, cause: io::Error },
+    #[error(
+        "state file {} has format version {version}, but this release reads only version {supported_version}",
+        path.display()
+    )]
+    StateVersion { path: PathBuf, version: u8, supported_version: u8 },
+    #[error(
+        "state file {} belongs to another network: its genesis block is {genesis_hash}, not {expected_genesis_hash}",
+        path.display()
+    )]
+    StateNetwork { path: PathBuf, genesis_hash: Hash, expected_genesis_hash: Hash },
+}
