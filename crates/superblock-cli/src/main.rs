@@ -1,6 +1,7 @@
 //! The `superblock` command.
 
 mod commands;
+mod explanation;
 mod output;
 
 use std::process::ExitCode;

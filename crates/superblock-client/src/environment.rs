@@ -85,7 +85,9 @@ impl Environment {
         let (resolver, name) = (self.resolver.clone(), name.to_owned());
         let (sender, receiver) = tokio::sync::oneshot::channel();
         // A runtime waits for its own blocking threads when it shuts down, so this one is detached.
-        std::thread::Builder::new().name("superblock-dns".to_owned()).spawn(move || sender.send(resolver(&name)))?;
+        std::thread::Builder::new()
+            .name("superblock-dns".to_owned())
+            .spawn(move || sender.send(resolver(&name)))?;
         receiver.await.map_err(io::Error::other)?
     }
 }

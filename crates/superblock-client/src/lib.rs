@@ -31,5 +31,6 @@ pub use decision::{PeerOutcome, UndecidedReason};
 pub use environment::{Clock, Dialer, Environment, Resolver, Stream, SystemClock};
 pub use error::ClientError;
 pub use report::{Confirmation, PaymentReport, PeerSummary, Phase, Progress, Reorg, SyncReport, VerifiedTip};
+pub use state::import_chain;
 pub use superblock_chain::{BlockReference, Hash};
 pub use superblock_wire::{NetworkFile, PeerAddress};

@@ -69,6 +69,12 @@ impl State {
     }
 }
 
+/// Stores `chain` at `path` as if a client had adopted it, unless the file holds a heavier chain.
+/// No later sync adopts less work, so `chain` must come from a trusted source.
+pub fn import_chain(path: &Path, consensus: &Consensus, chain: StoredChain) -> Result<(), ClientError> {
+    StateFile::open(path, consensus.clone())?.save_state(State { chain: Some(chain), ..State::default() })
+}
+
 /// A state file that several processes may share. Readers take no lock.
 #[derive(Clone, Debug)]
 pub(crate) struct StateFile {
@@ -98,8 +104,11 @@ impl StateFile {
         let create_corrupt = |cause: &dyn std::fmt::Display| {
             Ok(FileContents::Corrupt(format!("state file {} was corrupt: {cause}", self.path.display())))
         };
-        let content = bytes.split_last_chunk::<32>().filter(|(content, hash)| Sha256::digest(content)[..] == hash[..]);
-        let Some((&version, body)) = content.and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first()) else {
+        let content =
+            bytes.split_last_chunk::<32>().filter(|(content, hash)| Sha256::digest(content)[..] == hash[..]);
+        let Some((&version, body)) =
+            content.and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first())
+        else {
             return create_corrupt(&format_args!("its {} bytes have no valid checksum", bytes.len()));
         };
         let path = self.path.clone();
@@ -131,7 +140,9 @@ impl StateFile {
         let mut merged = State { chain: None, peer_memory: state.peer_memory };
         match self.read_contents()? {
             FileContents::Valid(current) => merged.chain = current.chain,
-            FileContents::Corrupt(_) => fs::rename(&self.path, self.get_sibling("corrupt")).map_err(create_error)?,
+            FileContents::Corrupt(_) => {
+                fs::rename(&self.path, self.get_sibling("corrupt")).map_err(create_error)?
+            }
             FileContents::Missing => {}
         }
         merged.merge_chain(state.chain);
@@ -146,7 +157,9 @@ impl StateFile {
                 Ok(()) => return Ok(file),
                 Err(TryLockError::Error(cause)) => return Err(cause),
                 Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_TIMEOUT => {
-                    return Err(io::Error::other(format!("another process held its lock for {LOCK_TIMEOUT:?}")));
+                    return Err(io::Error::other(format!(
+                        "another process held its lock for {LOCK_TIMEOUT:?}"
+                    )));
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
             }
@@ -161,7 +174,10 @@ impl StateFile {
         file.write_all(contents)?;
         file.sync_all()?;
         fs::rename(temporary_path, &self.path)?;
-        self.path.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |directory| File::open(directory)?.sync_all())
+        self.path
+            .parent()
+            .filter(|_| cfg!(unix))
+            .map_or(Ok(()), |directory| File::open(directory)?.sync_all())
     }
 
     fn get_sibling(&self, extension: &str) -> PathBuf {

@@ -4,17 +4,21 @@
 //! example form its `--help`, and `fn run(Arguments, Output) -> anyhow::Result<ExitStatus>`.
 //! Duration flags use `value_parser = humantime::parse_duration`.
 
+mod confirm;
 mod devnet;
 mod generate;
 mod hostile_node;
 mod key;
 mod network_file;
 mod node;
+mod sync;
 
 use crate::output::{ExitStatus, Output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Sync(sync::Arguments),
+    Confirm(confirm::Arguments),
     Devnet(devnet::Arguments),
     Generate(generate::Arguments),
     HostileNode(hostile_node::Arguments),
@@ -26,6 +30,8 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         match self {
+            Self::Sync(arguments) => sync::run(arguments, output),
+            Self::Confirm(arguments) => confirm::run(arguments, output),
             Self::Devnet(arguments) => devnet::run(arguments, output),
             Self::Generate(arguments) => generate::run(arguments, output),
             Self::HostileNode(arguments) => hostile_node::run(arguments, output),

@@ -7,7 +7,7 @@ use std::{
 
 use rand::{Rng, seq::SliceRandom};
 use serde::{Deserialize, Serialize};
-use superblock_wire::{Host, PeerAddress, PublicKey};
+use superblock_wire::{Host, NetworkGroup, PeerAddress, PublicKey};
 
 /// Half of a sync's 8 peers. The limit covers the replacements too.
 const MAXIMUM_LEARNED_CANDIDATES: usize = 4;
@@ -18,44 +18,26 @@ const MAXIMUM_WRONG_REPLIES: usize = 64;
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 const WRONG_REPLY_EXPIRY_SECONDS: u64 = 7 * DAY_SECONDS;
 
-/// The addresses that one operator is likely to control together.
+/// Candidates of one sync never share a group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum NetworkGroup {
-    /// The /16 prefix.
-    Ipv4([u8; 2]),
-    /// The /32 prefix.
-    Ipv6([u16; 2]),
+enum PeerGroup {
+    Prefix(NetworkGroup),
     /// A host name whose address is unknown.
     Name(String),
-}
-
-/// Returns `None` for loopback, private and link-local addresses, which have no group.
-fn find_ip_group(ip_address: IpAddr) -> Option<NetworkGroup> {
-    match ip_address.to_canonical() {
-        IpAddr::V4(ip) if ip.is_loopback() || ip.is_private() || ip.is_link_local() => None,
-        IpAddr::V6(ip) if ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local() => None,
-        IpAddr::V4(ip) => Some(NetworkGroup::Ipv4([ip.octets()[0], ip.octets()[1]])),
-        IpAddr::V6(ip) => match ip.segments() {
-            // NAT64 and 6to4 addresses embed the IPv4 address that carries their traffic.
-            [0x64, 0xff9b, 0, 0, 0, 0, high, low] | [0x2002, high, low, ..] => {
-                find_ip_group(IpAddr::V4((u32::from(high) << 16 | u32::from(low)).into()))
-            }
-            [first, second, ..] => Some(NetworkGroup::Ipv6([first, second])),
-        },
-    }
 }
 
 /// The addresses of the host names that have been resolved.
 pub(crate) type ResolvedNames = HashMap<String, Vec<IpAddr>>;
 
-fn find_group(peer: &PeerAddress, resolved_names: &ResolvedNames) -> Option<NetworkGroup> {
-    match &peer.host {
-        Host::Ip(ip_address) => find_ip_group(*ip_address),
+fn find_group(peer: &PeerAddress, resolved_names: &ResolvedNames) -> Option<PeerGroup> {
+    let ip_address = match &peer.host {
+        Host::Ip(ip_address) => ip_address,
         Host::Name(name) => match resolved_names.get(name).and_then(|addresses| addresses.iter().min()) {
-            Some(ip_address) => find_ip_group(*ip_address),
-            None => Some(NetworkGroup::Name(name.clone())),
+            Some(ip_address) => ip_address,
+            None => return Some(PeerGroup::Name(name.clone())),
         },
-    }
+    };
+    NetworkGroup::from_ip_address(*ip_address).map(PeerGroup::Prefix)
 }
 
 /// Returns whether the client may connect to `peer` on the word of `source`. A host name could
@@ -71,9 +53,9 @@ fn is_learnable(peer: &PeerAddress, source: &PeerAddress) -> bool {
     if ip_address.is_unspecified() || ip_address.is_multicast() || is_link_local {
         return false;
     }
-    find_ip_group(ip_address).is_some()
+    NetworkGroup::from_ip_address(ip_address).is_some()
         || matches!(source.host, Host::Ip(source_ip)
-            if find_ip_group(source_ip).is_none() && source_ip.is_loopback() == ip_address.is_loopback())
+            if NetworkGroup::from_ip_address(source_ip).is_none() && source_ip.is_loopback() == ip_address.is_loopback())
 }
 
 /// What earlier syncs found out about peers. Each list has its oldest entry first.
@@ -120,7 +102,8 @@ impl PeerMemory {
             peers
         };
         let mut candidates = select_distinct(shipped_peers);
-        let learned_peers = if uses_learned_peers { select_distinct(&self.learned_peers) } else { Vec::new() };
+        let learned_peers =
+            if uses_learned_peers { select_distinct(&self.learned_peers) } else { Vec::new() };
         let trusted_count = candidates.iter().filter(|peer| !gave_wrong_reply(peer)).count();
         let learned_peers = learned_peers.into_iter().filter(|peer| !gave_wrong_reply(peer));
         candidates.extend(learned_peers.take(MAXIMUM_LEARNED_CANDIDATES.min(trusted_count)));

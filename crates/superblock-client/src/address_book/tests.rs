@@ -15,7 +15,13 @@ fn build_peers(key_bytes: std::ops::Range<u8>) -> Vec<PeerAddress> {
 
 fn select_with_seed(memory: &PeerMemory, shipped_peers: &[PeerAddress], seed: u64) -> Vec<PeerAddress> {
     let resolved_names = HashMap::from([("alias.example".to_owned(), vec!["192.0.2.9".parse().unwrap()])]);
-    memory.select_candidates(shipped_peers, true, &resolved_names, UNIX_TIME, &mut StdRng::seed_from_u64(seed))
+    memory.select_candidates(
+        shipped_peers,
+        true,
+        &resolved_names,
+        UNIX_TIME,
+        &mut StdRng::seed_from_u64(seed),
+    )
 }
 
 fn learn_all(memory: &mut PeerMemory, source: &PeerAddress, peers: &[PeerAddress]) {
@@ -43,7 +49,9 @@ fn keys_and_network_groups_are_distinct() {
         select_with_seed(&PeerMemory::default(), &peers, 1).len()
     };
     assert_eq!(count_candidates(["192.0.2.1", "198.51.100.1"], 1), 1);
-    for second_host in ["192.0.9.9", "[::ffff:192.0.2.2]", "[64:ff9b::c000:202]", "[2002:c000:202::1]", "alias.example"] {
+    for second_host in
+        ["192.0.9.9", "[::ffff:192.0.2.2]", "[64:ff9b::c000:202]", "[2002:c000:202::1]", "alias.example"]
+    {
         assert_eq!(count_candidates(["192.0.2.1", second_host], 2), 1, "{second_host}");
     }
     assert_eq!(count_candidates(["[2001:db8:1::1]", "[2001:db8:2::1]"], 2), 1);
@@ -93,9 +101,11 @@ fn wrong_replies_move_peers_last_and_expire() {
 #[test]
 fn one_reply_adds_few_peers_and_no_name_or_local_address() {
     let mut memory = PeerMemory::default();
-    let hosts = ["a.example", "127.0.0.1", "10.0.0.1", "[::ffff:10.0.0.1]", "[fe80::1]", "0.0.0.0", "224.0.0.1"];
+    let hosts =
+        ["a.example", "127.0.0.1", "10.0.0.1", "[::ffff:10.0.0.1]", "[fe80::1]", "0.0.0.0", "224.0.0.1"];
     let peers = hosts.iter().map(|host| build_peer(9, host)).chain(build_peers(100..116));
-    let addresses: Vec<String> = ["malformed".to_owned()].into_iter().chain(peers.map(|peer| peer.to_string())).collect();
+    let addresses: Vec<String> =
+        ["malformed".to_owned()].into_iter().chain(peers.map(|peer| peer.to_string())).collect();
     assert!(memory.is_discovery_due(UNIX_TIME));
     memory.learn_peers(&build_peers(100..101), &build_peer(0, "192.0.2.1"), &addresses, UNIX_TIME);
     assert_eq!(memory.learned_peers, build_peers(101..105));

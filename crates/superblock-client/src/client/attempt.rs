@@ -9,7 +9,8 @@ use superblock_wire::{Host, PeerAddress};
 
 use super::{Call, Client, Memory, queries::Queries};
 use crate::{
-    ClientError, Environment, PaymentReport, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
+    ClientError, Environment, PaymentReport, PeerSummary, Phase, Progress, SyncReport, UndecidedReason,
+    VerifiedTip,
     address_book::{PeerMemory, ResolvedNames},
     decision::{PeerOutcome, SyncOptions, SyncOutcome},
     driver::{Reply, Session},
@@ -45,7 +46,8 @@ impl Client {
         deadline: Duration,
     ) -> Result<(PaymentReport, Option<Proof>), ClientError> {
         let clock = &*self.options.environment.clock;
-        let mut progress = Progress { phase: Phase::Connecting, answered_peer_count: 0, received_byte_count: 0 };
+        let mut progress =
+            Progress { phase: Phase::Connecting, answered_peer_count: 0, received_byte_count: 0 };
         self.report_progress(progress);
         memory.load_state(self.state_file.as_ref())?;
         let (candidates, environment) = self.select_candidates(&memory.state.peer_memory, deadline).await;
@@ -74,7 +76,8 @@ impl Client {
             Err(reason) => report.sync.result = Err(reason.clone()),
             Ok(adopted) => {
                 let (session, peers) = (&mut session, &outcome.peers[..]);
-                let mut queries = Queries { client: self, session, peers, adopted, deadline, round_trip_count: 0 };
+                let mut queries =
+                    Queries { client: self, session, peers, adopted, deadline, round_trip_count: 0 };
                 let previous_proof = memory.reported_proof.as_ref();
                 report.sync.result = Ok(VerifiedTip {
                     tip: adopted.tip,
@@ -94,7 +97,8 @@ impl Client {
         report.sync.header_count = outcome.header_count;
         report.sync.byte_count = session.count_bytes();
         drop(session);
-        report.sync.peers = outcome.peers.into_iter().map(|peer| PeerSummary::new(peer, &candidates)).collect();
+        report.sync.peers =
+            outcome.peers.into_iter().map(|peer| PeerSummary::new(peer, &candidates)).collect();
 
         memory.needs_save |= state != memory.state;
         memory.state = state;
@@ -113,22 +117,38 @@ impl Client {
     }
 
     /// Returns the candidates, and an environment that dials the addresses by which they were grouped.
-    async fn select_candidates(&self, peer_memory: &PeerMemory, deadline: Duration) -> (Vec<PeerAddress>, Environment) {
+    async fn select_candidates(
+        &self,
+        peer_memory: &PeerMemory,
+        deadline: Duration,
+    ) -> (Vec<PeerAddress>, Environment) {
         let uses_address_book = self.options.peers.is_empty();
         let shipped_peers = if uses_address_book { &self.network.peers } else { &self.options.peers };
-        let sample: Vec<_> = shipped_peers.choose_multiple(&mut rand::rng(), SHIPPED_SAMPLE_COUNT).cloned().collect();
+        let sample: Vec<_> =
+            shipped_peers.choose_multiple(&mut rand::rng(), SHIPPED_SAMPLE_COUNT).cloned().collect();
         let mut environment = self.options.environment.clone();
         let timeout = RESOLUTION_TIMEOUT.min(deadline.saturating_sub(environment.clock.get_elapsed_time()));
         let resolved_names = resolve_names(&environment, &sample, timeout).await;
         let unix_time = environment.clock.get_unix_time();
-        let candidates =
-            peer_memory.select_candidates(&sample, uses_address_book, &resolved_names, unix_time, &mut rand::rng());
+        let candidates = peer_memory.select_candidates(
+            &sample,
+            uses_address_book,
+            &resolved_names,
+            unix_time,
+            &mut rand::rng(),
+        );
         let resolver = environment.resolver;
-        environment.resolver = Arc::new(move |name| resolved_names.get(name).cloned().map_or_else(|| resolver(name), Ok));
+        environment.resolver =
+            Arc::new(move |name| resolved_names.get(name).cloned().map_or_else(|| resolver(name), Ok));
         (candidates, environment)
     }
 
-    fn record_peer_outcomes(&self, peer_memory: &mut PeerMemory, outcome: &SyncOutcome, candidates: &[PeerAddress]) {
+    fn record_peer_outcomes(
+        &self,
+        peer_memory: &mut PeerMemory,
+        outcome: &SyncOutcome,
+        candidates: &[PeerAddress],
+    ) {
         for report in &outcome.peers {
             let key = candidates[report.peer].key;
             match report.outcome {

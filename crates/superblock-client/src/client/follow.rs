@@ -27,7 +27,14 @@ pub struct Follower<'a> {
 impl<'a> Follower<'a> {
     pub(super) fn new(client: &'a Client, interval: Duration, timeout: Duration) -> Self {
         let interval = interval.max(MINIMUM_INTERVAL);
-        Self { client, interval, timeout, next_sync_time: Duration::ZERO, last_tip_hash: None, has_synced: false }
+        Self {
+            client,
+            interval,
+            timeout,
+            next_sync_time: Duration::ZERO,
+            last_tip_hash: None,
+            has_synced: false,
+        }
     }
 
     /// Returns the next report that the wallet must act on: the first one, a new tip, every
@@ -38,8 +45,10 @@ impl<'a> Follower<'a> {
             let call = Call { is_background: self.has_synced, ..Call::default() };
             let result = self.client.run_call(call, self.timeout).await;
             // The jitter keeps phones that woke together from syncing together ever after.
-            let delay = self.interval.saturating_sub(self.interval.mul_f64(rand::rng().random_range(0.0..0.2)));
-            self.next_sync_time = self.client.options.environment.clock.get_elapsed_time().saturating_add(delay);
+            let delay =
+                self.interval.saturating_sub(self.interval.mul_f64(rand::rng().random_range(0.0..0.2)));
+            self.next_sync_time =
+                self.client.options.environment.clock.get_elapsed_time().saturating_add(delay);
             self.has_synced = true;
             let report = result?.sync;
             let tip_hash = report.result.as_ref().ok().map(|verified| verified.tip.hash);

@@ -93,11 +93,16 @@ impl Client {
     }
 
     /// Like [`Self::open_with_options`], for a network file that is already parsed.
-    pub fn new(network: NetworkFile, state_path: Option<&Path>, options: ClientOptions) -> Result<Self, ClientError> {
+    pub fn new(
+        network: NetworkFile,
+        state_path: Option<&Path>,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
         if network.peers.is_empty() && options.peers.is_empty() {
             return Err(ClientError::NoPeers);
         }
-        let state_file = state_path.map(|path| StateFile::open(path, network.consensus.clone())).transpose()?;
+        let state_file =
+            state_path.map(|path| StateFile::open(path, network.consensus.clone())).transpose()?;
         let mut memory = Memory::default();
         memory.load_state(state_file.as_ref())?;
         memory.reported_proof = memory.state.chain.as_ref().map(|chain| chain.proof.clone());
@@ -112,7 +117,11 @@ impl Client {
 
     /// Syncs, then asks every peer that answered for a proof of the transaction with
     /// `transaction_id`. Those peers learn the id.
-    pub async fn confirm(&self, transaction_id: Hash, timeout: Duration) -> Result<PaymentReport, ClientError> {
+    pub async fn confirm(
+        &self,
+        transaction_id: Hash,
+        timeout: Duration,
+    ) -> Result<PaymentReport, ClientError> {
         self.run_call(Call { transaction_id: Some(transaction_id), ..Call::default() }, timeout).await
     }
 
@@ -142,7 +151,9 @@ impl Client {
                 () = network_change => continue,
                 result = self.run_attempt(&mut memory, call, deadline) => result?,
             };
-            if report.sync.result == Err(UndecidedReason::Suspended) && restart_count < MAXIMUM_SUSPENSION_RESTARTS {
+            if report.sync.result == Err(UndecidedReason::Suspended)
+                && restart_count < MAXIMUM_SUSPENSION_RESTARTS
+            {
                 restart_count += 1;
                 deadline = clock.get_elapsed_time().saturating_add(timeout);
                 continue;

@@ -45,14 +45,19 @@ impl Queries<'_, '_> {
         timeout: Duration,
         on_response: impl FnMut(Response) -> ControlFlow<()>,
     ) -> QueryCounts {
-        let remaining = self.deadline.saturating_sub(self.client.options.environment.clock.get_elapsed_time());
+        let remaining =
+            self.deadline.saturating_sub(self.client.options.environment.clock.get_elapsed_time());
         self.round_trip_count += 1;
         self.session.query_peers(peers, &request, timeout.min(remaining), on_response).await
     }
 
     /// Compares the adopted chain with the one that the wallet knows. That differs from `stored`,
     /// which the sync compared, after a cancelled call or a sync by another process.
-    pub(super) async fn find_reorg(&mut self, previous: Option<&Proof>, stored: Option<&StoredChain>) -> Option<Reorg> {
+    pub(super) async fn find_reorg(
+        &mut self,
+        previous: Option<&Proof>,
+        stored: Option<&StoredChain>,
+    ) -> Option<Reorg> {
         let (previous, adopted) = (previous?, self.adopted);
         let (previous_tip, proof) = (previous.tip().to_reference(), &adopted.chain.proof);
         let mut is_extended = proof.contains_block(&previous_tip);
@@ -91,7 +96,11 @@ impl Queries<'_, '_> {
                 let proof_byte_count = encode(&inclusion).len();
                 report.confirmation = Some(Confirmation { block, confirmation_count, proof_byte_count });
             }
-            if block.height <= adopted.stable_tip.height { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if block.height <= adopted.stable_tip.height {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
         };
         let request = Request::Inclusion { id, stable_height: adopted.stable_tip.height };
         let counts = self.run_query(&self.list_answering_peers(), request, QUERY_TIMEOUT, on_response).await;

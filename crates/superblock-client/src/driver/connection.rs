@@ -63,7 +63,8 @@ impl Connector {
                 Some(dialer) => dialer(&address).await?,
                 None => Box::new(dial_tcp(&environment, &address).await?),
             };
-            transport::connect(stream, &genesis_hash, &address.key, &request, read_limit, shared_counter).await
+            transport::connect(stream, &genesis_hash, &address.key, &request, read_limit, shared_counter)
+                .await
         }));
         PeerConnection { id, phase, queued_requests: Vec::new(), counter, reported_byte_count: 0 }
     }
@@ -103,9 +104,13 @@ impl PeerConnection {
                 loop {
                     if let Some(mut writer) = writer.take_if(|_| !self.queued_requests.is_empty()) {
                         let requests = std::mem::take(&mut self.queued_requests);
-                        *write = Some(Box::pin(async move { writer.write_messages(&requests).await.map(|()| writer) }));
+                        *write =
+                            Some(Box::pin(
+                                async move { writer.write_messages(&requests).await.map(|()| writer) },
+                            ));
                     }
-                    let Some(Poll::Ready(result)) = write.as_mut().map(|write| write.poll_unpin(context)) else {
+                    let Some(Poll::Ready(result)) = write.as_mut().map(|write| write.poll_unpin(context))
+                    else {
                         break;
                     };
                     (*writer, *write) = (Some(result?), None);

@@ -43,8 +43,10 @@ async fn connect_any(ip_addresses: Vec<IpAddr>, port: u16) -> io::Result<TcpStre
     let Some(first) = ip_addresses.first() else {
         return Err(io::Error::new(io::ErrorKind::NotFound, "the host name has no address"));
     };
-    let (preferred, other): (Vec<IpAddr>, _) = ip_addresses.iter().partition(|ip| ip.is_ipv4() == first.is_ipv4());
-    let alternated = (0..ip_addresses.len()).flat_map(|index| [preferred.get(index), other.get(index)]).flatten();
+    let (preferred, other): (Vec<IpAddr>, _) =
+        ip_addresses.iter().partition(|ip| ip.is_ipv4() == first.is_ipv4());
+    let alternated =
+        (0..ip_addresses.len()).flat_map(|index| [preferred.get(index), other.get(index)]).flatten();
     let attempts = alternated.take(MAXIMUM_ADDRESSES_PER_NAME).zip(0..).map(|(&ip_address, index)| {
         Box::pin(async move {
             if index > 0 {
@@ -62,8 +64,10 @@ async fn connect_through_proxy(proxy: SocketAddr, peer: &PeerAddress) -> io::Res
         Host::Ip(ip_address) => TargetAddr::Ip((*ip_address, peer.port).into()),
         Host::Name(name) => TargetAddr::Domain(name.into(), peer.port),
     };
-    let create_error = |cause: &dyn std::error::Error| io::Error::other(format!("SOCKS5 proxy {proxy}: {cause}"));
+    let create_error =
+        |cause: &dyn std::error::Error| io::Error::other(format!("SOCKS5 proxy {proxy}: {cause}"));
     let stream = connect_socket(proxy).await.map_err(|cause| create_error(&cause))?;
-    let tunnel = Socks5Stream::connect_with_socket(stream, target).await.map_err(|cause| create_error(&cause))?;
+    let tunnel =
+        Socks5Stream::connect_with_socket(stream, target).await.map_err(|cause| create_error(&cause))?;
     Ok(tunnel.into_inner())
 }

@@ -69,8 +69,14 @@ impl<'a> Session<'a> {
         let start = clock.get_elapsed_time();
         let mut stall_filter = StallFilter::new(options.deadline);
         let (consensus, candidate_count) = (self.consensus.clone(), self.candidates.len());
-        let mut machine =
-            SyncMachine::new(consensus, options, candidate_count, stored, clock.get_unix_time(), rand::random());
+        let mut machine = SyncMachine::new(
+            consensus,
+            options,
+            candidate_count,
+            stored,
+            clock.get_unix_time(),
+            rand::random(),
+        );
         let mut now = Duration::ZERO;
         loop {
             while let Some(action) = machine.poll_action() {
@@ -91,7 +97,9 @@ impl<'a> Session<'a> {
                     on_reply(Reply { connection, message: &message });
                     machine.handle_message(now, connection, &message);
                 }
-                Some((id, Err(TransportError::MessageTooLong { .. }))) => machine.handle_oversized_message(now, id),
+                Some((id, Err(TransportError::MessageTooLong { .. }))) => {
+                    machine.handle_oversized_message(now, id)
+                }
                 Some((id, Err(_))) => machine.handle_disconnect(now, id),
                 None if now >= machine.poll_timeout() => machine.handle_timeout(now),
                 None => {}
@@ -115,7 +123,12 @@ impl<'a> Session<'a> {
     }
 
     fn open_connection(&mut self, id: ConnectionId, request: Vec<u8>, read_limit: usize) {
-        self.connections.push(self.connector.connect_peer(id, &self.candidates[id.peer], request, read_limit));
+        self.connections.push(self.connector.connect_peer(
+            id,
+            &self.candidates[id.peer],
+            request,
+            read_limit,
+        ));
     }
 
     fn send_request(&mut self, id: ConnectionId, request: Vec<u8>) {
@@ -130,12 +143,20 @@ impl<'a> Session<'a> {
     }
 
     /// Waits at most `timeout` for bytes, a message or a failure. A failed connection is closed.
-    async fn wait_for_input(&mut self, timeout: Duration, get_read_limit: impl Fn(ConnectionId) -> usize) -> Input {
+    async fn wait_for_input(
+        &mut self,
+        timeout: Duration,
+        get_read_limit: impl Fn(ConnectionId) -> usize,
+    ) -> Input {
         let mut timer = pin!(tokio::time::sleep(timeout));
         let input = poll_fn(|context| {
             let input = self.poll_connections(context, &get_read_limit);
             let has_input = input.byte_count > 0 || input.message.is_some();
-            if has_input || timer.as_mut().poll(context).is_ready() { Poll::Ready(input) } else { Poll::Pending }
+            if has_input || timer.as_mut().poll(context).is_ready() {
+                Poll::Ready(input)
+            } else {
+                Poll::Pending
+            }
         })
         .await;
         if let Some((failed_id, Err(_))) = input.message {
@@ -145,7 +166,11 @@ impl<'a> Session<'a> {
     }
 
     /// Returns at most one message, because handling it can change the read limits.
-    fn poll_connections(&mut self, context: &mut Context<'_>, get_read_limit: impl Fn(ConnectionId) -> usize) -> Input {
+    fn poll_connections(
+        &mut self,
+        context: &mut Context<'_>,
+        get_read_limit: impl Fn(ConnectionId) -> usize,
+    ) -> Input {
         let mut byte_count = 0;
         let message = self.connections.iter_mut().find_map(|connection| {
             let poll = connection.poll_message(context, get_read_limit(connection.id));

@@ -82,7 +82,8 @@ impl Session<'_> {
         if open_id.is_none() {
             self.open_connection(id, encode(&Request::Claim), MAXIMUM_RESPONSE_BYTES);
         }
-        *state = PendingPeer { connection_count: state.connection_count + 1, expects_claim: open_id.is_none() };
+        *state =
+            PendingPeer { connection_count: state.connection_count + 1, expects_claim: open_id.is_none() };
         self.send_request(id, encode(request));
     }
 }

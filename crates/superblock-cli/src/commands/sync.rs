@@ -1,0 +1,85 @@
+//! `superblock sync`.
+
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+
+use superblock_client::{Client, ClientOptions, Environment, PeerAddress, decision::SyncOptions};
+
+use crate::{
+    explanation::{SyncExplanation, SyncVerdict},
+    output::{ExitStatus, Output},
+};
+
+/// Run the light client: ask 8 random peers and verify the tip with the most work.
+///
+/// The exit status is 3 if the client cannot decide.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  superblock sync --network net/network.toml --state wallet.state")]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// Keep running, and print each new tip and each undecided sync.
+    #[arg(long)]
+    follow: bool,
+    /// The time between two syncs of --follow.
+    #[arg(long, value_name = "DURATION", default_value = "5s", requires = "follow")]
+    #[arg(value_parser = humantime::parse_duration)]
+    interval: Duration,
+}
+
+/// The flags that `sync` and `confirm` share.
+#[derive(clap::Args)]
+pub(super) struct ClientArguments {
+    /// The network file.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// A peer, as key@host:port. If given, these replace the network file's address book.
+    #[arg(long = "peer", value_name = "PEER")]
+    peers: Vec<PeerAddress>,
+    /// Keeps the verified chain between runs, so that a sync is smaller and reports reorgs.
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// After this time the result is "cannot decide".
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(default_value = "45s")]
+    pub(super) timeout: Duration,
+    /// A SOCKS5 proxy, such as Tor's 127.0.0.1:9050, for all connections and name resolution.
+    #[arg(long, value_name = "IP:PORT")]
+    socks5_proxy: Option<SocketAddr>,
+    /// The answering peers that suffice when others are silent [default: more than half of those tried].
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
+    minimum_peers: Option<u8>,
+}
+
+impl ClientArguments {
+    pub(super) fn open_client(&self) -> anyhow::Result<Client> {
+        let options = ClientOptions {
+            peers: self.peers.clone(),
+            environment: Environment { socks5_proxy: self.socks5_proxy, ..Environment::default() },
+            sync: SyncOptions {
+                minimum_peers: self.minimum_peers.map(usize::from),
+                ..SyncOptions::default()
+            },
+            on_progress: None,
+        };
+        Ok(Client::open_with_options(&self.network, self.state.as_deref(), options)?)
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
+    let (client, timeout) = (arguments.client.open_client()?, arguments.client.timeout);
+    if arguments.follow {
+        let mut follower = client.follow(arguments.interval, timeout);
+        loop {
+            let report = follower.wait_for_update().await?;
+            output.print_result(&report, SyncVerdict(&report))?;
+        }
+    }
+    let report = client.sync(timeout).await?;
+    output.print_result(&report, SyncExplanation(&report))?;
+    match (report.save_error, report.result) {
+        (Some(cause), _) => anyhow::bail!(cause),
+        (None, Ok(_)) => Ok(ExitStatus::Success),
+        (None, Err(_)) => Ok(ExitStatus::Undecided),
+    }
+}
