@@ -152,8 +152,16 @@ pub(super) struct QueuedTransaction {
 
 pub(super) async fn post_transaction(
     State(state): State<Arc<HttpState>>,
+    request_headers: HeaderMap,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Json<QueuedTransaction>, ApiError> {
+    // Any site that an operator visits could otherwise post to a node on the loopback interface.
+    if request_headers.contains_key(header::ORIGIN) {
+        return Err(ApiError::new(
+            StatusCode::FORBIDDEN,
+            "a web page may not submit transactions: omit the Origin header",
+        ));
+    }
     let body = body.map_err(|rejection| match rejection.status() {
         status @ StatusCode::PAYLOAD_TOO_LARGE => ApiError::new(
             status,
