@@ -54,7 +54,7 @@ pub enum Fault {
 pub enum Responsiveness {
     /// The peer answers at once, rightly or wrongly.
     Answering,
-    /// The peer stops answering or closes connections.
+    /// The peer stops answering, or its connections fail without an authenticated message.
     Silent,
     /// The peer answers as slowly as it can.
     Dripping,
@@ -80,7 +80,7 @@ impl Fault {
     /// Returns the latency class of a peer with this fault.
     pub fn get_responsiveness(self) -> Responsiveness {
         match self {
-            Self::Silence | Self::Reset => Responsiveness::Silent,
+            Self::Silence | Self::Reset | Self::RandomFrame | Self::Flood => Responsiveness::Silent,
             Self::Drip | Self::Trickle | Self::Delay => Responsiveness::Dripping,
             _ => Responsiveness::Answering,
         }

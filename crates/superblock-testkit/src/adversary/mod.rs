@@ -15,6 +15,8 @@ mod session;
 mod sewn_forks;
 mod strategy;
 mod suppression;
+#[cfg(test)]
+mod tests;
 mod valid_forks;
 
 use std::{sync::Arc, time::Duration};
