@@ -1,0 +1,102 @@
+use std::{
+    fs,
+    process::{Command, Stdio},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::support::{Process, Workspace, fetch_body, fetch_tip, wait_until};
+
+const SYNC_COMMAND: &str = "sync --network net/network.toml";
+
+fn list_nodes(manifest: &Value) -> &[Value] {
+    manifest["nodes"].as_array().unwrap()
+}
+
+fn wait_until_stopped(node: &Value) {
+    wait_until("the node stops", || fetch_body(node, "/v1/status").is_none().then_some(()));
+}
+
+#[test]
+fn one_honest_node_defeats_seven_hostile_ones() {
+    for strategy in ["private-fork", "superblock-fork", "inflated-work"] {
+        let workspace = Workspace::new();
+        let (_devnet, manifest) = workspace.start_server(&format!(
+            "devnet --directory net --blocks 8000 --nodes 8 --hostile 7 --strategy {strategy} --fork-depth 2000 --no-mine"
+        ));
+        let (honest, hostile): (Vec<_>, Vec<_>) =
+            list_nodes(&manifest).iter().partition(|node| node["role"] == "honest");
+        assert_eq!((honest.len(), hostile.len()), (1, 7));
+        let expected_tip = fetch_tip(honest[0]).unwrap();
+        assert_ne!(fetch_tip(hostile[0]).unwrap(), expected_tip);
+        for _ in ["new client", "returning client"] {
+            let report = workspace.run_json(&format!("{SYNC_COMMAND} --state phone.state"), 0);
+            assert_eq!(report["tip"], expected_tip, "{strategy}: {report}");
+        }
+        let hostile_peer = hostile[0]["peer"].as_str().unwrap();
+        let report = workspace.run_json(&format!("{SYNC_COMMAND} --state phone.state --peer {hostile_peer}"), 3);
+        assert_eq!(report["tip"], Value::Null);
+    }
+}
+
+#[test]
+fn killed_node_restarts_from_its_command_with_an_erased_data_directory() {
+    let workspace = Workspace::new();
+    let (_devnet, manifest) = workspace.start_server("devnet --directory net --blocks 3000 --nodes 3 --no-mine");
+    let saved_manifest = fs::read(workspace.get_path("net/devnet.json")).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&saved_manifest).unwrap(), manifest);
+    let node = &list_nodes(&manifest)[0];
+    let expected_tip = fetch_tip(node).unwrap();
+    kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    wait_until_stopped(node);
+    fs::remove_dir_all(node["data_directory"].as_str().unwrap()).unwrap();
+    assert_eq!(workspace.run_json(SYNC_COMMAND, 0)["tip"], expected_tip);
+
+    let words: Vec<String> = serde_json::from_value(node["command"].clone()).unwrap();
+    let _process =
+        Process::spawn(Command::new(&words[0]).args(&words[1..]).stdout(Stdio::null()).stderr(Stdio::null()));
+    assert_eq!(wait_until("the restarted node is ready", || fetch_tip(node)), expected_tip);
+    let peer = node["peer"].as_str().unwrap();
+    assert_eq!(workspace.run_json(&format!("{SYNC_COMMAND} --peer {peer}"), 0)["tip"], expected_tip);
+}
+
+#[test]
+fn signals_stop_every_node_and_the_next_run_keeps_the_mined_blocks() {
+    let workspace = Workspace::new();
+    let command_line = "devnet --directory net --blocks 500 --nodes 2";
+    let (mut devnet, manifest) = workspace.start_server(&format!("{command_line} --mining-interval 100ms"));
+    workspace.assert_error(command_line, &["in use by another devnet"]);
+    let get_height = |node: &Value| fetch_tip(node)?["height"].as_u64();
+    let height =
+        wait_until("blocks are mined", || get_height(&manifest["nodes"][0]).filter(|height| *height >= 505));
+    assert!(devnet.stop_with_signal(Signal::INT).success());
+    assert!(list_nodes(&manifest).iter().all(|node| fetch_body(node, "/v1/status").is_none()));
+    assert!(!workspace.get_path("net/devnet.json").exists());
+
+    let (mut devnet, manifest) = workspace.start_server(&format!("{command_line} --no-mine"));
+    assert!(list_nodes(&manifest).iter().all(|node| get_height(node) >= Some(height)));
+    devnet.stop_with_signal(Signal::KILL);
+    list_nodes(&manifest).iter().for_each(wait_until_stopped);
+}
+
+#[test]
+fn reused_history_is_extended_to_the_current_time() {
+    let workspace = Workspace::new();
+    let end_time = superblock_testkit::generator::get_unix_time() - 3 * 86_400;
+    workspace.run_command(&format!("generate --blocks 500 --end-time {end_time} --output-directory old"), 0);
+    let _devnet = workspace.start_server("devnet --directory net --history-directory old --nodes 2 --no-mine");
+    assert!(workspace.run_json(SYNC_COMMAND, 0)["tip"]["height"].as_u64() > Some(4000));
+}
+
+#[test]
+fn invalid_options_are_refused() {
+    let workspace = Workspace::new();
+    workspace.assert_error("devnet --directory net --nodes 3 --hostile 4", &["--hostile is 4"]);
+    workspace.assert_error("devnet --directory net --nodes 0", &["node count is 0"]);
+    let stderr = workspace.run_command("devnet --directory net --hostile 1 --strategy unknown", 2).stderr;
+    assert!(stderr.contains("superblock-fork"));
+    assert!(!workspace.get_path("net").exists());
+    workspace.write_file("network.toml", "contents");
+    workspace.assert_error("devnet --directory .", &["not a devnet directory"]);
+}

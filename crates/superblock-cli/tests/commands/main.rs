@@ -1,0 +1,7 @@
+//! Runs the `superblock` executable as its users do.
+
+mod bad_input;
+mod devnet;
+mod generate;
+mod support;
+mod verify;
