@@ -3,11 +3,12 @@
 use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::Context;
+use clap::builder::RangedU64ValueParser;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
 use superblock_testkit::{
-    adversary::{AdversaryOptions, Strategy},
-    devnet::{Devnet, DevnetOptions},
+    adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy},
+    devnet::{Devnet, DevnetOptions, MAXIMUM_NODE_COUNT},
     generator::HistoryOptions,
     interrupt::Interrupt,
 };
@@ -37,13 +38,17 @@ pub struct Arguments {
     history_directory: Option<PathBuf>,
     /// The number of nodes, hostile ones included.
     #[arg(long = "nodes", value_name = "COUNT", default_value_t = 20)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAXIMUM_NODE_COUNT as u64))]
     node_count: usize,
     /// The number of hostile nodes.
     #[arg(long = "hostile", value_name = "COUNT", default_value_t = 0)]
     hostile_count: usize,
     /// What the hostile nodes do.
-    #[arg(long, value_name = "NAME", default_value = "superblock-fork", requires = "hostile_count")]
+    #[arg(long, value_name = "NAME", default_value = "superblock-fork")]
     strategy: Strategy,
+    /// The number of honest blocks after the hostile nodes' fork point.
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_FORK_DEPTH)]
+    fork_depth: u64,
     /// Seeds a new history and the hostile nodes.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -61,13 +66,15 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let honest_count = node_count.checked_sub(hostile_count).with_context(|| {
         format!("--hostile is {hostile_count}, expected at most --nodes, which is {node_count}")
     })?;
+    let mut adversaries = AdversaryOptions::list_for_nodes(arguments.strategy, seed, hostile_count);
+    adversaries.iter_mut().for_each(|adversary| adversary.fork_depth = arguments.fork_depth);
     let options = DevnetOptions {
         executable: std::env::current_exe()?,
         directory: arguments.directory,
         history: HistoryOptions::new(block_count.unwrap_or(DEFAULT_BLOCK_COUNT), seed),
         history_directory: arguments.history_directory,
         honest_count,
-        adversaries: AdversaryOptions::list_for_nodes(arguments.strategy, seed, hostile_count),
+        adversaries,
         mining_interval: (!arguments.no_mine).then_some(arguments.mining_interval),
     };
     let interrupt = Interrupt::register_signals()?;

@@ -12,6 +12,7 @@ mod key;
 mod network_file;
 mod node;
 mod sync;
+mod verify;
 
 use crate::output::{ExitStatus, Output};
 
@@ -25,6 +26,7 @@ pub enum Command {
     Key(key::Arguments),
     NetworkFile(network_file::Arguments),
     Node(node::Arguments),
+    Verify(verify::Arguments),
 }
 
 impl Command {
@@ -38,6 +40,7 @@ impl Command {
             Self::Key(arguments) => key::run(arguments, output),
             Self::NetworkFile(arguments) => network_file::run(arguments, output),
             Self::Node(arguments) => node::run(arguments, output),
+            Self::Verify(arguments) => verify::run(arguments, output),
         }
     }
 }

@@ -121,7 +121,8 @@ fn build_report(network: &NetworkFile, mut proofs: Vec<ProofReport>, required_se
         rival.comparison = Some(compare_proofs(consensus, &leader, &rival.proof));
     }
     let rivals = || proofs.iter().filter_map(|rival| Some((rival, rival.comparison?)));
-    let security_bits = rivals().map(|(_, comparison)| comparison.security_bits).fold(f64::INFINITY, f64::min);
+    let security_bits =
+        rivals().map(|(_, comparison)| comparison.security_bits).fold(f64::INFINITY, f64::min);
     let winner = rivals()
         .filter(|(_, comparison)| {
             comparison.security_bits.is_finite()
@@ -160,9 +161,11 @@ fn draw_report(report: &Report) -> String {
         let comparison = proof.comparison.or(first_comparison);
         let score = proof.comparison.map(|own| own.rival).or(first_comparison.map(|first| first.leader));
         ProofDrawing {
-            label: score.map_or(proof.file.clone(), |score| format!("{}: {}", proof.file, format_score(&score))),
+            label: score
+                .map_or(proof.file.clone(), |score| format!("{}: {}", proof.file, format_score(&score))),
             proof: &proof.proof,
-            fork: comparison.map(|found| ForkMarker { height: found.fork_point.height, level: found.fork_level }),
+            fork: comparison
+                .map(|found| ForkMarker { height: found.fork_point.height, level: found.fork_level }),
         }
     });
     draw_proofs(&drawings.collect::<Vec<_>>())
@@ -178,10 +181,20 @@ impl fmt::Display for Report {
         let leader = &self.proofs[0];
         for ProofReport { file, tip, header_count, byte_count, comparison, .. } in &self.proofs {
             writeln!(formatter, "{file}: valid, {header_count} headers, {byte_count} bytes")?;
-            writeln!(formatter, "  tip {} at height {}, work {}", tip.hash, HumanCount(tip.height), tip.work)?;
+            writeln!(
+                formatter,
+                "  tip {} at height {}, work {}",
+                tip.hash,
+                HumanCount(tip.height),
+                tip.work
+            )?;
             if let Some(Comparison { fork_point, fork_level, leader: leader_score, rival, .. }) = comparison {
                 let height = HumanCount(fork_point.height);
-                writeln!(formatter, "  last header shared with {}: height {height}, fork level {fork_level}", leader.file)?;
+                writeln!(
+                    formatter,
+                    "  last header shared with {}: height {height}, fork level {fork_level}",
+                    leader.file
+                )?;
                 writeln!(formatter, "  after it, {}: {}", leader.file, format_score(leader_score))?;
                 writeln!(formatter, "  after it, {file}: {}", format_score(rival))?;
             }
@@ -189,14 +202,20 @@ impl fmt::Display for Report {
         let Self { winner, security_bits, required_security_bits, .. } = self;
         if self.proofs.iter().any(|proof| proof.comparison.is_some()) {
             if security_bits.is_finite() {
-                writeln!(formatter, "{winner} wins the comparison. {} reaches {security_bits:.1} security bits.", leader.file)?;
+                writeln!(
+                    formatter,
+                    "{winner} wins the comparison. {} reaches {security_bits:.1} security bits.",
+                    leader.file
+                )?;
             } else if !matches!(self.reason, Some(UndecidedReason::EqualWork)) {
                 writeln!(formatter, "{winner} wins the comparison, which is exact.")?;
             }
         }
         let cause = match self.reason {
             None => return write!(formatter, "Verified: tip {}", leader.tip.hash),
-            Some(UndecidedReason::BelowMinimumWork) => "no proof reaches the network's minimum_work".to_owned(),
+            Some(UndecidedReason::BelowMinimumWork) => {
+                "no proof reaches the network's minimum_work".to_owned()
+            }
             Some(UndecidedReason::EqualWork) => "two tips commit to the same work".to_owned(),
             Some(UndecidedReason::SparseProof) => {
                 format!("{} has too few superblocks for its committed work", leader.file)

@@ -21,7 +21,8 @@ fn node_names_a_busy_port_or_an_unusable_data_directory_and_loses_nothing() {
         &["history", "network"],
     );
 
-    let (mut process, node) = workspace.start_server(&format!("{NODE_COMMAND} 127.0.0.1:0 --http 127.0.0.1:0"));
+    let (mut process, node) =
+        workspace.start_server(&format!("{NODE_COMMAND} 127.0.0.1:0 --http 127.0.0.1:0"));
     workspace.assert_error(&format!("{NODE_COMMAND} 127.0.0.1:0"), &["history", "in use"]);
     assert_eq!(wait_until("the node is ready", || fetch_tip(&node)), tip);
     assert!(process.stop_with_signal(Signal::TERM).success());

@@ -58,7 +58,8 @@ impl Workspace {
     /// Appends `--json` and parses standard output.
     #[track_caller]
     pub fn run_json(&self, command_line: &str, expected_status: i32) -> Value {
-        serde_json::from_str(&self.run_command(&format!("{command_line} --json"), expected_status).stdout).unwrap()
+        serde_json::from_str(&self.run_command(&format!("{command_line} --json"), expected_status).stdout)
+            .unwrap()
     }
 
     /// Asserts exit status 1, no result, and an error that contains each of `expected_phrases`.

@@ -35,7 +35,8 @@ use crate::{
 pub const MANIFEST_FILE_NAME: &str = "devnet.json";
 const LOCK_FILE_NAME: &str = "devnet.lock";
 const HISTORY_DIRECTORY_NAME: &str = "history";
-const MAXIMUM_NODE_COUNT: usize = 2000;
+/// The most nodes in one devnet.
+pub const MAXIMUM_NODE_COUNT: usize = 2000;
 /// Covers a hostile node's mining and an honest node's catch-up on a loaded machine.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(600);
 
