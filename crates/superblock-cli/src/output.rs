@@ -31,6 +31,11 @@ impl Output {
         Ok(writeln!(io::stdout(), "{}", text.trim_end())?)
     }
 
+    /// Prints a line that only the text format has.
+    pub fn print_text(self, text: impl Display) -> io::Result<()> {
+        if self.is_json { Ok(()) } else { writeln!(io::stdout(), "{text}") }
+    }
+
     /// Prints `error` and its causes to standard error.
     pub fn print_error(self, error: &anyhow::Error) {
         let message = format!("{error:#}");

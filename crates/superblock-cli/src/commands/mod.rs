@@ -5,6 +5,7 @@
 //! Duration flags use `value_parser = humantime::parse_duration`.
 
 mod confirm;
+mod demo;
 mod devnet;
 mod generate;
 mod hostile_node;
@@ -20,6 +21,7 @@ use crate::output::{ExitStatus, Output};
 pub enum Command {
     Sync(sync::Arguments),
     Confirm(confirm::Arguments),
+    Demo(demo::Arguments),
     Devnet(devnet::Arguments),
     Generate(generate::Arguments),
     HostileNode(hostile_node::Arguments),
@@ -34,6 +36,7 @@ impl Command {
         match self {
             Self::Sync(arguments) => sync::run(arguments, output),
             Self::Confirm(arguments) => confirm::run(arguments, output),
+            Self::Demo(arguments) => demo::run(arguments, output),
             Self::Devnet(arguments) => devnet::run(arguments, output),
             Self::Generate(arguments) => generate::run(arguments, output),
             Self::HostileNode(arguments) => hostile_node::run(arguments, output),

@@ -1,6 +1,7 @@
 //! Runs the `superblock` executable as its users do.
 
 mod bad_input;
+mod demo;
 mod devnet;
 mod generate;
 mod support;

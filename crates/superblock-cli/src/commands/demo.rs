@@ -1,0 +1,168 @@
+//! `superblock demo`.
+
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use indicatif::HumanCount;
+use serde_json::json;
+use superblock_chain::{ChainView, MemoryChain};
+use superblock_client::{
+    Client, ClientOptions, SyncReport,
+    decision::{StoredChain, SyncOptions},
+    import_chain,
+};
+use superblock_proof::Prover;
+use superblock_store::StoreView;
+use superblock_testkit::{
+    adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy},
+    devnet::{Devnet, DevnetOptions},
+    generator::HistoryOptions,
+    interrupt::Interrupt,
+};
+use superblock_wire::PeerAddress;
+
+use crate::{
+    explanation::SyncExplanation,
+    output::{ExitStatus, Output},
+};
+
+const HONEST_NODE_COUNT: usize = 13;
+/// One less than a sync's peers, so that every sync reaches an honest node.
+const HOSTILE_NODE_COUNT: usize = 7;
+/// Three days of blocks.
+const OFFLINE_BLOCK_COUNT: u64 = 4320;
+
+/// Generate a history, start 20 nodes of which 7 are hostile, and sync phones against them.
+///
+/// All files go to a directory in TMPDIR, about 200 bytes a block, which is removed at the end. The
+/// exit status is 0 only if every phone adopts the honest tip.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  superblock demo\n  superblock demo --blocks 200000 --strategy inflated-work"
+)]
+pub struct Arguments {
+    /// The length of the history.
+    #[arg(long = "blocks", value_name = "N", default_value_t = 4_000_000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(2..))]
+    block_count: u64,
+    /// What the hostile nodes do.
+    #[arg(long, value_name = "NAME", default_value_t = Strategy::SuperblockFork)]
+    strategy: Strategy,
+    /// Seeds the history and the hostile nodes.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
+    let Arguments { block_count, strategy, seed } = arguments;
+    let start = Instant::now();
+    let interrupt = Interrupt::register_signals()?;
+    let directory =
+        tempfile::TempDir::with_prefix("superblock-demo-").context("cannot create a directory in TMPDIR")?;
+    let [fork_depth, offline_block_count] =
+        [DEFAULT_FORK_DEPTH, OFFLINE_BLOCK_COUNT].map(|count| count.min(block_count / 2));
+    let history = HistoryOptions::new(block_count, seed);
+    let mut options =
+        DevnetOptions::new(&std::env::current_exe()?, directory.path(), history, HONEST_NODE_COUNT);
+    options.adversaries = AdversaryOptions::list_for_nodes(strategy, seed, HOSTILE_NODE_COUNT);
+    options.adversaries.iter_mut().for_each(|adversary| adversary.fork_depth = fork_depth);
+
+    output
+        .print_text(format_args!("1. Mining {} blocks with a varying hash rate", HumanCount(block_count)))?;
+    let mut devnet = Devnet::prepare(&options, &interrupt)?;
+    let generation_time = start.elapsed();
+    let history: Arc<dyn ChainView> = StoreView::open(devnet.history_directory())?;
+    let honest_tip = history.read_tip()?.to_reference();
+    output.print_text(format_args!(
+        "Done in {generation_time:.1?}. The honest tip is {}.\n",
+        honest_tip.hash
+    ))?;
+
+    output.print_text(format_args!(
+        "2. Starting {HONEST_NODE_COUNT} honest nodes, and {HOSTILE_NODE_COUNT} hostile ones ({strategy}, {} blocks deep)",
+        HumanCount(fork_depth)
+    ))?;
+    devnet.start_nodes(&interrupt)?;
+    let startup_time = start.elapsed() - generation_time;
+    output.print_text(format_args!(
+        "All {} processes are ready after {startup_time:.1?}.\n",
+        devnet.nodes.len()
+    ))?;
+
+    let mut syncs = Vec::new();
+    let mut run_phone = |name: &str, title: &str, state_path: Option<&Path>, peers: &[PeerAddress]| {
+        interrupt.check()?;
+        output.print_text(title)?;
+        let report = sync_phone(&devnet, state_path, peers)?;
+        output.print_text(format_args!("{}\n", SyncExplanation(&report).to_string().trim_end()))?;
+        syncs.push((name.to_owned(), report));
+        anyhow::Ok(())
+    };
+    let all_peers = &devnet.network.peers;
+    run_phone("new", "3. A new phone asks 8 random nodes", None, all_peers)?;
+
+    let state_path = directory.path().join("phone.state");
+    write_earlier_state(history, block_count - offline_block_count, &state_path)?;
+    let title =
+        format!("4. A phone that missed {} blocks asks 8 random nodes", HumanCount(offline_block_count));
+    run_phone("returning", &title, Some(&state_path), all_peers)?;
+
+    let title = format!(
+        "5. The worst case: a new phone asks 1 honest node and all {HOSTILE_NODE_COUNT} hostile ones"
+    );
+    run_phone("one_honest_peer", &title, None, &all_peers[HONEST_NODE_COUNT - 1..])?;
+
+    let node_count = devnet.nodes.len();
+    drop(devnet);
+    directory.close().context("cannot remove the demo's directory")?;
+    let adopted_tips =
+        || syncs.iter().map(|(_, report)| report.result.as_ref().ok().map(|verified| verified.tip));
+    let (exit_status, status, summary) = if adopted_tips().flatten().any(|tip| tip != honest_tip) {
+        (ExitStatus::Failure, "wrong_tip", "A phone adopted a tip other than the honest one.")
+    } else if adopted_tips().any(|tip| tip.is_none()) {
+        (ExitStatus::Undecided, "undecided", "A phone could not decide. None adopted a wrong tip.")
+    } else {
+        (ExitStatus::Success, "verified", "Every phone adopted the honest tip.")
+    };
+    let to_milliseconds = |duration: Duration| duration.as_secs_f64() * 1e3;
+    let report = json!({
+        "status": status,
+        "honest_tip": honest_tip,
+        "node_count": node_count,
+        "hostile_count": HOSTILE_NODE_COUNT,
+        "strategy": strategy,
+        "fork_depth": fork_depth,
+        "generation_ms": to_milliseconds(generation_time),
+        "startup_ms": to_milliseconds(startup_time),
+        "elapsed_ms": to_milliseconds(start.elapsed()),
+        "syncs": syncs.into_iter().collect::<BTreeMap<_, _>>(),
+    });
+    let text =
+        format!("{summary} Stopped the nodes and removed their files; {:.1?} in all.", start.elapsed());
+    output.print_result(&report, text)?;
+    Ok(exit_status)
+}
+
+/// Writes the state of a phone whose last sync adopted the block of `history` at `height`.
+fn write_earlier_state(history: Arc<dyn ChainView>, height: u64, path: &Path) -> anyhow::Result<()> {
+    let prover = Prover::new(Arc::new(MemoryChain::fork(history, height)?))?;
+    let chain = StoredChain { proof: prover.proof().clone(), shown_work: prover.tip().work };
+    Ok(import_chain(path, prover.view().consensus(), chain)?)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn sync_phone(
+    devnet: &Devnet,
+    state_path: Option<&Path>,
+    peers: &[PeerAddress],
+) -> anyhow::Result<SyncReport> {
+    let options = ClientOptions { peers: peers.to_vec(), ..ClientOptions::default() };
+    Ok(Client::new(devnet.network.clone(), state_path, options)?
+        .sync(SyncOptions::default().deadline)
+        .await?)
+}
