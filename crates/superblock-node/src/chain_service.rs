@@ -43,10 +43,11 @@ pub(crate) struct ChainService {
     /// Orders readiness changes and new snapshots without waiting for the disk.
     publish_lock: Mutex<()>,
     /// Declared after `store`, so that the receiver sees it close once the directory is unlocked.
-    failures: mpsc::Sender<StoreError>,
+    failures: mpsc::Sender<String>,
 }
 
-/// Validated blocks that are not part of the chain yet.
+/// Validated blocks that are not part of the chain yet. Its methods report their own write errors,
+/// because the task that waits for them is cancelled when its peer disconnects.
 pub(crate) struct StagedBranch {
     branch: Branch,
     has_transactions: bool,
@@ -64,7 +65,7 @@ impl StagedBranch {
 
     pub fn append_block(&mut self, block: Block) -> Result<(), StoreError> {
         self.has_transactions |= !block.transactions.is_empty();
-        self.branch.append_block(block)
+        self.branch.append_block(block).inspect_err(|error| self.service.report_error(error))
     }
 
     /// Makes this branch the chain if it has more work, and returns whether it did. `is_partial`
@@ -78,7 +79,7 @@ impl StagedBranch {
             return Ok(false);
         }
         let (branch_fork_height, start_time) = (self.branch.fork().header.height, Instant::now());
-        let view = store.commit_branch(self.branch)?;
+        let view = store.commit_branch(self.branch).inspect_err(|error| self.service.report_error(error))?;
         let flush_time = Instant::now();
         let fork_height = find_fork_height(&old_view, &view, branch_fork_height);
         self.service.publish_view(view.clone(), Some(fork_height), !is_partial);
@@ -145,7 +146,7 @@ fn requeue_transactions(
 impl ChainService {
     /// Publishes the chain of `store`. If corruption prevents its proof, only the genesis block is
     /// served until the repair. `failures` receives the error that must stop the node.
-    pub fn start(store: Store, failures: mpsc::Sender<StoreError>) -> (Arc<Self>, NodeInbox) {
+    pub fn start(store: Store, failures: mpsc::Sender<String>) -> (Arc<Self>, NodeInbox) {
         let view = store.view();
         let genesis_view = Arc::new(StoreView::from_genesis(view.consensus()));
         let (handle, inbox) =
@@ -216,10 +217,12 @@ impl ChainService {
     }
 
     /// Starts a repair after corrupt data, and stops the node after a failed write or flush.
-    pub fn report_error(&self, error: StoreError) {
+    pub fn report_error(&self, error: &StoreError) {
         match error {
-            StoreError::Read(error) => self.handle.report_read_error(&error),
-            StoreError::Io { .. } | StoreError::Failed { .. } => drop(self.failures.try_send(error)),
+            StoreError::Read(error) => self.handle.report_read_error(error),
+            StoreError::Io { .. } | StoreError::Failed { .. } => {
+                drop(self.failures.try_send(error.to_string()))
+            }
             _ => tracing::debug!(%error, "the store refused a change"),
         }
     }

@@ -1,6 +1,10 @@
 //! The settings of one node.
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    time::Duration,
+};
 
 use superblock_wire::{KeyPair, NetworkFile, PeerAddress};
 
@@ -61,6 +65,8 @@ pub struct PeerConfig {
     pub is_discovery_enabled: bool,
     /// The address that other nodes should dial, if it differs from the listening socket.
     pub advertised_address: Option<SocketAddr>,
+    /// The local IP address of outbound connections. By default the routing table selects it.
+    pub source_ip: Option<IpAddr>,
     /// The number of connections that the node opens.
     pub outbound_limit: usize,
     /// The number of connections that the node accepts from other nodes.
@@ -79,6 +85,7 @@ impl Default for PeerConfig {
         Self {
             is_discovery_enabled: true,
             advertised_address: None,
+            source_ip: None,
             outbound_limit: 8,
             inbound_limit: 64,
             timeout: DEFAULT_PEER_TIMEOUT,
@@ -91,7 +98,7 @@ impl Default for PeerConfig {
 /// The settings of the miner, which waits an exponentially distributed time before each block.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MinerConfig {
-    /// The mean wait, whatever the difficulty. By default the miner keeps a constant hash rate
-    /// instead: the one that gives one block per block interval at its first block's difficulty.
+    /// The mean wait, until the difficulty has grown 1,024-fold. By default the miner keeps a constant
+    /// hash rate instead: one block per block interval at its first block's difficulty.
     pub block_interval: Option<Duration>,
 }

@@ -18,6 +18,9 @@ const NONCES_PER_JOB: u64 = 1 << 20;
 const MAXIMUM_BRIDGE_LENGTH: u64 = 1 << 16;
 /// The pause after an error, and while the tip is too far ahead of the clock.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// An interval below the network's raises the difficulty without bound. Beyond this factor the
+/// interval grows instead of the hash rate.
+const MAXIMUM_HASH_RATE_GROWTH: f64 = 1024.0;
 
 /// The result of one job.
 enum Progress {
@@ -40,7 +43,7 @@ pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
         let mean_seconds = config
             .block_interval
             .map_or(consensus.parameters().block_interval as f64 * relative_difficulty, |interval| {
-                interval.as_secs_f64()
+                interval.as_secs_f64() * (relative_difficulty / MAXIMUM_HASH_RATE_GROWTH).max(1.0)
             });
         drop(snapshot);
         let seconds = -mean_seconds * (1.0 - rand::random::<f64>()).ln();
@@ -61,7 +64,7 @@ async fn run_jobs(
             Ok(Progress::Mined) => return,
             Ok(Progress::Unfinished) | Err(StoreError::StaleBranch { .. }) => continue,
             Ok(Progress::AheadOfClock) => {}
-            Err(error) => chain.report_error(error),
+            Err(error) => chain.report_error(&error),
         }
         sleep(RETRY_INTERVAL).await;
     }

@@ -27,7 +27,7 @@ pub enum NodeError {
     #[error(transparent)]
     Open(StoreError),
     #[error("the node stopped, because it can no longer save blocks: {0}")]
-    Save(StoreError),
+    Save(String),
 }
 
 /// A running full node. Dropping it stops its tasks without waiting for them.
@@ -37,7 +37,7 @@ pub struct Node {
     http_address: Option<SocketAddr>,
     tasks: JoinSet<()>,
     /// Closes when the last user of the store has ended.
-    failures: mpsc::Receiver<StoreError>,
+    failures: mpsc::Receiver<String>,
 }
 
 fn bind_socket(address: SocketAddr) -> Result<(TcpListener, SocketAddr), NodeError> {

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -57,14 +57,17 @@ struct Settings {
     /// The IP address and port that other nodes should dial, if they differ from --listen.
     #[arg(long, value_name = "ADDRESS")]
     advertise: Option<SocketAddr>,
+    /// The local IP address of outbound connections, on a host that has several.
+    #[arg(long, value_name = "IP")]
+    source_ip: Option<IpAddr>,
     /// Dial only the seeds, and exchange no addresses.
     #[arg(long)]
     no_discovery: bool,
     /// Mine while the node is ready.
     #[arg(long)]
     mine: bool,
-    /// This miner's mean time per block [default: a constant hash rate that starts at one block per
-    /// block interval].
+    /// This miner's mean time per block, until the difficulty has grown 1,024-fold [default: a
+    /// constant hash rate that starts at one block per block interval].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     mining_interval: Option<Duration>,
@@ -83,6 +86,7 @@ impl Settings {
             http: self.http.or(file.http),
             key_file: self.key_file.or(resolve_path(file.key_file)),
             advertise: self.advertise.or(file.advertise),
+            source_ip: self.source_ip.or(file.source_ip),
             no_discovery: self.no_discovery || file.no_discovery,
             mine: self.mine || file.mine,
             mining_interval: self.mining_interval.or(file.mining_interval),
@@ -122,6 +126,7 @@ fn load_config(Arguments { config, settings }: Arguments) -> anyhow::Result<Node
         peers: PeerConfig {
             is_discovery_enabled: !settings.no_discovery,
             advertised_address: settings.advertise,
+            source_ip: settings.source_ip,
             ..PeerConfig::default()
         },
         miner: settings.mine.then_some(MinerConfig { block_interval: settings.mining_interval }),

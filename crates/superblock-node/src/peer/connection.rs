@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use superblock_wire::PeerAddress;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
@@ -26,6 +26,8 @@ use super::{
 
 /// The number of keepalive messages per timeout.
 const KEEPALIVE_COUNT: u32 = 4;
+/// The messages per second, besides responses, above which a connection is read more slowly.
+const MAXIMUM_MESSAGE_RATE: u32 = 4096;
 
 /// What the local node publishes to every peer.
 #[derive(Clone)]
@@ -177,8 +179,14 @@ impl Exchange<'_> {
         mut reader: LinkReader,
         received_requests: mpsc::Sender<PeerRequest>,
     ) -> Result<Infallible, PeerError> {
+        let (mut window_start, mut message_count) = (Instant::now(), 0);
         loop {
+            if message_count == MAXIMUM_MESSAGE_RATE {
+                sleep_until(window_start + Duration::from_secs(1)).await;
+                (window_start, message_count) = (Instant::now(), 0);
+            }
             let message = reader.read_message().await?;
+            message_count += u32::from(!matches!(message, Message::Response(_)));
             *self.last_message_time.lock() = Instant::now();
             match message {
                 Message::Hello(_) => return Err(Violation::MessageOrder.into()),

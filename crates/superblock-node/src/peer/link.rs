@@ -1,11 +1,17 @@
 //! Peer messages over the transport. A message is split into fragments of a fixed length, and the
 //! first shorter fragment, which may be empty, ends it.
 
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+};
+
 use superblock_chain::Hash;
 use superblock_wire::{
     PeerAddress, Request, decode, encode,
     transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
 };
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
 use super::{
     PeerError, Violation,
@@ -38,9 +44,13 @@ impl Link {
     /// Connects to the peer network of the node at `address`, and returns its resolved address too.
     pub async fn connect(
         address: &PeerAddress,
+        source_ip: Option<IpAddr>,
         genesis_hash: &Hash,
-    ) -> Result<(Self, std::net::SocketAddr), TransportError> {
-        let stream = address.connect_tcp().await?;
+    ) -> Result<(Self, SocketAddr), TransportError> {
+        let stream = match source_ip {
+            Some(source_ip) => connect_from(source_ip, address).await?,
+            None => address.connect_tcp().await?,
+        };
         let socket_address = stream.peer_addr()?;
         let request = encode(&Request::JoinPeerNetwork);
         let (connection, _) =
@@ -57,6 +67,18 @@ impl Link {
             _ => Err(Violation::MessageOrder.into()),
         }
     }
+}
+
+/// Connects to the first IP address of `address` that is in the family of `source_ip`.
+async fn connect_from(source_ip: IpAddr, address: &PeerAddress) -> io::Result<TcpStream> {
+    let mut targets = lookup_host(format!("{}:{}", address.host, address.port)).await?;
+    let target = targets.find(|target| target.is_ipv4() == source_ip.is_ipv4()).ok_or_else(|| {
+        io::Error::other(format!("{} has no IP address in the family of {source_ip}", address.host))
+    })?;
+    let socket = if source_ip.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_nodelay(true)?;
+    socket.bind((source_ip, 0).into())?;
+    socket.connect(target).await
 }
 
 impl LinkReader {

@@ -178,12 +178,10 @@ impl PeerNetwork {
 
     fn open_outbound(&mut self, address: PeerAddress) {
         let genesis_hash = self.context.chain.store.view().consensus().genesis().hash;
-        let endpoint = Endpoint::Outbound(address.clone());
-        self.spawn_opening(
-            endpoint,
-            Vec::new(),
-            async move { Ok(Link::connect(&address, &genesis_hash).await?) },
-        );
+        let (endpoint, source_ip) = (Endpoint::Outbound(address.clone()), self.config.source_ip);
+        self.spawn_opening(endpoint, Vec::new(), async move {
+            Ok(Link::connect(&address, source_ip, &genesis_hash).await?)
+        });
     }
 
     fn open_inbound(&mut self, connection: Connection, remote_address: SocketAddr) {

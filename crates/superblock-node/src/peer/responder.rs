@@ -64,7 +64,11 @@ pub(super) fn respond_from_node(handle: &crate::NodeHandle, request: &PeerReques
             PeerResponse::Transactions { id_count, transactions }
         }
         _ => {
-            let response = respond_from_chain(&**handle.load_snapshot().view(), request)
+            let snapshot = handle.load_snapshot();
+            if let PeerRequest::Headers(range) = request {
+                snapshot.view().prefetch_blocks(range.parent_height..range.last_height);
+            }
+            let response = respond_from_chain(&**snapshot.view(), request)
                 .inspect_err(|error| handle.report_read_error(error))
                 .unwrap_or(PeerResponse::Unavailable);
             if matches!(response, PeerResponse::Headers(_)) {

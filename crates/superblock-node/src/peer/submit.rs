@@ -44,7 +44,7 @@ async fn serve_chain(
     announcement: Announcement,
 ) -> Result<BlockReference, PeerError> {
     let work = announcement.tip.work;
-    let (mut link, socket_address) = Link::connect(address, &chain.consensus().genesis().hash).await?;
+    let (mut link, socket_address) = Link::connect(address, None, &chain.consensus().genesis().hash).await?;
     let hello = Hello { advertised_address: None, addresses: Vec::new(), announcement: announcement.clone() };
     let remote = link.exchange_hello(hello).await?.announcement;
     let (peer, driver) = Peer::new(0, socket_address, Some(address.clone()), remote, Duration::ZERO);

@@ -32,7 +32,7 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, mut corrupt_height
             () = sleep(MERGE_INTERVAL) => run_blocking(move || match chain.store.merge_segments() {
                 Ok(true) => chain.republish_chain(),
                 Ok(false) => {}
-                Err(error) => chain.report_error(error),
+                Err(error) => chain.report_error(&error),
             })
             .await,
         }
@@ -61,7 +61,7 @@ async fn repair_height(context: &SyncContext, mut height: u64) {
                 Ok(Err(SyncError::Store(StoreError::Read(ReadError::Corrupt { height: older, .. })))) => {
                     height = older
                 }
-                Ok(Err(SyncError::Store(error))) => context.chain.report_error(error),
+                Ok(Err(SyncError::Store(error))) => context.chain.report_error(&error),
                 Ok(Err(SyncError::Violation(violation))) => leader.close(violation.into()),
                 Ok(Err(_)) => {}
                 Err(_) => attempt_timeout *= 2,

@@ -146,7 +146,7 @@ pub(crate) async fn follow_peer(context: &SyncContext, peer: &Arc<Peer>) -> Resu
             Ok(()) | Err(SyncError::Overtaken) => failure_count = 0,
             Err(SyncError::Undelivered) => failure_count += 1,
             Err(SyncError::Violation(violation)) => return Err(violation.into()),
-            Err(SyncError::Store(error)) => context.chain.report_error(error),
+            Err(SyncError::Store(error)) => context.chain.report_error(&error),
             Err(SyncError::Deferred { timestamp }) => {
                 let delay = Duration::from_secs(timestamp).saturating_sub(read_clock() + MAXIMUM_CLOCK_DRIFT);
                 tracing::debug!(peer = %peer.socket_address, timestamp, "deferred a block from the future");
