@@ -12,6 +12,7 @@ mod hostile_node;
 mod key;
 mod network_file;
 mod node;
+mod simulate;
 mod sync;
 mod verify;
 
@@ -24,6 +25,7 @@ pub enum Command {
     Demo(demo::Arguments),
     Devnet(devnet::Arguments),
     Generate(generate::Arguments),
+    Simulate(simulate::Arguments),
     HostileNode(hostile_node::Arguments),
     Key(key::Arguments),
     NetworkFile(network_file::Arguments),
@@ -39,6 +41,7 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments, output),
             Self::Devnet(arguments) => devnet::run(arguments, output),
             Self::Generate(arguments) => generate::run(arguments, output),
+            Self::Simulate(arguments) => simulate::run(arguments, output),
             Self::HostileNode(arguments) => hostile_node::run(arguments, output),
             Self::Key(arguments) => key::run(arguments, output),
             Self::NetworkFile(arguments) => network_file::run(arguments, output),

@@ -2,6 +2,7 @@
 //! adversary code, on a virtual clock.
 //!
 //! [`SyncSetup`] describes one sync with its [`SimulatedPeer`]s, and equal setups give equal results.
+//! A [`Trial`] draws random chains and syncs, and judges each outcome with the [`Oracle`].
 //!
 //! ```
 //! # use superblock_testkit::{adversary::*, simulator::*};
@@ -16,9 +17,16 @@
 
 mod chains;
 mod connection;
+pub mod experiments;
+mod judgement;
+mod oracle;
 mod peer;
 mod sync;
+mod trial;
 
 pub use chains::{HISTORY_END_TIME, build_branch, build_history, build_stored_chain};
+pub use judgement::Judgement;
+pub use oracle::{ChainFacts, Oracle};
 pub use peer::{ConnectionContext, Responder, SimulatedPeer, build_honest_actions};
 pub use sync::{PeerRecord, SyncRecord, SyncSetup};
+pub use trial::{MeasuredAdversary, MeasuredChain, PeerRole, Trial, TrialSync};

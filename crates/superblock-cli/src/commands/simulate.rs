@@ -1,0 +1,164 @@
+//! `superblock simulate`.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use clap::value_parser;
+use indicatif::ProgressBar;
+use serde_json::json;
+use superblock_testkit::simulator::experiments::{
+    audit_bound::{AUDIT_CASES, AuditRow, run_audit_bound},
+    forks::{ForksOptions, describe_sync, run_forks},
+    proof_size::run_proof_size,
+    race::{GOAL_COUNT, RaceOptions, run_race},
+};
+
+use crate::output::{ExitStatus, Output};
+
+/// The limit on every count, far above any run that finishes.
+const COUNT_LIMIT: u64 = 1_000_000_000;
+/// An honest proof must have fewer headers.
+const PROOF_HEADER_LIMIT: usize = 1000;
+
+/// Run the real client against honest and hostile peers on a virtual clock, and check every outcome.
+///
+/// The exit status is 1 if a promise is violated. Results depend on the seed, not on the threads.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  superblock simulate forks --trials 1000 --plot forks.svg")]
+pub struct Arguments {
+    /// Determines every chain and sync.
+    #[arg(long, global = true, default_value_t = 1)]
+    seed: u64,
+    /// The number of worker threads [default: one per core].
+    #[arg(long = "threads", global = true, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
+    thread_count: Option<u16>,
+    #[command(subcommand)]
+    experiment: Experiment,
+}
+
+#[derive(clap::Args)]
+struct DepthArguments {
+    /// The deepest fork, in honest blocks.
+    #[arg(long, value_name = "BLOCKS", default_value_t = 50_000, value_parser = value_parser!(u64).range(2..=4_000_000))]
+    maximum_depth: u64,
+}
+
+#[derive(clap::Subcommand)]
+enum Experiment {
+    /// Count wrong tips and refusals against every strategy, beside the plain best-argument rule.
+    Forks {
+        /// The number of honest histories, each with its own forks.
+        #[arg(long = "trials", value_name = "N", default_value_t = 1000, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        trial_count: u64,
+        /// The number of syncs in each trial.
+        #[arg(long, value_name = "N", default_value_t = 42, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        syncs_per_trial: u64,
+        #[command(flatten)]
+        depth: DepthArguments,
+        /// Write an SVG plot to this file.
+        #[arg(long, value_name = "FILE")]
+        plot: Option<PathBuf>,
+    },
+    /// Repeat one sync of `forks` and describe its chains, its peers and its outcome.
+    Replay {
+        /// The trial's index.
+        trial: u64,
+        /// The sync's index in the trial.
+        sync: u64,
+        #[command(flatten)]
+        depth: DepthArguments,
+    },
+    /// Compare a liar's pass rate with the audit's bound, at lowered security levels.
+    AuditBound {
+        /// The number of syncs in each row.
+        #[arg(long = "syncs", value_name = "N", default_value_t = 10_000, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        sync_count: u64,
+    },
+    /// Count deep adoptions and refusals against a miner that forks continuously.
+    Race {
+        /// The miner's fraction of all hash power.
+        #[arg(long, default_value_t = 0.3)]
+        hash_share: f64,
+        /// The suffix lengths.
+        #[arg(short = 'k', value_name = "K", value_delimiter = ',', default_value = "12,16,24,32,48")]
+        suffix_lengths: Vec<u32>,
+        /// The close-race thresholds.
+        #[arg(
+            long = "thresholds",
+            value_name = "RATIO",
+            value_delimiter = ',',
+            default_value = "0.7,0.8,0.9"
+        )]
+        close_race_ratios: Vec<f64>,
+        /// The number of syncs in each cell.
+        #[arg(long = "syncs", value_name = "N", default_value_t = 5000, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        sync_count: u64,
+    },
+    /// Measure honest proofs, also under suppression and after 100-fold steps in the hash rate.
+    ProofSize {
+        /// The chain lengths. A run needs 800 bytes of memory per block of the longest.
+        #[arg(
+            long = "blocks",
+            value_name = "N",
+            value_delimiter = ',',
+            default_value = "1000,10000,100000,1000000"
+        )]
+        block_counts: Vec<u64>,
+        /// Write an SVG plot to this file.
+        #[arg(long, value_name = "FILE")]
+        plot: Option<PathBuf>,
+    },
+}
+
+fn write_plot(path: Option<&Path>, draw_plot: impl FnOnce() -> anyhow::Result<String>) -> anyhow::Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    fs::write(path, draw_plot()?).with_context(|| format!("cannot write the plot to {}", path.display()))
+}
+
+/// Prints the experiment's report and returns whether it shows a violation.
+fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::Result<bool> {
+    match experiment {
+        Experiment::Forks { trial_count, syncs_per_trial, depth: DepthArguments { maximum_depth }, plot } => {
+            let options = ForksOptions { seed, trial_count, syncs_per_trial, maximum_depth };
+            let report = run_forks(&options, &ProgressBar::new(trial_count));
+            output.print_result(&report, &report)?;
+            write_plot(plot.as_deref(), || report.draw_plot())?;
+            Ok(report.count_violations() > 0)
+        }
+        Experiment::Replay { trial, sync, depth } => {
+            let description = describe_sync(seed, depth.maximum_depth, trial, sync)?;
+            output.print_result(&json!({ "description": description }), &description)?;
+            Ok(false)
+        }
+        Experiment::AuditBound { sync_count } => {
+            let progress = ProgressBar::new(sync_count * AUDIT_CASES.len() as u64);
+            let report = run_audit_bound(seed, &AUDIT_CASES, sync_count, &progress);
+            progress.finish_and_clear();
+            output.print_result(&report, &report)?;
+            Ok(report.rows.iter().any(AuditRow::is_violation))
+        }
+        Experiment::Race { hash_share, suffix_lengths, close_race_ratios, sync_count } => {
+            let row_count = (suffix_lengths.len() * close_race_ratios.len()) as u64;
+            let options = RaceOptions { seed, hash_share, suffix_lengths, close_race_ratios, sync_count };
+            let report = run_race(&options, &ProgressBar::new(row_count * GOAL_COUNT * sync_count))?;
+            output.print_result(&report, &report)?;
+            Ok(false)
+        }
+        Experiment::ProofSize { block_counts, plot } => {
+            let report = run_proof_size(seed, &block_counts, &ProgressBar::new(block_counts.len() as u64))?;
+            output.print_result(&report, &report)?;
+            write_plot(plot.as_deref(), || report.draw_plot())?;
+            Ok(report.sizes.iter().any(|size| size.maximum_header_count >= PROOF_HEADER_LIMIT))
+        }
+    }
+}
+
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
+    let thread_count = arguments.thread_count.map_or(0, usize::from);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+    let is_violation = pool.install(|| run_experiment(arguments.experiment, arguments.seed, output))?;
+    Ok(if is_violation { ExitStatus::Failure } else { ExitStatus::Success })
+}

@@ -1,0 +1,25 @@
+//! The experiments of `docs/simulation.md`. Each is parallel on the current `rayon` pool, and its
+//! result depends only on its options.
+
+pub mod audit_bound;
+pub mod forks;
+mod forks_report;
+mod plot;
+pub mod proof_size;
+pub mod race;
+mod race_policy;
+
+use comfy_table::{Table, presets::ASCII_MARKDOWN};
+
+/// Returns a Markdown table.
+fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    Table::new().load_preset(ASCII_MARKDOWN).set_header(header).add_rows(rows).to_string()
+}
+
+fn format_percent(fraction: f64) -> String {
+    format!("{:.3}%", 100.0 * fraction)
+}
+
+fn compute_fraction(count: u64, total_count: u64) -> f64 {
+    count as f64 / total_count.max(1) as f64
+}
