@@ -89,11 +89,12 @@ impl SyncMachine {
         self.disconnect_peer(index, state);
     }
 
-    fn get_expiry(&self, request: &PendingRequest, has_claimed: bool) -> Duration {
-        let is_first_exchange = request.job == Job::Claim || !has_claimed;
+    /// Returns the time at which the oldest request to `peer` times out.
+    fn find_expiry(&self, peer: &Peer) -> Option<Duration> {
+        let request = peer.pending.front()?;
         let timeout =
-            if is_first_exchange { self.options.claim_timeout } else { self.options.request_timeout };
-        request.sent_at.saturating_add(self.clock.scale_timeout(timeout))
+            if request.job == Job::Claim { self.options.claim_timeout } else { self.options.request_timeout };
+        Some(request.sent_at.max(peer.answered_at).saturating_add(self.clock.scale_timeout(timeout)))
     }
 
     pub(super) fn get_hedge_time(&self, request: &PendingRequest) -> Duration {
@@ -108,7 +109,7 @@ impl SyncMachine {
     pub(super) fn find_next_timer(&self) -> Option<Duration> {
         let timers = self.peers.iter().flat_map(|peer| {
             let backoff_end = if let PeerState::Backoff(time) = peer.state { Some(time) } else { None };
-            let expiry = peer.pending.front().map(|request| self.get_expiry(request, peer.claim.is_some()));
+            let expiry = self.find_expiry(peer);
             let hedge_times = peer.pending.iter().map(|request| self.get_hedge_time(request));
             hedge_times.filter(|time| *time > self.clock.now()).chain(expiry).chain(backoff_end)
         });
@@ -121,10 +122,8 @@ impl SyncMachine {
         for index in 0..self.peers.len() {
             let peer = &self.peers[index];
             let is_abandoned = is_past_deadline && peer.failure_count > 0 && peer.is_awaited();
-            let oldest = peer.pending.front();
-            let is_late = oldest.is_some_and(|request| self.is_late(request));
-            let is_expired = oldest
-                .is_some_and(|request| self.get_expiry(request, peer.claim.is_some()) <= self.clock.now());
+            let is_late = peer.pending.front().is_some_and(|request| self.is_late(request));
+            let is_expired = self.find_expiry(peer).is_some_and(|expiry| expiry <= self.clock.now());
             self.peers[index].was_late |= is_late;
             if is_expired || is_abandoned {
                 self.peers[index].failure_count += FAILURE_LIMIT - 1;

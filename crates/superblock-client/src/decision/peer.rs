@@ -54,6 +54,8 @@ pub(super) struct Peer {
     /// The position of its last claim among all claims; lower for faster peers.
     pub(super) claim_rank: usize,
     pub(super) pending: VecDeque<PendingRequest>,
+    /// When it last completed a response. The timeout of a pipelined request starts no earlier.
+    pub(super) answered_at: Duration,
     /// Set once a request outlasts the hedge delay or a connection fails.
     pub(super) was_late: bool,
     /// The number of proof requests that it has answered for its tip.
@@ -70,6 +72,7 @@ impl Peer {
             claim: None,
             claim_rank: 0,
             pending: VecDeque::new(),
+            answered_at: Duration::ZERO,
             was_late: false,
             proof_request_count: 0,
             header_count: 0,

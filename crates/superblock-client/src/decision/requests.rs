@@ -13,6 +13,8 @@ use super::{
 
 /// A job with at most this many headers is cheap enough to be answered more than once.
 const SMALL_JOB_HEADERS: usize = 16;
+/// Further openings of a tip are queued while this many are unanswered.
+const PIPELINED_OPENING_LIMIT: usize = 2;
 /// The limit of a second proof request, when the first one ended too early for a merge.
 const MERGE_RETRY_HEADERS: u16 = 2 * SEGMENT_HEADER_LIMIT as u16;
 /// A peer's proof request with this index asks for all remaining headers.
@@ -67,10 +69,25 @@ impl SyncMachine {
             if self.tips[tip].argument_height.is_some() && self.tips[tip].argument.is_none() {
                 self.dispatch_job(tip, Job::Argument);
             }
-            for opening in self.tips[tip].flush_openings() {
+            if self.is_batch_due(tip) {
+                self.tips[tip].flush_openings();
+            }
+            for opening in self.tips[tip].list_unanswered_openings() {
                 self.dispatch_job(tip, Job::Opening(opening));
             }
         }
+    }
+
+    /// Each request has its own timeout, so few and full requests bound the time that a slow liar
+    /// gets. A tip whose claimants are all late waits for what the prompt peers' answers will add.
+    fn is_batch_due(&self, tip: usize) -> bool {
+        let unanswered_count = self.tips[tip].list_unanswered_openings().len();
+        let mut prompt_peers = self.peers.iter().filter(|peer| !peer.was_late);
+        if prompt_peers.clone().any(|peer| peer.is_claimant(tip)) {
+            return unanswered_count < PIPELINED_OPENING_LIMIT;
+        }
+        let is_opening = |request: &PendingRequest| matches!(request.job, Job::Opening(_));
+        unanswered_count == 0 && !prompt_peers.any(|peer| peer.pending.iter().any(is_opening))
     }
 
     /// Returns whether a claimant of `tip` is working on `job` and is not late.

@@ -50,6 +50,9 @@ impl SyncMachine {
         let request = peer.pending.pop_front().ok_or(WrongReply::Unrequested)?;
         self.round_trip_count = self.round_trip_count.max(request.round_trip_count);
         let response: Response = decode(message)?;
+        if !matches!(response, Response::Segment { is_last: false, .. }) {
+            peer.answered_at = self.clock.now();
+        }
         let (header_count, header_limit) = (count_headers(&response), request.header_limit);
         peer.header_count += header_count.min(header_limit);
         if header_count > header_limit {
@@ -104,7 +107,7 @@ impl SyncMachine {
         }
         peer.claim = Some((tip, claim));
         peer.claim_rank = self.claim_count;
-        // The timeout of an update starts when the peer has answered the handshake.
+        // The hedge delay of an update starts when the peer has answered the handshake.
         peer.pending.iter_mut().for_each(|request| request.sent_at = now);
         Ok(())
     }

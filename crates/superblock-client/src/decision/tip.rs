@@ -163,8 +163,8 @@ impl Tip {
         Ok(())
     }
 
-    /// Splits the queue into requests and returns the indexes of all unanswered ones.
-    pub(super) fn flush_openings(&mut self) -> Vec<usize> {
+    /// Splits the queue into requests.
+    pub(super) fn flush_openings(&mut self) {
         fn take_front<T>(values: &mut Vec<T>, limit: usize) -> Vec<T> {
             values.drain(..limit.min(values.len())).collect()
         }
@@ -175,6 +175,10 @@ impl Tip {
             let work_points = take_front(&mut self.queue.work_points, MAXIMUM_OPENED_BLOCKS - heights.len());
             self.openings.push(Some(OpeningRequest { prefix_sizes, heights, work_points }));
         }
+    }
+
+    /// Returns the indexes of the unanswered requests.
+    pub(super) fn list_unanswered_openings(&self) -> Vec<usize> {
         (0..self.openings.len()).filter(|index| self.openings[*index].is_some()).collect()
     }
 

@@ -1,0 +1,110 @@
+//! Samples, the close race and sparse proofs.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use superblock_client::decision::{PeerOutcome, UndecidedReason};
+use superblock_testkit::{
+    adversary::{Action, Fault, Strategy},
+    simulator::{PeerRecord, SimulatedPeer, SyncSetup},
+};
+use superblock_wire::Request;
+
+use crate::fixture::*;
+
+fn list_points(peer: &PeerRecord) -> Vec<u128> {
+    let points = peer.requests.iter().flat_map(|request| match request {
+        Request::Opening(opening) => opening.work_points.clone(),
+        _ => Vec::new(),
+    });
+    points.collect()
+}
+
+fn is_sample_request(request: &Request) -> bool {
+    matches!(request, Request::Opening(opening) if !opening.work_points.is_empty())
+}
+
+#[test]
+fn the_leader_answers_enough_samples_for_the_security_level() {
+    let fork = build_fork(FORK_DEPTH, FORK_DEPTH / 3);
+    let record = set_up_new_client(outnumber_honest_peer(SimulatedPeer::from_prover(&fork))).run_sync();
+    assert_adopts(&record, &HONEST);
+    let fork_work = record.outcome.peers[0].fork.unwrap().fork_point.work;
+    let ratio = (fork.tip().work - fork_work) as f64 / (HONEST.tip().work - fork_work) as f64;
+    let sample_count = list_points(&record.peers[7]).iter().filter(|point| **point > fork_work).count();
+    let bits = -ratio.log2() * sample_count as f64;
+    assert!((64.0..100.0).contains(&bits), "{sample_count} samples at ratio {ratio} give {bits} bits");
+}
+
+#[test]
+fn samples_depend_on_the_seed() {
+    let setup = set_up_new_client(outnumber_honest_peer(SimulatedPeer::from_prover(&build_fork(3000, 900))));
+    let [first, second] = [1, 2].map(|seed| SyncSetup { seed, ..setup.clone() }.run_sync());
+    assert_ne!(list_points(&first.peers[7]), list_points(&second.peers[7]));
+}
+
+#[test]
+fn an_inflated_claim_is_refuted_before_its_proof_is_downloaded() {
+    for seed in 0..6 {
+        let liar =
+            SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedSuperblocks, Fault::None, seed));
+        let record = set_up_new_client(outnumber_honest_peer(liar)).run_sync();
+        assert_adopts(&record, &HONEST);
+        assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::WrongReply; 7]);
+        assert!(record.outcome.header_count <= 550, "seed {seed}: {}", record.outcome.header_count);
+    }
+}
+
+#[test]
+fn reconnecting_draws_no_new_samples() {
+    let evader = replace_responses(&HONEST, is_sample_request, vec![Action::Close]);
+    let record = set_up_new_client([vec![evader], list_peers(&build_fork(3000, 900), 7)].concat()).run_sync();
+    let points = list_points(&record.peers[0]);
+    let distinct_count = points.iter().collect::<BTreeSet<_>>().len();
+    assert_eq!((record.peers[0].connection_count, points.len()), (3, 3 * distinct_count));
+    assert!(matches!(get_reason(&record), UndecidedReason::SilentHigherClaim { .. }));
+}
+
+#[test]
+fn a_real_close_race_is_not_decided() {
+    let rival = SimulatedPeer::from_prover(&build_fork(200, 185));
+    let record = set_up_new_client(outnumber_honest_peer(rival)).run_sync();
+    assert!(matches!(get_reason(&record), UndecidedReason::CloseRace { .. }));
+    assert_eq!(list_outcomes(&record), [PeerOutcome::Undecided; 8]);
+}
+
+#[test]
+fn a_false_close_race_does_not_prevent_a_decision() {
+    for seed in 0..6 {
+        let liar = SimulatedPeer::from_adversary(&build_adversary(Strategy::NearClaim, Fault::None, seed));
+        assert_adopts(&set_up_new_client(outnumber_honest_peer(liar)).run_sync(), &HONEST);
+    }
+}
+
+#[test]
+fn a_history_that_the_proof_does_not_follow_is_refuted() {
+    for strategy in [Strategy::ChainSewing, Strategy::HiddenForkPoint, Strategy::DifficultyRaising] {
+        for seed in 0..8 {
+            let liar = SimulatedPeer::from_adversary(&build_adversary(strategy, Fault::None, seed));
+            assert_adopts(&set_up_new_client(outnumber_honest_peer(liar)).run_sync(), &HONEST);
+        }
+    }
+}
+
+#[test]
+fn an_unopposed_sparse_proof_is_audited() {
+    for seed in 0..6 {
+        let adversary = build_adversary(Strategy::InflatedWork, Fault::None, seed);
+        let record = set_up_new_client(vec![SimulatedPeer::from_adversary(&adversary); 8]).run_sync();
+        let expected = UndecidedReason::NoVerifiableProof { tried_count: 8 };
+        assert_eq!(get_reason(&record), &expected, "{}", adversary.variant());
+    }
+}
+
+#[test]
+fn rivals_do_not_use_up_the_time_of_a_slow_leader() {
+    let rivals = (1..8).map(|index| SimulatedPeer::from_prover(&build_fork(index * 700, index * 200)));
+    let leader = delay_responses(&Arc::clone(&HONEST), Duration::from_secs(2));
+    let record = set_up_new_client(rivals.chain([leader]).collect()).run_sync();
+    assert_adopts(&record, &HONEST);
+    assert_eq!(record.peers[7].connection_count, 1);
+}

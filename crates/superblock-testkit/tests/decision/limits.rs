@@ -1,0 +1,69 @@
+//! The clock, the link and the budgets.
+
+use std::time::Duration;
+
+use superblock_client::decision::{HEADER_BUDGET, PeerOutcome, UndecidedReason};
+use superblock_testkit::{
+    adversary::{Fault, Strategy},
+    simulator::{SimulatedPeer, SyncSetup},
+};
+
+use crate::fixture::*;
+
+const DAY_SECONDS: i64 = 24 * 60 * 60;
+
+#[test]
+fn a_wrong_clock_only_prevents_a_decision() {
+    // The fork's tip is three days older than the honest one, so a slow clock would favour it.
+    let peers = outnumber_honest_peer(SimulatedPeer::from_prover(&build_fork(FORK_DEPTH, 700)));
+    let run_sync = |clock_offset_seconds| {
+        SyncSetup { clock_offset_seconds, ..set_up_new_client(peers.clone()) }.run_sync()
+    };
+    let [slow, fast] = [-3 * DAY_SECONDS, 3 * DAY_SECONDS].map(run_sync);
+    assert!(matches!(get_reason(&slow), UndecidedReason::FutureChain { .. }));
+    assert!(matches!(get_reason(&fast), UndecidedReason::StaleChain { .. }));
+    assert_eq!([list_outcomes(&slow), list_outcomes(&fast)], [[PeerOutcome::Undecided; 8]; 2]);
+    for offset in [-DAY_SECONDS / 2, DAY_SECONDS / 2] {
+        assert_adopts(&run_sync(offset), &HONEST);
+    }
+}
+
+#[test]
+fn the_only_honest_peer_is_heard_on_a_slow_link_that_others_fill() {
+    let faults = [Fault::None, Fault::Flood, Fault::Repeat, Fault::Fragment, Fault::Trickle];
+    for (seed, fault) in (0..20).zip(faults.into_iter().cycle()) {
+        let strategy = if seed % 2 == 0 { Strategy::Garbage } else { Strategy::InflatedWork };
+        let mut peers =
+            outnumber_honest_peer(SimulatedPeer::from_adversary(&build_adversary(strategy, fault, seed)));
+        peers.extend(list_peers(&build_fork(1000, 300), 12));
+        peers.iter_mut().for_each(|peer| peer.round_trip = Duration::from_millis(400));
+        peers[7].first_response_delay = Duration::from_secs(2);
+        let setup = SyncSetup {
+            link_bits_per_second: 400_000,
+            loss_probability: 0.02,
+            seed,
+            ..set_up_new_client(peers)
+        };
+        assert_adopts(&setup.run_sync(), &HONEST);
+    }
+}
+
+#[test]
+fn the_client_reads_only_what_it_requested() {
+    for fault in [Fault::Flood, Fault::Repeat, Fault::HugeCount] {
+        let peer = SimulatedPeer::from_adversary(&build_adversary(Strategy::Garbage, fault, 1));
+        let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
+        assert_adopts(&record, &HONEST);
+        assert!(record.count_bytes() < 100_000, "{fault}: {}", record.count_bytes());
+    }
+}
+
+#[test]
+fn an_audit_beyond_the_header_budget_is_refused() {
+    let stored = build_fork(FORK_DEPTH, FORK_DEPTH / 2);
+    let mut setup = set_up_returning_client(&stored, list_peers(&HONEST, 8));
+    setup.stored.as_mut().unwrap().shown_work = HONEST.tip().work - 1;
+    let record = setup.run_sync();
+    assert_eq!(get_reason(&record), &UndecidedReason::HeaderBudget);
+    assert!(record.outcome.header_count <= HEADER_BUDGET);
+}

@@ -1,0 +1,83 @@
+//! Peers that fail or time out.
+
+use std::time::Duration;
+
+use superblock_client::decision::{PeerOutcome, SyncOptions, UndecidedReason};
+use superblock_testkit::{
+    adversary::Action,
+    simulator::{SimulatedPeer, SyncSetup},
+};
+use superblock_wire::Request;
+
+use crate::fixture::*;
+
+fn stop_after_claim(prover: &std::sync::Arc<superblock_proof::Prover>) -> SimulatedPeer {
+    replace_responses(prover, |request| *request != Request::Claim, vec![Action::StaySilent])
+}
+
+#[test]
+fn silent_and_unreachable_peers_are_replaced_in_parallel() {
+    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 4000), (SimulatedPeer::new_unreachable(), 700)] {
+        let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
+        assert_adopts(&record, &HONEST);
+        assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::Silent; 7]);
+        assert!(record.elapsed < Duration::from_millis(time_limit), "{:?}", record.elapsed);
+    }
+}
+
+#[test]
+fn without_replacements_more_than_half_must_complete() {
+    let set_up = |silent_count| {
+        let silent_peers = vec![SimulatedPeer::new_silent(); silent_count];
+        set_up_new_client([silent_peers, list_peers(&HONEST, 8 - silent_count)].concat())
+    };
+    assert_adopts(&set_up(3).run_sync(), &HONEST);
+    let expected = UndecidedReason::TooFewPeers { completed_count: 4, tried_count: 8 };
+    assert_eq!(get_reason(&set_up(4).run_sync()), &expected);
+    let options = SyncOptions { minimum_peers: Some(1), ..SyncOptions::default() };
+    assert_adopts(&SyncSetup { options, ..set_up(7) }.run_sync(), &HONEST);
+}
+
+#[test]
+fn a_silent_higher_claim_is_set_aside_only_after_eight_others_complete() {
+    let lighter = build_fork(1000, 300);
+    let set_up =
+        |count| set_up_new_client([vec![stop_after_claim(&HONEST)], list_peers(&lighter, count)].concat());
+    assert!(matches!(get_reason(&set_up(7).run_sync()), UndecidedReason::SilentHigherClaim { .. }));
+    assert_adopts(&set_up(8).run_sync(), &lighter);
+}
+
+#[test]
+fn a_silent_peer_with_a_verified_proof_stays_a_rival() {
+    let is_audit =
+        |request: &Request| matches!(request, Request::Opening(opening) if opening.work_points.len() > 16);
+    let peer = replace_responses(&HONEST, is_audit, vec![Action::StaySilent]);
+    let record = set_up_new_client([vec![peer], list_peers(&build_fork(3000, 900), 19)].concat()).run_sync();
+    assert!(matches!(get_reason(&record), UndecidedReason::SilentHigherClaim { .. }));
+    assert!(record.outcome.peers.iter().filter(|peer| peer.outcome != PeerOutcome::Silent).count() >= 8);
+}
+
+#[test]
+fn a_slow_proof_is_requested_from_another_peer() {
+    let mut peers = [vec![stop_after_claim(&HONEST)], list_peers(&HONEST, 7)].concat();
+    peers[0].round_trip /= 2;
+    let record = set_up_new_client(peers).run_sync();
+    assert_adopts(&record, &HONEST);
+    assert!(record.peers[0].requests.len() > 1 && record.elapsed < Duration::from_secs(1), "{record:?}");
+}
+
+#[test]
+fn a_higher_claimant_within_its_timeout_prevents_a_decision_at_the_deadline() {
+    let peers =
+        [vec![delay_responses(&HONEST, Duration::from_secs(2))], list_peers(&build_fork(1000, 300), 19)];
+    let options = SyncOptions { deadline: Duration::from_secs(3), ..SyncOptions::default() };
+    let record = SyncSetup { options, ..set_up_new_client(peers.concat()) }.run_sync();
+    assert_eq!(get_reason(&record), &UndecidedReason::Deadline);
+}
+
+#[test]
+fn claims_expire_during_a_suspension() {
+    let suspension = Some((Duration::from_millis(250), Duration::from_secs(3600)));
+    let record = SyncSetup { suspension, ..set_up_new_client(list_peers(&HONEST, 8)) }.run_sync();
+    assert_eq!(get_reason(&record), &UndecidedReason::Suspended);
+}

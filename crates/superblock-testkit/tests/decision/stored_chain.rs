@@ -1,0 +1,79 @@
+//! Returning clients: updates, reorgs and the floor.
+
+use superblock_client::decision::{StoredTipRelation, SyncOptions, UndecidedReason};
+use superblock_testkit::{
+    adversary::{Fault, Strategy},
+    simulator::{SimulatedPeer, SyncSetup, build_branch},
+};
+
+use crate::fixture::*;
+
+#[test]
+fn an_update_takes_two_round_trips() {
+    for offline_blocks in [0, 1, 23, 24, 25, 60, 1000, 4320] {
+        let record =
+            set_up_returning_client(&build_fork(offline_blocks, 0), list_peers(&HONEST, 8)).run_sync();
+        let relation = assert_adopts(&record, &HONEST).stored_tip_relation;
+        assert_eq!((relation, record.outcome.round_trip_count), (Some(StoredTipRelation::Extended), 2));
+        assert!(record.outcome.header_count <= 200, "{offline_blocks}: {}", record.outcome.header_count);
+    }
+}
+
+#[test]
+fn a_reorged_tip_is_reported_with_a_common_block() {
+    for (depth, block_count) in [(3, 2), (40, 30), (200, 3), (4000, 2), (4000, 1500), (HONEST_HEIGHT - 1, 50)]
+    {
+        let stored = build_fork(depth, block_count);
+        let record = set_up_returning_client(&stored, list_peers(&HONEST, 8)).run_sync();
+        let relation = assert_adopts(&record, &HONEST).stored_tip_relation;
+        let Some(StoredTipRelation::Reorged { common_block }) = relation else {
+            panic!("{depth}: {relation:?}")
+        };
+        for chain in [&stored, &*HONEST] {
+            assert_eq!(chain.view().read_record(common_block.height).unwrap().hash, common_block.hash);
+        }
+    }
+}
+
+#[test]
+fn a_lighter_chain_than_the_stored_one_is_refused() {
+    for chain in [build_fork(1, 0), build_fork(1000, 300)] {
+        let record = set_up_returning_client(&HONEST, list_peers(&chain, 8)).run_sync();
+        assert!(matches!(get_reason(&record), UndecidedReason::BelowStoredWork { .. }));
+    }
+}
+
+#[test]
+fn a_chain_below_the_minimum_work_is_refused() {
+    let set_up = |minimum_work| SyncSetup {
+        options: SyncOptions { minimum_work, ..SyncOptions::default() },
+        ..set_up_new_client(list_peers(&HONEST, 8))
+    };
+    assert_adopts(&set_up(HONEST.tip().work).run_sync(), &HONEST);
+    let record = set_up(HONEST.tip().work + 1).run_sync();
+    assert!(matches!(get_reason(&record), UndecidedReason::BelowMinimumWork { .. }));
+}
+
+#[test]
+fn an_unopposed_leader_is_audited_against_the_stored_chain() {
+    for strategy in [Strategy::InflatedSuperblocks, Strategy::ChainSewing] {
+        for seed in 0..12 {
+            let adversary = build_adversary(strategy, Fault::None, seed);
+            let peers = vec![SimulatedPeer::from_adversary(&adversary); 8];
+            let record = set_up_returning_client(&build_fork(100, 0), peers).run_sync();
+            assert!(record.outcome.result.is_err(), "{strategy} {}", adversary.variant());
+        }
+    }
+}
+
+#[test]
+fn a_deep_reorg_with_a_small_lead_is_adopted() {
+    let stored = build_fork(2000, 0);
+    let longer = build_branch(&stored, stored.tip().height - 300, 330, 7);
+    assert!(longer.tip().work > stored.tip().work);
+    let setup = SyncSetup {
+        stored: set_up_returning_client(&stored, Vec::new()).stored,
+        ..SyncSetup::new(&longer, list_peers(&longer, 8))
+    };
+    assert_adopts(&setup.run_sync(), &longer);
+}
