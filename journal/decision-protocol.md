@@ -1,0 +1,54 @@
+# The client's decision protocol
+
+## Problem
+
+The audit makes a wrong tip improbable, but it leaves two costs open. The common case, a shallow reorg
+among honest peers, must not pay for it: the target is 500 ms on 100 ms links, of which the connect and
+the first exchange take 200 ms. And hostile peers must not be able to spend the header budget or the
+deadline, because a refusal counts as a miss.
+
+## Decisions
+
+**Claims name two aligned ancestors.** With bare tip headers, two different tips need another round trip
+to learn whether they fork 3 or 30,000 blocks back. Two 20-byte hashes at multiples of k/3 settle any
+fork inside the suffix from the claims alone, for 40 bytes a peer. They are statements, not proofs. A
+rival that lies weakens only its own claim, and a leader that lies is exposed by its first segment.
+
+**Fork points come from prefix roots.** The first design had a rival state `F` and send a proof from
+there. A rival can then state an ancient `F` and push `R/L` towards 1, and refuting that takes headers.
+Prefix roots of the history are bound to the tip, cost no headers, and cannot be misplaced by either
+side. The first round asks for two per doubling of the depth, and later rounds split the range by 16.
+
+**No proof is downloaded while a claim is awaited, or before screening.** A valid proof of a cheap chain
+has about 150 headers and costs 500 hashes. Downloading proofs speculatively would save a round trip
+when a peer is slow, and would let seven fast liars spend the whole budget.
+
+**Samples of all ranges count together.** Screening samples are not wasted: each contributes the bits
+that its range gives against each rival. The proof in `docs/security.md` needs no union over rivals,
+because the unanswerable points are a property of the tip.
+
+**Timeouts run on a clock that stops while the link receives.** On a 400 kbit/s link, hostile peers'
+requested responses alone can occupy seconds. The alternative, longer timeouts for everyone, would break
+the 5 s target against silent peers.
+
+**The ancestry proof uses the stable tip's history.** A merged proof does not show whether the stored
+tip survived. One hostile block can put any root in the tip, so the path ends k blocks deeper. It is sent
+in the first round trip, with the update.
+
+## Rejected
+
+- A total time allowance per peer. It bounds a peer that answers just before each timeout, but it drops
+  an honest leader when rivals raise many disputes.
+- A close-race rule against the stored chain. A phone on the losing side of a healed partition would be
+  refused until the winner had a 25% lead. Its audit is bounded by the header budget instead.
+
+## Pipelined requests
+
+The first version started each timeout when the request was sent. A test with seven rivals and an honest
+leader that takes 2 s per request failed: the seven fork searches had queued seven requests, and the
+second of them timed out.
+
+Starting each timeout when the previous response arrives fixes that, but gives a liar 2.5 s for every
+small request ahead of its first sample, by arithmetic about 17 s with seven tips. So requests are also
+batched: at most two openings are unanswered per tip, and a tip whose peers are all late gets one at a
+time, after the prompt peers have answered. Its second request then already holds the samples.
