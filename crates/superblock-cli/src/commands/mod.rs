@@ -15,6 +15,7 @@ mod node;
 mod simulate;
 mod sync;
 mod verify;
+mod verify_store;
 
 use crate::output::{ExitStatus, Output};
 
@@ -31,6 +32,7 @@ pub enum Command {
     NetworkFile(network_file::Arguments),
     Node(node::Arguments),
     Verify(verify::Arguments),
+    VerifyStore(verify_store::Arguments),
 }
 
 impl Command {
@@ -47,6 +49,7 @@ impl Command {
             Self::NetworkFile(arguments) => network_file::run(arguments, output),
             Self::Node(arguments) => node::run(arguments, output),
             Self::Verify(arguments) => verify::run(arguments, output),
+            Self::VerifyStore(arguments) => verify_store::run(arguments, output),
         }
     }
 }
