@@ -1,0 +1,163 @@
+//! Times opening, requests and commits on histories from `superblock generate`, in alternating
+//! rounds, and prints a Markdown table. The histories are not changed.
+//!
+//! ```text
+//! cargo run --release -p superblock-store --example measure_store -- HISTORY_DIRECTORY...
+//! ```
+
+use std::{
+    fs,
+    hint::black_box,
+    path::{Path, PathBuf},
+    time::Instant,
+};
+
+use anyhow::{Context, Result, ensure};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use superblock_chain::{ChainState, ChainView, Hash};
+use superblock_proof::{MAXIMUM_OPENED_BLOCKS, OpeningRequest, Prover};
+use superblock_store::{Block, Store, StoreView, share_history};
+use superblock_wire::{Request, respond};
+
+const ROUND_COUNT: u64 = 7;
+const REQUEST_COUNT: usize = 300;
+const REPEAT_COUNT: usize = 11;
+const THREE_DAYS_BLOCK_COUNT: u64 = 4320;
+
+/// Named durations in microseconds.
+type Timings = Vec<(&'static str, f64)>;
+
+/// Sorts `values` and returns the middle one.
+fn compute_median(values: &mut [f64]) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values[values.len() / 2]
+}
+
+/// Returns the median microseconds of `operation` over `inputs`, without dropping its output.
+fn measure_median<I, O>(
+    inputs: impl IntoIterator<Item = I>,
+    mut operation: impl FnMut(I) -> Result<O>,
+) -> Result<f64> {
+    let measure_once = |input| {
+        let start = Instant::now();
+        let _output = black_box(operation(input)?);
+        Ok(start.elapsed().as_secs_f64() * 1e6)
+    };
+    Ok(compute_median(&mut inputs.into_iter().map(measure_once).collect::<Result<Vec<_>>>()?))
+}
+
+/// Returns the first transaction at or above `height`.
+fn find_next_transaction(view: &StoreView, height: u64) -> Result<Hash> {
+    for height in height..=view.tip_height() {
+        if let Some(transaction) = view.read_transactions(height)?.first() {
+            return Ok(transaction.compute_id());
+        }
+    }
+    anyhow::bail!("no block from height {height} on has a transaction")
+}
+
+/// Times each kind of request. Each runs once untimed, so that its pages are mapped.
+fn measure_requests(store: &Store, random: &mut StdRng) -> Result<Timings> {
+    let view = store.view();
+    let prover = Prover::new(view.clone())?;
+    let tip = prover.tip();
+    let stable_height = view.consensus().get_stable_height(tip.height);
+    let mut timings = Timings::new();
+    let mut measure_kind = |name, build_request: &dyn Fn(&mut StdRng) -> Result<Request>| {
+        let requests = (0..REQUEST_COUNT).map(|_| build_request(random)).collect::<Result<Vec<_>>>()?;
+        let measure = || measure_median(&requests, |request| Ok(respond(&prover, true, request)?));
+        measure().and_then(|_| measure()).map(|duration| timings.push((name, duration)))
+    };
+    measure_kind("full proof request", &|_| {
+        Ok(Request::Proof { after_height: 0, before_height: u64::MAX, header_limit: 999 })
+    })?;
+    measure_kind("update request, up to 3 days", &|random| {
+        let depth = random.random_range(0..THREE_DAYS_BLOCK_COUNT);
+        Ok(Request::Update { stored_height: tip.height.saturating_sub(depth) })
+    })?;
+    for (name, depth) in
+        [("audit request, last 50,000 blocks", 50_000), ("audit request, whole chain", u64::MAX)]
+    {
+        let works = view.read_record(tip.height.saturating_sub(depth))?.header.work + 1..=tip.work;
+        measure_kind(name, &|random| {
+            let work_points =
+                (0..MAXIMUM_OPENED_BLOCKS).map(|_| random.random_range(works.clone())).collect();
+            Ok(Request::Opening(OpeningRequest { work_points, ..OpeningRequest::default() }))
+        })?;
+    }
+    measure_kind("payment request, random depth", &|random| {
+        let id = find_next_transaction(&view, random.random_range(0..tip.height))?;
+        Ok(Request::Inclusion { id, stable_height })
+    })?;
+    measure_kind("payment request, unknown id", &|random| {
+        Ok(Request::Inclusion { id: Hash(random.random()), stable_height })
+    })?;
+    Ok(timings)
+}
+
+/// Times commits that each replace `depth` blocks with `depth + 1`. Mining is not timed.
+fn measure_commits(store: &Store, depth: u64, random: &mut StdRng) -> Result<f64> {
+    let mine_branch = |_| {
+        let fork_height = store.view().tip_height() - depth;
+        let mut state = ChainState::load(&*store.view(), fork_height)?;
+        let mine_block = |_| {
+            let timestamp = state.tip().header.timestamp + random.random_range(1..120);
+            Block { connected: state.mine_block(timestamp, Hash::ZERO), transactions: Vec::new() }
+        };
+        let blocks: Vec<_> = (0..=depth).map(mine_block).collect();
+        measure_median([blocks], |blocks| Ok(store.commit(fork_height, blocks)?))
+    };
+    Ok(compute_median(&mut (0..REPEAT_COUNT).map(mine_branch).collect::<Result<Vec<_>>>()?))
+}
+
+fn measure_round(history: &Path, seed: u64) -> Result<Timings> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let consensus = StoreView::open(history)?.consensus().clone();
+    // Hard links need the same file system.
+    let parent = fs::canonicalize(history)?.parent().context("the history has no parent")?.to_owned();
+    let directory = tempfile::tempdir_in(parent)?;
+    share_history(history, &directory)?;
+
+    let read_duration = measure_median(0..REPEAT_COUNT, |_| Ok(Prover::new(StoreView::open(&directory)?)?))?;
+    let open_duration = measure_median(0..REPEAT_COUNT, |_| {
+        let store = Store::open(&directory, &consensus)?;
+        Ok((Prover::new(store.view())?, store))
+    })?;
+    let mut timings =
+        vec![("open and first proof", open_duration), ("the same read-only, without flushes", read_duration)];
+    let store = Store::open(&directory, &consensus)?;
+    timings.push(("proof build", measure_median(0..REPEAT_COUNT, |_| Ok(Prover::new(store.view())?))?));
+    timings.extend(measure_requests(&store, &mut random)?);
+    timings.push(("append and flush", measure_commits(&store, 0, &mut random)?));
+    timings.push(("6-block reorg and flush", measure_commits(&store, 6, &mut random)?));
+    Ok(timings)
+}
+
+fn main() -> Result<()> {
+    let histories: Vec<PathBuf> = std::env::args_os().skip(1).map(PathBuf::from).collect();
+    ensure!(!histories.is_empty(), "usage: measure_store HISTORY_DIRECTORY...");
+    let mut results = vec![Vec::new(); histories.len()];
+    for seed in 0..ROUND_COUNT {
+        for (history, rounds) in histories.iter().zip(&mut results) {
+            rounds.push(measure_round(history, seed)?);
+        }
+    }
+
+    print!("| µs: median (worst) of {ROUND_COUNT} rounds |");
+    for history in &histories {
+        print!(" {} blocks |", StoreView::open(history)?.tip_height());
+    }
+    println!(" last / first |\n{}|", "|---".repeat(histories.len() + 2));
+    for (index, (name, _)) in results[0][0].iter().enumerate() {
+        print!("| {name} |");
+        let mut medians = Vec::new();
+        for rounds in &results {
+            let mut durations: Vec<_> = rounds.iter().map(|timings| timings[index].1).collect();
+            let median = compute_median(&mut durations);
+            print!(" {median:.1} ({:.1}) |", durations[durations.len() - 1]);
+            medians.push(median);
+        }
+        println!(" {:.2} |", medians[medians.len() - 1] / medians[0]);
+    }
+    Ok(())
+}
