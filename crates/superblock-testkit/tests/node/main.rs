@@ -1,0 +1,7 @@
+//! Full nodes on loopback sockets, among honest and hostile peers.
+
+mod fixture;
+mod hostile;
+mod network;
+mod scripted_peer;
+mod storage;

@@ -1,0 +1,56 @@
+//! A node whose disk fails or holds corrupt history.
+
+use std::fs;
+
+use superblock_chain::ChainView;
+use superblock_node::{NodeError, peer::submit_chain};
+use superblock_store::StoreView;
+use tokio::time::timeout;
+
+use crate::fixture::*;
+
+/// Overwrites the last three quarters of the segment that starts at `first_height`.
+fn corrupt_segment(setup: &NodeSetup, first_height: u64) {
+    let prefix = format!("{first_height:012}-");
+    let mut paths = list_files(&setup.config.data_directory).into_iter().map(|(path, _)| path);
+    let path = paths.find(|path| path.file_name().unwrap().to_string_lossy().starts_with(&prefix)).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let first_offset = bytes.len() / 4;
+    bytes[first_offset..].iter_mut().for_each(|byte| *byte ^= 1);
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn corrupt_history_is_repaired_before_the_node_is_ready() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 0);
+    let seed = TestNode::start(&chain, &[]).await;
+    let setup = NodeSetup::new(&chain, &[seed.address()]);
+    corrupt_segment(&setup, SEGMENT_BLOCK_COUNT + 1);
+    corrupt_segment(&setup, 2 * SEGMENT_BLOCK_COUNT + 1);
+    let node = setup.start().await;
+    assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+    assert_eq!(node.node.handle().metrics().repair_count.get(), 2);
+    let view = StoreView::open(&node.setup.config.data_directory).unwrap();
+    for height in 0..=chain.tip_height() {
+        assert_eq!(view.read_record(height), chain.read_record(height));
+        assert_eq!(view.read_transactions(height), chain.read_transactions(height));
+    }
+}
+
+#[tokio::test]
+async fn failed_write_stops_the_node_and_publishes_nothing() {
+    let chain = create_chain(10, 6000);
+    let TestNode { node, setup } = TestNode::start(&chain, &[]).await;
+    let (address, handle) = (node.address().clone(), node.handle().clone());
+    // A branch of this length needs a new segment file, which a missing directory prevents.
+    let longer_chain = extend_chain(&chain, 6000);
+    fs::remove_dir_all(&setup.config.data_directory).unwrap();
+    let (submission, outcome) = tokio::join!(
+        submit_chain(&address, &longer_chain, TIMEOUT),
+        timeout(TIMEOUT, node.run_until(std::future::pending()))
+    );
+    assert!(matches!(outcome, Ok(Err(NodeError::Save(_)))), "{outcome:?}");
+    assert!(submission.is_err());
+    assert!(handle.load_snapshot().tip().work < get_tip(&longer_chain).work);
+}
