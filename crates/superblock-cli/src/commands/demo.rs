@@ -3,20 +3,14 @@
 use std::{
     collections::BTreeMap,
     path::Path,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
 use indicatif::HumanCount;
 use serde_json::json;
-use superblock_chain::{ChainView, MemoryChain};
-use superblock_client::{
-    Client, ClientOptions, SyncReport,
-    decision::{StoredChain, SyncOptions},
-    import_chain,
-};
-use superblock_proof::Prover;
+use superblock_chain::ChainView;
+use superblock_client::{Client, ClientOptions, SyncReport, decision::SyncOptions};
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy},
@@ -76,8 +70,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         .print_text(format_args!("1. Mining {} blocks with a varying hash rate", HumanCount(block_count)))?;
     let mut devnet = Devnet::prepare(&options, &interrupt)?;
     let generation_time = start.elapsed();
-    let history: Arc<dyn ChainView> = StoreView::open(devnet.history_directory())?;
-    let honest_tip = history.read_tip()?.to_reference();
+    let honest_tip = StoreView::open(devnet.history_directory())?.read_tip()?.to_reference();
     output.print_text(format_args!(
         "Done in {generation_time:.1?}. The honest tip is {}.\n",
         honest_tip.hash
@@ -107,7 +100,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     run_phone("new", "3. A new phone asks 8 random nodes", None, all_peers)?;
 
     let state_path = directory.path().join("phone.state");
-    write_earlier_state(history, block_count - offline_block_count, &state_path)?;
+    devnet.write_client_state(offline_block_count, &state_path)?;
     let title =
         format!("4. A phone that missed {} blocks asks 8 random nodes", HumanCount(offline_block_count));
     run_phone("returning", &title, Some(&state_path), all_peers)?;
@@ -146,13 +139,6 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         format!("{summary} Stopped the nodes and removed their files; {:.1?} in all.", start.elapsed());
     output.print_result(&report, text)?;
     Ok(exit_status)
-}
-
-/// Writes the state of a phone whose last sync adopted the block of `history` at `height`.
-fn write_earlier_state(history: Arc<dyn ChainView>, height: u64, path: &Path) -> anyhow::Result<()> {
-    let prover = Prover::new(Arc::new(MemoryChain::fork(history, height)?))?;
-    let chain = StoredChain { proof: prover.proof().clone(), shown_work: prover.tip().work };
-    Ok(import_chain(path, prover.view().consensus(), chain)?)
 }
 
 #[tokio::main(flavor = "current_thread")]

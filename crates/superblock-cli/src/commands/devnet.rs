@@ -7,7 +7,7 @@ use clap::builder::RangedU64ValueParser;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
 use superblock_testkit::{
-    adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy},
+    adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Fault, Strategy},
     devnet::{Devnet, DevnetOptions, MAXIMUM_NODE_COUNT},
     generator::HistoryOptions,
     interrupt::Interrupt,
@@ -49,6 +49,10 @@ pub struct Arguments {
     /// The number of honest blocks after the hostile nodes' fork point.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_FORK_DEPTH)]
     fork_depth: u64,
+    /// How the hostile nodes spoil responses [default: chosen by the seed under impostor, stall,
+    /// garbage and mixed; otherwise none].
+    #[arg(long, value_name = "NAME")]
+    fault: Option<Fault>,
     /// Seeds a new history and the hostile nodes.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -67,7 +71,10 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         format!("--hostile is {hostile_count}, expected at most --nodes, which is {node_count}")
     })?;
     let mut adversaries = AdversaryOptions::list_for_nodes(arguments.strategy, seed, hostile_count);
-    adversaries.iter_mut().for_each(|adversary| adversary.fork_depth = arguments.fork_depth);
+    for adversary in &mut adversaries {
+        adversary.fork_depth = arguments.fork_depth;
+        adversary.fault = arguments.fault.or(adversary.fault);
+    }
     let options = DevnetOptions {
         executable: std::env::current_exe()?,
         directory: arguments.directory,

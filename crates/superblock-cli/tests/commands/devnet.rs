@@ -42,6 +42,19 @@ fn one_honest_node_defeats_seven_hostile_ones() {
 }
 
 #[test]
+fn higher_claimants_that_disconnect_are_set_aside_only_after_eight_peers_complete() {
+    let workspace = Workspace::new();
+    let (_devnet, manifest) = workspace.start_server(
+        "devnet --directory net --blocks 8000 --nodes 20 --hostile 7 --strategy inflated-work --fork-depth 2000 --fault reset --no-mine",
+    );
+    let nodes = list_nodes(&manifest);
+    assert_eq!(workspace.run_json(SYNC_COMMAND, 0)["tip"], fetch_tip(&nodes[0]).unwrap());
+    let flags: String =
+        nodes[12..].iter().map(|node| format!(" --peer {}", node["peer"].as_str().unwrap())).collect();
+    assert_eq!(workspace.run_json(&format!("{SYNC_COMMAND}{flags}"), 3)["reason"], "silent_higher_claim");
+}
+
+#[test]
 fn killed_node_restarts_from_its_command_with_an_erased_data_directory() {
     let workspace = Workspace::new();
     let (_devnet, manifest) =

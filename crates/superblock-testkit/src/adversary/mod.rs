@@ -87,11 +87,14 @@ impl AdversaryOptions {
     }
 
     /// Returns the options of `node_count` hostile nodes. They share one fork, except under
-    /// [`Strategy::Mixed`].
+    /// [`Strategy::Mixed`]. Under a strategy that only describes a chain, they answer every request.
     pub fn list_for_nodes(strategy: Strategy, seed: u64, node_count: usize) -> Vec<Self> {
         let seed_step = u64::from(strategy == Strategy::Mixed);
+        let has_fault =
+            matches!(strategy, Strategy::Impostor | Strategy::Stall | Strategy::Garbage | Strategy::Mixed);
+        let fault = (!has_fault).then_some(Fault::None);
         (0..node_count as u64)
-            .map(|index| Self::new(strategy, seed.wrapping_add(index * seed_step)))
+            .map(|index| Self { fault, ..Self::new(strategy, seed.wrapping_add(index * seed_step)) })
             .collect()
     }
 

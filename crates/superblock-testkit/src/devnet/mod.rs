@@ -21,14 +21,17 @@ pub use node::{DevnetNode, NodeStatus, Role};
 pub use port::ReservedPort;
 use process_group::ProcessGroup;
 use serde::{Deserialize, Serialize};
-use superblock_chain::Work;
-use superblock_store::{StoreError, share_history};
+use superblock_chain::{ChainView, MemoryChain, Work};
+use superblock_client::import_chain;
+use superblock_proof::Prover;
+use superblock_store::{StoreError, StoreView, share_history};
 use superblock_wire::{FileAccess, NetworkFile, PeerAddress, write_atomically};
 
 use crate::{
     adversary::AdversaryOptions,
     generator::{HistoryOptions, NETWORK_FILE_NAME},
     interrupt::Interrupt,
+    simulator::build_stored_chain,
 };
 
 /// The name of the file that lists a running devnet's nodes.
@@ -224,6 +227,20 @@ impl Devnet {
     /// Returns the path of the network file that lists every node.
     pub fn get_network_path(&self) -> PathBuf {
         self.directory.join(NETWORK_FILE_NAME)
+    }
+
+    /// Writes the state file of a client whose last sync was `missed_block_count` blocks before the
+    /// history's tip, or at genesis if the history is shorter.
+    pub fn write_client_state(&self, missed_block_count: u64, path: &Path) -> anyhow::Result<()> {
+        let history = StoreView::open(&self.history_directory)?;
+        let height = history.tip_height().saturating_sub(missed_block_count);
+        let prover = Prover::new(Arc::new(MemoryChain::fork(history, height)?))?;
+        Ok(import_chain(path, &self.network.consensus, build_stored_chain(&prover))?)
+    }
+
+    /// Returns the absolute path of the devnet's directory.
+    pub fn directory(&self) -> &Path {
+        &self.directory
     }
 
     /// Returns the generated history, which no node changes.
