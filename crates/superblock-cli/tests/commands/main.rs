@@ -6,3 +6,4 @@ mod devnet;
 mod generate;
 mod support;
 mod verify;
+mod verify_store;
