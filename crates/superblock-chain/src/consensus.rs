@@ -57,7 +57,7 @@ impl Default for Parameters {
             initial_difficulty: 16,
             minimum_difficulty: 2,
             m: 15,
-            k: 24,
+            k: 32,
         }
     }
 }

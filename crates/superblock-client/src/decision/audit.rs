@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof, ProofError};
+use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof};
 
 use super::{
     HEADER_BUDGET, SyncMachine, UndecidedReason, requirements::Requirement, responses::WrongReply,
@@ -25,8 +25,12 @@ impl SyncMachine {
         }
         // Samples of a longer span also serve the shorter ones.
         requirements.sort_unstable_by_key(|requirement| requirement.fork_point.height);
-        let mut has_passed = match self.require_consistency(leader, proof, !requirements.iter().all(is_exact))
-        {
+        let is_bound = if requirements.iter().all(is_exact) {
+            Ok(true)
+        } else {
+            self.tips[leader].require_bound_history(&self.consensus, proof)
+        };
+        let mut has_passed = match is_bound {
             Ok(is_bound) => is_bound,
             Err(error) => {
                 self.eliminate_claimants(leader, &WrongReply::Audit(error));
@@ -35,8 +39,8 @@ impl SyncMachine {
         };
         let security_bits = self.compute_security_bits(leader);
         let remaining_budget = HEADER_BUDGET.saturating_sub(self.count_headers());
-        let tip = &mut self.tips[leader];
         for requirement in &requirements {
+            let tip = &mut self.tips[leader];
             let fork_point = &requirement.fork_point;
             has_passed &= tip.require_block(fork_point.height).is_some();
             if !is_exact(requirement) {
@@ -45,24 +49,13 @@ impl SyncMachine {
                         MINIMUM_SAMPLE_COUNT.saturating_sub(tip.samples.count_samples_after(fork_point.work)),
                     );
                 if tip.count_required_blocks(fork_point, missing_count) > remaining_budget {
-                    return Poll::Ready(Err(UndecidedReason::HeaderBudget));
+                    let reason = self.find_close_race(proof, requirement);
+                    return Poll::Ready(Err(reason.unwrap_or(UndecidedReason::HeaderBudget)));
                 }
                 has_passed &= tip.require_samples(fork_point, missing_count, &mut self.rng);
             }
         }
         if has_passed { Poll::Ready(Ok(())) } else { Poll::Pending }
-    }
-
-    /// Checks the proof against the opened blocks and, before sampling, binds the history to it.
-    fn require_consistency(
-        &mut self,
-        leader: usize,
-        proof: &Proof,
-        is_sampled: bool,
-    ) -> Result<bool, ProofError> {
-        let tip = &mut self.tips[leader];
-        tip.cross_check_proof(&self.consensus, proof)?;
-        Ok(!is_sampled || tip.require_bound_history(&self.consensus, proof)?)
     }
 
     /// The i-th distinct tip gets the share `1 / (i * (i + 1))` of the error probability, and those

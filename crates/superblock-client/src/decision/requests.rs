@@ -9,6 +9,7 @@ use superblock_wire::{
 use super::{
     Action, SyncMachine,
     peer::{Job, Peer, PeerState, PendingRequest},
+    tip::EXCERPT_BLOCK_COUNT,
 };
 
 /// A job with at most this many headers is cheap enough to be answered more than once.
@@ -73,7 +74,7 @@ impl SyncMachine {
                 self.tips[tip].flush_openings();
             }
             for opening in self.tips[tip].list_unanswered_openings() {
-                self.dispatch_job(tip, Job::Opening(opening));
+                self.dispatch_opening(tip, opening);
             }
         }
     }
@@ -96,17 +97,35 @@ impl SyncMachine {
         claimants.filter_map(|peer| peer.find_request(job)).any(|request| !self.is_late(request))
     }
 
+    /// After a failure, a small part of the request goes to all other claimants at once, so that
+    /// liars neither fail one by one nor each send a large wrong response.
+    fn dispatch_opening(&mut self, tip: usize, opening: usize) {
+        let job = Job::Opening(opening);
+        if !self.is_job_on_time(tip, job)
+            && self.list_available_peers(tip, job).count() > 1
+            && let Some(excerpt) = self.tips[tip].add_excerpt(opening)
+        {
+            self.dispatch_job(tip, Job::Opening(excerpt));
+        }
+        self.dispatch_job(tip, job);
+    }
+
+    fn list_available_peers(&self, tip: usize, job: Job) -> impl Iterator<Item = (usize, &Peer)> {
+        let is_available = move |peer: &Peer| {
+            peer.is_claimant(tip) && !peer.is_awaited() && peer.find_request(job).is_none()
+        };
+        self.peers.iter().enumerate().filter(move |(_, peer)| is_available(peer))
+    }
+
     /// Asks another claimant of `tip` for `job`, unless one is answering on time. Once a claimant
-    /// has failed, small jobs go to all others at once, so that liars do not fail one by one.
+    /// has failed, the cheapest jobs go to all others.
     pub(super) fn dispatch_job(&mut self, tip: usize, job: Job) {
         let header_limit = self.get_header_limit(tip, job);
         let is_suspect = self.tips[tip].has_wrong_reply
-            || self.peers.iter().any(|peer| peer.is_claimant(tip) && peer.was_late);
-        let asks_all = is_suspect && matches!(job, Job::Opening(_)) && header_limit <= SMALL_JOB_HEADERS;
+            || self.peers.iter().any(|peer| peer.claim.is_some_and(|claim| claim.0 == tip) && peer.was_late);
+        let asks_all = is_suspect && header_limit <= EXCERPT_BLOCK_COUNT && !self.is_job_on_time(tip, job);
         while asks_all || !self.is_job_on_time(tip, job) {
-            let is_available =
-                |peer: &Peer| peer.is_claimant(tip) && !peer.is_awaited() && peer.find_request(job).is_none();
-            let available = self.peers.iter().enumerate().filter(|(_, peer)| is_available(peer));
+            let available = self.list_available_peers(tip, job);
             let best = available.min_by_key(|(_, peer)| {
                 (peer.was_late, peer.state == PeerState::Idle, peer.proof_request_count, peer.claim_rank)
             });
@@ -143,9 +162,7 @@ impl SyncMachine {
                 stored_height: self.stored.as_ref().map_or(0, |stored| stored.proof.tip().header.height),
             },
             Job::Argument => Request::Argument { after_height: self.tips[tip].argument_height.unwrap_or(0) },
-            Job::Opening(opening) => {
-                Request::Opening(self.tips[tip].get_opening_request(opening).cloned().unwrap_or_default())
-            }
+            Job::Opening(opening) => Request::Opening(self.tips[tip].start_attempt(opening)),
         }
     }
 
@@ -170,9 +187,10 @@ impl SyncMachine {
         if shared_height == 0 {
             *request_index = LAST_PROOF_REQUEST_INDEX;
         }
-        let (after_height, header_limit) = match *request_index {
-            0 if shared_height < before_height - 1 => (shared_height, u16::MAX),
-            0 | 1 => (0, MERGE_RETRY_HEADERS),
+        let (after_height, header_limit) = match (*request_index, stored_height) {
+            (0, _) if shared_height < before_height - 1 => (shared_height, u16::MAX),
+            (0 | 1, Some(height)) if height < shared_height.min(before_height - 1) => (height, u16::MAX),
+            (0 | 1, _) => (0, MERGE_RETRY_HEADERS),
             _ => (0, u16::MAX),
         };
         Request::Proof { after_height, before_height, header_limit }

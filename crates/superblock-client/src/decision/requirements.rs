@@ -30,7 +30,11 @@ pub(super) fn compute_sparse_span_work(start: &BlockReference, tip_work: Work) -
 }
 
 impl SyncMachine {
-    fn find_close_race(&self, proof: &Proof, requirement: &Requirement) -> Option<UndecidedReason> {
+    pub(super) fn find_close_race(
+        &self,
+        proof: &Proof,
+        requirement: &Requirement,
+    ) -> Option<UndecidedReason> {
         let (Requirement { fork_point, work, .. }, tip) = (requirement, &proof.tip().header);
         let is_deep = tip.height - fork_point.height > self.consensus.suffix_length();
         (is_deep && compute_work_ratio(fork_point, tip.work, *work) > self.options.close_race_ratio).then(
@@ -82,14 +86,14 @@ impl SyncMachine {
                 silent_proof.get_headers_after(fork_point.height),
                 claimed_work - fork_point.work,
             );
-            let requirement = Requirement {
-                fork_point,
-                work: fork_point.work + score.get_capped_weight(),
-                is_from_history: false,
-            };
-            if requirement.work > leader_work {
+            let work = fork_point.work + score.get_capped_weight();
+            // Otherwise any miner with a private lead of one block could force a refusal.
+            let has_common_stable_block =
+                fork_point.height >= silent_proof.get_stable_header(&self.consensus).header.height;
+            if work > leader_work && !has_common_stable_block {
                 return Err(UndecidedReason::SilentHigherClaim { claimed_work, work: leader_work });
             }
+            let requirement = Requirement { fork_point, work: work.min(leader_work), is_from_history: false };
             self.find_close_race(proof, &requirement).map_or(Ok(requirement), Err)
         });
         requirements.collect()

@@ -186,8 +186,14 @@ impl SyncMachine {
         Ok(())
     }
 
-    /// Eliminates the peers whose stated ancestors contradict their tip's verified headers.
+    /// Eliminates the peers whose tip's history or whose stated ancestors contradict that tip's
+    /// verified proof headers.
     pub(super) fn check_claims(&mut self) {
+        for tip in self.rank_live_tips() {
+            if let Err(error) = self.tips[tip].cross_check_walk(&self.consensus) {
+                self.eliminate_claimants(tip, &WrongReply::Audit(error));
+            }
+        }
         for index in 0..self.peers.len() {
             let Some((tip, claim)) = self.peers[index].get_live_claim() else { continue };
             let tip = &self.tips[*tip];

@@ -9,6 +9,9 @@ use superblock_proof::{
     ProofError, ProofHeader, ProofWalk, SampleLog, VerifiedOpening,
 };
 
+/// A request for this many blocks is cheap enough to be sent to all claimants of a tip.
+pub(super) const EXCERPT_BLOCK_COUNT: usize = 4;
+
 /// Openings are queued here and then sent to any claimant. They outlive connections and peers, so
 /// no peer can obtain new samples by reconnecting.
 #[derive(Debug)]
@@ -31,7 +34,8 @@ pub(super) struct Tip {
     /// Whether one of its claimants gave a wrong reply.
     pub(super) has_wrong_reply: bool,
     known_headers: KnownHeaders,
-    is_proof_in_known_headers: bool,
+    /// The number of the walk's headers that are in `known_headers`.
+    cross_checked_count: usize,
     opened_heights: BTreeSet<u64>,
     stable_opening: Option<VerifiedOpening>,
     requested_prefix_sizes: BTreeSet<u64>,
@@ -39,7 +43,14 @@ pub(super) struct Tip {
     /// What is requested but not yet part of an element of `openings`.
     queue: OpeningRequest,
     /// Each request, until it is answered.
-    openings: Vec<Option<OpeningRequest>>,
+    openings: Vec<Option<UnansweredOpening>>,
+}
+
+#[derive(Debug)]
+struct UnansweredOpening {
+    request: OpeningRequest,
+    attempt_count: usize,
+    excerpt_count: usize,
 }
 
 impl Tip {
@@ -58,7 +69,7 @@ impl Tip {
             samples: SampleLog::new(header.work),
             prefix_roots: BTreeMap::new(),
             has_wrong_reply: false,
-            is_proof_in_known_headers: false,
+            cross_checked_count: 0,
             opened_heights: BTreeSet::from([0, header.height]),
             stable_opening: None,
             requested_prefix_sizes: BTreeSet::new(),
@@ -134,7 +145,8 @@ impl Tip {
     }
 
     pub(super) fn has_open_samples(&self) -> bool {
-        self.openings.iter().flatten().chain([&self.queue]).any(|request| !request.work_points.is_empty())
+        let requests = self.openings.iter().flatten().map(|opening| &opening.request);
+        requests.chain([&self.queue]).any(|request| !request.work_points.is_empty())
     }
 
     /// Returns whether the history is shown to end with the blocks of `proof` from the block k
@@ -148,17 +160,14 @@ impl Tip {
         self.stable_opening.as_ref().map_or(Ok(false), |opening| opening.check_suffix(proof))
     }
 
-    /// Checks the headers of `proof` against all blocks that are or will be opened.
-    pub(super) fn cross_check_proof(
-        &mut self,
-        consensus: &Consensus,
-        proof: &Proof,
-    ) -> Result<(), ProofError> {
-        if !self.is_proof_in_known_headers {
-            for header in proof.headers() {
+    /// Checks the proof headers so far against all blocks that are or will be opened. A tip
+    /// without openings is skipped. An error shows that the tip's commitments are inconsistent.
+    pub(super) fn cross_check_walk(&mut self, consensus: &Consensus) -> Result<(), ProofError> {
+        if !self.openings.is_empty() {
+            for header in &self.walk.headers()[self.cross_checked_count..] {
                 self.known_headers.insert_header(consensus, header.header, header.hash)?;
+                self.cross_checked_count += 1;
             }
-            self.is_proof_in_known_headers = true;
         }
         Ok(())
     }
@@ -173,8 +182,36 @@ impl Tip {
             let prefix_sizes = take_front(&mut self.queue.prefix_sizes, MAXIMUM_PREFIX_SIZES);
             let heights = take_front(&mut self.queue.heights, MAXIMUM_OPENED_BLOCKS);
             let work_points = take_front(&mut self.queue.work_points, MAXIMUM_OPENED_BLOCKS - heights.len());
-            self.openings.push(Some(OpeningRequest { prefix_sizes, heights, work_points }));
+            self.push_opening(OpeningRequest { prefix_sizes, heights, work_points });
         }
+    }
+
+    fn push_opening(&mut self, request: OpeningRequest) -> usize {
+        self.openings.push(Some(UnansweredOpening { request, attempt_count: 0, excerpt_count: 0 }));
+        self.openings.len() - 1
+    }
+
+    /// Returns the request at `index`, which is about to be sent.
+    pub(super) fn start_attempt(&mut self, index: usize) -> OpeningRequest {
+        let opening = self.openings[index].as_mut().expect("only unanswered openings are sent");
+        opening.attempt_count += 1;
+        opening.request.clone()
+    }
+
+    /// After each failed attempt at the request at `index`, adds a request for another
+    /// [`EXCERPT_BLOCK_COUNT`] of its blocks, and returns that request's index.
+    pub(super) fn add_excerpt(&mut self, index: usize) -> Option<usize> {
+        let UnansweredOpening { request, attempt_count, excerpt_count } = self.openings[index].as_mut()?;
+        let stride = request.count_blocks().div_ceil(EXCERPT_BLOCK_COUNT);
+        if stride <= 1 || *excerpt_count >= stride.min(*attempt_count) {
+            return None;
+        }
+        let mut excerpt = OpeningRequest { prefix_sizes: Vec::new(), ..request.clone() };
+        let mut selection = (0..).map(|position| position % stride == *excerpt_count);
+        excerpt.heights.retain(|_| selection.next() == Some(true));
+        excerpt.work_points.retain(|_| selection.next() == Some(true));
+        *excerpt_count += 1;
+        Some(self.push_opening(excerpt))
     }
 
     /// Returns the indexes of the unanswered requests.
@@ -184,7 +221,7 @@ impl Tip {
 
     /// Returns the request at `index` unless it has been answered.
     pub(super) fn get_opening_request(&self, index: usize) -> Option<&OpeningRequest> {
-        self.openings[index].as_ref()
+        self.openings[index].as_ref().map(|opening| &opening.request)
     }
 
     /// Verifies the answer to the request at `index`. A second answer is ignored.
@@ -194,7 +231,7 @@ impl Tip {
         index: usize,
         opening: Opening,
     ) -> Result<(), ProofError> {
-        let Some(request) = &self.openings[index] else { return Ok(()) };
+        let Some(request) = self.get_opening_request(index) else { return Ok(()) };
         let verified = opening.verify(consensus, &self.header, self.hash, request)?;
         for (header, hash) in &verified.blocks {
             self.known_headers.insert_header(consensus, *header, *hash)?;

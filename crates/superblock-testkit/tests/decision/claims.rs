@@ -5,7 +5,7 @@ use std::time::Duration;
 use superblock_client::decision::{PeerOutcome, UndecidedReason};
 use superblock_testkit::{
     adversary::{Action, Fault, Strategy},
-    simulator::{SimulatedPeer, build_branch, build_history},
+    simulator::{SimulatedPeer, SyncSetup, build_branch, build_history},
 };
 use superblock_wire::Request;
 
@@ -22,12 +22,12 @@ fn agreeing_peers_cost_one_proof() {
 
 #[test]
 fn chains_around_the_suffix_length_are_adopted() {
-    let base = build_history(30, 2);
+    let base = build_history(40, 2);
     let k = base.view().consensus().suffix_length();
     for height in [0, 1, k - 1, k, k + 1] {
         let chain = build_branch(&base, height, 0, 0);
         let peers = [list_peers(&build_branch(&base, height / 2, 0, 0), 4), list_peers(&chain, 4)].concat();
-        let record = superblock_testkit::simulator::SyncSetup::new(&chain, peers).run_sync();
+        let record = SyncSetup::new(&chain, peers).run_sync();
         assert_eq!(assert_adopts(&record, &chain).stable_tip.height, height.saturating_sub(k));
     }
 }

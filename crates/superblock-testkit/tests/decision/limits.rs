@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_client::decision::{HEADER_BUDGET, PeerOutcome, UndecidedReason};
+use superblock_client::decision::{HEADER_BUDGET, PeerOutcome, SyncOptions, UndecidedReason};
 use superblock_testkit::{
     adversary::{Fault, Strategy},
     simulator::{SimulatedPeer, SyncSetup},
@@ -59,11 +59,21 @@ fn the_client_reads_only_what_it_requested() {
 }
 
 #[test]
-fn an_audit_beyond_the_header_budget_is_refused() {
+fn audits_that_together_exceed_the_header_budget_are_refused() {
+    let forks = (0..7).map(|index| build_fork(150 << index, 110 << index));
+    let peers = forks.map(|fork| SimulatedPeer::from_prover(&fork)).chain(list_peers(&HONEST, 1));
+    let options = SyncOptions { security_bits: 128, close_race_ratio: 1.0, ..SyncOptions::default() };
+    let record = SyncSetup { options, ..set_up_new_client(peers.collect()) }.run_sync();
+    assert_eq!(get_reason(&record), &UndecidedReason::HeaderBudget);
+    assert!(record.outcome.header_count <= HEADER_BUDGET);
+}
+
+#[test]
+fn a_close_race_with_the_stored_chain_is_refused_once_its_audit_exceeds_the_budget() {
     let stored = build_fork(FORK_DEPTH, FORK_DEPTH / 2);
     let mut setup = set_up_returning_client(&stored, list_peers(&HONEST, 8));
     setup.stored.as_mut().unwrap().shown_work = HONEST.tip().work - 1;
     let record = setup.run_sync();
-    assert_eq!(get_reason(&record), &UndecidedReason::HeaderBudget);
+    assert!(matches!(get_reason(&record), UndecidedReason::CloseRace { .. }));
     assert!(record.outcome.header_count <= HEADER_BUDGET);
 }

@@ -1,8 +1,9 @@
 //! Peers that fail or time out.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use superblock_client::decision::{PeerOutcome, SyncOptions, UndecidedReason};
+use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::Action,
     simulator::{SimulatedPeer, SyncSetup},
@@ -11,7 +12,7 @@ use superblock_wire::Request;
 
 use crate::fixture::*;
 
-fn stop_after_claim(prover: &std::sync::Arc<superblock_proof::Prover>) -> SimulatedPeer {
+fn stop_after_claim(prover: &Arc<Prover>) -> SimulatedPeer {
     replace_responses(prover, |request| *request != Request::Claim, vec![Action::StaySilent])
 }
 
@@ -55,6 +56,16 @@ fn a_silent_peer_with_a_verified_proof_stays_a_rival() {
     let record = set_up_new_client([vec![peer], list_peers(&build_fork(3000, 900), 19)].concat()).run_sync();
     assert!(matches!(get_reason(&record), UndecidedReason::SilentHigherClaim { .. }));
     assert!(record.outcome.peers.iter().filter(|peer| peer.outcome != PeerOutcome::Silent).count() >= 8);
+}
+
+#[test]
+fn a_silent_peer_with_a_private_lead_forces_no_refusal() {
+    let is_ancestry = |request: &Request| matches!(request, Request::Ancestry { .. });
+    let miner = replace_responses(&build_fork(2, 4), is_ancestry, vec![Action::StaySilent]);
+    let peers = [list_peers(&HONEST, 1), vec![miner], list_peers(&HONEST, 18)].concat();
+    let record = set_up_returning_client(&build_fork(1000, 0), peers).run_sync();
+    assert_adopts(&record, &HONEST);
+    assert_eq!(record.outcome.peers[1].outcome, PeerOutcome::Silent);
 }
 
 #[test]

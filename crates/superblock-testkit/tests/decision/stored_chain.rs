@@ -10,7 +10,7 @@ use crate::fixture::*;
 
 #[test]
 fn an_update_takes_two_round_trips() {
-    for offline_blocks in [0, 1, 23, 24, 25, 60, 1000, 4320] {
+    for offline_blocks in [0, 1, 31, 32, 33, 70, 1000, 4320] {
         let record =
             set_up_returning_client(&build_fork(offline_blocks, 0), list_peers(&HONEST, 8)).run_sync();
         let relation = assert_adopts(&record, &HONEST).stored_tip_relation;
