@@ -66,6 +66,8 @@ impl<'de> Deserialize<'de> for PublicKey {
 pub struct KeyPair {
     private_key: [u8; 32],
     public_key: PublicKey,
+    #[cfg(feature = "aws-lc")]
+    pub(crate) imported_key: std::sync::Arc<crate::transport::aws_lc::ImportedKey>,
 }
 
 impl KeyPair {
@@ -81,7 +83,12 @@ impl KeyPair {
         let mut exchange = DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("X25519 is compiled in");
         exchange.set(&private_key);
         let public_key = PublicKey(exchange.pubkey().try_into().expect("an X25519 key has 32 bytes"));
-        Self { private_key, public_key }
+        Self {
+            private_key,
+            public_key,
+            #[cfg(feature = "aws-lc")]
+            imported_key: crate::transport::aws_lc::ImportedKey::import(private_key),
+        }
     }
 
     /// Returns the public key.

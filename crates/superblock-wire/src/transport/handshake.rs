@@ -22,7 +22,14 @@ enum Role<'a> {
 
 fn start_handshake(genesis_hash: &Hash, role: Role<'_>) -> Result<HandshakeState, snow::Error> {
     let prologue = [b"superblock".as_slice(), &[PROTOCOL_VERSION], &genesis_hash.0].concat();
-    let builder = Builder::new(NOISE_PROTOCOL.parse()?).prologue(&prologue)?;
+    #[cfg(feature = "aws-lc")]
+    let resolver = super::aws_lc::Resolver::new(match role {
+        Role::Client { .. } => None,
+        Role::Server { key_pair } => Some(key_pair),
+    });
+    #[cfg(not(feature = "aws-lc"))]
+    let resolver = snow::resolvers::DefaultResolver;
+    let builder = Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(resolver)).prologue(&prologue)?;
     match role {
         Role::Client { server_key } => builder.remote_public_key(&server_key.0)?.build_initiator(),
         Role::Server { key_pair } => builder.local_private_key(key_pair.private_key())?.build_responder(),

@@ -10,6 +10,8 @@
 //!
 //! The first request can be replayed, so it must have no side effect. No response can be replayed.
 
+#[cfg(feature = "aws-lc")]
+pub(crate) mod aws_lc;
 mod connection;
 mod frame;
 mod handshake;

@@ -8,7 +8,7 @@ use superblock_wire::{
     KeyPair, PublicKey,
     transport::{
         ByteCounter, Connection, HANDSHAKE_OVERHEAD, MAXIMUM_MESSAGE_LENGTH, MESSAGE_OVERHEAD,
-        TransportError, accept, connect,
+        PROTOCOL_VERSION, TransportError, accept, connect,
     },
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
@@ -142,4 +142,42 @@ async fn altered_reordered_and_short_frames_are_rejected() {
         server.writer.write_frames(&frames).await.unwrap();
         assert!(matches!(client.reader.read_message(100).await, Err(TransportError::Authentication)));
     }
+}
+
+/// A wallet and a node use different cryptographic libraries. This peer is `snow` with its defaults.
+#[tokio::test]
+async fn an_independent_noise_client_is_served() {
+    let prologue = [b"superblock".as_slice(), &[PROTOCOL_VERSION], &GENESIS_HASH.0].concat();
+    let (server_key, protocol) =
+        (create_server_key().public_key(), "Noise_NK_25519_ChaChaPoly_SHA256".parse().unwrap());
+    let builder = snow::Builder::new(protocol).prologue(&prologue).unwrap();
+    let mut handshake = builder.remote_public_key(&server_key.0).unwrap().build_initiator().unwrap();
+    let ((mut stream, server_stream), mut buffer) = (duplex(BUFFER_SIZE), [0; 200]);
+    let length = handshake.write_message(b"request", &mut buffer).unwrap();
+    write_frame(&mut stream, &buffer[..length]).await;
+    let (mut server, request) = run_server(server_stream).await.unwrap();
+    assert_eq!(request, b"request");
+    let length = handshake.read_message(&read_frame(&mut stream).await, &mut buffer).unwrap();
+    assert_eq!(&buffer[..length], b"first");
+
+    let mut session = handshake.into_transport_mode().unwrap();
+    for message in [b"".as_slice(), b"second", &[7; 150]] {
+        let length = session.write_message(message, &mut buffer).unwrap();
+        write_frame(&mut stream, &buffer[..length]).await;
+        assert_eq!(server.reader.read_message(message.len()).await.unwrap(), message);
+        server.writer.write_message(message).await.unwrap();
+        let length = session.read_message(&read_frame(&mut stream).await, &mut buffer).unwrap();
+        assert_eq!(&buffer[..length], message);
+    }
+}
+
+async fn write_frame(stream: &mut DuplexStream, body: &[u8]) {
+    stream.write_u16(body.len() as u16).await.unwrap();
+    stream.write_all(body).await.unwrap();
+}
+
+async fn read_frame(stream: &mut DuplexStream) -> Vec<u8> {
+    let mut body = vec![0; stream.read_u16().await.unwrap().into()];
+    stream.read_exact(&mut body).await.unwrap();
+    body
 }
