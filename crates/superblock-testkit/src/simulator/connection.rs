@@ -55,7 +55,10 @@ pub(super) struct Connection {
     jitter: Duration,
     loss_probability: f64,
     frames: VecDeque<Frame>,
-    /// The time at which the output of the last step reaches the client's link.
+    /// The earliest time of the first response.
+    handshake_time: Duration,
+    /// The time at which the output of the current step reaches the client's link. It restarts with
+    /// each request, so the delays of pipelined requests overlap.
     script_time: Duration,
     /// The time at which an outage's reset reaches the client.
     reset_time: Option<Duration>,
@@ -88,7 +91,8 @@ impl Connection {
             jitter: peer.jitter,
             loss_probability,
             frames: VecDeque::new(),
-            script_time: context.now + one_way_delay + peer.first_response_delay,
+            handshake_time: context.now + one_way_delay + peer.first_response_delay,
+            script_time: Duration::ZERO,
             reset_time,
             read_time: start_time,
             frame_overhead: HANDSHAKE_OVERHEAD,
@@ -103,12 +107,7 @@ impl Connection {
     /// Queues the answer to a request that the client sends at `now`.
     pub fn send_request(&mut self, now: Duration, request: &Request, random: &mut impl Rng) {
         let delay = self.jitter.mul_f64(random.random()) + self.draw_loss_delay(random);
-        self.script_time = self.script_time.max(now + self.round_trip);
-        // Pipelined requests are delayed concurrently, but a first request follows the connect.
-        self.script_time = match self.frame_overhead {
-            HANDSHAKE_OVERHEAD => self.script_time + delay,
-            _ => self.script_time.max(now + self.round_trip + delay),
-        };
+        self.script_time = self.handshake_time.max(now + self.round_trip) + delay;
         for action in (self.responder)(request) {
             if !self.has_ended {
                 self.has_ended = action.is_final();

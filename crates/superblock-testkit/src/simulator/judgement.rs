@@ -4,7 +4,7 @@ use serde::Serialize;
 use superblock_chain::{Hash, Work};
 use superblock_client::decision::PeerOutcome;
 
-use super::{ChainFacts, PeerRole, SyncRecord, Trial, TrialSync, chains::READABLE, trial::MeasuredAdversary};
+use super::{ChainFacts, PeerRole, SyncRecord, Trial, TrialSync, chains::READABLE};
 
 /// A fork with more than this share of the honest real work after the fork point justifies a
 /// refusal. It is below `close_race_ratio`, because the client locates fork points approximately
@@ -22,8 +22,8 @@ pub enum Judgement {
     HeavierFork,
     /// The client adopted less real work than a dependable peer's or its stored chain's.
     WrongTip,
-    /// The client refused while a fork was in a real close race with the honest chain, or a fork
-    /// or the stored chain was really heavier.
+    /// The client refused while a hostile or the stored chain was really heavier than the honest
+    /// chain, or really in a close race with it.
     ContestedRefusal,
     /// The client refused with no honest replacement in its address book.
     EclipsedRefusal,
@@ -54,29 +54,34 @@ impl Trial {
         works.max().unwrap_or(Work::MAX)
     }
 
-    fn is_contested(&self, hostile: &MeasuredAdversary, honest_work: Work) -> bool {
-        let ChainFacts { tip, real_work, fork_height } = hostile.facts[0];
+    /// Returns whether `chain` is really heavier than `honest_work`, or in a deep and close race with it.
+    fn is_contested(&self, chain: &ChainFacts, honest_work: Work) -> bool {
+        let ChainFacts { tip, real_work, fork_height, fork_work } = *chain;
         let depth = tip.height.max(self.honest.facts.tip.height + 1) - fork_height;
-        let ratio =
-            (real_work - hostile.fork_work) as f64 / honest_work.saturating_sub(hostile.fork_work) as f64;
         let is_deep = depth > self.honest.prover.view().consensus().suffix_length();
-        tip.height > fork_height && ratio > if is_deep { CONTESTED_RATIO } else { 1.0 }
+        let close_work = CONTESTED_RATIO * honest_work.saturating_sub(fork_work) as f64;
+        real_work > honest_work || (is_deep && (real_work - fork_work) as f64 > close_work)
     }
 
     /// Classifies `record`, the result of `sync`.
     pub fn judge_sync(&self, sync: &TrialSync, record: &SyncRecord) -> Judgement {
         let promised_work = self.compute_promised_work(sync, record);
         let Ok(adopted) = &record.outcome.result else {
-            let is_contested = |role: &PeerRole| matches!(role, PeerRole::Hostile(index) if self.is_contested(&self.adversaries[*index], promised_work));
-            return if sync.stored_work > promised_work || sync.roles.iter().any(is_contested) {
-                Judgement::ContestedRefusal
-            } else if sync.is_eclipsed {
+            let hostile_chains = sync.roles.iter().filter_map(|role| match role {
+                PeerRole::Hostile(index) => Some(&self.adversaries[*index].facts[0]),
+                _ => None,
+            });
+            return if sync.is_eclipsed {
                 Judgement::EclipsedRefusal
+            } else if hostile_chains.chain(&sync.stored).any(|chain| self.is_contested(chain, promised_work))
+            {
+                Judgement::ContestedRefusal
             } else {
                 Judgement::NeedlessRefusal
             };
         };
-        let is_sufficient = |facts: &ChainFacts| facts.real_work >= promised_work.max(sync.stored_work);
+        let required_work = promised_work.max(sync.stored.map_or(0, |stored| stored.real_work));
+        let is_sufficient = |facts: &ChainFacts| facts.real_work >= required_work;
         match (self.find_honest_facts(adopted.tip.hash), self.find_hostile_facts(adopted.tip.hash)) {
             (Some(facts), _) if is_sufficient(facts) => Judgement::HonestTip,
             (None, Some(facts)) if is_sufficient(facts) => Judgement::HeavierFork,

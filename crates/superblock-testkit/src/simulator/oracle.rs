@@ -14,6 +14,8 @@ pub struct ChainFacts {
     pub real_work: Work,
     /// The height up to which the chain equals the oracle's base chain.
     pub fork_height: u64,
+    /// The real work up to `fork_height`.
+    pub fork_work: Work,
 }
 
 /// Measures the chains that fork from one base chain.
@@ -47,21 +49,18 @@ impl<'a> Oracle<'a> {
         Self { base, base_work }
     }
 
-    /// Returns the real work of the base chain up to `height`.
-    pub fn get_base_work(&self, height: u64) -> Work {
-        self.base_work[height as usize]
-    }
-
     /// Replays `chain` from its first block that differs from the base chain.
     pub fn measure_chain(&self, chain: &dyn ChainView) -> ChainFacts {
         let read_hash = |view: &dyn ChainView, height| view.read_record(height).expect(READABLE).hash;
         let common_heights = (1..=chain.tip_height().min(self.base.tip_height()))
             .take_while(|height| read_hash(chain, *height) == read_hash(self.base, *height));
         let fork_height = common_heights.last().unwrap_or(0);
+        let fork_work = self.base_work[fork_height as usize];
         ChainFacts {
             tip: chain.read_tip().expect(READABLE).to_reference(),
-            real_work: self.get_base_work(fork_height) + replay_blocks(chain, fork_height).sum::<Work>(),
+            real_work: fork_work + replay_blocks(chain, fork_height).sum::<Work>(),
             fork_height,
+            fork_work,
         }
     }
 }

@@ -38,8 +38,6 @@ pub struct MeasuredAdversary {
     pub adversary: Arc<Adversary>,
     /// One entry per tip; the first is the main one.
     pub facts: Vec<ChainFacts>,
-    /// The real work up to the fork point of the main tip.
-    pub fork_work: Work,
 }
 
 /// The chains of one trial. No two trials share a block.
@@ -77,8 +75,8 @@ pub struct TrialSync {
     pub setup: SyncSetup,
     /// One role per candidate.
     pub roles: Vec<PeerRole>,
-    /// The real work of the stored chain; 0 for a new client.
-    pub stored_work: Work,
+    /// The stored chain of a returning client.
+    pub stored: Option<ChainFacts>,
     /// Whether the address book has no honest node beyond the first eight candidates.
     pub is_eclipsed: bool,
 }
@@ -150,7 +148,7 @@ impl Trial {
                 Adversary::build(options, prover.view().clone()).expect("the drawn options are in range");
             let facts: Vec<ChainFacts> =
                 adversary.provers().map(|prover| oracle.measure_chain(&**prover.view())).collect();
-            MeasuredAdversary { fork_work: oracle.get_base_work(facts[0].fork_height), facts, adversary }
+            MeasuredAdversary { facts, adversary }
         });
         let adversaries: Vec<MeasuredAdversary> = adversaries.collect();
 
@@ -248,11 +246,6 @@ impl Trial {
             seed: random.random(),
             ..SyncSetup::new(&self.honest.prover, peers)
         };
-        TrialSync {
-            setup,
-            roles,
-            stored_work: stored.map_or(0, |stored| stored.facts.real_work),
-            is_eclipsed,
-        }
+        TrialSync { setup, roles, stored: stored.map(|stored| stored.facts), is_eclipsed }
     }
 }

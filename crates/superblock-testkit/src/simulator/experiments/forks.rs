@@ -273,7 +273,7 @@ pub fn describe_sync(
             options.hash_share,
             adversary.variant()
         )?;
-        writeln!(text, "  {:?}, fork_work: {}", hostile.facts[0], hostile.fork_work)?;
+        writeln!(text, "  {:?}", hostile.facts[0])?;
     }
     for report in &record.outcome.peers {
         let (peer, traffic) = (&setup.peers[report.peer], &record.peers[report.peer]);
