@@ -6,9 +6,13 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    thread,
+    time::{Duration, Instant},
 };
 
 use signal_hook::consts::{SIGINT, SIGTERM};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// A flag that long operations poll, so that they can clean up. The default is never set.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +31,16 @@ impl Interrupt {
             signal_hook::flag::register(signal, interrupt.0.clone())?;
         }
         Ok(interrupt)
+    }
+
+    /// Sleeps for `duration`, or fails soon after the flag is set.
+    pub fn sleep(&self, duration: Duration) -> Result<(), Interrupted> {
+        let start = Instant::now();
+        while let Some(remaining) = duration.checked_sub(start.elapsed()) {
+            self.check()?;
+            thread::sleep(remaining.min(POLL_INTERVAL));
+        }
+        Ok(())
     }
 
     /// Fails once the flag is set.

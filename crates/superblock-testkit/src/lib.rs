@@ -1,8 +1,12 @@
 //! History generator, hostile nodes, devnet, simulator, load and history checker.
 
 pub mod adversary;
+pub mod branch;
+pub mod checker;
 pub mod devnet;
 pub mod generator;
 pub mod interrupt;
 pub mod link;
+pub mod load;
+pub mod recording;
 pub mod simulator;

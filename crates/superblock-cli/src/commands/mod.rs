@@ -4,12 +4,14 @@
 //! example form its `--help`, and `fn run(Arguments, Output) -> anyhow::Result<ExitStatus>`.
 //! Duration flags use `value_parser = humantime::parse_duration`.
 
+mod check;
 mod confirm;
 mod demo;
 mod devnet;
 mod generate;
 mod hostile_node;
 mod key;
+mod load;
 mod network_file;
 mod node;
 mod simulate;
@@ -33,6 +35,8 @@ pub enum Command {
     Node(node::Arguments),
     Verify(verify::Arguments),
     VerifyStore(verify_store::Arguments),
+    Load(load::Arguments),
+    Check(check::Arguments),
 }
 
 impl Command {
@@ -50,6 +54,8 @@ impl Command {
             Self::Node(arguments) => node::run(arguments, output),
             Self::Verify(arguments) => verify::run(arguments, output),
             Self::VerifyStore(arguments) => verify_store::run(arguments, output),
+            Self::Load(arguments) => load::run(arguments, output),
+            Self::Check(arguments) => check::run(arguments, output),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The result of one sync.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockReference, Level, Work};
 use superblock_proof::{Proof, Score};
 
@@ -101,7 +101,7 @@ impl UndecidedReason {
 }
 
 /// How one peer's part in a sync ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PeerOutcome {
     /// It claimed the adopted tip.

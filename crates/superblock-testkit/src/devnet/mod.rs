@@ -37,7 +37,8 @@ use crate::{
 /// The name of the file that lists a running devnet's nodes.
 pub const MANIFEST_FILE_NAME: &str = "devnet.json";
 const LOCK_FILE_NAME: &str = "devnet.lock";
-const HISTORY_DIRECTORY_NAME: &str = "history";
+/// The name of the directory with the generated history.
+pub const HISTORY_DIRECTORY_NAME: &str = "history";
 /// The most nodes in one devnet.
 pub const MAXIMUM_NODE_COUNT: usize = 2000;
 /// Covers a hostile node's mining and an honest node's catch-up on a loaded machine.

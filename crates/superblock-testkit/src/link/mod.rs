@@ -15,8 +15,10 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::Deserialize;
 pub use stream::ShapedStream;
-use superblock_wire::PeerAddress;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep},
+};
 
 /// The TCP payload of an Ethernet frame.
 const PACKET_BYTES: usize = 1448;
@@ -68,17 +70,17 @@ impl Link {
         Self { profile, state: Arc::new(Mutex::new(state)) }
     }
 
-    /// Connects to `peer`, whose round trip is `extra_delay` longer than the link's.
-    ///
-    /// The socket closes with a reset, so that no local port stays in `TIME_WAIT`.
-    pub async fn connect(&self, peer: &PeerAddress, extra_delay: Duration) -> io::Result<ShapedStream> {
+    /// Runs `dial` to a peer whose round trip is `extra_delay` longer than the link's.
+    pub async fn connect(
+        &self,
+        dial: impl Future<Output = io::Result<TcpStream>>,
+        extra_delay: Duration,
+    ) -> io::Result<ShapedStream> {
         let delay = self.draw_delay(2, INITIAL_RETRANSMISSION_TIMEOUT) + extra_delay;
         if !delay.is_zero() {
             sleep(delay).await;
         }
-        let stream = peer.connect_tcp().await?;
-        socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-        Ok(ShapedStream::new(stream, self.clone(), extra_delay))
+        Ok(ShapedStream::new(dial.await?, self.clone(), extra_delay))
     }
 
     /// Returns a round trip with its jitter and the retransmissions of `packet_count` packets.

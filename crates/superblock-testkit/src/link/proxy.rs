@@ -69,7 +69,7 @@ async fn forward_connection(
     extra_delay: Duration,
 ) -> io::Result<(u64, u64)> {
     stream.set_nodelay(true)?;
-    copy_bidirectional(&mut stream, &mut link.connect(&target, extra_delay).await?).await
+    copy_bidirectional(&mut stream, &mut link.connect(target.connect_tcp(), extra_delay).await?).await
 }
 
 async fn poll_while_unblocked(future: impl Future, mut is_blocked: watch::Receiver<bool>) {

@@ -1,0 +1,170 @@
+//! `superblock load`.
+
+use std::{
+    num::NonZeroU64,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context;
+use humantime::parse_duration;
+use superblock_chain::ChainView;
+use superblock_store::StoreView;
+use superblock_testkit::{
+    checker::{Evidence, check_history},
+    devnet::HISTORY_DIRECTORY_NAME,
+    interrupt::Interrupt,
+    link::LinkProfile,
+    load::{
+        ClientGroup, Load, LoadOptions, LoadPeer, MetricsSampler, check_duration, check_range, fetch_metrics,
+    },
+    recording::Recorder,
+};
+use superblock_wire::{NetworkFile, PeerAddress};
+
+use super::check::print_report;
+use crate::output::{ExitStatus, Output};
+
+/// Run an open-loop load of real clients against a running network, and report it.
+///
+/// Clients arrive as a Poisson process and verify every answer. Latency counts from the scheduled
+/// start. Use it only on nodes that you operate.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  \
+    superblock load --network net/network.toml --rate 500 --duration 30s --round-trip 100ms --history load.jsonl")]
+pub struct Arguments {
+    /// The network file.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Syncs per second.
+    #[arg(long)]
+    rate: f64,
+    /// How long clients arrive. The command then waits for those that are still running.
+    #[arg(long, value_parser = parse_duration)]
+    duration: Duration,
+    /// Keep the history for `superblock check`.
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// A node, as key@host:port. Replaces the network file's address book.
+    #[arg(long = "peer", value_name = "PEER")]
+    peers: Vec<PeerAddress>,
+    /// The base URL of a node's HTTP API, from which the report takes CPU time and memory. Repeatable.
+    #[arg(long = "metrics", value_name = "URL")]
+    metrics_urls: Vec<String>,
+    /// A generated history or data directory of the network, from which returning phones get their
+    /// stored chains [default: the one beside the network file; without one, tips adopted in this run].
+    #[arg(long, value_name = "DIRECTORY")]
+    chain: Option<PathBuf>,
+    /// The name of these clients in the report.
+    #[arg(long, value_name = "NAME", default_value_t = ClientGroup::default().name)]
+    group: String,
+    /// The n-th node of the address book is drawn with weight n^-EXPONENT; 0 is uniform.
+    #[arg(long, value_name = "EXPONENT", default_value_t = 1.0)]
+    zipf_exponent: f64,
+    /// The fraction of new phones.
+    #[arg(long, value_name = "FRACTION", default_value_t = ClientGroup::default().fresh_share)]
+    fresh_share: f64,
+    /// The shortest time offline. The times are log-uniform.
+    #[arg(long, value_name = "DURATION", default_value_t = ClientGroup::default().minimum_offline.into())]
+    minimum_offline: humantime::Duration,
+    /// The longest time offline.
+    #[arg(long, value_name = "DURATION", default_value_t = ClientGroup::default().maximum_offline.into())]
+    maximum_offline: humantime::Duration,
+    /// The fraction of stored tips that are on an abandoned branch of up to 6 blocks.
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    abandoned_share: f64,
+    /// The emulated round trip of each client's link, added to the real one.
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    round_trip: Duration,
+    /// The upper bound of a random addition to each round trip.
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    jitter: Duration,
+    /// The emulated download rate of each client's link.
+    #[arg(long, value_name = "RATE")]
+    kilobits_per_second: Option<NonZeroU64>,
+    /// The emulated probability that a packet is retransmitted.
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    loss: f64,
+    /// The limit on one attempt.
+    #[arg(long, value_name = "DURATION", default_value_t = ClientGroup::default().timeout.into())]
+    timeout: humantime::Duration,
+    /// The attempts that follow an undecided one.
+    #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
+    retry_count: u32,
+    /// Determines arrivals, peers and stored tips. Give each machine its own [default: random].
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+impl Arguments {
+    fn build_group(&self) -> ClientGroup {
+        let Self { rate, fresh_share, abandoned_share, retry_count, .. } = *self;
+        let Self { round_trip, jitter, kilobits_per_second, loss, .. } = *self;
+        ClientGroup {
+            name: self.group.clone(),
+            rate,
+            fresh_share,
+            minimum_offline: self.minimum_offline.into(),
+            maximum_offline: self.maximum_offline.into(),
+            abandoned_share,
+            timeout: self.timeout.into(),
+            retry_count,
+            link: LinkProfile { round_trip, jitter, kilobits_per_second, loss, ..LinkProfile::default() },
+            ..ClientGroup::default()
+        }
+    }
+
+    fn open_chain(&self, network: &NetworkFile) -> anyhow::Result<Option<Arc<dyn ChainView>>> {
+        let open_view = |directory: &Path| -> anyhow::Result<Arc<dyn ChainView>> {
+            let view = StoreView::open(directory)?;
+            view.check_network(directory, &network.consensus)?;
+            Ok(view)
+        };
+        if let Some(directory) = &self.chain {
+            return open_view(directory).map(Some);
+        }
+        // `devnet` and `generate` write the network file in these positions.
+        let directories = [HISTORY_DIRECTORY_NAME, "."].map(|name| self.network.with_file_name(name));
+        let chain = directories.iter().find_map(|directory| open_view(directory).ok());
+        if chain.is_none() {
+            tracing::warn!("without --chain, returning phones hold only tips that were adopted in this run");
+        }
+        Ok(chain)
+    }
+}
+
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
+    let network = NetworkFile::load(&arguments.network)?;
+    let addresses = if arguments.peers.is_empty() { &network.peers } else { &arguments.peers };
+    let group = arguments.build_group();
+    group.check_settings(addresses.len())?;
+    check_range("--zipf-exponent", arguments.zipf_exponent, 0.0..=10.0)?;
+    check_duration("--duration", arguments.duration)?;
+    for url in &arguments.metrics_urls {
+        fetch_metrics(url).with_context(|| format!("cannot read the metrics of {url}"))?;
+    }
+    let peers = addresses.iter().cloned().zip(0..);
+    let options = LoadOptions {
+        peers: peers.map(|(address, rank)| LoadPeer::new(address, rank, arguments.zipf_exponent)).collect(),
+        groups: vec![group],
+        chain: arguments.open_chain(&network)?,
+        seed: arguments.seed.unwrap_or_else(rand::random),
+        network,
+    };
+
+    let (interrupt, runtime) = (Interrupt::register_signals()?, tokio::runtime::Runtime::new()?);
+    let temporary_directory = tempfile::tempdir()?;
+    let history_path = arguments.history.unwrap_or_else(|| temporary_directory.path().join("history.jsonl"));
+    let recorder = Recorder::create(&history_path)?;
+    let sampler = MetricsSampler::start(arguments.metrics_urls, recorder.clone());
+    let load = Load::start(options, &recorder, runtime.handle())?;
+    if interrupt.sleep(arguments.duration).is_err() {
+        tracing::warn!("interrupted; waiting for the clients that are running");
+    }
+    load.finish(&Interrupt::default())?;
+    drop(sampler);
+    recorder.flush()?;
+    let paths = [history_path];
+    print_report(&check_history(Evidence::read_files(&paths)?, &paths, Duration::ZERO)?, output)
+}

@@ -1,0 +1,111 @@
+//! Every record of a run other than its syncs, merged from any number of files.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    path::Path,
+};
+
+use anyhow::ensure;
+use superblock_chain::{ChainView, Hash};
+use superblock_store::StoreView;
+use superblock_wire::PublicKey;
+
+use crate::recording::*;
+
+/// The merged records, other than syncs.
+#[derive(Default)]
+pub struct Evidence {
+    pub(super) loads: HashMap<RecordId, LoadRecord>,
+    pub(super) replies: HashMap<RecordId, ReplyRecord>,
+    pub(super) proofs: HashMap<RecordId, ProofRecord>,
+    pub(super) nodes: BTreeMap<PublicKey, Vec<NodeRecord>>,
+    pub(super) blocks: Vec<BlockRecord>,
+    pub(super) reference_chain: HashMap<u64, Hash>,
+    pub(super) faults: Vec<FaultRecord>,
+    pub(super) disks: Vec<DiskRecord>,
+    pub(super) metrics: Vec<MetricsRecord>,
+    pub(super) phases: Vec<PhaseRecord>,
+}
+
+impl Evidence {
+    /// Reads histories and node logs.
+    pub fn read_files(paths: &[impl AsRef<Path>]) -> anyhow::Result<Self> {
+        let mut evidence = Self::default();
+        for path in paths {
+            read_records(path.as_ref(), SyncRecords::Skip, |record| evidence.add_record(record))?;
+        }
+        Ok(evidence)
+    }
+
+    /// Adds `record`, unless it is a sync. Fails if it belongs to another run than the earlier ones.
+    pub fn add_record(&mut self, record: Record) -> anyhow::Result<()> {
+        match record {
+            Record::Sync(_) => {}
+            Record::Load(load) => {
+                let expected_hash = self.loads.values().next().unwrap_or(&load).genesis_hash;
+                let hash = load.genesis_hash;
+                ensure!(
+                    hash == expected_hash,
+                    "genesis_hash is {hash}, but an earlier load has {expected_hash}"
+                );
+                ensure!(!self.loads.contains_key(&load.id), "load {} was read twice", load.id);
+                self.loads.insert(load.id, load);
+            }
+            Record::Chain(chain) => {
+                for (height, hash) in chain.headers {
+                    let earlier_hash = *self.reference_chain.entry(height).or_insert(hash);
+                    ensure!(earlier_hash == hash, "two reference chains differ at height {height}");
+                }
+            }
+            Record::Reply(reply) => drop(self.replies.insert(reply.id, reply)),
+            Record::Proof(proof) => drop(self.proofs.insert(proof.id, proof)),
+            Record::Node(record) => self.nodes.entry(record.node).or_default().push(record),
+            Record::Block(block) => self.blocks.push(block),
+            Record::Fault(fault) => self.faults.push(fault),
+            Record::Disk(disk) => self.disks.push(disk),
+            Record::Metrics(metrics) => self.metrics.push(metrics),
+            Record::Phase(phase) => self.phases.push(phase),
+        }
+        Ok(())
+    }
+
+    /// Returns the keys of the nodes whose events were read. Only these count as honest.
+    pub fn list_nodes(&self) -> Vec<PublicKey> {
+        self.nodes.keys().copied().collect()
+    }
+
+    /// Returns the blocks of `view` at every height that the records name.
+    pub fn build_chain_record(&self, view: &StoreView) -> anyhow::Result<Record> {
+        let hash = view.consensus().genesis().hash;
+        for LoadRecord { genesis_hash, .. } in self.loads.values() {
+            ensure!(
+                hash == *genesis_hash,
+                "the chain's genesis hash is {hash}, but the history's is {genesis_hash}"
+            );
+        }
+        let reply_headers = self.replies.values().flat_map(|reply| &reply.headers);
+        let headers = reply_headers.chain(self.proofs.values().flat_map(|proof| &proof.headers));
+        let heights: BTreeSet<u64> = headers
+            .map(|(height, _)| *height)
+            .chain(self.replies.values().map(|reply| reply.tip.height))
+            .chain(self.blocks.iter().map(|record| record.block.height.saturating_sub(1)))
+            .filter(|height| *height <= view.tip_height())
+            .collect();
+        let headers = heights.into_iter().map(|height| Ok((height, view.read_record(height)?.hash)));
+        Ok(Record::Chain(ChainRecord { headers: headers.collect::<anyhow::Result<_>>()? }))
+    }
+}
+
+/// Revalidates the whole chain in the data `directory` of `node`, which may be running.
+pub fn inspect_disk(node: PublicKey, directory: &Path) -> Record {
+    let time_us = get_unix_micros();
+    let (tip, defects) = match StoreView::open(directory) {
+        Ok(view) => {
+            let defects = view.verify_chain(|_| {}).defects.into_iter();
+            let defects = defects.map(|defect| format!("{}: {}", defect.file_name, defect.cause));
+            (view.read_tip().ok().map(|tip| tip.to_reference()), defects.collect())
+        }
+        Err(error) => (None, vec![error.to_string()]),
+    };
+    Record::Disk(DiskRecord { time_us, node, tip, defects })
+}

@@ -1,0 +1,233 @@
+//! Checks each sync against the replies that it received and the nodes' own records.
+//!
+//! Nothing here uses the client's comparison: tips are judged by the recorded block tree.
+
+use std::collections::HashMap;
+
+use anyhow::Context;
+use superblock_chain::{BlockReference, Hash};
+use superblock_client::decision::PeerOutcome;
+
+use super::{
+    Evidence,
+    block_tree::{BlockTree, ChainCheck},
+    nodes::NodeActivity,
+    promise::{Promise, PromiseResults, describe_block},
+};
+use crate::recording::{LoadRecord, PeerRecord, RecordId, ReplyRecord, SyncRecord, SyncResult};
+
+/// The header count that no sync and no proof may reach.
+const HEADER_LIMIT: u64 = 1000;
+
+/// What the checks of one sync found besides violations.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SyncFindings {
+    /// The sync adopted a tip that no honest node ever had.
+    pub is_hostile_tip: bool,
+    /// The sync adopted a valid, heavier chain more than k blocks from a ready honest peer's tip.
+    pub has_outmined_peer: bool,
+    /// A node changed to another branch during the sync.
+    pub overlaps_reorg: bool,
+    pub silent_honest_peer_count: u64,
+    pub proof_header_count: u64,
+}
+
+pub(super) struct SyncChecker<'a> {
+    pub evidence: &'a Evidence,
+    pub activity: &'a NodeActivity,
+    pub tree: BlockTree,
+    pub results: PromiseResults,
+    pub clock_tolerance_us: u64,
+    /// By the id of a reply or a proof.
+    pub chain_checks: HashMap<RecordId, ChainCheck>,
+    /// The first proof that was adopted for each tip.
+    pub proofs_by_tip: HashMap<Hash, RecordId>,
+}
+
+fn describe_sync(sync: &SyncRecord) -> String {
+    format!("the sync of group {:?} at {} µs", sync.group, sync.start_us)
+}
+
+impl<'a> SyncChecker<'a> {
+    /// Fails only if `sync` names a record that is missing.
+    pub(super) fn check_sync(&mut self, sync: &SyncRecord) -> anyhow::Result<SyncFindings> {
+        let load =
+            self.evidence.loads.get(&sync.load).with_context(|| format!("load {} is missing", sync.load))?;
+        let reorgs = &self.activity.reorgs;
+        let next_reorg = reorgs.get(reorgs.partition_point(|reorg| reorg.time_us < sync.start_us));
+        let overlaps_reorg = next_reorg.is_some_and(|reorg| reorg.time_us <= sync.end_us);
+        let mut findings = SyncFindings { overlaps_reorg, ..SyncFindings::default() };
+        self.results.record_check(Promise::ProofSize, sync.header_count < HEADER_LIMIT, || {
+            format!("{} downloaded {} headers", describe_sync(sync), sync.header_count)
+        });
+        let mut ready_tips = Vec::with_capacity(sync.peers.len());
+        for peer in &sync.peers {
+            let last_reply = self.check_peer(sync, load, peer, &mut findings)?;
+            ready_tips.extend(last_reply.filter(|reply| reply.is_ready).map(|reply| reply.tip));
+        }
+        if let SyncResult::Verified { tip, stable_tip, proof, .. } = &sync.result {
+            findings.is_hostile_tip = !self.evidence.nodes.is_empty() && !self.activity.is_honest_tip(tip);
+            findings.proof_header_count = self.check_proof(sync, load, [tip, stable_tip], *proof)?;
+            self.results.record_check(Promise::VerifiedProof, ready_tips.contains(tip), || {
+                format!(
+                    "{} adopted {}, which no ready peer claimed",
+                    describe_sync(sync),
+                    describe_block(tip)
+                )
+            });
+            if let Some(stored_tip) = &sync.stored_tip {
+                self.check_work(sync, tip, stored_tip, "its stored tip");
+            }
+        }
+        Ok(findings)
+    }
+
+    /// Returns the peer's last reply.
+    fn check_peer(
+        &mut self,
+        sync: &SyncRecord,
+        load: &LoadRecord,
+        peer: &PeerRecord,
+        findings: &mut SyncFindings,
+    ) -> anyhow::Result<Option<&'a ReplyRecord>> {
+        let address =
+            load.peers.get(peer.peer).with_context(|| format!("the load has no peer {}", peer.peer))?;
+        let is_honest = self.evidence.nodes.contains_key(&address.key);
+        let mut last_reply = None;
+        for id in &peer.replies {
+            let reply = self.evidence.replies.get(id).with_context(|| format!("reply {id} is missing"))?;
+            if is_honest {
+                self.check_honest_reply(sync, &address.key, reply);
+            }
+            last_reply = Some(reply);
+        }
+        let (is_silent, is_blamed) =
+            (peer.outcome == PeerOutcome::Silent, peer.outcome == PeerOutcome::WrongReply);
+        if is_honest {
+            findings.silent_honest_peer_count += u64::from(is_silent);
+            self.results.record_check(Promise::HonestPeerNotBlamed, !is_blamed, || {
+                format!(
+                    "{} blamed {address}: {}",
+                    describe_sync(sync),
+                    peer.cause.as_deref().unwrap_or("no cause")
+                )
+            });
+        }
+        if let (SyncResult::Verified { tip, stable_tip, .. }, Some(reply)) = (&sync.result, last_reply)
+            && !is_silent
+            && (is_honest || !is_blamed)
+        {
+            self.check_work(sync, tip, &reply.tip, "a peer's tip");
+            if is_honest && reply.is_ready {
+                findings.has_outmined_peer |=
+                    self.check_distance(sync, load.k, [tip, stable_tip], &reply.tip);
+            }
+        }
+        Ok(last_reply)
+    }
+
+    fn check_honest_reply(
+        &mut self,
+        sync: &SyncRecord,
+        node: &superblock_wire::PublicKey,
+        reply: &ReplyRecord,
+    ) {
+        let describe_reply =
+            || format!("node {node} served {} to {}", describe_block(&reply.tip), describe_sync(sync));
+        if reply.headers.is_empty() {
+            let tolerance = self.clock_tolerance_us;
+            let period = (sync.start_us.saturating_sub(tolerance), sync.end_us.saturating_add(tolerance));
+            let readiness = self.activity.find_readiness(node, &reply.tip, period);
+            self.results.record_check(Promise::DurableProof, readiness.is_some(), || {
+                format!("{} before it acknowledged that tip", describe_reply())
+            });
+            if reply.is_ready && readiness.is_some() {
+                self.results.record_check(Promise::ReadyAfterCatchUp, readiness, || {
+                    format!("{} as ready while it was syncing", describe_reply())
+                });
+            }
+        } else {
+            let check_headers = || self.tree.check_headers(&reply.headers, &reply.tip);
+            let check = *self.chain_checks.entry(reply.id).or_insert_with(check_headers);
+            self.results.record_check(Promise::SingleChainProof, check.is_on_chain(), || {
+                format!("{} with {} of another chain", describe_reply(), check.describe_header())
+            });
+        }
+    }
+
+    fn check_work(&mut self, sync: &SyncRecord, tip: &BlockReference, other: &BlockReference, name: &str) {
+        self.results.record_check(Promise::NoLighterTip, tip.work >= other.work, || {
+            let (tip, other) = (describe_block(tip), describe_block(other));
+            format!("{} adopted {tip}, although {name} was {other}", describe_sync(sync))
+        });
+    }
+
+    /// Returns whether a valid chain really outmined the peer by more than k blocks. No client can
+    /// tell that from a lagging peer, so it is not a violation.
+    fn check_distance(
+        &mut self,
+        sync: &SyncRecord,
+        k: u64,
+        [tip, stable_tip]: [&BlockReference; 2],
+        peer_tip: &BlockReference,
+    ) -> bool {
+        let shares_stable_tip = || self.tree.is_on_chain((stable_tip.height, stable_tip.hash), peer_tip);
+        let is_near = match tip.height.abs_diff(peer_tip.height) {
+            _ if tip == peer_tip => Some(true),
+            distance if distance > k => Some(false),
+            _ => shares_stable_tip(),
+        };
+        let is_valid = self.tree.contains_block(tip) || self.activity.is_honest_tip(tip);
+        let is_heavier = is_valid && tip.work >= peer_tip.work;
+        self.results.record_check(
+            Promise::TipNearHonestPeer,
+            if is_heavier { Some(true) } else { is_near },
+            || {
+                let (tip, peer_tip) = (describe_block(tip), describe_block(peer_tip));
+                format!(
+                    "{} adopted {tip}, more than {k} blocks from an honest peer's {peer_tip}",
+                    describe_sync(sync)
+                )
+            },
+        );
+        is_heavier && is_near == Some(false)
+    }
+
+    /// Returns the proof's header count.
+    fn check_proof(
+        &mut self,
+        sync: &SyncRecord,
+        load: &LoadRecord,
+        [tip, stable_tip]: [&BlockReference; 2],
+        id: RecordId,
+    ) -> anyhow::Result<u64> {
+        let proof = self.evidence.proofs.get(&id).with_context(|| format!("proof {id} is missing"))?;
+        let headers = &proof.headers;
+        let stable_index = headers.len().saturating_sub(1).saturating_sub(load.k as usize);
+        let check = *self.chain_checks.entry(id).or_insert_with(|| self.tree.check_headers(headers, tip));
+        let defect = if let Some(error) = &proof.error {
+            Some(format!("is invalid: {error}"))
+        } else if headers.first() != Some(&(0, load.genesis_hash))
+            || headers.last() != Some(&(tip.height, tip.hash))
+        {
+            Some("does not lead from genesis to that tip".to_owned())
+        } else if headers[stable_index] != (tip.height.saturating_sub(load.k), stable_tip.hash) {
+            Some(format!("does not have the stable tip {} k deep", describe_block(stable_tip)))
+        } else if *self.proofs_by_tip.entry(tip.hash).or_insert(id) != id {
+            Some("differs from another client's proof of that tip".to_owned())
+        } else {
+            (check.is_on_chain() == Some(false))
+                .then(|| format!("has {} of another chain", check.describe_header()))
+        };
+        let describe_proof =
+            || format!("{} adopted {} with a proof that", describe_sync(sync), describe_block(tip));
+        self.results.record_check(Promise::VerifiedProof, defect.is_none(), || {
+            format!("{} {}", describe_proof(), defect.unwrap_or_default())
+        });
+        let header_count = headers.len() as u64;
+        self.results.record_check(Promise::ProofSize, header_count < HEADER_LIMIT, || {
+            format!("{} has {header_count} headers", describe_proof())
+        });
+        Ok(header_count)
+    }
+}

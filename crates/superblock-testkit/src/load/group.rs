@@ -1,0 +1,132 @@
+//! The settings of a group of similar clients.
+
+use std::{fmt::Display, ops::RangeInclusive, time::Duration};
+
+use anyhow::ensure;
+use serde::Deserialize;
+use superblock_client::decision::SyncOptions;
+
+use crate::link::LinkProfile;
+
+/// Syncs per second, and syncs per burst.
+pub const MAXIMUM_RATE: f64 = 1e6;
+/// Bounds every duration of a run, so that sums of them cannot overflow.
+pub const MAXIMUM_DURATION: Duration = Duration::from_secs(30 * DAY_SECONDS);
+const DAY_SECONDS: u64 = 86_400;
+
+/// Clients that arrive at one rate and share their settings.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientGroup {
+    /// The name in the report and in a scenario's events.
+    pub name: String,
+    /// The initial rate of the Poisson arrivals, in syncs per second.
+    pub rate: f64,
+    /// The fraction of clients without a stored chain.
+    pub fresh_share: f64,
+    /// The shortest time since a returning client's last sync. The times are log-uniform.
+    #[serde(with = "humantime_serde")]
+    pub minimum_offline: Duration,
+    /// The longest such time.
+    #[serde(with = "humantime_serde")]
+    pub maximum_offline: Duration,
+    /// The fraction of stored tips that are on a branch that the network abandoned.
+    pub abandoned_share: f64,
+    /// Such a branch replaces between one and this many blocks.
+    pub abandoned_depth: u64,
+    /// Replaces the four settings above: returning clients hold a tip that this group adopted.
+    pub stored_from: Option<String>,
+    /// How far the clients' clocks are ahead.
+    pub clock_offset_seconds: i64,
+    /// The limit on one attempt.
+    #[serde(with = "humantime_serde")]
+    pub timeout: Duration,
+    /// The attempts that follow an undecided one, each with newly drawn peers.
+    pub retry_count: u32,
+    /// The pause before each of them.
+    #[serde(with = "humantime_serde")]
+    pub retry_delay: Duration,
+    /// The indexes of the nodes in the clients' address book; every node if `None`.
+    pub peers: Option<Vec<usize>>,
+    /// Forces this many honest nodes among the first 8 peers. The others follow as replacements.
+    pub honest_peer_count: Option<usize>,
+    /// Each client's own access link.
+    pub link: LinkProfile,
+}
+
+impl Default for ClientGroup {
+    fn default() -> Self {
+        Self {
+            name: "phones".to_owned(),
+            rate: 0.0,
+            fresh_share: 0.1,
+            minimum_offline: Duration::from_secs(600),
+            maximum_offline: Duration::from_secs(30 * DAY_SECONDS),
+            abandoned_share: 0.0,
+            abandoned_depth: 6,
+            stored_from: None,
+            clock_offset_seconds: 0,
+            timeout: SyncOptions::default().deadline,
+            retry_count: 0,
+            retry_delay: Duration::from_secs(1),
+            peers: None,
+            honest_peer_count: None,
+            link: LinkProfile::default(),
+        }
+    }
+}
+
+/// Fails with a message that names the setting unless `value` is in `range`.
+pub fn check_range<T: PartialOrd + Display>(
+    name: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> anyhow::Result<()> {
+    ensure!(range.contains(&value), "{name} is {value}, expected {} to {}", range.start(), range.end());
+    Ok(())
+}
+
+/// Fails with a message that names the setting if `duration` exceeds [`MAXIMUM_DURATION`].
+pub fn check_duration(name: &str, duration: Duration) -> anyhow::Result<()> {
+    check_range(&format!("{name} in seconds"), duration.as_secs(), 0..=MAXIMUM_DURATION.as_secs())
+}
+
+/// Checks the range of each setting of `link`.
+pub fn check_link(link: &LinkProfile) -> anyhow::Result<()> {
+    check_duration("round_trip", link.round_trip)?;
+    check_duration("jitter", link.jitter)?;
+    check_range("loss", link.loss, 0.0..=1.0)?;
+    check_range("reset_probability", link.reset_probability, 0.0..=1.0)
+}
+
+impl ClientGroup {
+    /// Checks the range of each setting, for a network of `node_count` nodes.
+    pub fn check_settings(&self, node_count: usize) -> anyhow::Result<()> {
+        check_range("rate", self.rate, 0.0..=MAXIMUM_RATE)?;
+        check_range("fresh_share", self.fresh_share, 0.0..=1.0)?;
+        check_range("abandoned_share", self.abandoned_share, 0.0..=1.0)?;
+        check_range("abandoned_depth", self.abandoned_depth, 1..=100_000)?;
+        check_range("retry_count", self.retry_count, 0..=100)?;
+        check_range(
+            "minimum_offline in seconds",
+            self.minimum_offline.as_secs(),
+            0..=self.maximum_offline.as_secs(),
+        )?;
+        check_duration("timeout", self.timeout)?;
+        check_duration("retry_delay", self.retry_delay)?;
+        ensure!(
+            node_count > 0 && self.peers.as_ref().is_none_or(|peers| !peers.is_empty()),
+            "the address book is empty"
+        );
+        self.peers
+            .iter()
+            .flatten()
+            .try_for_each(|peer| check_range("a node index in peers", *peer, 0..=node_count - 1))?;
+        check_range(
+            "honest_peer_count",
+            self.honest_peer_count.unwrap_or(0),
+            0..=SyncOptions::default().peer_count,
+        )?;
+        check_link(&self.link)
+    }
+}

@@ -1,0 +1,18 @@
+//! The recorded history of a run: JSON Lines, one [`Record`] per line, in any order.
+//!
+//! Times are Unix times in microseconds. `docs/scenarios.md` describes each record.
+
+mod reader;
+mod record;
+mod writer;
+
+use std::time::SystemTime;
+
+pub use reader::{SyncRecords, read_records};
+pub use record::*;
+pub use writer::Recorder;
+
+/// Returns the system clock as Unix time in microseconds.
+pub fn get_unix_micros() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}

@@ -1,0 +1,248 @@
+//! The lines of a history.
+
+use serde::{Deserialize, Serialize};
+use superblock_chain::{BlockReference, ChainView, Hash, ReadError};
+use superblock_client::decision::PeerOutcome;
+use superblock_wire::{PeerAddress, PublicKey};
+
+/// Identifies a load, a reply or a proof. It has 53 bits, so that every JSON reader keeps it exact.
+pub type RecordId = u64;
+
+/// A header's height and hash.
+pub type HeaderId = (u64, Hash);
+
+/// One line of a history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant is documented by its type")]
+pub enum Record {
+    Load(LoadRecord),
+    Sync(SyncRecord),
+    Reply(ReplyRecord),
+    Proof(ProofRecord),
+    Node(NodeRecord),
+    Block(BlockRecord),
+    Chain(ChainRecord),
+    Fault(FaultRecord),
+    Disk(DiskRecord),
+    Metrics(MetricsRecord),
+    Phase(PhaseRecord),
+}
+
+/// The start of one load generator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoadRecord {
+    /// A random id.
+    pub id: RecordId,
+    /// The network.
+    pub genesis_hash: Hash,
+    /// The network's suffix length.
+    pub k: u64,
+    /// The address book.
+    pub peers: Vec<PeerAddress>,
+}
+
+/// One attempt of one client to learn the tip.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SyncRecord {
+    /// The [`LoadRecord`].
+    pub load: RecordId,
+    /// The client group's name.
+    pub group: String,
+    /// When the client's first attempt was due.
+    pub scheduled_us: u64,
+    /// When this attempt began.
+    pub start_us: u64,
+    /// When this attempt ended.
+    pub end_us: u64,
+    /// The client's limit on an attempt.
+    pub timeout_us: u64,
+    /// The number of earlier attempts.
+    pub attempt: u32,
+    /// Whether another attempt follows.
+    pub is_retried: bool,
+    /// The block of the stored chain, with the work that it was shown to have; `None` for a new phone.
+    pub stored_tip: Option<BlockReference>,
+    /// The verified tip or the refusal.
+    pub result: SyncResult,
+    /// The headers downloaded from all peers.
+    pub header_count: u64,
+    /// The bytes sent and received.
+    pub byte_count: u64,
+    /// The contacted peers.
+    pub peers: Vec<PeerRecord>,
+}
+
+/// How a sync ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SyncResult {
+    /// The client adopted a tip.
+    Verified {
+        /// The tip.
+        tip: BlockReference,
+        /// The block k deep.
+        stable_tip: BlockReference,
+        /// The [`ProofRecord`] of the proof that the client stored.
+        proof: RecordId,
+        /// Whether the client reported that its stored tip left the chain.
+        is_stored_tip_reorged: bool,
+    },
+    /// The client could not decide.
+    Undecided {
+        /// The reason's code.
+        reason: String,
+    },
+}
+
+/// One peer's part in a sync.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerRecord {
+    /// The index in [`LoadRecord::peers`].
+    pub peer: usize,
+    /// The client's judgement.
+    pub outcome: PeerOutcome,
+    /// What was wrong with a wrong reply.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cause: Option<String>,
+    /// The [`ReplyRecord`] of each claim and each proof segment, in order of arrival.
+    pub replies: Vec<RecordId>,
+}
+
+/// A claim or a proof segment as it arrived. Equal replies are recorded once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplyRecord {
+    /// Derived from the bytes.
+    pub id: RecordId,
+    /// The tip that the connection claimed.
+    pub tip: BlockReference,
+    /// Whether the claim vouched for the tip.
+    pub is_ready: bool,
+    /// The segment's headers; empty for a claim.
+    pub headers: Vec<HeaderId>,
+}
+
+/// A proof that a client adopted. Equal proofs are recorded once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProofRecord {
+    /// Derived from the header hashes.
+    pub id: RecordId,
+    /// The headers from genesis to the tip.
+    pub headers: Vec<HeaderId>,
+    /// Why the proof failed a second verification, as a proof file.
+    pub error: Option<String>,
+}
+
+/// What an honest node serves from `time_us` on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// The time, which precedes the first reply with this state.
+    pub time_us: u64,
+    /// The node.
+    pub node: PublicKey,
+    /// The cause of the change.
+    pub event: NodeChange,
+    /// The tip.
+    pub tip: BlockReference,
+    /// Whether the node vouches for the tip.
+    pub is_ready: bool,
+}
+
+/// Why a node's state changed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeChange {
+    /// The process started and recovered the tip from its disk.
+    Started,
+    /// The node acknowledged that a new tip is flushed.
+    Saved {
+        /// The height of the last block that the previous chain shares.
+        fork_height: u64,
+    },
+    /// The readiness changed.
+    Status,
+}
+
+/// A valid block that was made during the run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockRecord {
+    /// The block.
+    pub block: BlockReference,
+    /// The hash of its parent.
+    pub parent_hash: Hash,
+}
+
+impl BlockRecord {
+    /// Reads the block of `chain` at `height`, which is above 0.
+    pub fn read(chain: &dyn ChainView, height: u64) -> Result<Self, ReadError> {
+        Ok(Self {
+            block: chain.read_record(height)?.to_reference(),
+            parent_hash: chain.read_record(height - 1)?.hash,
+        })
+    }
+}
+
+/// The blocks of one reference chain at the heights that other records name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChainRecord {
+    /// The blocks by ascending height.
+    pub headers: Vec<HeaderId>,
+}
+
+/// An injected fault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultRecord {
+    /// The time.
+    pub time_us: u64,
+    /// What was done. Only [`REPLACE_DISK_ACTION`] has a meaning for the checker.
+    pub action: String,
+    /// The affected nodes.
+    #[serde(default)]
+    pub nodes: Vec<PublicKey>,
+}
+
+/// The action after which a node no longer has the blocks that it acknowledged.
+pub const REPLACE_DISK_ACTION: &str = "replace_disk";
+
+/// The revalidation of a node's data directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskRecord {
+    /// A time before the directory was read.
+    pub time_us: u64,
+    /// The node.
+    pub node: PublicKey,
+    /// The stored tip; `None` if the directory cannot be opened.
+    pub tip: Option<BlockReference>,
+    /// What is wrong with the chain, its interlinks or its indexes.
+    pub defects: Vec<String>,
+}
+
+/// One reading of a node's `/metrics`. The counters restart with the process.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MetricsRecord {
+    /// A time after the reading.
+    pub time_us: u64,
+    /// The base URL of the node's HTTP API.
+    pub url: String,
+    /// The process's user and system time.
+    pub cpu_seconds: f64,
+    /// Resident memory that no file backs.
+    pub private_memory_bytes: u64,
+    /// Open client connections.
+    pub open_connection_count: u64,
+    /// Client connections whose first request was answered.
+    pub served_connection_count: u64,
+    /// Flushed tip changes.
+    pub tip_change_count: u64,
+    /// Proofs built.
+    pub proof_build_count: u64,
+}
+
+/// The start of a named period, which lasts until the next one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhaseRecord {
+    /// The start time.
+    pub time_us: u64,
+    /// The name under which the report lists the period.
+    pub name: String,
+}
