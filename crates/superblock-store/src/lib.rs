@@ -39,6 +39,7 @@ mod store;
 mod tail;
 mod verify;
 mod view;
+mod work_search;
 
 pub use block::Block;
 pub use branch::Branch;

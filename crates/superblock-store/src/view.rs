@@ -3,7 +3,7 @@
 use std::{fmt, ops::Range, path::Path, sync::Arc};
 
 use superblock_chain::{
-    BlockRecord, ChainState, ChainView, Consensus, Hash, ReadError, Transaction, history::NodePosition,
+    BlockRecord, ChainState, ChainView, Consensus, Hash, ReadError, Transaction, Work, history::NodePosition,
 };
 
 use crate::{
@@ -12,6 +12,7 @@ use crate::{
     log::{Commit, LOG_FILE_NAME, replay_log},
     segment::Segment,
     tail::Tail,
+    work_search::search_work,
 };
 
 /// How often a reader loads a directory whose writer removes segments at the same time.
@@ -193,5 +194,9 @@ impl ChainView for StoreView {
     fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
         let sealed_height = self.segments.iter().find_map(|segment| segment.find_transaction(id).transpose());
         Ok(sealed_height.transpose()?.or_else(|| self.tail.find_transaction(id)))
+    }
+
+    fn find_height_by_work(&self, work: Work) -> Result<u64, ReadError> {
+        search_work(self, work)
     }
 }

@@ -6,3 +6,4 @@ mod directory;
 mod fixture;
 mod model;
 mod reorg;
+mod work_search;
