@@ -8,18 +8,20 @@
 use std::{
     fs,
     hint::black_box,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
+    process::Command,
     time::Instant,
 };
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use superblock_chain::{ChainState, ChainView, Hash};
+use superblock_chain::{ChainState, ChainView, Hash, Work};
 use superblock_proof::{MAXIMUM_OPENED_BLOCKS, OpeningRequest, Prover};
 use superblock_store::{Block, Store, StoreView, share_history};
 use superblock_wire::{Request, respond};
 
-const ROUND_COUNT: u64 = 7;
+const ROUND_COUNT: usize = 7;
 const REQUEST_COUNT: usize = 300;
 const REPEAT_COUNT: usize = 11;
 const THREE_DAYS_BLOCK_COUNT: u64 = 4320;
@@ -56,6 +58,11 @@ fn find_next_transaction(view: &StoreView, height: u64) -> Result<Hash> {
     anyhow::bail!("no block from height {height} on has a transaction")
 }
 
+fn build_audit_request(works: &RangeInclusive<Work>, random: &mut StdRng) -> Request {
+    let work_points = (0..MAXIMUM_OPENED_BLOCKS).map(|_| random.random_range(works.clone())).collect();
+    Request::Opening(OpeningRequest { work_points, ..OpeningRequest::default() })
+}
+
 /// Times each kind of request. Each runs once untimed, so that its pages are mapped.
 fn measure_requests(store: &Store, random: &mut StdRng) -> Result<Timings> {
     let view = store.view();
@@ -79,11 +86,7 @@ fn measure_requests(store: &Store, random: &mut StdRng) -> Result<Timings> {
         [("audit request, last 50,000 blocks", 50_000), ("audit request, whole chain", u64::MAX)]
     {
         let works = view.read_record(tip.height.saturating_sub(depth))?.header.work + 1..=tip.work;
-        measure_kind(name, &|random| {
-            let work_points =
-                (0..MAXIMUM_OPENED_BLOCKS).map(|_| random.random_range(works.clone())).collect();
-            Ok(Request::Opening(OpeningRequest { work_points, ..OpeningRequest::default() }))
-        })?;
+        measure_kind(name, &|random| Ok(build_audit_request(&works, random)))?;
     }
     measure_kind("payment request, random depth", &|random| {
         let id = find_next_transaction(&view, random.random_range(0..tip.height))?;
@@ -110,7 +113,7 @@ fn measure_commits(store: &Store, depth: u64, random: &mut StdRng) -> Result<f64
     Ok(compute_median(&mut (0..REPEAT_COUNT).map(mine_branch).collect::<Result<Vec<_>>>()?))
 }
 
-fn measure_round(history: &Path, seed: u64) -> Result<Timings> {
+fn measure_warm_round(history: &Path, seed: u64) -> Result<Timings> {
     let mut random = StdRng::seed_from_u64(seed);
     let consensus = StoreView::open(history)?.consensus().clone();
     // Hard links need the same file system.
@@ -133,13 +136,33 @@ fn measure_round(history: &Path, seed: u64) -> Result<Timings> {
     Ok(timings)
 }
 
+/// Times the first proof and the first audit after GNU `dd` has evicted the files from the page cache.
+fn measure_cold_round(history: &Path, seed: u64) -> Result<Timings> {
+    for entry in fs::read_dir(history)? {
+        let mut command = Command::new("dd");
+        command.args(["iflag=nocache", "count=0", "status=none"]).stdin(fs::File::open(entry?.path())?);
+        ensure!(command.status()?.success(), "{command:?} failed");
+    }
+    let start = Instant::now();
+    let prover = Prover::new(StoreView::open(history)?)?;
+    let open_duration = start.elapsed().as_secs_f64() * 1e6;
+    let request = build_audit_request(&(1..=prover.tip().work), &mut StdRng::seed_from_u64(seed));
+    let audit_duration = measure_median([request], |request| Ok(respond(&prover, true, &request)?))?;
+    Ok(vec![
+        ("cold open and first proof", open_duration),
+        ("cold audit request, whole chain", audit_duration),
+    ])
+}
+
 fn main() -> Result<()> {
     let histories: Vec<PathBuf> = std::env::args_os().skip(1).map(PathBuf::from).collect();
     ensure!(!histories.is_empty(), "usage: measure_store HISTORY_DIRECTORY...");
-    let mut results = vec![Vec::new(); histories.len()];
-    for seed in 0..ROUND_COUNT {
-        for (history, rounds) in histories.iter().zip(&mut results) {
-            rounds.push(measure_round(history, seed)?);
+    let mut results = vec![vec![Timings::new(); ROUND_COUNT]; histories.len()];
+    for measure_round in [measure_warm_round, measure_cold_round] {
+        for round_index in 0..ROUND_COUNT {
+            for (history, rounds) in histories.iter().zip(&mut results) {
+                rounds[round_index].extend(measure_round(history, round_index as u64)?);
+            }
         }
     }
 
