@@ -12,6 +12,7 @@ mod generate;
 mod hostile_node;
 mod key;
 mod load;
+mod measure_adversaries;
 mod network_file;
 mod node;
 mod simulate;
@@ -30,6 +31,7 @@ pub enum Command {
     Generate(generate::Arguments),
     Simulate(simulate::Arguments),
     HostileNode(hostile_node::Arguments),
+    MeasureAdversaries(measure_adversaries::Arguments),
     Key(key::Arguments),
     NetworkFile(network_file::Arguments),
     Node(node::Arguments),
@@ -49,6 +51,7 @@ impl Command {
             Self::Generate(arguments) => generate::run(arguments, output),
             Self::Simulate(arguments) => simulate::run(arguments, output),
             Self::HostileNode(arguments) => hostile_node::run(arguments, output),
+            Self::MeasureAdversaries(arguments) => measure_adversaries::run(arguments, output),
             Self::Key(arguments) => key::run(arguments, output),
             Self::NetworkFile(arguments) => network_file::run(arguments, output),
             Self::Node(arguments) => node::run(arguments, output),

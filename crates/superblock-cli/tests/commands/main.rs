@@ -4,6 +4,7 @@ mod bad_input;
 mod demo;
 mod devnet;
 mod generate;
+mod hostile_node;
 mod support;
 mod verify;
 mod verify_store;

@@ -10,13 +10,14 @@ use super::{
 };
 
 const HOUR_SECONDS: u64 = 3600;
-const YEAR_SECONDS: u64 = 365 * 24 * HOUR_SECONDS;
+/// Just within the clock tolerance of a client.
+const LONG_STEP_SECONDS: u64 = 23 * HOUR_SECONDS;
 
 #[derive(Clone, Copy, Debug)]
 enum FutureTimestamps {
     /// Valid steps that end this many hours after the honest tip.
     Gradual(u64),
-    /// One invalid step of a year, followed by k blocks at the minimum difficulty.
+    /// One invalid, long step, followed by k cheap blocks.
     OneStep,
     /// Padding with maximal steps, which a higher claim hides, followed by cheap blocks.
     Padded,
@@ -35,9 +36,9 @@ pub(super) fn build_easy_fork(context: &mut BuildContext) -> Result<Fork, ReadEr
             let suffix_length = context.consensus().suffix_length();
             let reserve = 4 * miner.compute_next_difficulty() as u64 + 4 * suffix_length;
             while miner.meter.get_remaining_count() > reserve && miner.mine_block() {}
-            miner.solve_waived(miner.build_template(miner.tip().timestamp + YEAR_SECONDS));
+            miner.solve_waived(miner.build_template(miner.tip().timestamp + LONG_STEP_SECONDS));
             for _ in 0..suffix_length {
-                miner.solve_metered(miner.build_template(miner.tip().timestamp + 1));
+                miner.solve_or_waive(miner.build_template(miner.tip().timestamp + 1));
             }
             Ok(miner.into())
         }

@@ -151,6 +151,13 @@ impl Miner {
         self.append_solution(template, hash);
     }
 
+    /// Solves and appends `template`, outside the budget only if that runs out.
+    pub fn solve_or_waive(&mut self, template: BlockTemplate) {
+        if !self.solve_metered(template) {
+            self.solve_waived(template);
+        }
+    }
+
     /// Mines one block of exactly `level`, or of the lowest level that its difficulty allows, and
     /// discards every other solution. Returns false if the budget runs out first.
     pub fn mine_block_of_level(&mut self, level: Level) -> bool {

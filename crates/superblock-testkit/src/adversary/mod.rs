@@ -8,6 +8,7 @@
 mod context;
 mod difficulty_forks;
 mod fault;
+pub mod measurement;
 mod miner;
 mod node;
 mod padded_forks;

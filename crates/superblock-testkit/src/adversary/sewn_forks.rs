@@ -188,9 +188,7 @@ pub(super) fn build_chain_sewing(context: &mut BuildContext) -> Result<Fork, Rea
         for height in seam_height + 1..=context.honest_tip.height + 1 {
             let honest_timestamp = context.honest.read_record(height).map(|record| record.header.timestamp);
             let template = miner.build_template(honest_timestamp.unwrap_or(miner.tip().timestamp + 1));
-            if !miner.solve_metered(template) {
-                miner.solve_waived(template);
-            }
+            miner.solve_or_waive(template);
         }
         miner.into()
     })

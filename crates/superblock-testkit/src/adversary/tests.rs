@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use clap::ValueEnum;
 use superblock_chain::{ChainState, Level, Work};
-use superblock_proof::{Comparison, compare_proofs};
+use superblock_proof::{Comparison, KnownHeaders, compare_proofs};
 use superblock_wire::{Request, respond};
 
 use super::*;
@@ -220,4 +220,13 @@ fn options_out_of_range_are_refused() {
     let build = |options| Adversary::build(options, HONEST.view().clone()).err();
     assert_eq!(build(AdversaryOptions { hash_share: 0.5, ..options }), Some(BuildError::HashShare(0.5)));
     assert_eq!(build(AdversaryOptions { fork_depth: 0, ..options }), Some(BuildError::ForkDepth));
+}
+
+#[test]
+fn every_claim_passes_the_checks_of_a_single_header() {
+    for adversary in Strategy::ALL.iter().copied().flat_map(build_adversaries) {
+        let tip = adversary.prover().proof().tip();
+        let result = KnownHeaders::new(HONEST.view().consensus(), tip.header, tip.hash).map(drop);
+        assert_eq!(result, Ok(()), "{}", describe_adversary(&adversary));
+    }
 }

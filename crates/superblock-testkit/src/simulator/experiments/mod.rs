@@ -12,7 +12,10 @@ mod race_policy;
 use comfy_table::{Table, presets::ASCII_MARKDOWN};
 
 /// Returns a Markdown table.
-fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+pub(crate) fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
     Table::new().load_preset(ASCII_MARKDOWN).set_header(header).add_rows(rows).to_string()
 }
 

@@ -1,0 +1,125 @@
+//! Hostile node processes against the real client.
+
+use std::{path::Path, time::Duration};
+
+use superblock_chain::BlockReference;
+use superblock_client::{
+    Environment, PeerOutcome,
+    decision::{SyncOptions, SyncOutcome},
+    driver::Session,
+};
+use superblock_testkit::{
+    adversary::{AdversaryOptions, Fault, Strategy},
+    devnet::{Devnet, DevnetOptions},
+    generator::HistoryOptions,
+    interrupt::Interrupt,
+};
+use tokio::task::JoinSet;
+
+use crate::support::{Workspace, wait_until};
+
+fn start_devnet(
+    workspace: &Workspace,
+    adversaries: Vec<AdversaryOptions>,
+    mining_interval: Option<Duration>,
+) -> Devnet {
+    let executable = Path::new(env!("CARGO_BIN_EXE_superblock"));
+    let options = DevnetOptions::new(executable, &workspace.get_path("net"), HistoryOptions::new(4000, 1), 1);
+    Devnet::start(&DevnetOptions { adversaries, mining_interval, ..options }, &Interrupt::default()).unwrap()
+}
+
+/// Syncs once per adversary, concurrently. Its node is the first 7 candidates, and the honest node
+/// is the other 13. Returns the honest tip and the outcomes.
+fn sync_against_each(adversaries: &[AdversaryOptions]) -> (BlockReference, Vec<SyncOutcome>) {
+    let workspace = Workspace::new();
+    let devnet = start_devnet(&workspace, adversaries.to_vec(), None);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut tasks = JoinSet::new();
+    for (index, hostile_peer) in devnet.network.peers[1..].iter().enumerate() {
+        let candidates = [vec![hostile_peer.clone(); 7], vec![devnet.network.peers[0].clone(); 13]].concat();
+        let consensus = devnet.network.consensus.clone();
+        let timeout = Duration::from_secs(8);
+        let options = SyncOptions {
+            claim_timeout: timeout,
+            request_timeout: timeout,
+            deadline: Duration::from_secs(120),
+            ..SyncOptions::default()
+        };
+        let sync = async move {
+            let mut session = Session::new(&consensus, &candidates, Environment::default());
+            (index, session.run_sync(options, None, |_| {}).await)
+        };
+        tasks.spawn_on(sync, runtime.handle());
+    }
+    let mut outcomes = runtime.block_on(tasks.join_all());
+    outcomes.sort_by_key(|(index, _)| *index);
+    (devnet.nodes[0].fetch_status().unwrap().tip, outcomes.into_iter().map(|(_, outcome)| outcome).collect())
+}
+
+fn build_options(strategy: Strategy, fault: Fault) -> AdversaryOptions {
+    AdversaryOptions { fork_depth: 2000, fault: Some(fault), ..AdversaryOptions::new(strategy, 1) }
+}
+
+#[test]
+fn client_adopts_the_honest_tip_under_every_strategy() {
+    let adversaries: Vec<_> =
+        Strategy::ALL.iter().map(|strategy| build_options(*strategy, Fault::None)).collect();
+    let (honest_tip, outcomes) = sync_against_each(&adversaries);
+    for (adversary, outcome) in adversaries.iter().zip(outcomes) {
+        assert!(outcome.peers[0].tip.is_some(), "{adversary:?} made no claim");
+        assert_eq!(outcome.peers[0].tip == Some(honest_tip), adversary.strategy == Strategy::Impostor);
+        match outcome.result {
+            Ok(adopted) => assert_eq!(adopted.tip, honest_tip, "{adversary:?}"),
+            Err(reason) => {
+                assert_eq!((adversary.strategy, reason.get_code()), (Strategy::CloseRace, "close_race"))
+            }
+        }
+    }
+}
+
+#[test]
+fn each_kind_of_fault_reaches_the_client_through_the_socket() {
+    let cases = [
+        (Fault::Silence, PeerOutcome::Silent),
+        (Fault::Reset, PeerOutcome::Silent),
+        (Fault::Drip, PeerOutcome::Silent),
+        (Fault::RandomFrame, PeerOutcome::Silent),
+        (Fault::Flood, PeerOutcome::Silent),
+        (Fault::Trickle, PeerOutcome::WrongReply),
+        (Fault::Delay, PeerOutcome::WrongReply),
+        (Fault::RandomMessage, PeerOutcome::WrongReply),
+        (Fault::HugeCount, PeerOutcome::WrongReply),
+    ];
+    let (honest_tip, outcomes) =
+        sync_against_each(&cases.map(|(fault, _)| build_options(Strategy::InflatedWork, fault)));
+    for ((fault, expected_outcome), outcome) in cases.into_iter().zip(outcomes) {
+        assert_eq!(outcome.result.map(|adopted| adopted.tip), Ok(honest_tip), "{fault}");
+        assert_eq!(outcome.peers[0].outcome, expected_outcome, "{fault}");
+    }
+}
+
+#[test]
+fn hostile_nodes_keep_up_with_a_growing_chain() {
+    let workspace = Workspace::new();
+    let adversaries =
+        [Strategy::Impostor, Strategy::Stall].map(|strategy| build_options(strategy, Fault::None));
+    let devnet = start_devnet(&workspace, adversaries.to_vec(), Some(Duration::from_millis(200)));
+    let fetch_tips =
+        || [0, 1, 2].map(|index| devnet.nodes[index].fetch_status().ok().map(|status| status.tip));
+    let first_claim = wait_until("the stalling node answers", || fetch_tips()[2]);
+    wait_until("both claims follow the honest chain past the first one", || {
+        let [honest, impostor, staller] = fetch_tips();
+        (honest?.work > first_claim.work && impostor == honest && staller?.work > honest?.work).then_some(())
+    });
+}
+
+#[test]
+fn hostile_node_refuses_an_address_outside_loopback() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 10 --seed 1 --output-directory history", 0);
+    workspace.assert_error(
+        "hostile-node --network history/network.toml --history-directory missing --key-file key \
+         --listen 0.0.0.0:0 --http 127.0.0.1:0 --strategy stall",
+        &["only on loopback", "0.0.0.0:0"],
+    );
+}

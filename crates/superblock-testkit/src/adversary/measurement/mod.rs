@@ -1,0 +1,92 @@
+//! Measures the real client against each strategy, on a devnet of node processes.
+
+mod batch;
+mod client_memory;
+mod report;
+mod trial;
+
+use std::path::{Path, PathBuf};
+
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+
+pub use self::report::MeasurementReport;
+use super::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy, build_suppression_filter};
+use crate::{
+    devnet::DevnetOptions,
+    generator::{HistoryOptions, HistoryPlan, write_history},
+    interrupt::Interrupt,
+};
+
+/// The hostile peers in a client's address book, and the forks of one batch.
+const HOSTILE_COUNT: usize = 7;
+/// The honest peers in a client's address book.
+const HONEST_COUNT: usize = 13;
+
+/// Describes a measurement.
+#[derive(Clone, Debug)]
+pub struct MeasurementOptions {
+    /// The `superblock` executable.
+    pub executable: PathBuf,
+    /// The honest history. Its seed is also the first adversary's.
+    pub history: HistoryOptions,
+    /// The strategies to measure.
+    pub strategies: Vec<Strategy>,
+    /// The batches per strategy. Each has seven new forks.
+    pub batch_count: u64,
+    /// The batches that run at once.
+    pub job_count: usize,
+}
+
+/// Runs every batch, with its files in the empty `directory`.
+pub fn measure_adversaries(
+    options: &MeasurementOptions,
+    directory: &Path,
+    interrupt: &Interrupt,
+) -> anyhow::Result<MeasurementReport> {
+    let get_history_directory = |strategy| {
+        directory.join(if strategy == Strategy::Suppression { "suppressed-history" } else { "history" })
+    };
+    let plan = HistoryPlan::new(options.history.clone())?;
+    for &strategy in &options.strategies {
+        let suppressed_depth = if strategy == Strategy::Suppression { DEFAULT_FORK_DEPTH } else { 0 };
+        let history_directory = get_history_directory(strategy);
+        if !history_directory.exists() {
+            write_history(
+                &plan,
+                &history_directory,
+                build_suppression_filter(&plan, suppressed_depth),
+                interrupt,
+            )?;
+        }
+    }
+    let batches: Vec<(Strategy, u64)> = options
+        .strategies
+        .iter()
+        .flat_map(|strategy| (0..options.batch_count).map(|index| (*strategy, index)))
+        .collect();
+    let progress_bar = ProgressBar::new(batches.len() as u64);
+    let run_batch = |(strategy, index): (Strategy, u64)| {
+        let first_seed = options.history.seed.wrapping_add(index * HOSTILE_COUNT as u64);
+        let forks = (0..HOSTILE_COUNT as u64)
+            .map(|offset| AdversaryOptions::new(strategy, first_seed.wrapping_add(offset)));
+        let devnet_directory = tempfile::tempdir_in(directory)?;
+        let devnet_options = DevnetOptions {
+            history_directory: Some(get_history_directory(strategy)),
+            adversaries: forks.flat_map(|fork| [fork; HOSTILE_COUNT]).collect(),
+            ..DevnetOptions::new(
+                &options.executable,
+                devnet_directory.path(),
+                options.history.clone(),
+                HONEST_COUNT,
+            )
+        };
+        batch::run_batch(&devnet_options, interrupt).inspect(|_| progress_bar.inc(1))
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.job_count).build()?;
+    let results = pool.install(|| {
+        batches.into_par_iter().with_max_len(1).map(run_batch).collect::<anyhow::Result<Vec<_>>>()
+    });
+    progress_bar.finish_and_clear();
+    Ok(MeasurementReport::new(&results?))
+}
