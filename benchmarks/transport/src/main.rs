@@ -14,63 +14,62 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use cpu_time::ThreadTime;
-use futures_util::future::{join_all, try_join_all};
-use tokio::runtime::{Builder, Handle, Runtime};
+use cpu_time::{ProcessTime, ThreadTime};
+use futures_util::future::try_join_all;
+use tokio::runtime::{Builder, Runtime};
 use transports::{CLAIM, Transport, UPDATE};
 
-fn build_runtime() -> Result<Runtime> {
-    Ok(Builder::new_multi_thread().worker_threads(1).enable_all().build()?)
+fn build_runtime(worker_count: usize) -> Result<Runtime> {
+    Ok(Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?)
 }
 
-fn read_cpu_time(runtime: &Handle) -> Result<Duration> {
-    Ok(runtime.block_on(runtime.spawn(async { ThreadTime::now().as_duration() }))?)
-}
-
-async fn run_sync(transport: &Transport) -> Result<Duration> {
+async fn run_sync(transport: Arc<Transport>) -> Result<Duration> {
     let start = Instant::now();
     try_join_all((0..8).map(|index| transport.fetch_response(if index == 0 { UPDATE } else { CLAIM })))
         .await?;
     Ok(start.elapsed())
 }
 
-/// Returns the sorted latencies of `sync_count` syncs that start `interval` apart.
-async fn run_load(transport: Arc<Transport>, sync_count: u32, interval: Duration) -> Result<Vec<Duration>> {
-    let (mut ticks, mut tasks) = (tokio::time::interval(interval), Vec::new());
-    for _ in 0..sync_count {
-        ticks.tick().await;
-        let transport = transport.clone();
-        tasks.push(tokio::spawn(async move { run_sync(&transport).await }));
-    }
-    let mut latencies =
-        join_all(tasks).await.into_iter().map(|result| result?).collect::<Result<Vec<_>>>()?;
-    latencies.sort();
-    Ok(latencies)
-}
-
+/// Saturates one server thread with a closed loop of clients.
 fn measure_cpu(name: &str) -> Result<()> {
-    const SYNC_COUNT: u32 = 1500;
-    let (server, client) = (build_runtime()?, build_runtime()?);
-    let transport = Transport::start(name, Ipv4Addr::LOCALHOST, server.handle(), client.handle())?;
-    client.block_on(run_load(Arc::new(transport), SYNC_COUNT, Duration::from_millis(3)))?;
-    let [server_time, client_time] = [read_cpu_time(server.handle())?, read_cpu_time(client.handle())?];
-    println!(
-        "{name}: prover {:.0?}, client {:.0?} per sync",
-        server_time / SYNC_COUNT,
-        client_time / SYNC_COUNT
-    );
+    const CLIENT_COUNT: u32 = 8;
+    const SYNC_COUNT: u32 = 4000;
+    let (start, server, client) = (ProcessTime::now(), build_runtime(1)?, build_runtime(4)?);
+    let transport = Arc::new(Transport::start(name, Ipv4Addr::LOCALHOST, server.handle(), client.handle())?);
+    let run_client = async |transport: Arc<Transport>| {
+        for _ in 0..SYNC_COUNT / CLIENT_COUNT {
+            run_sync(transport.clone()).await?;
+        }
+        anyhow::Ok(())
+    };
+    let clients = (0..CLIENT_COUNT).map(|_| client.spawn(run_client(transport.clone())));
+    client.block_on(try_join_all(clients))?.into_iter().collect::<Result<()>>()?;
+    let server_time = server.block_on(server.spawn(async { ThreadTime::now().as_duration() }))?;
+    let [server_us, client_us] =
+        [server_time, start.elapsed() - server_time].map(|time| (time / SYNC_COUNT).as_micros());
+    println!("{name}: prover {server_us} µs, client {client_us} µs per sync");
     Ok(())
 }
 
+/// Runs an open loop of clients. A failed sync ranks behind all others.
 fn measure_latency(name: &str, link: &link::Link) -> Result<()> {
     const SYNC_COUNT: u32 = 2000;
-    let (server, client) = (build_runtime()?, build_runtime()?);
-    let transport = Transport::start(name, link::REMOTE_ADDRESS, server.handle(), client.handle())?;
+    let (server, client) = (build_runtime(1)?, build_runtime(1)?);
+    let transport = Arc::new(Transport::start(name, link::REMOTE_ADDRESS, server.handle(), client.handle())?);
     link.take_byte_count();
-    let latencies = client.block_on(run_load(Arc::new(transport), SYNC_COUNT, Duration::from_millis(8)))?;
+    let syncs = (0..SYNC_COUNT).map(|_| {
+        std::thread::sleep(Duration::from_millis(10));
+        client.spawn(run_sync(transport.clone()))
+    });
+    let results = client.block_on(try_join_all(syncs))?;
+    let failure_count = results.iter().filter(|result| result.is_err()).count();
+    let mut latencies: Vec<_> = results.into_iter().map(|result| result.unwrap_or(Duration::MAX)).collect();
+    latencies.sort();
     let [p50, p90, p99] = [50, 90, 99].map(|percent| latencies[latencies.len() * percent / 100].as_millis());
     let byte_count = link.take_byte_count() / u64::from(SYNC_COUNT);
-    println!("{name}: p50 {p50} ms, p90 {p90} ms, p99 {p99} ms, {byte_count} IP bytes per sync");
+    println!(
+        "{name}: p50 {p50}, p90 {p90}, p99 {p99} ms, {byte_count} IP bytes per sync, {failure_count} failures"
+    );
     Ok(())
 }
 

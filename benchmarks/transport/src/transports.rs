@@ -125,6 +125,13 @@ fn build_tls_configs() -> Result<(rustls::ServerConfig, rustls::ClientConfig)> {
     Ok((server, client))
 }
 
+/// All connections share one socket, whose default receive buffer drops 3% of the datagrams.
+fn bind_quic_endpoint(runtime: &Handle, config: Option<quinn::ServerConfig>) -> Result<quinn::Endpoint> {
+    let (_guard, socket) = (runtime.enter(), std::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?);
+    socket2::SockRef::from(&socket).set_recv_buffer_size(4 << 20)?;
+    Ok(quinn::Endpoint::new(Default::default(), config, socket, Arc::new(quinn::TokioRuntime))?)
+}
+
 impl Transport {
     /// Starts the server of the transport called `name`, which clients reach at `host`.
     pub fn start(name: &str, host: Ipv4Addr, server: &Handle, client: &Handle) -> Result<Self> {
@@ -171,11 +178,11 @@ impl Transport {
         let (server_tls, client_tls) = build_tls_configs()?;
         let mut settings = quinn::TransportConfig::default();
         settings.initial_rtt(initial_round_trip).mtu_discovery_config(None);
-        let (settings, any_address) = (Arc::new(settings), (Ipv4Addr::UNSPECIFIED, 0).into());
+        let settings = Arc::new(settings);
         let mut server_config =
             quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server_tls)?));
         server_config.transport_config(settings.clone());
-        let listener = server.block_on(async { quinn::Endpoint::server(server_config, any_address) })?;
+        let listener = bind_quic_endpoint(server, Some(server_config))?;
         let port = listener.local_addr()?.port();
         server.spawn(async move {
             while let Some(incoming) = listener.accept().await {
@@ -188,7 +195,7 @@ impl Transport {
         });
         let mut client_config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(client_tls)?));
         client_config.transport_config(settings);
-        let mut endpoint = client.block_on(async { quinn::Endpoint::client(any_address) })?;
+        let mut endpoint = bind_quic_endpoint(client, None)?;
         endpoint.set_default_client_config(client_config);
         Ok(Self::Quic((host, port).into(), endpoint))
     }
