@@ -173,7 +173,8 @@ fn draw_report(report: &Report) -> String {
 
 fn format_score(score: &Score) -> String {
     let Score { level, count, weight, committed_work } = score;
-    format!("{count} superblocks of level {level} weigh {weight}; committed work {committed_work}")
+    let capped_weight = score.get_capped_weight();
+    format!("score {capped_weight} ({count} level-{level} superblocks weigh {weight}, work {committed_work})")
 }
 
 impl fmt::Display for Report {
@@ -204,7 +205,7 @@ impl fmt::Display for Report {
             if security_bits.is_finite() {
                 writeln!(
                     formatter,
-                    "{winner} wins the comparison. {} reaches {security_bits:.1} security bits.",
+                    "{winner} wins the comparison; a score is capped at the committed work.\n{} reaches {security_bits:.1} security bits.",
                     leader.file
                 )?;
             } else if !matches!(self.reason, Some(UndecidedReason::EqualWork)) {
