@@ -1,0 +1,110 @@
+//! Measures real node processes. Times come from the nodes' logs and from their HTTP APIs.
+
+mod large_network;
+mod single_node;
+
+use std::{
+    fs,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use clap::Parser;
+use superblock_chain::{ChainView, MemoryChain, Transaction};
+use superblock_node::NodeEvent;
+use superblock_testkit::{
+    devnet::{Devnet, DevnetNode, DevnetOptions},
+    generator::HistoryOptions,
+    interrupt::Interrupt,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Parser)]
+struct Arguments {
+    /// The `superblock` executable.
+    #[arg(long, default_value = "target/release/superblock")]
+    executable: PathBuf,
+    /// The length of the history.
+    #[arg(long = "blocks", default_value_t = 4_000_000)]
+    block_count: u64,
+    #[command(subcommand)]
+    benchmark: Benchmark,
+}
+
+#[derive(clap::Subcommand)]
+enum Benchmark {
+    /// Start-up, memory, publication, catch-up and a deep reorg.
+    Single,
+    /// Block propagation and a partition. Needs Linux and 20 descriptors per node.
+    Network(large_network::Arguments),
+}
+
+fn main() -> anyhow::Result<()> {
+    let Arguments { executable, block_count, benchmark } = Arguments::parse();
+    let (directory, interrupt) = (tempfile::tempdir()?, Interrupt::register_signals()?);
+    let prepare_devnet = |node_count| {
+        let history = HistoryOptions::new(block_count, 1);
+        let options = DevnetOptions::new(&executable, directory.path(), history, node_count);
+        let mut devnet = Devnet::prepare(&options, &interrupt)?;
+        devnet.nodes.iter_mut().for_each(|node| node.arguments.push("--json".into()));
+        anyhow::Ok(devnet)
+    };
+    let runtime = tokio::runtime::Runtime::new()?;
+    match benchmark {
+        Benchmark::Single => single_node::run(prepare_devnet(single_node::NODE_COUNT)?, &runtime, &interrupt),
+        Benchmark::Network(arguments) => {
+            large_network::run(prepare_devnet(arguments.node_count)?, &arguments, &runtime, &interrupt)
+        }
+    }
+}
+
+fn read_unix_micros() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+/// Returns the node's logged events with their Unix times in microseconds.
+fn read_events(node: &DevnetNode) -> anyhow::Result<Vec<(u64, NodeEvent)>> {
+    Ok(fs::read_to_string(node.get_log_path())?.lines().filter_map(NodeEvent::parse_log_line).collect())
+}
+
+/// Returns `base` up to `fork_height`, then `block_count` blocks `interval` seconds apart. Each
+/// holds a transaction, so relaying it costs a request for its body.
+fn mine_branch(
+    base: Arc<dyn ChainView>,
+    fork_height: u64,
+    block_count: u64,
+    interval: u64,
+) -> anyhow::Result<MemoryChain> {
+    let mut chain = MemoryChain::fork(base, fork_height)?;
+    for _ in 0..block_count {
+        let transaction = Transaction(rand::random::<[u8; 200]>().into());
+        chain.mine_block(chain.state().tip().header.timestamp + interval, vec![transaction]);
+    }
+    Ok(chain)
+}
+
+/// Returns the minimum, median, 99th percentile and maximum of `values`.
+fn summarize_values(mut values: Vec<f64>, unit: &str) -> String {
+    values.sort_by(f64::total_cmp);
+    let [minimum, median, p99, maximum] =
+        [0, 50, 99, 100].map(|percent| values[(values.len() * percent).div_ceil(100).max(1) - 1]);
+    format!(
+        "min {minimum:.2}, median {median:.2}, p99 {p99:.2}, max {maximum:.2} {unit} (n = {})",
+        values.len()
+    )
+}
+
+/// Returns the node's anonymous resident memory in MB.
+fn read_private_memory(node: &DevnetNode) -> anyhow::Result<f64> {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.get_pid().unwrap_or_default()))?;
+    let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+    Ok(field.unwrap_or_default().trim().parse::<f64>()? * 1024.0 / 1e6)
+}
+
+/// Returns the value of the metric `superblock_{name}`.
+fn fetch_metric(node: &DevnetNode, name: &str) -> anyhow::Result<f64> {
+    let (text, prefix) = (String::from_utf8(node.fetch_body("/metrics")?)?, format!("superblock_{name} "));
+    Ok(text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap_or_default().parse()?)
+}
