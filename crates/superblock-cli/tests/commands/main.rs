@@ -5,6 +5,7 @@ mod demo;
 mod devnet;
 mod generate;
 mod hostile_node;
+mod node;
 mod support;
 mod verify;
 mod verify_store;

@@ -234,6 +234,11 @@ impl PeerNetwork {
             }
             ConnectionEvent::Closed { peer_id, endpoint, error, duration } => {
                 self.context.chain.handle.remove_peer(peer_id);
+                if let Endpoint::Outbound(address) = &endpoint
+                    && !matches!(error, PeerError::Evicted)
+                {
+                    self.selector.record_lost_peer(address);
+                }
                 self.record_failure(&endpoint, &error, duration);
             }
         }

@@ -34,12 +34,21 @@ pub(super) struct PeerSelector {
     pub dials: HashMap<PeerAddress, Instant>,
     ban_deadlines: HashMap<Identity, Instant>,
     next_rotation_time: Instant,
+    /// The connections that seeds ended and that have not been replaced.
+    lost_seed_count: usize,
 }
 
 impl PeerSelector {
     pub fn new(config: PeerConfig, book: AddressBook, now: Instant) -> Self {
         let next_rotation_time = now + draw_rotation_delay(&config);
-        Self { config, book, dials: HashMap::new(), ban_deadlines: HashMap::new(), next_rotation_time }
+        Self {
+            config,
+            book,
+            dials: HashMap::new(),
+            ban_deadlines: HashMap::new(),
+            next_rotation_time,
+            lost_seed_count: 0,
+        }
     }
 
     /// Returns the next address to dial and records the attempt. Seeds come first until they hold
@@ -52,7 +61,7 @@ impl PeerSelector {
             .chain(recent_dials.map(|(address, _)| address))
             .collect();
         let prefers_seed = if slots.len() < self.config.outbound_limit {
-            self.count_seeds(slots) * 2 < self.config.outbound_limit
+            self.count_seeds(slots) * 2 < self.config.outbound_limit && self.lost_seed_count == 0
         } else if now >= self.next_rotation_time {
             self.next_rotation_time = now + draw_rotation_delay(&self.config);
             rand::random()
@@ -64,8 +73,16 @@ impl PeerSelector {
             self.book
                 .choose_address(is_seed, now, backoff, |address| self.can_dial(address, is_seed, peers, now))
         })?;
+        self.lost_seed_count = self.lost_seed_count.saturating_sub(1);
         self.dials.insert(address.clone(), now);
         Some(address)
+    }
+
+    /// Records that the peer at `address` ended an established connection. A lost seed is replaced
+    /// with a discovered peer: a full seed admits one node by evicting another, so replacing it with
+    /// another seed would continue without end.
+    pub fn record_lost_peer(&mut self, address: &PeerAddress) {
+        self.lost_seed_count += usize::from(self.book.is_seed(address));
     }
 
     /// Outbound peers have distinct keys, and discovered ones also distinct network groups.
@@ -155,4 +172,79 @@ impl PeerSelector {
 
 fn draw_rotation_delay(config: &PeerConfig) -> Duration {
     config.rotation_interval.mul_f64(rand::random_range(0.5..1.5))
+}
+
+#[cfg(test)]
+mod tests {
+    use superblock_chain::{Consensus, MemoryChain, Parameters};
+
+    use super::*;
+    use crate::peer::protocol::{Announcement, GossipAddress, SyncStatus};
+
+    /// Returns a selector with seeds 1 to `seed_count`, and `discovered_ips` under other keys.
+    fn create_selector(seed_count: u8, discovered_ips: impl Iterator<Item = [u8; 4]>) -> PeerSelector {
+        let create_seed = |index| PeerAddress::new(PublicKey([index; 32]), ([20, index, 0, 1], 1).into());
+        let mut book =
+            AddressBook::new(PublicKey([0; 32]), &Vec::from_iter((1..=seed_count).map(create_seed)));
+        for (index, ip) in (100..).zip(discovered_ips) {
+            let gossip = GossipAddress { key: PublicKey([index; 32]), socket_address: (ip, 1).into() };
+            book.insert_discovered(gossip, [21, 0, 0, 1].into());
+        }
+        PeerSelector::new(PeerConfig::default(), book, Instant::now())
+    }
+
+    fn begin_dials(selector: &mut PeerSelector, now: Instant) -> Vec<PeerAddress> {
+        std::iter::from_fn(|| selector.begin_dial(&[], now)).collect()
+    }
+
+    fn create_peer(id: u64, ip: [u8; 4], address: Option<PeerAddress>) -> Arc<Peer> {
+        let chain = MemoryChain::new(Consensus::new(Parameters::default()).unwrap());
+        let announcement = Announcement::read(&chain, SyncStatus::Ready).unwrap();
+        Peer::new(id, (ip, 1).into(), address, announcement, Duration::ZERO).0
+    }
+
+    #[test]
+    fn seeds_get_half_of_the_slots_and_a_lost_seed_is_replaced_with_a_discovered_peer() {
+        let now = Instant::now();
+        let mut selector = create_selector(10, (0..100).map(|index| [30, index, 0, 1]));
+        let addresses = begin_dials(&mut selector, now);
+        assert_eq!((addresses.len(), selector.count_seeds(&addresses)), (8, 4));
+        selector.dials.remove(&addresses[0]);
+        selector.record_lost_peer(&addresses[0]);
+        let replacements = begin_dials(&mut selector, now);
+        assert_eq!((replacements.len(), selector.count_seeds(&replacements)), (1, 0));
+    }
+
+    #[test]
+    fn one_network_group_gets_one_outbound_slot() {
+        let mut selector = create_selector(1, (0..100).map(|index| [30, 0, index, 1]));
+        assert_eq!(begin_dials(&mut selector, Instant::now()).len(), 2);
+    }
+
+    #[test]
+    fn bans_expire_and_exempt_loopback() {
+        let (mut selector, now) = (create_selector(1, std::iter::empty()), Instant::now());
+        let seed = selector.book.choose_address(true, now, Duration::ZERO, |_| true).unwrap();
+        let (public_ip, loopback_ip) = ([30, 0, 0, 1].into(), [127, 0, 0, 1].into());
+        selector.ban_peer(Some(&seed), None, now);
+        selector.ban_peer(None, Some(public_ip), now);
+        selector.ban_peer(None, Some(loopback_ip), now);
+        assert!(selector.accepts_inbound(loopback_ip, now) && !selector.accepts_inbound(public_ip, now));
+        assert_eq!(begin_dials(&mut selector, now), []);
+        assert!(selector.accepts_inbound(public_ip, now + BAN_DURATION));
+        assert_eq!(begin_dials(&mut selector, now + BAN_DURATION), [seed]);
+    }
+
+    #[test]
+    fn inbound_flood_from_one_network_group_evicts_only_its_own_connections() {
+        let selector = create_selector(0, std::iter::empty());
+        let mut peers =
+            Vec::from_iter((0..62).map(|index| create_peer(index.into(), [30, 0, index, 1], None)));
+        peers.extend([create_peer(62, [31, 0, 0, 1], None), create_peer(63, [32, 0, 0, 1], None)]);
+        let newcomer = create_peer(64, [30, 0, 64, 1], None);
+        assert!(selector.select_eviction(&peers[1..], &newcomer, 0).is_none());
+        for _ in 0..200 {
+            assert!((31..62).contains(&selector.select_eviction(&peers, &newcomer, 0).unwrap().id));
+        }
+    }
 }

@@ -136,3 +136,6 @@ impl ReadinessTracker {
         Some(claim_time.max(state.last_partial_commit_time)? + CLAIM_GRACE + header_grace)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,134 @@
+use super::*;
+
+const TIP_WORK: Work = 100;
+const RULES: ReadinessRules = ReadinessRules {
+    minimum_work: 50,
+    seed_count: 4,
+    outbound_limit: 8,
+    minority_timeout: Duration::from_secs(60),
+};
+
+fn create_seed(index: u8, claimed_work: Work, status: SyncStatus) -> PeerObservation {
+    let key = Some(PublicKey([index; 32]));
+    PeerObservation {
+        key,
+        is_seed: true,
+        claimed_work,
+        status,
+        is_deferred: false,
+        validated_header_count: 0,
+    }
+}
+
+fn create_observation(peers: &[PeerObservation]) -> Observation {
+    Observation {
+        is_ready: false,
+        tip_work: TIP_WORK,
+        is_tip_recent: false,
+        is_dialing: false,
+        last_partial_commit_time: None,
+        peers: peers.to_vec(),
+    }
+}
+
+/// Returns the time until the node is ready, if that is under 10 minutes. `observe` gets the
+/// elapsed time and the clock.
+fn find_ready_time(mut observe: impl FnMut(Duration, Instant) -> Observation) -> Option<Duration> {
+    let (mut tracker, start) = (ReadinessTracker::default(), Instant::now());
+    (0..6000).map(|step| Duration::from_millis(100 * step)).find(|&elapsed| {
+        tracker.update_status(&RULES, &observe(elapsed, start + elapsed), start + elapsed)
+            == SyncStatus::Ready
+    })
+}
+
+fn create_quorum(status: SyncStatus) -> Vec<PeerObservation> {
+    vec![create_seed(1, TIP_WORK, status), create_seed(2, TIP_WORK, status)]
+}
+
+#[test]
+fn quorum_confirms_the_tip() {
+    for (status, expected) in [
+        (SyncStatus::Ready, Some(Duration::ZERO)),
+        (SyncStatus::Settled, Some(SETTLED_GRACE)),
+        (SyncStatus::Behind, None),
+    ] {
+        assert_eq!(
+            find_ready_time(|_, _| create_observation(&create_quorum(status))),
+            expected,
+            "{status:?}"
+        );
+    }
+}
+
+#[test]
+fn minority_confirms_only_a_recent_tip_at_once() {
+    let peers = [create_seed(1, TIP_WORK, SyncStatus::Ready)];
+    for (is_tip_recent, expected) in [(true, Duration::ZERO), (false, RULES.minority_timeout)] {
+        assert_eq!(
+            find_ready_time(|_, _| Observation { is_tip_recent, ..create_observation(&peers) }),
+            Some(expected)
+        );
+    }
+}
+
+#[test]
+fn inbound_peers_neither_confirm_nor_delay() {
+    let create_inbound =
+        |work| PeerObservation { key: None, is_seed: false, ..create_seed(0, work, SyncStatus::Ready) };
+    let peers = [create_inbound(TIP_WORK); 8];
+    assert_eq!(find_ready_time(|_, _| Observation { is_ready: true, ..create_observation(&peers) }), None);
+    let peers = [create_quorum(SyncStatus::Ready), vec![create_inbound(Work::MAX)]].concat();
+    assert_eq!(find_ready_time(|_, _| create_observation(&peers)), Some(Duration::ZERO));
+}
+
+#[test]
+fn node_is_never_ready_below_the_minimum_work_or_below_every_peer() {
+    let peers = [create_seed(1, 0, SyncStatus::Ready), create_seed(2, 0, SyncStatus::Ready)];
+    assert_eq!(find_ready_time(|_, _| Observation { tip_work: 49, ..create_observation(&peers) }), None);
+    let peers = create_quorum(SyncStatus::Ready);
+    assert_eq!(
+        find_ready_time(|_, _| Observation { tip_work: TIP_WORK - 1, ..create_observation(&peers) }),
+        None
+    );
+}
+
+#[test]
+fn unfinished_dial_delays_for_a_bounded_time() {
+    let peers = create_quorum(SyncStatus::Ready);
+    assert_eq!(
+        find_ready_time(|_, _| Observation { is_dialing: true, ..create_observation(&peers) }),
+        Some(DIAL_GRACE)
+    );
+}
+
+#[test]
+fn rising_claim_delays_for_a_bounded_time() {
+    for (validated_header_count, expected) in
+        [(0, CLAIM_GRACE), (u64::MAX, CLAIM_GRACE + MAXIMUM_HEADER_GRACE)]
+    {
+        let ready_time = find_ready_time(|elapsed, _| {
+            let claimant = create_seed(3, TIP_WORK + 1 + elapsed.as_millis(), SyncStatus::Ready);
+            let claimant = PeerObservation { validated_header_count, ..claimant };
+            create_observation(&[create_quorum(SyncStatus::Ready), vec![claimant]].concat())
+        });
+        assert_eq!(ready_time, Some(expected));
+    }
+}
+
+#[test]
+fn claims_under_fresh_keys_delay_for_a_bounded_time() {
+    let ready_time = find_ready_time(|elapsed, _| {
+        let claimant = create_seed(3 + (elapsed.as_secs() % 200) as u8, Work::MAX, SyncStatus::Ready);
+        let claimant = PeerObservation { is_seed: false, ..claimant };
+        create_observation(&[create_quorum(SyncStatus::Ready), vec![claimant]].concat())
+    });
+    assert_eq!(ready_time, Some(Duration::from_secs(MAXIMUM_CLAIMANT_COUNT as u64)));
+}
+
+#[test]
+fn stale_majority_cannot_end_a_download_that_makes_progress() {
+    let peers =
+        [create_quorum(SyncStatus::Ready), vec![create_seed(3, Work::MAX, SyncStatus::Ready)]].concat();
+    let observe = |_, now| Observation { last_partial_commit_time: Some(now), ..create_observation(&peers) };
+    assert_eq!(find_ready_time(observe), None);
+}
