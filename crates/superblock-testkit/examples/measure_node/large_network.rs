@@ -64,7 +64,11 @@ async fn run_proxy(proxies: Arc<Proxies>, listener: TcpListener, target: PeerAdd
         tokio::spawn(async move {
             let forward = async {
                 stream.set_nodelay(true)?;
-                copy_bidirectional(&mut stream, &mut link.connect(&target, Duration::ZERO).await?).await
+                copy_bidirectional(
+                    &mut stream,
+                    &mut link.connect(target.connect_tcp(), Duration::ZERO).await?,
+                )
+                .await
             };
             tokio::select! {
                 biased;
