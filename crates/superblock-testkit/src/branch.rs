@@ -1,8 +1,9 @@
 //! Valid branches of a chain: reorgs, abandoned tips and forks on a node's disk.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
-use superblock_chain::{ChainView, MemoryChain, ReadError, Transaction, Work};
+use superblock_chain::{ChainState, ChainView, MemoryChain, ReadError, Transaction, Work};
+use superblock_store::Block;
 
 /// A branch in place of a chain's newest blocks.
 pub struct MinedBranch {
@@ -10,6 +11,24 @@ pub struct MinedBranch {
     pub chain: MemoryChain,
     /// The height of the last block that it shares with the original.
     pub fork_height: u64,
+}
+
+impl MinedBranch {
+    /// Returns the heights of the new blocks.
+    pub fn list_heights(&self) -> RangeInclusive<u64> {
+        self.fork_height + 1..=self.chain.tip_height()
+    }
+
+    /// Returns the new blocks in the form that a store commits.
+    pub fn build_blocks(&self) -> anyhow::Result<Vec<Block>> {
+        let mut state = ChainState::load(&self.chain, self.fork_height)?;
+        let build_block = |height| {
+            let connected =
+                state.connect_header(&self.chain.read_record(height)?.to_compact_header(), None)?;
+            Ok(Block { connected, transactions: self.chain.read_transactions(height)? })
+        };
+        self.list_heights().map(build_block).collect()
+    }
 }
 
 /// Replaces the newest `depth` blocks of `base` with the fewest blocks that have more than

@@ -9,4 +9,5 @@ pub mod interrupt;
 pub mod link;
 pub mod load;
 pub mod recording;
+pub mod scenario;
 pub mod simulator;

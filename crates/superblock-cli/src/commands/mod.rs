@@ -15,6 +15,7 @@ mod load;
 mod measure_adversaries;
 mod network_file;
 mod node;
+mod scenario;
 mod simulate;
 mod sync;
 mod verify;
@@ -38,6 +39,7 @@ pub enum Command {
     Verify(verify::Arguments),
     VerifyStore(verify_store::Arguments),
     Load(load::Arguments),
+    Scenario(scenario::Arguments),
     Check(check::Arguments),
 }
 
@@ -58,6 +60,7 @@ impl Command {
             Self::Verify(arguments) => verify::run(arguments, output),
             Self::VerifyStore(arguments) => verify_store::run(arguments, output),
             Self::Load(arguments) => load::run(arguments, output),
+            Self::Scenario(arguments) => scenario::run(arguments, output),
             Self::Check(arguments) => check::run(arguments, output),
         }
     }

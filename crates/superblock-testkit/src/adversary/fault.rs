@@ -10,7 +10,8 @@ use superblock_wire::{Response, encode, message::MAXIMUM_MESSAGE_BYTES};
 use super::Action;
 
 /// What replaces a response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
 pub enum Fault {
     /// The response is sent as it is, even if it refutes the claim.

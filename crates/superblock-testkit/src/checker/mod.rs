@@ -73,6 +73,7 @@ pub fn check_history(
     let syncs = total.summarize();
     Ok(Report {
         violation_count: checker.results.0.values().map(|result| result.violation_count).sum(),
+        unchecked_count: checker.results.0.values().map(|result| result.unchecked_count).sum(),
         promises: checker.results,
         honest_node_count: evidence.nodes.len(),
         disk_count: evidence.disks.len(),

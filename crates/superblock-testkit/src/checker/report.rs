@@ -8,10 +8,12 @@ use serde::{Serialize, Serializer};
 use super::{NodeSummary, PromiseResults, SyncSummary};
 
 /// The verdict and the figures of a run.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     /// The violations of all promises.
     pub violation_count: u64,
+    /// The checks for which the history lacks evidence.
+    pub unchecked_count: u64,
     /// The figures of all syncs.
     #[serde(flatten)]
     pub syncs: SyncSummary,
@@ -34,7 +36,7 @@ pub struct Report {
 }
 
 /// The figures of one phase.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct PhaseSummary {
     /// The syncs that were scheduled in the phase.
     #[serde(flatten)]

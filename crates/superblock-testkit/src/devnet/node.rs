@@ -258,7 +258,8 @@ impl DevnetNode {
         }
     }
 
-    fn quote_log(&self) -> String {
+    /// Returns the last lines of the log, for an error message.
+    pub fn quote_log(&self) -> String {
         let log = fs::read_to_string(self.get_log_path()).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         let last_lines = lines[lines.len().saturating_sub(QUOTED_LINE_COUNT)..].join("\n");

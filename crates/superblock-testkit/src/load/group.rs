@@ -122,11 +122,13 @@ impl ClientGroup {
             .iter()
             .flatten()
             .try_for_each(|peer| check_range("a node index in peers", *peer, 0..=node_count - 1))?;
-        check_range(
-            "honest_peer_count",
-            self.honest_peer_count.unwrap_or(0),
-            0..=SyncOptions::default().peer_count,
-        )?;
         check_link(&self.link)
+    }
+
+    /// Checks that an address book with these node counts can provide [`Self::honest_peer_count`].
+    pub fn check_forced_peers(&self, honest_count: usize, hostile_count: usize) -> anyhow::Result<()> {
+        let peer_count = SyncOptions::default().peer_count.min(honest_count + hostile_count);
+        let range = peer_count.saturating_sub(hostile_count)..=honest_count.min(peer_count);
+        self.honest_peer_count.map_or(Ok(()), |count| check_range("honest_peer_count", count, range))
     }
 }

@@ -42,7 +42,7 @@ pub(super) fn draw_candidates(peers: &[LoadPeer], group: &ClientGroup, random: &
     draws.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
     let mut candidates: Vec<_> = draws.into_iter().map(|(_, index)| index).collect();
     if let Some(honest_count) = group.honest_peer_count {
-        let mut quotas = [SyncOptions::default().peer_count - honest_count, honest_count];
+        let mut quotas = [SyncOptions::default().peer_count.saturating_sub(honest_count), honest_count];
         let (first, rest): (Vec<_>, Vec<_>) = candidates.iter().partition(|index| {
             let quota = &mut quotas[usize::from(peers[**index].is_honest)];
             quota.checked_sub(1).map(|remaining| *quota = remaining).is_some()

@@ -9,7 +9,7 @@ use superblock_client::decision::StoredChain;
 use superblock_proof::Prover;
 
 use super::ClientGroup;
-use crate::branch::mine_branch;
+use crate::{branch::mine_branch, simulator::build_stored_chain};
 
 /// The distinct stored chains per group. Each takes about 100 kB at 4 million blocks.
 const POOL_SIZE: usize = 256;
@@ -30,7 +30,7 @@ impl StoredChains {
         let interval = chain.consensus().parameters().block_interval as f64;
         let [minimum, maximum] =
             [group.minimum_offline, group.maximum_offline].map(|time| time.as_secs_f64().max(1.0));
-        let build_stored_chain = |index: usize| {
+        let build_entry = |index: usize| {
             // Stratified, so that the pool covers the whole distribution.
             let quantile = (index as f64 + random.random::<f64>()) / POOL_SIZE as f64;
             let offline_depth = (minimum * (maximum / minimum).powf(quantile) / interval).round() as u64;
@@ -41,13 +41,9 @@ impl StoredChains {
                 let branch_depth = random.random_range(1..=group.abandoned_depth);
                 view = mine_branch(Arc::new(view), branch_depth, 1.0, random.random())?.chain;
             }
-            let prover = Prover::new(Arc::new(view))?;
-            Ok(StoredChain { proof: prover.proof().clone(), shown_work: prover.tip().work })
+            Ok(build_stored_chain(&Prover::new(Arc::new(view))?))
         };
-        (0..POOL_SIZE)
-            .map(build_stored_chain)
-            .collect::<Result<_, _>>()
-            .map(|chains| Self(RwLock::new(chains)))
+        (0..POOL_SIZE).map(build_entry).collect::<Result<_, _>>().map(|chains| Self(RwLock::new(chains)))
     }
 
     /// Returns a uniformly random chain, unless there is none yet.
