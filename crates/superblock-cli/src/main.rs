@@ -25,7 +25,7 @@ Logs go to standard error. RUST_LOG sets their level, for example RUST_LOG=debug
 #[command(name = "superblock", version, after_help = AFTER_HELP)]
 struct Arguments {
     /// Print results and logs as JSON.
-    #[arg(long, global = true)]
+    #[arg(long, global = true, display_order = 998)]
     json: bool,
     #[command(subcommand)]
     command: Command,
