@@ -1,12 +1,15 @@
 //! `superblock network-file`.
 
-use std::{collections::HashSet, path::PathBuf};
+use std::{
+    collections::{HashMap, HashSet},
+    path::PathBuf,
+};
 
 use anyhow::ensure;
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
-use superblock_wire::{NetworkFile, PeerAddress};
+use superblock_wire::{NetworkFile, NetworkGroup, PeerAddress};
 
 use crate::output::{ExitStatus, Output};
 
@@ -33,6 +36,19 @@ pub struct Arguments {
     output: PathBuf,
 }
 
+fn warn_about_shared_groups(peers: &[PeerAddress]) {
+    let mut hosts_by_group = HashMap::new();
+    for peer in peers {
+        let group = peer.to_socket_address().and_then(|address| NetworkGroup::from_ip_address(address.ip()));
+        if let Some(other_host) = group.and_then(|group| hosts_by_group.insert(group, &peer.host)) {
+            tracing::warn!(
+                "{other_host} and {} are in one network group, so a sync asks only one of them",
+                peer.host
+            );
+        }
+    }
+}
+
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let mut network = NetworkFile::load(&arguments.network)?;
     let mut keys = HashSet::new();
@@ -47,6 +63,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         let record = view.read_record(view.tip_height().saturating_sub(arguments.depth))?;
         network.minimum_work = network.minimum_work.max(record.header.work);
     }
+    warn_about_shared_groups(&network.peers);
     network.save(&arguments.output)?;
     let (path, peer_count, minimum_work) = (&arguments.output, network.peers.len(), network.minimum_work);
     output.print_result(
