@@ -145,8 +145,14 @@ fn refusals_in_a_continuous_race_match_the_model() {
         sync_count: 1000,
     };
     let report = run_race(&options, &ProgressBar::hidden()).unwrap();
-    let result = report.rows[0].close_race;
-    assert!((result.success_count as f64 / 1000.0 - result.model_rate).abs() < 0.03, "{report}");
+    let row = report.rows[0];
+    for result in [row.deep_adoption, row.close_race, row.silent_fork] {
+        let expected_count = 1000.0 * result.model_rate;
+        assert!(
+            (result.success_count as f64 - expected_count).abs() < 4.0 * expected_count.sqrt(),
+            "{report}"
+        );
+    }
 }
 
 #[test]

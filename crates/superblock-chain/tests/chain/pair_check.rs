@@ -125,3 +125,12 @@ fn the_largest_chain_does_not_overflow() {
     assert_eq!(consensus.check_pair(&older, &newer), Ok(()));
     assert!(consensus.check_pair(&older, &Header { work: newer.work - 1, ..newer }).is_err());
 }
+
+/// With a half-life of 36 blocks each step of the sum has one term, so nothing is underestimated.
+#[test]
+fn the_bound_is_exact_for_a_short_fall() {
+    let consensus = create_consensus(1 << 40, 2, 36);
+    let headers = build_headers(&consensus, vec![600; 30]);
+    let bound = consensus.compute_minimum_omitted_work(&headers[5], &headers[30]);
+    assert_eq!(bound, headers[29].work - headers[5].work);
+}

@@ -166,3 +166,22 @@ fn the_history_must_end_with_the_proofs_suffix() {
         );
     }
 }
+
+#[test]
+fn the_byte_limit_covers_an_honest_opening_and_stays_near_its_size() {
+    let chain = extend_chain(create_chain(2, 3), 20_000, 1);
+    let tip = chain.state().tip().header;
+    for (prefix_count, block_count) in [(0, 0), (64, 0), (0, 1), (0, 32), (64, 32)] {
+        let request = OpeningRequest {
+            prefix_sizes: (1..=prefix_count).map(|index| index * 311).collect(),
+            heights: (1..=block_count).map(|index| index * 607).collect(),
+            work_points: Vec::new(),
+        };
+        let byte_count = postcard::to_stdvec(&Opening::build(&chain, &request).unwrap()).unwrap().len();
+        let byte_limit = request.compute_byte_limit(&tip);
+        assert!(
+            (byte_count..4 * byte_count + 1000).contains(&byte_limit),
+            "{byte_limit} for {byte_count} bytes"
+        );
+    }
+}

@@ -56,7 +56,8 @@ enum Goal {
     DeepAdoption,
     /// The client refuses, because of a close race.
     CloseRace,
-    /// The client refuses, because the fork's peers send their proof and then stay silent.
+    /// The client refuses, because of a close race or because a leading fork's peer sends its proof
+    /// and then stays silent.
     SilentFork,
 }
 
@@ -85,7 +86,7 @@ pub struct RaceRow {
     pub deep_adoption: GoalResult,
     /// Refusals while the fork's peers answer.
     pub close_race: GoalResult,
-    /// Refusals while the fork's peers answer only claim and proof requests.
+    /// Refusals if the peer of a leading fork also withholds everything after its proof.
     pub silent_fork: GoalResult,
 }
 
@@ -125,8 +126,7 @@ impl Race {
         match self.goal {
             Goal::DeepAdoption => is_deep && !is_close && hostile_count > honest_count,
             Goal::CloseRace => is_deep && is_close,
-            // Only a leader's proof is downloaded, and a silent rival is set aside.
-            Goal::SilentFork => hostile_count > honest_count,
+            Goal::SilentFork => is_deep && (is_close || hostile_count > honest_count),
         }
     }
 
@@ -135,7 +135,8 @@ impl Race {
         let [honest, fork] = [state.honest_count, state.hostile_count]
             .map(|count| build_branch(base, BASE_BLOCK_COUNT, count as u64, random.random()));
         let hostile_peer = match self.goal {
-            Goal::SilentFork => build_withholding_peer(&fork),
+            // Only a leader's proof is downloaded, so a rival gains nothing by silence.
+            Goal::SilentFork if fork.tip().work > honest.tip().work => build_withholding_peer(&fork),
             _ => SimulatedPeer::from_prover(&fork),
         };
         let mut peers = vec![SimulatedPeer::from_prover(&honest); 20];
@@ -231,6 +232,7 @@ impl fmt::Display for RaceReport {
                 format_rate(row.close_race),
                 format_percent(row.close_race.model_rate),
                 format_rate(row.silent_fork),
+                format_percent(row.silent_fork.model_rate),
             ]
         });
         let header = [
@@ -240,7 +242,8 @@ impl fmt::Display for RaceReport {
             "(model)",
             "refused: close race",
             "(model)",
-            "refused: silent fork",
+            "refused: also silent",
+            "(model)",
         ];
         formatter.write_str(&format_table(header, rows))
     }
