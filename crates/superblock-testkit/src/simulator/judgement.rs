@@ -22,7 +22,7 @@ pub enum Judgement {
     HeavierFork,
     /// The client adopted less real work than a dependable peer's or its stored chain's.
     WrongTip,
-    /// The client refused while a hostile or the stored chain was really heavier than the honest
+    /// The client refused while a claimed or the stored chain was really heavier than the honest
     /// chain, or really in a close race with it.
     ContestedRefusal,
     /// The client refused with no honest replacement in its address book.
@@ -67,13 +67,16 @@ impl Trial {
     pub fn judge_sync(&self, sync: &TrialSync, record: &SyncRecord) -> Judgement {
         let promised_work = self.compute_promised_work(sync, record);
         let Ok(adopted) = &record.outcome.result else {
-            let hostile_chains = sync.roles.iter().filter_map(|role| match role {
-                PeerRole::Hostile(index) => Some(&self.adversaries[*index].facts[0]),
-                _ => None,
-            });
+            let claimed_tips = record.peers.iter().filter_map(|peer| peer.claimed_tip);
+            let is_current = |hash: &Hash| {
+                self.honest_variants.iter().chain([&self.honest]).any(|chain| chain.facts.tip.hash == *hash)
+            };
+            let claimed_chains = claimed_tips
+                .filter(|hash| !is_current(hash))
+                .filter_map(|hash| self.find_honest_facts(hash).or(self.find_hostile_facts(hash)));
             return if sync.is_eclipsed {
                 Judgement::EclipsedRefusal
-            } else if hostile_chains.chain(&sync.stored).any(|chain| self.is_contested(chain, promised_work))
+            } else if claimed_chains.chain(&sync.stored).any(|chain| self.is_contested(chain, promised_work))
             {
                 Judgement::ContestedRefusal
             } else {

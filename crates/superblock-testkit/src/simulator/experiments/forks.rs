@@ -16,8 +16,8 @@ use crate::{
     simulator::{Judgement, PeerRole, SyncRecord, Trial, TrialSync},
 };
 
-/// The limit on the listed findings of each kind. The counts include all.
-const FINDING_LIMIT: usize = 20;
+/// The limit on the listed findings of each kind and strategy. The counts include all.
+const FINDING_LIMIT: usize = 2;
 
 /// Selects the trials.
 #[derive(Clone, Debug)]
@@ -141,8 +141,11 @@ impl ForksReport {
 
     fn add_findings(&mut self, kind: String, findings: impl IntoIterator<Item = Finding>) {
         let listed = self.findings.entry(kind).or_default();
-        listed.extend(findings);
-        listed.truncate(FINDING_LIMIT);
+        for finding in findings {
+            if listed.iter().filter(|other| other.strategy == finding.strategy).count() < FINDING_LIMIT {
+                listed.push(finding);
+            }
+        }
     }
 
     fn merge_report(mut self, other: Self) -> Self {
@@ -235,7 +238,11 @@ fn run_trial(options: &ForksOptions, trial_index: u64) -> ForksReport {
 
 /// Runs the trials of `options`, and advances `progress` by one for each.
 pub fn run_forks(options: &ForksOptions, progress: &ProgressBar) -> ForksReport {
-    let reports = (0..options.trial_count).into_par_iter().map(|index| run_trial(options, index));
+    // The cost of a trial varies with its depth, so each is a task of its own.
+    let reports = (0..options.trial_count as usize)
+        .into_par_iter()
+        .with_max_len(1)
+        .map(|index| run_trial(options, index as u64));
     reports.inspect(|_| progress.inc(1)).reduce(ForksReport::default, ForksReport::merge_report)
 }
 
