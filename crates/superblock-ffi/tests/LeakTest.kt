@@ -1,0 +1,62 @@
+// Runs 1,000 cycles of open, sync, cancel and close, and fails on a leaked thread, descriptor or lock.
+// Arguments: NETWORK_FILE STATE_FILE
+
+import superblock.Cancellation
+import superblock.Phase
+import superblock.ProgressListener
+import superblock.SyncOutcome
+import superblock.SyncProgress
+import superblock.WalletClient
+import superblock.WalletException
+import superblock.WalletOptions
+import java.io.File
+
+private class CancellingListener : ProgressListener {
+    var cancellation: Cancellation? = null
+
+    override fun onProgress(progress: SyncProgress) {
+        if (progress.phase == Phase.CONNECTING) cancellation?.cancel()
+    }
+}
+
+/** Returns the milliseconds that the binding added to the completed sync. */
+private fun runCycle(
+    networkPath: String,
+    statePath: String,
+): Double {
+    File(statePath).delete()
+    val listener = CancellingListener()
+    WalletClient(networkPath, statePath, WalletOptions(progressListener = listener)).use { client ->
+        val start = System.nanoTime()
+        val result = client.sync()
+        val overheadMs = (System.nanoTime() - start) / 1e6 - result.elapsedMs
+        check(result.outcome is SyncOutcome.Verified) { "expected a verified tip, got ${result.outcome}" }
+        Cancellation().use { cancellation ->
+            listener.cancellation = cancellation
+            val error = runCatching { client.sync(cancellation = cancellation) }.exceptionOrNull()
+            check(error is WalletException.Cancelled) { "expected Cancelled, got $error" }
+        }
+        return overheadMs
+    }
+}
+
+private fun listEntries(path: String): List<File> = checkNotNull(File(path).listFiles()).toList()
+
+/** Counts only the library's threads, because the JVM starts and stops its own at any time. */
+private fun countLibraryThreads(): Int =
+    listEntries("/proc/self/task").count { task ->
+        val name = runCatching { task.resolve("comm").readText() }.getOrDefault("")
+        name.startsWith("tokio") || name.startsWith("superblock")
+    }
+
+fun main(arguments: Array<String>) {
+    val (networkPath, statePath) = arguments
+    runCycle(networkPath, statePath)
+    val descriptorCount = listEntries("/proc/self/fd").size
+    val overheads = List(1000) { runCycle(networkPath, statePath) }.sorted()
+    val finalDescriptorCount = listEntries("/proc/self/fd").size
+    check(finalDescriptorCount <= descriptorCount) { "descriptors grew from $descriptorCount to $finalDescriptorCount" }
+    check(countLibraryThreads() == 0) { "a thread of the library is still running" }
+    check(ProcessBuilder("flock", "--nonblock", "$statePath.lock", "true").start().waitFor() == 0) { "the lock is held" }
+    println("no leak in ${overheads.size} cycles; median binding overhead ${overheads[overheads.size / 2]} ms")
+}
