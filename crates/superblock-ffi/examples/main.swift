@@ -4,9 +4,11 @@
 let arguments = CommandLine.arguments
 let client = try WalletClient(networkPath: arguments[1], statePath: arguments[2])
 
-switch try client.sync().outcome {
-case .verified(let tip, _, _, _): print("tip \(tip.hash) at height \(tip.height)")
-case .undecided(_, let message, _): print("cannot decide: \(message)")
+let result = try client.sync()
+if let tip = result.verified?.tip {
+  print("tip \(tip.hash) at height \(tip.height)")
+} else if let undecided = result.undecided {
+  print("cannot decide: \(undecided.message)")
 }
 
 if let confirmation = try client.confirm(transactionId: arguments[3]).confirmation {

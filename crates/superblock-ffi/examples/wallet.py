@@ -5,15 +5,15 @@ Usage: wallet.py NETWORK_FILE STATE_FILE TRANSACTION_ID
 
 import sys
 
-from superblock import SyncOutcome, WalletClient
+from superblock import WalletClient
 
 network_path, state_path, transaction_id = sys.argv[1:]
 client = WalletClient(network_path, state_path)
 
-outcome = client.sync().outcome
-if not isinstance(outcome, SyncOutcome.VERIFIED):
-    sys.exit(f"cannot decide: {outcome}")
-print(f"tip {outcome.tip.hash} at height {outcome.tip.height}")
+result = client.sync()
+if not result.verified:
+    sys.exit(f"cannot decide: {result.undecided}")
+print(f"tip {result.verified.tip.hash} at height {result.verified.tip.height}")
 
 confirmation = client.confirm(transaction_id).confirmation
 print(f"{confirmation.confirmation_count} confirmations" if confirmation else "unconfirmed")

@@ -25,8 +25,8 @@ with tempfile.TemporaryDirectory() as directory:
         start = time.perf_counter()
         result = client.sync()
         elapsed_ms, cpu_ms = (time.perf_counter() - start) * 1e3, (time.process_time() - cpu_start) * 1e3
-        if not result.outcome.is_verified():
-            sys.exit(f"cannot decide: {result.outcome}")
+        if result.undecided:
+            sys.exit(f"cannot decide: {result.undecided}")
         for name, value in {
             "CPU of open and sync (ms)": cpu_ms,
             "sync (ms)": elapsed_ms,

@@ -96,7 +96,7 @@ impl WalletClient {
     }
 
     /// Asks random peers for their tips and verifies the one with the most work. After
-    /// `timeout_ms` the outcome is undecided.
+    /// `timeout_ms` the result is undecided.
     #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
     pub fn sync(
         &self,

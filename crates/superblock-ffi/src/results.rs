@@ -28,37 +28,38 @@ pub struct Reorg {
     common_block: Block,
 }
 
-/// The decision of one sync.
-#[derive(uniffi::Enum)]
-#[expect(clippy::large_enum_variant, reason = "the value is converted at once")]
-pub enum SyncOutcome {
-    /// This sync verified the tip.
-    Verified {
-        /// The newest block.
-        tip: Block,
-        /// The block k deep.
-        stable_tip: Block,
-        /// The tip that this client returned last, or else the one that was stored when it opened.
-        previous_tip: Option<Block>,
-        /// Set if the chain no longer contains `previous_tip`.
-        reorg: Option<Reorg>,
-    },
-    /// The client cannot decide.
-    Undecided {
-        /// The stable, machine-readable reason.
-        reason: String,
-        /// The reason in English.
-        message: String,
-        /// Whether a later attempt can help. If not, check the clock first.
-        can_retry: bool,
-    },
+/// A tip that this sync verified.
+#[derive(uniffi::Record)]
+pub struct VerifiedTip {
+    /// The newest block.
+    tip: Block,
+    /// The block k deep.
+    stable_tip: Block,
+    /// The tip that this client returned last, or else the one that was stored when it opened.
+    previous_tip: Option<Block>,
+    /// Set if the chain no longer contains `previous_tip`.
+    reorg: Option<Reorg>,
 }
 
-/// The result of one sync.
+/// Why the client cannot decide.
+#[derive(uniffi::Record)]
+pub struct Undecided {
+    /// The stable, machine-readable reason.
+    reason: String,
+    /// The reason in English.
+    message: String,
+    /// Whether a later attempt can help. If not, check the clock first.
+    can_retry: bool,
+}
+
+/// The result of one sync. Exactly one of `verified` and `undecided` is set.
+// An enum would say that by itself, but Python's type checkers cannot see its variants' fields.
 #[derive(uniffi::Record)]
 pub struct SyncResult {
-    /// The verified tip, or why there is none.
-    outcome: SyncOutcome,
+    /// The verified tip.
+    verified: Option<VerifiedTip>,
+    /// Why there is none.
+    undecided: Option<Undecided>,
     /// Set, with the cause, if the state file was corrupt and has been replaced.
     state_recovery: Option<String>,
     /// Set if the state could not be written. The tip is valid, and the next sync writes again.
@@ -73,8 +74,8 @@ pub struct SyncResult {
 
 impl From<SyncReport> for SyncResult {
     fn from(report: SyncReport) -> Self {
-        let outcome = match report.result {
-            Ok(verified) => SyncOutcome::Verified {
+        Self {
+            verified: report.result.as_ref().ok().map(|verified| VerifiedTip {
                 tip: verified.tip.into(),
                 stable_tip: verified.stable_tip.into(),
                 previous_tip: verified.previous_tip.map(Block::from),
@@ -82,15 +83,12 @@ impl From<SyncReport> for SyncResult {
                     orphaned_tip: reorg.orphaned_tip.into(),
                     common_block: reorg.common_block.into(),
                 }),
-            },
-            Err(reason) => SyncOutcome::Undecided {
+            }),
+            undecided: report.result.err().map(|reason| Undecided {
                 reason: reason.get_code().to_owned(),
                 message: reason.to_string(),
                 can_retry: reason.can_retry(),
-            },
-        };
-        Self {
-            outcome,
+            }),
             state_recovery: report.state_recovery,
             save_error: report.save_error,
             header_count: report.header_count as u64,

@@ -4,7 +4,6 @@
 import superblock.Cancellation
 import superblock.Phase
 import superblock.ProgressListener
-import superblock.SyncOutcome
 import superblock.SyncProgress
 import superblock.WalletClient
 import superblock.WalletException
@@ -30,7 +29,7 @@ private fun runCycle(
         val start = System.nanoTime()
         val result = client.sync()
         val overheadMs = (System.nanoTime() - start) / 1e6 - result.elapsedMs
-        check(result.outcome is SyncOutcome.Verified) { "expected a verified tip, got ${result.outcome}" }
+        checkNotNull(result.verified) { "expected a verified tip, got ${result.undecided}" }
         Cancellation().use { cancellation ->
             listener.cancellation = cancellation
             val error = runCatching { client.sync(cancellation = cancellation) }.exceptionOrNull()

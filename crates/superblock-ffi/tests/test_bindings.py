@@ -21,9 +21,9 @@ from superblock import (
     FollowListener,
     Phase,
     ProgressListener,
-    SyncOutcome,
     SyncProgress,
     SyncResult,
+    Undecided,
     WalletClient,
     WalletError,
     WalletOptions,
@@ -135,7 +135,7 @@ def test_python_cycles_leak_nothing(devnet: Devnet, state_path: str) -> None:
         if run_cancelled_sync(devnet.network_path, state_path, phases[cycle % 3]):
             cancelled_phases.add(phases[cycle % 3])
         result = WalletClient(devnet.network_path, state_path).sync()
-        assert (result.outcome.is_verified(), result.state_recovery, result.save_error) == (True, None, None)
+        assert (result.undecided, result.state_recovery, result.save_error) == (None, None, None)
     assert cancelled_phases == set(phases)
     assert count_resources() == initial_counts
     with Path(f"{state_path}.lock").open() as lock_file:
@@ -154,8 +154,8 @@ def test_cancellation_from_another_thread_closes_the_connection(devnet: Devnet, 
             assert isinstance(call.exception(), WalletError.Cancelled)
             with pytest.raises(ConnectionResetError):
                 connection.recv(1000)
-        outcome = client.sync(timeout_ms=50).outcome
-        assert outcome == SyncOutcome.UNDECIDED("deadline", "the deadline passed before a tip was verified", True)
+        message = "the deadline passed before a tip was verified"
+        assert client.sync(timeout_ms=50).undecided == Undecided(reason="deadline", message=message, can_retry=True)
 
 
 def test_follow_sees_a_new_payment_confirmed(mining_devnet: Devnet, state_path: str) -> None:

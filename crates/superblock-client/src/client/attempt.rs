@@ -51,8 +51,14 @@ impl Client {
         self.report_progress(progress);
         memory.load_state(self.state_file.as_ref())?;
         let (candidates, environment) = self.select_candidates(&memory.state.peer_memory, deadline).await;
+        let now = clock.get_elapsed_time();
+        if now >= deadline {
+            let was_suspended = now - deadline > RESOLUTION_TIMEOUT;
+            let reason = if was_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
+            return Ok((create_undecided_report(reason, Duration::ZERO), None));
+        }
         let options = SyncOptions {
-            deadline: deadline.saturating_sub(clock.get_elapsed_time()),
+            deadline: deadline - now,
             minimum_work: self.network.minimum_work.max(self.options.sync.minimum_work),
             ..self.options.sync.clone()
         };

@@ -63,7 +63,8 @@ impl<'a> Follower<'a> {
     async fn wait_for_next_sync(&self) {
         let clock = &self.client.options.environment.clock;
         let mut network_change = pin!(self.client.network_change.notified());
-        while let Some(remaining) = self.next_sync_time.checked_sub(clock.get_elapsed_time()) {
+        while clock.get_elapsed_time() < self.next_sync_time {
+            let remaining = self.next_sync_time.saturating_sub(clock.get_elapsed_time());
             if tokio::time::timeout(remaining.min(CLOCK_POLL_INTERVAL), &mut network_change).await.is_ok() {
                 return;
             }

@@ -1,0 +1,56 @@
+//! Follow mode.
+
+use std::time::Duration;
+
+use superblock_client::Follower;
+use tokio::time::{sleep, timeout};
+
+use crate::support::*;
+
+const INTERVAL: Duration = Duration::from_secs(60);
+
+async fn wait_for_height(follower: &mut Follower<'_>) -> Result<u64, &'static str> {
+    let result = follower.wait_for_update().await.unwrap().result;
+    result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code())
+}
+
+/// Shipped fault: the client stopped following the chain and kept returning the old tip.
+#[tokio::test(start_paused = true)]
+async fn follower_reports_new_tips_reorgs_outages_and_a_frozen_network() {
+    let network = TestNetwork::new(8);
+    let client = network.open_client();
+    let mut follower = client.follow(INTERVAL, TIMEOUT);
+    assert_eq!(wait_for_height(&mut follower).await, Ok(TIP_HEIGHT));
+    timeout(5 * INTERVAL, follower.wait_for_update()).await.unwrap_err();
+
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 1));
+    assert_eq!(wait_for_height(&mut follower).await, Ok(TIP_HEIGHT + 1));
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 5, TIP_HEIGHT + 2)));
+    let reorg = follower.wait_for_update().await.unwrap().result.unwrap().reorg.unwrap();
+    assert_eq!((reorg.orphaned_tip.height, reorg.common_block.height), (TIP_HEIGHT + 1, TIP_HEIGHT - 5));
+
+    network.set_behavior(|_| Reaction::Disconnect);
+    assert_eq!(wait_for_height(&mut follower).await, Err("no_verifiable_proof"));
+    network.set_behavior(|_| Reaction::Answer);
+    assert_eq!(wait_for_height(&mut follower).await, Ok(TIP_HEIGHT + 2));
+    network.clock.suspend_for(2 * 86_400);
+    assert_eq!(wait_for_height(&mut follower).await, Err("stale_chain"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_syncs_at_once_after_a_suspension_or_a_network_change() {
+    let network = TestNetwork::new(8);
+    let client = network.open_client();
+    let mut follower = client.follow(INTERVAL, TIMEOUT);
+    assert_eq!(wait_for_height(&mut follower).await, Ok(TIP_HEIGHT));
+    let triggers: [&dyn Fn(); 2] = [&|| network.clock.suspend_for(600), &|| client.notify_network_change()];
+    for (trigger, height) in triggers.into_iter().zip(TIP_HEIGHT + 1..) {
+        network.set_prover(&build_main_prover(height));
+        let (result, ()) =
+            tokio::join!(timeout(Duration::from_secs(2), wait_for_height(&mut follower)), async {
+                sleep(Duration::from_secs(1)).await;
+                trigger();
+            });
+        assert_eq!(result, Ok(Ok(height)));
+    }
+}

@@ -1,0 +1,114 @@
+//! Payment proofs.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use superblock_chain::{ChainView, Hash, MemoryChain};
+use superblock_client::Confirmation;
+use superblock_proof::InclusionProof;
+use superblock_wire::{Request, Response};
+
+use crate::support::*;
+
+async fn find_confirmation(network: &TestNetwork, id: Hash) -> Option<Confirmation> {
+    let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+    assert!(report.sync.result.is_ok());
+    report.confirmation
+}
+
+fn set_inclusion_reaction(peer: &MockPeer, react: impl Fn() -> Reaction + Send + Sync + 'static) {
+    peer.set_behavior(
+        move |request| if matches!(request, Request::Inclusion { .. }) { react() } else { Reaction::Answer },
+    );
+}
+
+fn set_inclusion_proof(peer: &MockPeer, proof: Option<InclusionProof>) {
+    set_inclusion_reaction(peer, move || Reaction::Replace(Response::Inclusion(proof.clone()).into()));
+}
+
+fn build_inclusion(chain: &MemoryChain, id: &Hash) -> Option<InclusionProof> {
+    Some(InclusionProof::build(chain, id, TIP_HEIGHT - SUFFIX_LENGTH).unwrap().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_at_any_depth_has_the_right_block_and_count() {
+    let (network, chain) = (TestNetwork::new(8), build_branch("main", TIP_HEIGHT, TIP_HEIGHT));
+    for depth in [1, 2, SUFFIX_LENGTH, SUFFIX_LENGTH + 1, SUFFIX_LENGTH + 2, 1000, TIP_HEIGHT] {
+        let height = TIP_HEIGHT + 1 - depth;
+        let confirmation =
+            find_confirmation(&network, build_transaction("main", height).compute_id()).await.unwrap();
+        assert_eq!(confirmation.block, chain.read_record(height).unwrap().to_reference());
+        assert_eq!(confirmation.confirmation_count, depth);
+        assert!(confirmation.proof_byte_count < 3000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_in_an_orphaned_block_is_unconfirmed_although_peers_prove_it() {
+    for depth in [3, 200] {
+        let network = TestNetwork::new(8);
+        let orphaned = build_branch("orphan", TIP_HEIGHT - depth, TIP_HEIGHT - depth / 2 - 1);
+        let id = build_transaction("orphan", TIP_HEIGHT - depth + 1).compute_id();
+        network.peers[1..].iter().for_each(|peer| peer.set_prover(&build_prover(orphaned.clone())));
+        let json = serde_json::to_value(network.open_client().confirm(id, TIMEOUT).await.unwrap()).unwrap();
+        assert_eq!((&json["status"], &json["reason"]), (&"unconfirmed".into(), &"no_payment_proof".into()));
+        assert_eq!(
+            (&json["answered_peer_count"], &json["sync"]["tip"]["height"]),
+            (&8.into(), &TIP_HEIGHT.into())
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn proof_of_another_transaction_confirms_nothing() {
+    let (network, chain) = (TestNetwork::new(8), build_branch("main", TIP_HEIGHT, TIP_HEIGHT));
+    for (peer, height) in network.peers.iter().zip([5, TIP_HEIGHT].into_iter().cycle()) {
+        set_inclusion_proof(peer, build_inclusion(&chain, &build_transaction("main", height).compute_id()));
+    }
+    assert_eq!(find_confirmation(&network, build_transaction("absent", 5).compute_id()).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn seven_peers_cannot_hide_what_a_slow_lagging_peer_proves() {
+    let network = TestNetwork::new(8);
+    let wrong_id = build_transaction("main", 6).compute_id();
+    let wrong_proof = build_inclusion(&build_branch("main", TIP_HEIGHT, TIP_HEIGHT), &wrong_id);
+    network.peers[1..4].iter().for_each(|peer| set_inclusion_proof(peer, None));
+    set_inclusion_proof(&network.peers[4], wrong_proof);
+    set_inclusion_reaction(&network.peers[5], || Reaction::Ignore);
+    set_inclusion_reaction(&network.peers[6], || Reaction::Disconnect);
+    set_inclusion_reaction(&network.peers[7], || {
+        Reaction::Replace(Response::Addresses(vec!["x".repeat(50_000)]).into())
+    });
+    for lag in [0, 2, SUFFIX_LENGTH + 25] {
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - lag));
+        let has_disconnected = AtomicBool::new(false);
+        set_inclusion_reaction(&network.peers[0], move || {
+            match has_disconnected.swap(true, Ordering::Relaxed) {
+                true => Reaction::AnswerAfter(Duration::from_secs(4)),
+                false => Reaction::Disconnect,
+            }
+        });
+        let confirmation = find_confirmation(&network, build_transaction("main", 5).compute_id()).await;
+        assert_eq!(confirmation.map(|found| found.confirmation_count), Some(TIP_HEIGHT - 4), "lag {lag}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_transaction_counts_from_its_first_block() {
+    let (network, transaction) = (TestNetwork::new(8), build_transaction("main", 5));
+    let (id, mut chain) = (transaction.compute_id(), build_branch("main", TIP_HEIGHT - 1, TIP_HEIGHT - 1));
+    chain.mine_block(chain.read_tip().unwrap().header.timestamp + 60, vec![transaction]);
+    // The path of a block's only transaction is empty, so this proof fits the repeated one too.
+    let repeated = build_inclusion(
+        &build_branch("main", TIP_HEIGHT, TIP_HEIGHT),
+        &build_transaction("main", TIP_HEIGHT).compute_id(),
+    );
+    network.set_prover(&build_prover(chain));
+    network.peers.iter().for_each(|peer| set_inclusion_proof(peer, repeated.clone()));
+    assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, 1);
+    set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(1)));
+    assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, TIP_HEIGHT - 4);
+}

@@ -1,0 +1,109 @@
+//! Suspension, network changes, slow links and wrong clocks.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use superblock_client::{ClientOptions, PeerOutcome, Phase, Progress, UndecidedReason};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+/// Shipped fault: a slow link made honest peers look faulty.
+#[tokio::test(start_paused = true)]
+async fn slow_link_blames_no_peer() {
+    let network = TestNetwork::new(8);
+    network.set_behavior(|_| Reaction::AnswerAfter(Duration::from_secs(3)));
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert!(report.peers.iter().all(|peer| peer.outcome == PeerOutcome::Agreed), "{report:?}");
+}
+
+/// Shipped fault: a wrong clock made honest peers look faulty.
+#[tokio::test(start_paused = true)]
+async fn wrong_clock_blames_no_peer_and_adopts_no_fork() {
+    let network = TestNetwork::new(8);
+    let stale_height = TIP_HEIGHT - 2000;
+    network.peers[0].set_prover(&build_prover(build_branch("fork", stale_height - 100, stale_height)));
+    let client = network.open_client();
+    for (offset_seconds, expected_code) in [(-2000 * 60, "future_chain"), (365 * 86_400, "stale_chain")] {
+        network.clock.offset_seconds.store(offset_seconds, Ordering::Relaxed);
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert!(report.peers.iter().all(|peer| peer.outcome == PeerOutcome::Undecided));
+        let reason = report.result.unwrap_err();
+        assert_eq!((reason.get_code(), reason.can_retry()), (expected_code, false));
+    }
+    network.clock.offset_seconds.store(-12 * 3600, Ordering::Relaxed);
+    assert_eq!(expect_verified(&client).await.tip.height, TIP_HEIGHT);
+}
+
+/// Shipped fault: after a phone resumed, the client waited on dead sockets.
+#[tokio::test(start_paused = true)]
+async fn dead_sockets_are_replaced_after_a_suspension_or_a_network_change() {
+    for suspended_seconds in [0, 3600] {
+        let network = TestNetwork::new(8);
+        network.set_behavior(|_| Reaction::Ignore);
+        let client = network.open_client();
+        let (report, ()) = tokio::join!(client.sync(TIMEOUT), async {
+            sleep(Duration::from_millis(100)).await;
+            network.set_behavior(|_| Reaction::Answer);
+            match suspended_seconds {
+                0 => client.notify_network_change(),
+                _ => network.clock.suspend_for(suspended_seconds),
+            }
+        });
+        let report = report.unwrap();
+        assert_eq!(report.result.unwrap().tip.height, TIP_HEIGHT);
+        assert!(report.elapsed < Duration::from_secs(suspended_seconds + 1), "{:?}", report.elapsed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspension_in_any_phase_returns_the_tip_after_it() {
+    for phase in [Phase::Connecting, Phase::Verifying, Phase::Confirming, Phase::Saving] {
+        let network = TestNetwork::new(8);
+        let (clock, peers, has_suspended) =
+            (network.clock.clone(), network.peers.clone(), AtomicBool::new(false));
+        let later_prover = build_prover(build_branch("fork", TIP_HEIGHT - 2, TIP_HEIGHT + 60));
+        let expected_tip = later_prover.tip();
+        let on_progress = Some(Arc::new(move |progress: Progress| {
+            if progress.phase == phase && !has_suspended.swap(true, Ordering::Relaxed) {
+                clock.suspend_for(3600);
+                peers.iter().for_each(|peer| peer.set_prover(&later_prover));
+            }
+        }) as _);
+        let client = network.open_with_options(ClientOptions { on_progress, ..network.build_options() });
+        let report =
+            client.confirm(build_transaction("main", TIP_HEIGHT).compute_id(), TIMEOUT).await.unwrap();
+        assert_eq!(report.sync.result.map(|verified| verified.tip), Ok(expected_tip), "{phase:?}");
+        assert_eq!(report.confirmation, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_suspensions_end_undecided() {
+    let network = TestNetwork::new(8);
+    let clock = network.clock.clone();
+    let on_progress = Some(Arc::new(move |progress: Progress| {
+        clock.suspend_for(if progress.phase == Phase::Verifying { 600 } else { 0 });
+    }) as _);
+    let client = network.open_with_options(ClientOptions { on_progress, ..network.build_options() });
+    assert_eq!(client.sync(TIMEOUT).await.unwrap().result, Err(UndecidedReason::Suspended));
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_stall_expires_no_peer_whose_reply_is_waiting() {
+    let network = TestNetwork::new(8);
+    let (clock, has_stalled) = (network.clock.clone(), AtomicBool::new(false));
+    let on_progress = Some(Arc::new(move |progress: Progress| {
+        if progress.phase == Phase::Verifying && !has_stalled.swap(true, Ordering::Relaxed) {
+            clock.suspend_for(5);
+        }
+    }) as _);
+    expect_verified(&network.open_with_options(ClientOptions { on_progress, ..network.build_options() }))
+        .await;
+    assert!(network.peers.iter().all(|peer| peer.connection_count.load(Ordering::Relaxed) == 1));
+}
