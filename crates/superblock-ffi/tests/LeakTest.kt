@@ -53,9 +53,13 @@ fun main(arguments: Array<String>) {
     runCycle(networkPath, statePath)
     val descriptorCount = listEntries("/proc/self/fd").size
     val overheads = List(1000) { runCycle(networkPath, statePath) }.sorted()
-    val finalDescriptorCount = listEntries("/proc/self/fd").size
-    check(finalDescriptorCount <= descriptorCount) { "descriptors grew from $descriptorCount to $finalDescriptorCount" }
-    check(countLibraryThreads() == 0) { "a thread of the library is still running" }
+    // The JVM opens files of its own for moments, and the kernel lists a joined thread until it has exited.
+    val deadline = System.nanoTime() + 60_000_000_000
+    while (listEntries("/proc/self/fd").size > descriptorCount || countLibraryThreads() > 0) {
+        val counts = "${listEntries("/proc/self/fd").size - descriptorCount} descriptors and ${countLibraryThreads()} threads"
+        check(System.nanoTime() < deadline) { "leaked $counts" }
+        Thread.sleep(10)
+    }
     check(ProcessBuilder("flock", "--nonblock", "$statePath.lock", "true").start().waitFor() == 0) { "the lock is held" }
     println("no leak in ${overheads.size} cycles; median binding overhead ${overheads[overheads.size / 2]} ms")
 }

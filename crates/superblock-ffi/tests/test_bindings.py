@@ -137,7 +137,11 @@ def test_python_cycles_leak_nothing(devnet: Devnet, state_path: str) -> None:
         result = WalletClient(devnet.network_path, state_path).sync()
         assert (result.undecided, result.state_recovery, result.save_error) == (None, None, None)
     assert cancelled_phases == set(phases)
-    assert count_resources() == initial_counts
+    # The kernel lists a joined thread until it has finished exiting.
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while any(count > initial for count, initial in zip(count_resources(), initial_counts, strict=True)):
+        assert time.monotonic() < deadline, f"threads and descriptors: {initial_counts}, then {count_resources()}"
+        time.sleep(0.01)
     with Path(f"{state_path}.lock").open() as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 

@@ -9,3 +9,4 @@ mod node;
 mod support;
 mod verify;
 mod verify_store;
+mod wallet;

@@ -41,7 +41,7 @@ impl Workspace {
     }
 
     /// `command_line` holds the arguments, separated by spaces.
-    fn build_command(&self, command_line: &str) -> Command {
+    pub fn build_command(&self, command_line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_superblock"));
         command.args(command_line.split_whitespace()).current_dir(&self.0).env("TMPDIR", self.0.path());
         command

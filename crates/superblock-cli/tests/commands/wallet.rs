@@ -1,0 +1,85 @@
+//! `sync` and `confirm` against node processes.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    os::unix::process::ExitStatusExt,
+    process::{Command, Stdio},
+};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{Workspace, fetch_body, fetch_tip, wait_until};
+
+const SYNC: &str = "sync --network net/network.toml --state wallet.state";
+
+#[test]
+fn sync_and_confirm_explain_their_results() {
+    let workspace = Workspace::new();
+    let (_devnet, manifest) =
+        workspace.start_server("devnet --directory net --blocks 3000 --nodes 2 --no-mine");
+    let node = &manifest["nodes"][0];
+    let tip = fetch_tip(node).unwrap();
+    let report = workspace.run_json(&format!("{SYNC} --peer {}", node["peer"].as_str().unwrap()), 0);
+    assert_eq!((&report["tip"], &report["peers"][0]["peer"]), (&tip, &node["peer"]));
+    let text = workspace.run_command(SYNC, 0).stdout;
+    assert!(text.starts_with("Agreed: 2 peers") && text.contains("2 round trips"), "{text}");
+    let text = workspace.run_command(&format!("{SYNC} --timeout 0s"), 3).stdout;
+    assert!(text.starts_with("Cannot decide (deadline)"), "{text}");
+    workspace.assert_error("sync --network net/network.toml --state net", &["state file", "Is a directory"]);
+
+    let block: Value = serde_json::from_slice(&fetch_body(node, "/v1/blocks/100").unwrap()).unwrap();
+    let build_command =
+        |id: &Value| format!("confirm --network net/network.toml --transaction {}", id.as_str().unwrap());
+    let report = workspace.run_json(&build_command(&block["transactions"][0]), 0);
+    assert_eq!((&report["status"], &report["block"]["hash"]), (&"confirmed".into(), &block["hash"]));
+    assert_eq!(report["confirmation_count"], tip["height"].as_u64().unwrap() - 99);
+    assert_eq!(workspace.run_json(&build_command(&block["hash"]), 3)["status"], "unconfirmed");
+    assert!(
+        workspace
+            .run_command(&build_command(&block["hash"]), 3)
+            .stdout
+            .contains("does not prove that it is absent")
+    );
+}
+
+#[test]
+fn state_survives_concurrent_processes_and_kills_during_the_write() {
+    let workspace = Workspace::new();
+    let (_devnet, manifest) =
+        workspace.start_server("devnet --directory net --blocks 3000 --nodes 1 --mining-interval 200ms");
+    let old_tip = workspace.run_json(SYNC, 0)["tip"].clone();
+    let old_state = fs::read(workspace.get_path("wallet.state")).unwrap();
+    wait_until("a block is mined", || fetch_tip(&manifest["nodes"][0]).filter(|tip| *tip != old_tip));
+    let assert_state_is_intact = |report: Value| {
+        assert!(report["state_recovery"].is_null() && !report["previous_tip"].is_null(), "{report}");
+    };
+
+    for block_limit in [0, 1, 3] {
+        // The kernel kills the process when its write passes this many blocks of 512 bytes.
+        workspace.write_file("wallet.state", &old_state);
+        let script = format!("ulimit -c 0; ulimit -f {block_limit}; exec \"$0\" {SYNC}");
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_superblock")]).current_dir(workspace.get_path(""));
+        assert_eq!(command.output().unwrap().status.signal(), Some(Signal::XFSZ.as_raw()));
+        assert_eq!(fs::read(workspace.get_path("wallet.state")).unwrap(), old_state);
+        assert_state_is_intact(workspace.run_json(SYNC, 0));
+    }
+
+    let command_line = format!("{SYNC} --follow --interval 100ms --json");
+    let followers =
+        [0, 1, 2].map(|_| workspace.build_command(&command_line).stdout(Stdio::piped()).spawn().unwrap());
+    for mut follower in followers {
+        let lines = BufReader::new(follower.stdout.take().unwrap()).lines().take(4);
+        let reports: Vec<Value> = lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+        follower.kill().and_then(|()| follower.wait()).unwrap();
+        assert_eq!(reports.len(), 4);
+        assert!(
+            reports
+                .windows(2)
+                .all(|pair| pair[1]["previous_tip"] == pair[0]["tip"] && pair[1]["reorg"].is_null())
+        );
+        reports.into_iter().for_each(assert_state_is_intact);
+    }
+}
