@@ -244,30 +244,21 @@ impl Adversary {
 }
 
 fn choose_behaviour(context: &mut BuildContext) -> (Trigger, Fault) {
-    use Fault::*;
     use Trigger::{FromRandomResponse, FromResponse, Refutation};
-    let (triggers, faults): (&[Trigger], &[Fault]) = match context.options.strategy {
-        Strategy::Impostor => (
-            &[FromResponse(1), FromRandomResponse(8)],
-            &[Thin, Truncate, Mix, Fragment, WrongOpening, Silence, Reset, Trickle, Delay],
-        ),
-        Strategy::Stall => (
-            &[Refutation, FromResponse(1), FromResponse(1), FromRandomResponse(4), FromResponse(0)],
-            &[Silence, Reset, Drip, Trickle, Delay],
-        ),
-        Strategy::Garbage => (
-            &[FromResponse(0), FromResponse(1), FromRandomResponse(6)],
-            &[None, None, Fragment, RandomMessage, RandomFrame, HugeCount, Flood, Repeat],
-        ),
-        Strategy::PrivateFork
-        | Strategy::SuperblockFork
-        | Strategy::Suppression
-        | Strategy::CloseRace
-        | Strategy::Stale => (&[Refutation], &[None]),
-        _ => (&[Refutation], &[None, None, Silence, Reset]),
+    let AdversaryOptions { strategy, fault: forced_fault, .. } = context.options;
+    let faults = forced_fault.as_ref().map_or(strategy.list_faults(), std::slice::from_ref);
+    let fault = context.choose_variant("fault", faults);
+    let triggers: &[Trigger] = match strategy {
+        Strategy::Impostor => &[FromResponse(1), FromRandomResponse(8)],
+        Strategy::Stall => {
+            &[Refutation, FromResponse(1), FromResponse(1), FromRandomResponse(4), FromResponse(0)]
+        }
+        Strategy::Garbage => &[FromResponse(0), FromResponse(1), FromRandomResponse(6)],
+        _ if matches!(fault, Fault::Delay | Fault::Trickle) => &[FromResponse(1)],
+        // No response refutes a valid chain.
+        _ if fault != Fault::None && strategy.has_valid_chain() => &[FromRandomResponse(4)],
+        _ => &[Refutation],
     };
-    let forced_fault = context.options.fault;
-    let fault = context.choose_variant("fault", forced_fault.as_ref().map_or(faults, std::slice::from_ref));
     (context.choose_variant("trigger", triggers), fault)
 }
 

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString, VariantArray, VariantNames};
 
+use super::Fault;
+
 /// What a hostile node does. `docs/adversaries.md` lists the seeded variants of each strategy.
 #[derive(
     Clone,
@@ -90,6 +92,26 @@ impl Strategy {
         Self::EasyFork,
         Self::DifficultyRaising,
     ];
+
+    /// Returns whether every variant's chain is a valid one with less work than the honest chain.
+    pub(super) fn has_valid_chain(self) -> bool {
+        matches!(
+            self,
+            Self::PrivateFork | Self::SuperblockFork | Self::Suppression | Self::CloseRace | Self::Stale
+        )
+    }
+
+    /// Returns the faults among which the seed chooses. A repeated fault is likelier.
+    pub(super) fn list_faults(self) -> &'static [Fault] {
+        use Fault::*;
+        match self {
+            Self::Impostor => &[Thin, Truncate, Mix, Fragment, WrongOpening, Silence, Reset, Trickle, Delay],
+            Self::Stall => &[Silence, Reset, Drip, Trickle, Delay],
+            Self::Garbage => &[None, None, Fragment, RandomMessage, RandomFrame, HugeCount, Flood, Repeat],
+            _ if self.has_valid_chain() => &[None],
+            _ => &[None, None, Silence, Reset],
+        }
+    }
 
     /// Returns the strategy of the hostile node with `hostile_index`, which is never [`Self::Mixed`].
     pub fn resolve(self, hostile_index: usize) -> Self {
