@@ -273,7 +273,7 @@ fn build_fork(context: &mut BuildContext) -> Result<Fork, ReadError> {
         Strategy::InflatedWork => padded_forks::build_inflated_work(context),
         Strategy::InflatedSuperblocks => padded_forks::build_inflated_superblocks(context),
         Strategy::NearClaim => padded_forks::build_near_claim(context),
-        Strategy::Stall => padded_forks::build_padded_fork(context, context.compute_higher_claim(0.0)),
+        Strategy::Stall => padded_forks::build_stall(context),
         Strategy::EasyFork => difficulty_forks::build_easy_fork(context),
         Strategy::DifficultyRaising => difficulty_forks::build_difficulty_raising(context),
         Strategy::Garbage => difficulty_forks::build_large_proof(context),

@@ -106,8 +106,17 @@ pub(super) fn build_near_claim(context: &mut BuildContext) -> Result<Fork, ReadE
     build_padded_fork(context, context.honest_tip.work.saturating_sub(deficit))
 }
 
+/// A shallow fork costs almost nothing, and its true ancestors exempt it from a client's screening.
+pub(super) fn build_stall(context: &mut BuildContext) -> Result<Fork, ReadError> {
+    let fork_depth = context.options.fork_depth;
+    let depth =
+        context.choose_variant("fork_depth", &[2, 300, fork_depth].map(|depth| depth.min(fork_depth)));
+    context.set_fork_depth(depth)?;
+    build_padded_fork(context, context.compute_higher_claim(0.0))
+}
+
 /// Returns a fork with a seeded padding layout that commits to about `claimed_work`.
-pub(super) fn build_padded_fork(context: &mut BuildContext, claimed_work: Work) -> Result<Fork, ReadError> {
+fn build_padded_fork(context: &mut BuildContext, claimed_work: Work) -> Result<Fork, ReadError> {
     let layout = context.choose_variant("padding", &LAYOUTS);
     let miner = context.start_miner()?;
     Ok(PaddingPlan::new(claimed_work, layout).mine_fork(context, miner))

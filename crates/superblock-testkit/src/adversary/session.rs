@@ -14,7 +14,7 @@ use superblock_wire::{
 use super::{Adversary, Fault, fault::FaultContext};
 
 /// One step of a connection's script. Steps run in order, and requests are answered in order.
-/// A script's times count from the arrival of its request, so pipelined requests wait concurrently.
+/// The waits of pipelined requests add up, because each response restarts the client's timeout.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Sends one message.

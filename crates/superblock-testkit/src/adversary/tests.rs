@@ -1,6 +1,6 @@
 //! Checks that each strategy is what its name says, by validating its whole chain.
 
-use std::sync::LazyLock;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use clap::ValueEnum;
 use superblock_chain::{ChainState, Level, Work};
@@ -92,9 +92,7 @@ fn plain_best_argument_rule_picks_the_superblock_fork_but_not_the_private_fork()
 
 #[test]
 fn padded_forks_are_invalid_and_light_but_their_proofs_verify() {
-    for strategy in
-        [Strategy::InflatedWork, Strategy::InflatedSuperblocks, Strategy::Stall, Strategy::NearClaim]
-    {
+    for strategy in [Strategy::InflatedWork, Strategy::InflatedSuperblocks, Strategy::NearClaim] {
         for adversary in build_adversaries(strategy) {
             let description = describe_adversary(&adversary);
             assert!(!is_valid(&adversary) && has_verifying_proof(&adversary), "{description}");
@@ -109,6 +107,15 @@ fn padded_forks_are_invalid_and_light_but_their_proofs_verify() {
             }
         }
     }
+}
+
+#[test]
+fn stalling_claims_are_higher_and_invalid_at_shallow_and_deep_forks() {
+    let depths = build_adversaries(Strategy::Stall).map(|adversary| {
+        assert!(adversary.tip().work > HONEST.tip().work && !is_valid(&adversary));
+        BLOCK_COUNT - adversary.fork_height()
+    });
+    assert_eq!(BTreeSet::from_iter(depths), [2, 300, FORK_DEPTH].into());
 }
 
 #[test]

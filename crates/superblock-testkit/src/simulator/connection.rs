@@ -107,7 +107,7 @@ impl Connection {
     /// Queues the answer to a request that the client sends at `now`.
     pub fn send_request(&mut self, now: Duration, request: &Request, random: &mut impl Rng) {
         let delay = self.jitter.mul_f64(random.random()) + self.draw_loss_delay(random);
-        self.script_time = self.handshake_time.max(now + self.round_trip) + delay;
+        self.script_time = self.script_time.max(self.handshake_time.max(now + self.round_trip) + delay);
         for action in (self.responder)(request) {
             if !self.has_ended {
                 self.has_ended = action.is_final();

@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 
 pub use self::report::MeasurementReport;
-use super::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy, build_suppression_filter};
+use super::{AdversaryOptions, DEFAULT_FORK_DEPTH, Fault, Strategy, build_suppression_filter};
 use crate::{
     devnet::DevnetOptions,
     generator::{HistoryOptions, HistoryPlan, write_history},
@@ -32,10 +32,21 @@ pub struct MeasurementOptions {
     pub history: HistoryOptions,
     /// The strategies to measure.
     pub strategies: Vec<Strategy>,
-    /// The batches per strategy. Each has seven new forks.
+    /// The batches per strategy. Each has seven new forks, which in turn answer, go silent or drip.
     pub batch_count: u64,
     /// The batches that run at once.
     pub job_count: usize,
+}
+
+/// Returns an adversary whose fault is in the latency class of the batch with `batch_index`.
+/// Consecutive seeds take the strategy's faults of that class in turn.
+fn choose_fork(strategy: Strategy, seed: u64, batch_index: u64) -> AdversaryOptions {
+    let default_fault = [Fault::None, Fault::Silence, Fault::Delay][(batch_index % 3) as usize];
+    let faults = strategy.resolve(seed as u32 as usize).list_faults().iter().copied();
+    let faults: Vec<_> =
+        faults.filter(|fault| fault.get_responsiveness() == default_fault.get_responsiveness()).collect();
+    let fault = seed.checked_rem(faults.len() as u64).map_or(default_fault, |index| faults[index as usize]);
+    AdversaryOptions { fault: Some(fault), ..AdversaryOptions::new(strategy, seed) }
 }
 
 /// Runs every batch, with its files in the empty `directory`.
@@ -69,7 +80,7 @@ pub fn measure_adversaries(
     let run_batch = |(strategy, index): (Strategy, u64)| {
         let first_seed = options.history.seed.wrapping_add(index * HOSTILE_COUNT as u64);
         let forks = (0..HOSTILE_COUNT as u64)
-            .map(|offset| AdversaryOptions::new(strategy, first_seed.wrapping_add(offset)));
+            .map(|offset| choose_fork(strategy, first_seed.wrapping_add(offset), index));
         let devnet_directory = tempfile::tempdir_in(directory)?;
         let devnet_options = DevnetOptions {
             history_directory: Some(get_history_directory(strategy)),
