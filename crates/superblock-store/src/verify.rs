@@ -40,7 +40,25 @@ impl StoreView {
     /// Each task starts from the stored state before its first block. That is sound because the
     /// earlier tasks derive and compare that state, beginning at genesis.
     pub fn verify_chain(&self, report_progress: impl Fn(u64) + Sync) -> Verification {
-        let files = self.segments.iter().map(|segment| segment.descriptor.heights());
+        self.verify_files(0, report_progress)
+    }
+
+    /// Like [`Self::verify_chain`], but only compares the leading segments that are identical in
+    /// `verified`, which must have passed without a defect. Their blocks count as verified.
+    pub fn verify_chain_after(&self, verified: &Self) -> Verification {
+        let pairs = self.segments.par_iter().zip(&verified.segments[..]);
+        let shared_count = pairs
+            .position_first(|(segment, other)| {
+                self.consensus != verified.consensus || !segment.is_identical(other)
+            })
+            .unwrap_or(self.segments.len().min(verified.segments.len()));
+        self.verify_files(shared_count, |_| {})
+    }
+
+    /// Verifies the tail and all segments but the first `skipped_count`.
+    fn verify_files(&self, skipped_count: usize, report_progress: impl Fn(u64) + Sync) -> Verification {
+        let (skipped_segments, segments) = self.segments.split_at(skipped_count);
+        let files = segments.iter().map(|segment| segment.descriptor.heights());
         let tasks: Vec<_> = files
             .chain(std::iter::once(self.tail.heights()))
             .flat_map(|heights| {
@@ -59,7 +77,8 @@ impl StoreView {
             })
             .collect();
 
-        let mut verified_block_count = 0;
+        let mut verified_block_count =
+            skipped_segments.last().map_or(0, |segment| segment.descriptor.end_height);
         let mut defects = BTreeMap::new();
         for (heights, result) in results {
             let Err(error) = result else {

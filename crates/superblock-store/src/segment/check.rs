@@ -7,6 +7,11 @@ use superblock_chain::{BlockRecord, Hash, ReadError, Transaction};
 use super::{Segment, index::IndexLocation, layout::FILE_HEADER_LENGTH};
 
 impl Segment {
+    /// Returns whether both have the same descriptor and the same bytes.
+    pub(crate) fn is_identical(&self, other: &Self) -> bool {
+        self.descriptor == other.descriptor && self.bytes() == other.bytes()
+    }
+
     /// Verifies the checksums of the file header and of all buckets, if `heights` is the first part
     /// of the segment.
     pub(crate) fn check_sections(&self, heights: &Range<u64>) -> Result<(), ReadError> {

@@ -163,3 +163,21 @@ fn verification_finds_invalid_blocks_with_valid_checksums() {
         );
     }
 }
+
+#[test]
+fn verification_after_a_shared_history_still_finds_a_damaged_copy() {
+    let (source, model) = create_directory();
+    let verified = StoreView::open(&source).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    share_history(&source, &directory).unwrap();
+    let view = model.mine_branch(36, 30, 1).commit_to(&open_store(&directory).unwrap()).unwrap();
+    assert_eq!(view.verify_chain_after(&verified), view.verify_chain(|_| {}));
+
+    let path = &list_segments(&directory)[1];
+    let bytes = fs::read(path).unwrap();
+    fs::remove_file(path).unwrap();
+    fs::write(path, bytes).unwrap();
+    flip_bit(path, 100);
+    let defects = StoreView::open(&directory).unwrap().verify_chain_after(&verified).defects;
+    assert_eq!(defects.iter().map(|defect| defect.first_height).collect::<Vec<_>>(), [1]);
+}
