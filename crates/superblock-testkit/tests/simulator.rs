@@ -14,6 +14,7 @@ use superblock_testkit::{
             forks::{ForksOptions, is_preferred_by_plain_rule, run_forks},
             proof_size::run_proof_size,
             race::{RaceOptions, run_race},
+            silent_score::run_silent_score,
         },
     },
 };
@@ -153,6 +154,12 @@ fn refusals_in_a_continuous_race_match_the_model() {
             "{report}"
         );
     }
+}
+
+#[test]
+fn a_silent_liar_with_30_percent_of_the_hash_power_causes_no_refusal() {
+    let report = run_silent_score(1, 0.3, 10, &ProgressBar::hidden()).unwrap();
+    assert!(report.rows.iter().all(|row| row.inflated_work_count + row.chain_sewing_count == 0), "{report}");
 }
 
 #[test]

@@ -14,6 +14,7 @@ use superblock_testkit::simulator::experiments::{
     forks::{ForksOptions, describe_sync, run_forks},
     proof_size::run_proof_size,
     race::{GOAL_COUNT, RaceOptions, run_race},
+    silent_score::{FORK_DEPTHS, run_silent_score},
 };
 
 use crate::output::{ExitStatus, Output};
@@ -97,6 +98,15 @@ enum Experiment {
         #[arg(long = "syncs", value_name = "N", default_value_t = 5000, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
         sync_count: u64,
     },
+    /// Count refusals against a miner that claims more work than it has and then goes silent.
+    SilentScore {
+        /// The miner's fraction of all hash power.
+        #[arg(long, default_value_t = 0.3)]
+        hash_share: f64,
+        /// The number of forks in each cell.
+        #[arg(long = "forks", value_name = "N", default_value_t = 1000, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        fork_count: u64,
+    },
     /// Measure honest proofs, also under suppression and after 100-fold steps in the hash rate.
     ProofSize {
         /// The chain lengths. A run needs 800 bytes of memory per block of the longest.
@@ -144,6 +154,13 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
             let row_count = (suffix_lengths.len() * close_race_ratios.len()) as u64;
             let options = RaceOptions { seed, hash_share, suffix_lengths, close_race_ratios, sync_count };
             let report = run_race(&options, &ProgressBar::new(row_count * GOAL_COUNT * sync_count))?;
+            output.print_result(&report, &report)?;
+            Ok(false)
+        }
+        Experiment::SilentScore { hash_share, fork_count } => {
+            let progress = ProgressBar::new(fork_count * FORK_DEPTHS.len() as u64);
+            let report = run_silent_score(seed, hash_share, fork_count, &progress)?;
+            progress.finish_and_clear();
             output.print_result(&report, &report)?;
             Ok(false)
         }

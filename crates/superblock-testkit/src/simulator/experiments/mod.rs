@@ -8,8 +8,11 @@ mod plot;
 pub mod proof_size;
 pub mod race;
 mod race_policy;
+pub mod silent_score;
 
 use comfy_table::{Table, presets::ASCII_MARKDOWN};
+
+use crate::adversary::BuildError;
 
 /// Returns a Markdown table.
 pub(crate) fn format_table<const N: usize>(
@@ -25,4 +28,8 @@ fn format_percent(fraction: f64) -> String {
 
 fn compute_fraction(count: u64, total_count: u64) -> f64 {
     count as f64 / total_count.max(1) as f64
+}
+
+fn check_hash_share(hash_share: f64) -> Result<(), BuildError> {
+    (hash_share > 0.0 && hash_share < 0.5).then_some(()).ok_or(BuildError::HashShare(hash_share))
 }

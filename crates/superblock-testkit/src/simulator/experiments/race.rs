@@ -12,7 +12,7 @@ use superblock_proof::Prover;
 use superblock_wire::Request;
 
 use super::{
-    compute_fraction, format_percent, format_table,
+    check_hash_share, compute_fraction, format_percent, format_table,
     race_policy::{RacePolicy, RaceState},
 };
 use crate::{
@@ -192,11 +192,7 @@ impl Race {
 
 /// Runs the experiment, and advances `progress` by one for each sync.
 pub fn run_race(options: &RaceOptions, progress: &ProgressBar) -> anyhow::Result<RaceReport> {
-    let hash_share = options.hash_share;
-    anyhow::ensure!(
-        hash_share > 0.0 && hash_share < 0.5,
-        "hash share is {hash_share}, expected above 0 and below 0.5"
-    );
+    check_hash_share(options.hash_share)?;
     let mut rows = Vec::new();
     for &k in &options.suffix_lengths {
         for &close_race_ratio in &options.close_race_ratios {
