@@ -1,11 +1,13 @@
 //! Runs the `superblock` executable as its users do.
 
 mod bad_input;
+mod check;
 mod demo;
 mod devnet;
 mod generate;
 mod hostile_node;
 mod node;
+mod scenario;
 mod support;
 mod verify;
 mod verify_store;

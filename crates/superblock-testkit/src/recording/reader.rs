@@ -83,7 +83,12 @@ fn parse_line(line: &str, node: &mut Option<PublicKey>) -> anyhow::Result<Option
     if let Some((time_us, event)) = log_line.and_then(NodeEvent::parse_log_line) {
         return convert_event(time_us, event, node).map(Some);
     }
-    if line.is_empty() || log_line.is_some() || (node.is_some() && !line.contains(r#""type""#)) {
+    let is_start_failure = line.starts_with(r#"{"error":"#);
+    if line.is_empty()
+        || is_start_failure
+        || log_line.is_some()
+        || (node.is_some() && !line.contains(r#""type""#))
+    {
         return Ok(None);
     }
     Err(error).context("expected a history record or a line of `superblock node --json`")

@@ -1,0 +1,109 @@
+//! `scenario`: small versions of the shipped scenarios, the remaining settings, and bad files.
+
+use std::{fs, path::Path};
+
+use serde_json::Value;
+
+use crate::support::Workspace;
+
+/// Runs a shipped scenario with a short chain and a tenth of its load. Its `[expect]` table applies.
+fn run_small_version(name: &str, block_count: u64) -> Value {
+    let workspace = Workspace::new();
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name);
+    workspace.write_file(name, fs::read(path).unwrap());
+    let report = workspace
+        .run_json(&format!("scenario {name} --blocks {block_count} --load-factor 0.1 --no-targets"), 0);
+    for (promise, result) in report["promises"].as_object().unwrap() {
+        assert_ne!(result["check_count"], 0, "{promise} was never checked");
+    }
+    assert_eq!(fs::read_dir(workspace.get_path("")).unwrap().count(), 1, "the run left files");
+    report
+}
+
+#[test]
+fn superblock_fork_loses_against_one_honest_peer() {
+    run_small_version("superblock-fork.toml", 110_000);
+}
+
+#[test]
+fn burst_during_a_reorg_gets_consistent_proofs() {
+    run_small_version("reorg-burst.toml", 5000);
+}
+
+#[test]
+fn restarts_lose_no_block_and_keep_proofs_small() {
+    run_small_version("restarts.toml", 5000);
+}
+
+#[test]
+fn phones_of_the_losing_side_follow_a_healed_partition() {
+    run_small_version("partition.toml", 10_000);
+}
+
+#[test]
+fn nodes_with_old_empty_and_forked_disks_catch_up() {
+    run_small_version("disk-recovery.toml", 60_000);
+}
+
+#[test]
+fn flooded_nodes_serve_real_clients() {
+    run_small_version("connection-flood.toml", 5000);
+}
+
+const NETWORK: &str = "duration = '0s'\n[chain]\nblock_count = 3000\n[nodes]\ncount = 3\n";
+
+#[test]
+fn client_settings_take_effect_and_a_missed_bound_fails_the_run() {
+    let groups = [
+        ("delayed", "peers = [2]"),
+        (
+            "wrong_clock",
+            "peers = [0, 1]\nclock_offset_seconds = 200_000\nretry_count = 2\nretry_delay = '1ms'",
+        ),
+        ("abandoned", "peers = [0, 1]\nfresh_share = 0.0\nabandoned_share = 1.0\nmaximum_offline = '1d'"),
+        ("short_timeout", "peers = [2]\ntimeout = '50ms'"),
+    ];
+    let mut text = format!("\u{feff}{NETWORK}delays = [{{ nodes = [2], delay = '300ms' }}]\n");
+    for (name, settings) in groups {
+        text += &format!("[[clients]]\nname = '{name}'\n{settings}\n");
+        text += &format!("[[events]]\nat = '0s'\naction = 'burst'\ngroup = '{name}'\ncount = 5\n");
+    }
+    let workspace = Workspace::new();
+    workspace
+        .write_file("s.toml", (text + "[expect]\nundecided_count = { maximum = 9 }").replace('\n', "\r\n"));
+    let report = workspace.run_json("scenario s.toml", 1);
+    assert_eq!(
+        report["missed_expectations"],
+        serde_json::json!(["undecided_count is 10, expected at most 9"])
+    );
+    let groups = &report["groups"];
+    assert!(groups["delayed"]["p50_ms"].as_f64().unwrap() >= 600.0);
+    assert_eq!(groups["wrong_clock"]["misses"]["stale_chain"], 15);
+    assert_eq!(groups["abandoned"]["reorged_stored_tip_count"], 5);
+    assert_eq!(groups["short_timeout"]["misses"]["deadline"], 5);
+    assert_eq!((&report["sync_count"], &report["violation_count"]), (&20.into(), &0.into()));
+}
+
+#[test]
+fn mistakes_are_named_with_their_line_before_anything_starts() {
+    let workspace = Workspace::new();
+    for (text, expected_phrases) in [
+        ("zipf = 1", ["line 6", "unknown field `zipf`"]),
+        ("hostile = [{ count = 3, strategy = 'stale' }]", ["[nodes]", "more than the hostile nodes"]),
+        ("[[clients]]\nrate = -1", ["line 6", "rate is -1"]),
+        ("[[clients]]\nstored_from = 'x'", ["line 6", "no client group is named \"x\""]),
+        ("[[clients]]\nhonest_peer_count = 1", ["line 6", "honest_peer_count is 1, expected 3 to 3"]),
+        (
+            "[[events]]\nat = '0s'\naction = 'kill'\nnodes = [3]",
+            ["line 6", "node index is 3, expected 0 to 2"],
+        ),
+        ("[[events]]\nat = '0s'\naction = 'kill'\nnode = 1", ["line 6", "unknown field `node`"]),
+        ("[[events]]\nat = '1s'\naction = 'heal'", ["line 6", "at in seconds is 1, expected 0 to 0"]),
+        ("[targets]\np98_ms = { maximum = 1 }", ["line 7", "no figure \"p98_ms\""]),
+    ] {
+        workspace.write_file("s.toml", format!("{NETWORK}{text}"));
+        workspace.assert_error("scenario s.toml", &expected_phrases);
+    }
+    workspace.write_file("s.toml", NETWORK);
+    workspace.assert_error("scenario s.toml --directory .", &["is not empty"]);
+}
