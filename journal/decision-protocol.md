@@ -52,3 +52,19 @@ Starting each timeout when the previous response arrives fixes that, but gives a
 small request ahead of its first sample, by arithmetic about 17 s with seven tips. So requests are also
 batched: at most two openings are unanswered per tip, and a tip whose peers are all late gets one at a
 time, after the prompt peers have answered. Its second request then already holds the samples.
+
+## What the hostile strategies found
+
+No wrong tip, but several cheap ways to cost bytes, time or a decision. Figures are the worst of 168
+simulated syncs at 4 million blocks, with seven hostile peers and 100 ms links.
+
+| finding | before | change | after |
+|---|---|---|---|
+| A light fork that commits to the honest history passes screening, and each one cost a whole proof | 34 refusals for the header budget | proof headers are checked against opened blocks as they arrive | none; 657 headers, and 454 once interlinks were shared |
+| Once a tip was suspect, all seven claimants were asked for the same 12 samples | 114 KB | only four of the samples go to all | 66 to 102 KB |
+| Slow liars were asked for their best argument, and for the fork point before the samples | 16.2 s | no argument from a suspect tip; prompt peers are asked first | 7.5 s |
+| A second silent liar was questioned only after the first had timed out | 6.2 s | once a leader is suspect, every lower tip is screened as leader and as rival | 3.6 s |
+| A miner with a private lead of one block sent its proof, withheld the ancestry proof, and so stayed a rival with more work | 42% of returning phones refused | a silent proof causes no refusal if the leader contains its stable tip | the honest tip is adopted |
+
+A wrong guess on the way: sending the four-sample excerpt after every hedge let a slow liar collect one
+timeout per excerpt that it could answer. Only one excerpt is unanswered at a time now.

@@ -63,3 +63,25 @@ header is easy, and the bound is near zero. The check now also bounds it forward
 timestamps rise by at most 10 intervals a block, so the difficulty halves at most every 32 blocks. Both
 sums take each step's smallest term from the real difficulty function. They are lower bounds by
 monotonicity alone, with no allowance for rounding to get wrong.
+
+## The suffix overlaps the lowest window
+
+The close-race rule needs k = 32, not the planned 12, and a returning phone pays for every suffix header.
+Headers for an update of 4,320 blocks with 8 claims, over 4,000 tips of one 4-million-block history:
+
+| headers outside the windows | median | p99 | tips above 200 | new phone, median and maximum |
+|---|---|---|---|---|
+| k = 32 | 184 | 215 | 9.4% | 328, 392 |
+| k + 1 - m = 18 (chosen) | 170 | 200 | 1.0% | 314, 377 |
+
+The lowest window is contiguous for 2m headers anyway, so the block k deep is still in every proof. The
+cost is that a merge after a reorg deeper than 18 blocks, not 32, may need one more round trip. Going down
+to k + 2 - 2m = 4 would make that happen after an ordinary 6-block reorg. A smaller m would weaken the
+test for sparse windows.
+
+## Opened blocks share their interlinks
+
+An audit sample first carried its whole interlink. The entries older than the preceding opened block
+follow from that block, so they are now left out, with no count to send. This also makes the verifier
+check that the samples' interlinks agree. Together with counting screening samples towards the audit (12
+fewer samples), the worst of 168 simulated syncs against `private-fork` went from 94 KB to 68 KB.

@@ -75,6 +75,12 @@ pub struct ParameterError {
 }
 
 impl Parameters {
+    /// Returns how many of a proof's newest headers count in no level's window. At least 2m
+    /// contiguous headers precede them, so the block k deep and its parent are always included.
+    pub fn count_uncompressed_headers(&self) -> u32 {
+        (self.k + 1).saturating_sub(self.m)
+    }
+
     fn check_ranges(&self) -> Result<(), ParameterError> {
         let initial_range = self.minimum_difficulty..=MAXIMUM_DIFFICULTY;
         let fields = [

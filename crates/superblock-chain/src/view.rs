@@ -81,9 +81,18 @@ pub trait ChainView: Send + Sync {
     /// Returns the blocks in the interlink of a block at `height`, from its parent to genesis.
     /// `height` may be one above the tip.
     fn read_interlink(&self, height: u64) -> Result<Vec<BlockRecord>, ReadError> {
+        self.read_partial_interlink(height, 0)
+    }
+
+    /// Returns the entries of [`Self::read_interlink`] from `minimum_height` up.
+    fn read_partial_interlink(
+        &self,
+        height: u64,
+        minimum_height: u64,
+    ) -> Result<Vec<BlockRecord>, ReadError> {
         let mut records = Vec::with_capacity(16);
         let mut next_height = height.checked_sub(1);
-        while let Some(height) = next_height {
+        while let Some(height) = next_height.filter(|height| *height >= minimum_height) {
             let record = self.read_record(height)?;
             next_height = (height > 0).then(|| record.higher_level_height.min(height - 1));
             records.push(record);

@@ -11,7 +11,7 @@ use superblock_chain::{
     payload::{self, PathStep},
 };
 
-use crate::{OpenedBlock, Proof, ProofError, ProofHeader, multiproof::Cuts};
+use crate::{Interlink, OpenedBlock, Proof, ProofError, ProofHeader, multiproof::Cuts};
 
 /// The path from a leaf to the content hash of a later block, the root block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,7 +147,7 @@ impl InclusionProof {
         let root_height = stable_height.min(view.tip_height());
         let location = if height < root_height {
             BlockLocation::History {
-                block: OpenedBlock::read(view, height)?,
+                block: OpenedBlock::read(view, height, 0)?,
                 path: HistoryPath::build(view, root_height, height)?,
             }
         } else {
@@ -181,7 +181,7 @@ impl InclusionProof {
                     return Err(ProofError::WrongInclusion { height: header.height });
                 }
                 let hash = path.verify(consensus, proof, header.height, |tree| {
-                    content.compute_hash(consensus, header, tree)
+                    content.compute_hash(consensus, header, tree, &mut Interlink::from_genesis(consensus))
                 })?;
                 consensus.check_header(header, &hash)?;
                 Ok(header.to_reference(hash))

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use superblock_chain::{
-    ChainView, Consensus, Hash, Header, ReadError, Work,
+    BlockRecord, ChainView, Consensus, Hash, Header, ReadError, Work,
     history::Accumulator,
-    interlink::{Witness, compute_content_hash},
+    interlink::{InterlinkEntry, Witness, compute_content_hash},
 };
 
-use crate::{Proof, ProofError, multiproof::Cuts, segment::decode_interlink};
+use crate::{Interlink, Proof, ProofError, multiproof::Cuts};
 
 /// The limit on heights plus work points in one request.
 pub const MAXIMUM_OPENED_BLOCKS: usize = 32;
@@ -54,27 +54,32 @@ impl OpeningRequest {
 pub struct BlockContent {
     /// The Merkle root of the transactions.
     pub payload_root: Hash,
-    /// The interlink from the parent backwards, without genesis.
+    /// The interlink entries, newest first, that are newer than the preceding opened block or
+    /// genesis. The others follow from that block, which saves bytes and binds the two together.
     pub interlink: Vec<Hash>,
 }
 
 impl BlockContent {
-    fn read(view: &dyn ChainView, height: u64, payload_root: Hash) -> Result<Self, ReadError> {
-        let mut interlink: Vec<Hash> =
-            view.read_interlink(height)?.iter().map(|record| record.hash).collect();
-        interlink.pop();
-        Ok(Self { payload_root, interlink })
+    fn read(view: &dyn ChainView, record: &BlockRecord, preceding_height: u64) -> Result<Self, ReadError> {
+        let entries = view.read_partial_interlink(record.header.height, preceding_height + 1)?;
+        Ok(Self {
+            payload_root: record.payload_root,
+            interlink: entries.iter().map(|entry| entry.hash).collect(),
+        })
     }
 
     /// Returns the hash of the block with `header`, this content and the history `tree`.
+    /// `interlink` is that of the preceding opened block's child, and becomes this block's.
     pub(crate) fn compute_hash(
         &self,
         consensus: &Consensus,
         header: &Header,
         tree: &mut Accumulator,
+        interlink: &mut Interlink,
     ) -> Result<Hash, ProofError> {
+        *interlink = interlink.extend(consensus, &self.interlink)?;
         let witness = Witness::new(compute_content_hash(&self.payload_root, &tree.compute_root()));
-        Ok(header.compute_hash(&witness.absorb(decode_interlink(consensus, &self.interlink)?.iter()).hash))
+        Ok(header.compute_hash(&witness.absorb(interlink.iter()).hash))
     }
 }
 
@@ -89,10 +94,10 @@ pub struct OpenedBlock {
 }
 
 impl OpenedBlock {
-    /// Reads the block at `height`.
-    pub fn read(view: &dyn ChainView, height: u64) -> Result<Self, ReadError> {
+    /// Reads the block at `height` for a verifier that has opened the one at `preceding_height`.
+    pub fn read(view: &dyn ChainView, height: u64, preceding_height: u64) -> Result<Self, ReadError> {
         let record = view.read_record(height)?;
-        Ok(Self { header: record.header, content: BlockContent::read(view, height, record.payload_root)? })
+        Ok(Self { header: record.header, content: BlockContent::read(view, &record, preceding_height)? })
     }
 }
 
@@ -108,12 +113,14 @@ pub struct Opening {
 }
 
 /// The facts that an [`Opening`] has established about a tip.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct VerifiedOpening {
     /// History roots by block count. Includes the tip's own, and the one that also covers the tip.
     pub prefix_roots: BTreeMap<u64, Hash>,
     /// Each opened block with its hash. All have a valid puzzle.
     pub blocks: Vec<(Header, Hash)>,
+    /// The tip's interlink.
+    pub tip_interlink: Interlink,
     /// The history up to and including the block k deep, if that block was opened.
     stable_tree: Option<Accumulator>,
 }
@@ -129,10 +136,11 @@ impl Opening {
         }
         heights.retain(|height| (1..tip_height).contains(height));
         Ok(Self {
-            tip: BlockContent::read(view, tip_height, tip.payload_root)?,
+            tip: BlockContent::read(view, &tip, heights.last().copied().unwrap_or(0))?,
             blocks: heights
                 .iter()
-                .map(|height| OpenedBlock::read(view, *height))
+                .zip([&0].into_iter().chain(&heights))
+                .map(|(height, preceding_height)| OpenedBlock::read(view, *height, *preceding_height))
                 .collect::<Result<_, _>>()?,
             nodes: Cuts::new(tip_height, &request.prefix_sizes, heights).read_nodes(view)?,
         })
@@ -148,15 +156,16 @@ impl Opening {
         request: &OpeningRequest,
     ) -> Result<VerifiedOpening, ProofError> {
         self.check_selection(consensus, tip_header, request)?;
-        let mut verified =
-            VerifiedOpening { prefix_roots: BTreeMap::new(), blocks: Vec::new(), stable_tree: None };
+        let mut verified = VerifiedOpening::default();
+        let mut interlink = Interlink::from_genesis(consensus);
         let heights = self.blocks.iter().map(|block| block.header.height);
         let cuts = Cuts::new(tip_header.height, &request.prefix_sizes, heights);
         let mut tree = cuts.rebuild_tree(&self.nodes, |tree, is_leaf| {
             verified.prefix_roots.insert(tree.leaf_count(), tree.compute_root());
             if is_leaf {
                 let OpenedBlock { header, content } = &self.blocks[verified.blocks.len()];
-                let hash = content.compute_hash(consensus, header, tree)?;
+                let hash = content.compute_hash(consensus, header, tree, &mut interlink)?;
+                interlink = interlink.push(InterlinkEntry { hash, level: consensus.compute_level(&hash) });
                 tree.append_subtree(0, hash);
                 verified.blocks.push((*header, hash));
                 if header.height == consensus.get_stable_height(tip_header.height) {
@@ -165,10 +174,11 @@ impl Opening {
             }
             Ok(())
         })?;
-        if self.tip.compute_hash(consensus, tip_header, &mut tree)? != tip_hash {
+        if self.tip.compute_hash(consensus, tip_header, &mut tree, &mut interlink)? != tip_hash {
             return Err(ProofError::WrongHistory { hash: tip_hash });
         }
         verified.blocks.iter().try_for_each(|(header, hash)| consensus.check_header(header, hash))?;
+        verified.tip_interlink = interlink;
         tree.append_subtree(0, tip_hash);
         verified.prefix_roots.insert(tree.leaf_count(), tree.compute_root());
         Ok(verified)

@@ -3,15 +3,38 @@
 use std::sync::Arc;
 
 use superblock_chain::{
-    BlockReference, Consensus, Hash, Header, Level,
+    BlockReference, Consensus, GENESIS_LEVEL, Hash, Header, Level,
     interlink::{InterlinkEntry, Witness},
 };
+
+use crate::ProofError;
 
 /// Interlink entries from newest to oldest. Clones share their elements.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Interlink(Option<Arc<(InterlinkEntry, Interlink)>>);
 
 impl Interlink {
+    /// Returns the interlink of the first block.
+    pub(crate) fn from_genesis(consensus: &Consensus) -> Self {
+        ProofHeader::from_genesis(consensus).build_next_interlink()
+    }
+
+    /// Returns `hashes`, which are ordered from newest to oldest and whose levels must rise,
+    /// followed by this interlink's entries of higher levels.
+    pub(crate) fn extend(&self, consensus: &Consensus, hashes: &[Hash]) -> Result<Self, ProofError> {
+        let (mut interlink, mut older_level) = (self.clone(), GENESIS_LEVEL);
+        for &hash in hashes.iter().rev() {
+            let level = consensus.compute_level(&hash);
+            if older_level <= level {
+                return Err(ProofError::Encoding(format!(
+                    "interlink entry {hash} of level {level} is out of order"
+                )));
+            }
+            (interlink, older_level) = (interlink.push(InterlinkEntry { hash, level }), level);
+        }
+        Ok(interlink)
+    }
+
     /// Returns the entries from newest to oldest.
     pub fn iter(&self) -> impl Iterator<Item = InterlinkEntry> {
         std::iter::successors(self.0.as_deref(), |(_, older)| older.0.as_deref()).map(|(entry, _)| *entry)

@@ -1,10 +1,7 @@
 //! The encoding of consecutive proof headers.
 
 use serde::{Deserialize, Serialize};
-use superblock_chain::{
-    Consensus, Hash, Header, Level, Work,
-    interlink::{InterlinkEntry, Witness},
-};
+use superblock_chain::{Consensus, Hash, Header, Level, Work, interlink::Witness};
 
 use crate::{Interlink, ProofError, ProofHeader};
 
@@ -79,21 +76,6 @@ fn decode_header(
     Ok((header, Witness { hash, tag }))
 }
 
-/// Returns the interlink with `hashes`, newest first, above genesis. Their levels must rise.
-pub(crate) fn decode_interlink(consensus: &Consensus, hashes: &[Hash]) -> Result<Interlink, ProofError> {
-    let mut interlink = ProofHeader::from_genesis(consensus).build_next_interlink();
-    for hash in hashes.iter().rev() {
-        let level = consensus.compute_level(hash);
-        if interlink.iter().next().is_some_and(|older| older.level <= level) {
-            return Err(ProofError::Encoding(format!(
-                "interlink entry {hash} of level {level} is out of order"
-            )));
-        }
-        interlink = interlink.push(InterlinkEntry { hash: *hash, level });
-    }
-    Ok(interlink)
-}
-
 impl Segment {
     /// Encodes `headers`, which follow `previous`. Nothing is checked.
     pub fn encode(previous: &ProofHeader, headers: &[ProofHeader]) -> Self {
@@ -114,7 +96,7 @@ impl Segment {
 
     /// Returns the headers from oldest to newest, with their hashes. No consensus rule is checked.
     pub fn decode(&self, consensus: &Consensus) -> Result<Vec<ProofHeader>, ProofError> {
-        let mut interlink = decode_interlink(consensus, &self.interlink)?;
+        let mut interlink = Interlink::from_genesis(consensus).extend(consensus, &self.interlink)?;
         let mut previous =
             Header { height: self.height, timestamp: self.timestamp, work: self.work, ..Header::default() };
         let mut bytes = self.body.as_slice();

@@ -7,26 +7,31 @@ const LEVEL_COUNT: usize = 130;
 
 /// Tracks the lowest level whose window is still open.
 ///
-/// The window of a level holds its last 2m superblocks before the suffix, extended back to the
-/// m-th last superblock of the level above and capped at 3m. A window never starts before the
+/// The window of a level holds its last 2m superblocks before the uncompressed headers, extended
+/// back to the m-th last superblock of the level above and capped at 3m. A window never starts before the
 /// window above it, so the next header is always the latest one of the lowest open level.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Windows {
     m: u32,
-    remaining_suffix_length: u32,
+    uncompressed_count: u32,
     level: usize,
     counts: [u8; LEVEL_COUNT],
 }
 
 impl Windows {
     pub(crate) fn new(parameters: &Parameters) -> Self {
-        Self { m: parameters.m, remaining_suffix_length: parameters.k, level: 0, counts: [0; LEVEL_COUNT] }
+        Self {
+            m: parameters.m,
+            uncompressed_count: parameters.count_uncompressed_headers(),
+            level: 0,
+            counts: [0; LEVEL_COUNT],
+        }
     }
 
     /// Counts a header of `level` and returns the lowest level that the next older one may have.
     pub(crate) fn count_header(&mut self, level: Level) -> Level {
-        if self.remaining_suffix_length > 0 {
-            self.remaining_suffix_length -= 1;
+        if self.uncompressed_count > 0 {
+            self.uncompressed_count -= 1;
             return 0;
         }
         for count in self.counts.iter_mut().take(usize::from(level) + 1).skip(self.level) {

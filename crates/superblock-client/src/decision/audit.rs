@@ -19,7 +19,7 @@ impl SyncMachine {
     ) -> Verdict<()> {
         let is_exact =
             |requirement: &Requirement| proof.compute_fork_level(requirement.fork_point.height) == 0;
-        requirements.retain(|requirement| requirement.is_from_history || !is_exact(requirement));
+        requirements.retain(|requirement| requirement.anchor.is_some() || !is_exact(requirement));
         if requirements.is_empty() {
             return Poll::Ready(Ok(()));
         }
@@ -44,8 +44,15 @@ impl SyncMachine {
             let fork_point = &requirement.fork_point;
             has_passed &= tip.require_block(fork_point.height).is_some();
             if !is_exact(requirement) {
-                let missing_count =
-                    tip.samples.count_missing_samples(fork_point.work, requirement.work, security_bits).max(
+                let missing_count = tip
+                    .samples
+                    .count_missing_samples(
+                        fork_point.work,
+                        requirement.get_common_work(),
+                        requirement.work,
+                        security_bits,
+                    )
+                    .max(
                         MINIMUM_SAMPLE_COUNT.saturating_sub(tip.samples.count_samples_after(fork_point.work)),
                     );
                 if tip.count_required_blocks(fork_point, missing_count) > remaining_budget {

@@ -113,10 +113,10 @@ impl SyncMachine {
             rivals.iter().for_each(|rival| self.advance_fork_search(tip, *rival));
             if is_screening {
                 let has_passed = self.screen_tip(tip, &rivals);
-                let is_late = self.peers.iter().any(|peer| peer.is_claimant(tip) && peer.was_late);
-                let is_first_attempt = rank == 0 && !has_failed_leader && !is_late;
+                let is_first_attempt = rank == 0 && !has_failed_leader && !self.is_suspect(tip);
                 is_screening = !has_passed && !is_first_attempt && self.tips[tip].proof.is_none();
-                has_leader_passed |= rank == 0 && has_passed;
+                let unscreened_count = rivals.iter().filter(|rival| !self.screen_rival(tip, **rival)).count();
+                has_leader_passed |= rank == 0 && has_passed && unscreened_count == 0;
             }
         }
         if self.tips.iter().all(|tip| tip.argument_height.is_none()) {
@@ -125,9 +125,7 @@ impl SyncMachine {
                 self.request_argument(leader, leader_rivals[0]);
             }
         }
-        let unscreened_count =
-            leader_rivals.iter().filter(|rival| !self.screen_rival(leader, **rival)).count();
-        has_leader_passed && unscreened_count == 0
+        has_leader_passed
     }
 
     /// Requests the best argument of `tip` once its fork point with `other` is located.

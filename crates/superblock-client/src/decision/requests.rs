@@ -64,31 +64,49 @@ impl SyncMachine {
             .unwrap_or(0)
     }
 
-    /// Sends the arguments and openings that the disputes have queued.
+    /// Sends the openings and arguments that the disputes have queued, to prompt peers first.
     pub(super) fn dispatch_disputes(&mut self) {
-        for tip in self.rank_live_tips() {
-            if self.tips[tip].argument_height.is_some() && self.tips[tip].argument.is_none() {
-                self.dispatch_job(tip, Job::Argument);
-            }
+        let mut tips = self.rank_live_tips();
+        tips.sort_by_key(|tip| !self.has_prompt_claimant(*tip));
+        for tip in tips {
             if self.is_batch_due(tip) {
                 self.tips[tip].flush_openings();
             }
             for opening in self.tips[tip].list_unanswered_openings() {
                 self.dispatch_opening(tip, opening);
             }
+            self.dispatch_argument(tip);
         }
+    }
+
+    /// An argument only explains the result, so it is not worth a suspect peer's timeout.
+    pub(super) fn dispatch_argument(&mut self, tip: usize) {
+        let evidence = &self.tips[tip];
+        if evidence.argument_height.is_some() && evidence.argument.is_none() && !self.is_suspect(tip) {
+            self.dispatch_job(tip, Job::Argument);
+        }
+    }
+
+    fn has_prompt_claimant(&self, tip: usize) -> bool {
+        self.peers.iter().any(|peer| peer.is_claimant(tip) && !peer.was_late)
+    }
+
+    /// Returns whether a peer that claimed `tip` has been late or has given a wrong reply.
+    pub(super) fn is_suspect(&self, tip: usize) -> bool {
+        self.tips[tip].has_wrong_reply
+            || self.peers.iter().any(|peer| peer.was_late && peer.claim.is_some_and(|claim| claim.0 == tip))
     }
 
     /// Each request has its own timeout, so few and full requests bound the time that a slow liar
     /// gets. A tip whose claimants are all late waits for what the prompt peers' answers will add.
     fn is_batch_due(&self, tip: usize) -> bool {
         let unanswered_count = self.tips[tip].list_unanswered_openings().len();
-        let mut prompt_peers = self.peers.iter().filter(|peer| !peer.was_late);
-        if prompt_peers.clone().any(|peer| peer.is_claimant(tip)) {
+        if self.has_prompt_claimant(tip) {
             return unanswered_count < PIPELINED_OPENING_LIMIT;
         }
         let is_opening = |request: &PendingRequest| matches!(request.job, Job::Opening(_));
-        unanswered_count == 0 && !prompt_peers.any(|peer| peer.pending.iter().any(is_opening))
+        unanswered_count == 0
+            && !self.peers.iter().any(|peer| !peer.was_late && peer.pending.iter().any(is_opening))
     }
 
     /// Returns whether a claimant of `tip` is working on `job` and is not late.
@@ -121,9 +139,7 @@ impl SyncMachine {
     /// has failed, the cheapest jobs go to all others.
     pub(super) fn dispatch_job(&mut self, tip: usize, job: Job) {
         let header_limit = self.get_header_limit(tip, job);
-        let is_suspect = self.tips[tip].has_wrong_reply
-            || self.peers.iter().any(|peer| peer.claim.is_some_and(|claim| claim.0 == tip) && peer.was_late);
-        let asks_all = is_suspect && header_limit <= EXCERPT_BLOCK_COUNT && !self.is_job_on_time(tip, job);
+        let asks_all = header_limit <= EXCERPT_BLOCK_COUNT && self.is_suspect(tip);
         while asks_all || !self.is_job_on_time(tip, job) {
             let available = self.list_available_peers(tip, job);
             let best = available.min_by_key(|(_, peer)| {
@@ -131,10 +147,11 @@ impl SyncMachine {
             });
             let Some((index, peer)) = best else { return };
             if peer.state == PeerState::Idle {
-                if !self.is_job_on_time(tip, Job::Claim) {
-                    self.connect_peer(index);
+                if !asks_all && self.is_job_on_time(tip, Job::Claim) {
+                    return;
                 }
-                return;
+                self.connect_peer(index);
+                continue;
             }
             let request = encode(&self.build_request(index, tip, job));
             self.actions.push_back(Action::Send { connection: self.get_connection(index), request });

@@ -19,9 +19,17 @@ pub(super) struct Requirement {
     /// A header of the leader's own proof.
     pub(super) fork_point: BlockReference,
     pub(super) work: Work,
-    /// Whether the fork point is known to be common only through the leader's history, which must
-    /// then be shown to contain it even if no sample is needed.
-    pub(super) is_from_history: bool,
+    /// The highest block known to be in the histories of both the leader and the rival. The fork
+    /// point is then common only if the leader's history contains it, which must be shown even if
+    /// no sample is needed.
+    pub(super) anchor: Option<BlockReference>,
+}
+
+impl Requirement {
+    /// Returns the work up to which the leader's history needs no sample.
+    pub(super) fn get_common_work(&self) -> Work {
+        self.anchor.unwrap_or(self.fork_point).work
+    }
 }
 
 /// Returns the work up to which an audit of the sparse span from `start` to `tip_work` vouches.
@@ -58,7 +66,7 @@ impl SyncMachine {
             let Some(anchor) = search.and_then(|search| search.anchor()) else { return Poll::Pending };
             let fork_point = proof.find_at_or_below(anchor.height).to_reference();
             let requirement =
-                Requirement { fork_point, work: self.tips[rival].header.work, is_from_history: true };
+                Requirement { fork_point, work: self.tips[rival].header.work, anchor: Some(anchor) };
             let is_ancestor = anchor.hash == self.tips[rival].hash;
             if let Some(reason) = self.find_close_race(proof, &requirement).filter(|_| !is_ancestor) {
                 let rival = &mut self.tips[rival];
@@ -93,7 +101,7 @@ impl SyncMachine {
             if work > leader_work && !has_common_stable_block {
                 return Err(UndecidedReason::SilentHigherClaim { claimed_work, work: leader_work });
             }
-            let requirement = Requirement { fork_point, work: work.min(leader_work), is_from_history: false };
+            let requirement = Requirement { fork_point, work: work.min(leader_work), anchor: None };
             self.find_close_race(proof, &requirement).map_or(Ok(requirement), Err)
         });
         requirements.collect()
@@ -118,7 +126,7 @@ impl SyncMachine {
             requirements.push(Requirement {
                 fork_point: common_block,
                 work: stored.shown_work,
-                is_from_history: false,
+                anchor: None,
             });
         }
         let checked_height =
@@ -127,7 +135,7 @@ impl SyncMachine {
             proof.find_sparse_span(&self.consensus, checked_height).map(|header| header.to_reference())
         {
             let work = compute_sparse_span_work(&start, proof.tip().header.work);
-            requirements.push(Requirement { fork_point: start, work, is_from_history: false });
+            requirements.push(Requirement { fork_point: start, work, anchor: None });
         }
         requirements
     }

@@ -73,7 +73,7 @@ impl SyncMachine {
             }
             (Job::Opening(opening_index), Response::Opening(opening), Some((tip, _))) => {
                 self.tips[tip]
-                    .accept_opening(&self.consensus, opening_index, opening)
+                    .accept_opening(&self.consensus, opening_index, &opening)
                     .map_err(WrongReply::Audit)?;
                 tip
             }
@@ -168,8 +168,9 @@ impl SyncMachine {
     fn accept_argument(&mut self, tip: usize, segment: &Segment) -> Result<(), WrongReply> {
         let headers = segment.decode(&self.consensus)?;
         let tip = &mut self.tips[tip];
-        if let Some(last) =
-            headers.last().filter(|last| last.hash != tip.hash && !tip.interlink.contains(&last.hash))
+        if let Some(last) = headers
+            .last()
+            .filter(|last| last.hash != tip.hash && tip.interlink.iter().all(|entry| entry.hash != last.hash))
         {
             return Err(WrongReply::UnlinkedArgument { hash: last.hash });
         }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use superblock_chain::{BlockReference, Consensus, Hash, Header, Work};
 use superblock_proof::{
-    AncestryProof, KnownHeaders, MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Opening, OpeningRequest, Proof,
-    ProofError, ProofHeader, ProofWalk, SampleLog, VerifiedOpening,
+    AncestryProof, Interlink, KnownHeaders, MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Opening,
+    OpeningRequest, Proof, ProofError, ProofHeader, ProofWalk, SampleLog, VerifiedOpening,
 };
 
 /// A request for this many blocks is cheap enough to be sent to all claimants of a tip.
@@ -28,7 +28,7 @@ pub(super) struct Tip {
     pub(super) argument_height: Option<u64>,
     pub(super) argument: Option<Vec<ProofHeader>>,
     /// The tip's interlink, once any opening has shown it.
-    pub(super) interlink: Vec<Hash>,
+    pub(super) interlink: Interlink,
     pub(super) samples: SampleLog,
     pub(super) prefix_roots: BTreeMap<u64, Hash>,
     /// Whether one of its claimants gave a wrong reply.
@@ -50,7 +50,8 @@ pub(super) struct Tip {
 struct UnansweredOpening {
     request: OpeningRequest,
     attempt_count: usize,
-    excerpt_count: usize,
+    /// The indexes of the requests for parts of this one.
+    excerpts: Vec<usize>,
 }
 
 impl Tip {
@@ -65,7 +66,7 @@ impl Tip {
             contains_stored_tip: None,
             argument_height: None,
             argument: None,
-            interlink: Vec::new(),
+            interlink: Interlink::default(),
             samples: SampleLog::new(header.work),
             prefix_roots: BTreeMap::new(),
             has_wrong_reply: false,
@@ -187,7 +188,7 @@ impl Tip {
     }
 
     fn push_opening(&mut self, request: OpeningRequest) -> usize {
-        self.openings.push(Some(UnansweredOpening { request, attempt_count: 0, excerpt_count: 0 }));
+        self.openings.push(Some(UnansweredOpening { request, attempt_count: 0, excerpts: Vec::new() }));
         self.openings.len() - 1
     }
 
@@ -201,17 +202,19 @@ impl Tip {
     /// After each failed attempt at the request at `index`, adds a request for another
     /// [`EXCERPT_BLOCK_COUNT`] of its blocks, and returns that request's index.
     pub(super) fn add_excerpt(&mut self, index: usize) -> Option<usize> {
-        let UnansweredOpening { request, attempt_count, excerpt_count } = self.openings[index].as_mut()?;
+        let UnansweredOpening { request, attempt_count, excerpts } = self.openings[index].as_ref()?;
         let stride = request.count_blocks().div_ceil(EXCERPT_BLOCK_COUNT);
-        if stride <= 1 || *excerpt_count >= stride.min(*attempt_count) {
+        let is_waiting = excerpts.last().is_some_and(|excerpt| self.openings[*excerpt].is_some());
+        if stride <= 1 || is_waiting || excerpts.len() >= stride.min(*attempt_count) {
             return None;
         }
         let mut excerpt = OpeningRequest { prefix_sizes: Vec::new(), ..request.clone() };
-        let mut selection = (0..).map(|position| position % stride == *excerpt_count);
+        let mut selection = (0..).map(|position| position % stride == excerpts.len());
         excerpt.heights.retain(|_| selection.next() == Some(true));
         excerpt.work_points.retain(|_| selection.next() == Some(true));
-        *excerpt_count += 1;
-        Some(self.push_opening(excerpt))
+        let excerpt_index = self.push_opening(excerpt);
+        self.openings[index].as_mut()?.excerpts.push(excerpt_index);
+        Some(excerpt_index)
     }
 
     /// Returns the indexes of the unanswered requests.
@@ -229,7 +232,7 @@ impl Tip {
         &mut self,
         consensus: &Consensus,
         index: usize,
-        opening: Opening,
+        opening: &Opening,
     ) -> Result<(), ProofError> {
         let Some(request) = self.get_opening_request(index) else { return Ok(()) };
         let verified = opening.verify(consensus, &self.header, self.hash, request)?;
@@ -237,7 +240,7 @@ impl Tip {
             self.known_headers.insert_header(consensus, *header, *hash)?;
         }
         self.openings[index] = None;
-        self.interlink = opening.tip.interlink;
+        self.interlink = verified.tip_interlink.clone();
         self.prefix_roots.extend(&verified.prefix_roots);
         self.opened_heights.extend(verified.blocks.iter().map(|(header, _)| header.height));
         let stable_height = consensus.get_stable_height(self.header.height);

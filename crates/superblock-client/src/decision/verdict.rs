@@ -76,9 +76,7 @@ impl SyncMachine {
             self.count_headers() + self.find_largest_header_limit() < EXPLANATION_HEADER_LIMIT;
         if let Some(&rival) = unexplained.filter(|_| is_auditing && is_affordable) {
             self.request_argument(rival, ranking[0]);
-            if self.tips[rival].argument_height.is_some() {
-                self.dispatch_job(rival, Job::Argument);
-            }
+            self.dispatch_argument(rival);
         }
         !rivals.iter().any(|rival| self.is_job_on_time(*rival, Job::Argument))
     }

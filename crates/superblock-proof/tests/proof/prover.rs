@@ -8,15 +8,16 @@ use superblock_proof::{HeaderPool, MAXIMUM_ARGUMENT_HEADERS, Proof, ProofWalk, c
 
 use crate::fixture::{append_levels, build_proof, build_prover, create_chain, extend_chain, fork_chain};
 
-/// Scans the whole chain: genesis, the last k blocks, and at each level the last 2m superblocks
-/// of the rest, extended back to the m-th last of the level above and capped at 3m.
+/// Scans the whole chain: genesis, the last k + 1 - m blocks, and at each level the last 2m
+/// superblocks of the rest, extended back to the m-th last of the level above and capped at 3m.
 fn select_heights_naively(chain: &MemoryChain) -> Vec<u64> {
     let consensus = chain.consensus();
     let m = consensus.parameters().m as usize;
-    let stable_height = chain.tip_height().saturating_sub(consensus.parameters().k.into());
+    let uncompressed_count = (consensus.suffix_length() + 1).saturating_sub(m as u64);
+    let compressed_height = chain.tip_height().saturating_sub(uncompressed_count);
     let get_level = |height| consensus.compute_level(&chain.read_record(height).unwrap().hash);
-    let mut heights: BTreeSet<u64> = (stable_height + 1..=chain.tip_height()).chain([0]).collect();
-    let mut superblocks: Vec<u64> = (1..=stable_height).rev().collect();
+    let mut heights: BTreeSet<u64> = (compressed_height + 1..=chain.tip_height()).chain([0]).collect();
+    let mut superblocks: Vec<u64> = (1..=compressed_height).rev().collect();
     for level in 0..=128 {
         let higher: Vec<u64> =
             superblocks.iter().copied().filter(|height| get_level(*height) > level).collect();
@@ -40,11 +41,12 @@ fn check_prover(chain: &MemoryChain) {
     assert_eq!(prover.sealed_tip().compute_hash(), prover.tip().hash);
     let stable_height = chain.consensus().get_stable_height(chain.tip_height());
     assert_eq!(proof.get_stable_header(chain.consensus()).header.height, stable_height);
+    assert_eq!(proof.compute_fork_level(stable_height.saturating_sub(1)), 0);
 }
 
 #[test]
 fn every_short_chain_has_the_defined_proof() {
-    for (m, k) in [(1, 1), (2, 5), (15, 24)] {
+    for (m, k) in [(1, 1), (2, 5), (15, 12), (15, 32)] {
         let mut chain = create_chain(m, k);
         for seed in 0..300 {
             check_prover(&chain);
@@ -102,7 +104,8 @@ fn proofs_match_and_merge_across_random_extensions_and_reorgs() {
             check_prover(&chain);
             let stable_height = stored.get_stable_header(chain.consensus()).header.height;
             let request_count = merge_update(&stored, &chain, stable_height);
-            if fork_height >= stable_height && block_count >= depth {
+            let uncompressed_count = chain.consensus().parameters().count_uncompressed_headers();
+            if depth <= uncompressed_count.into() && block_count >= depth {
                 assert_eq!(request_count, 0, "the compression is not online with seed {seed}");
             }
         }

@@ -70,7 +70,7 @@ impl BuildContext {
     /// Returns the most blocks that a proof shows without a gap: the suffix and the window of level 0.
     pub fn get_contiguous_length(&self) -> u64 {
         let parameters = self.consensus().parameters();
-        u64::from(parameters.k + 3 * parameters.m)
+        u64::from(parameters.count_uncompressed_headers() + 3 * parameters.m)
     }
 
     /// Returns the adversary's hashes per honest hash.
