@@ -64,7 +64,12 @@ simulated syncs at 4 million blocks, with seven hostile peers and 100 ms links.
 | Once a tip was suspect, all seven claimants were asked for the same 12 samples | 114 KB | only four of the samples go to all | 66 to 102 KB |
 | Slow liars were asked for their best argument, and for the fork point before the samples | 16.2 s | no argument from a suspect tip; prompt peers are asked first | 7.5 s |
 | A second silent liar was questioned only after the first had timed out | 6.2 s | once a leader is suspect, every lower tip is screened as leader and as rival | 3.6 s |
+| Seven higher claims that state honest ancestors, then go silent, were tried in turn | 17.8 s (real processes) | once a leader is suspect, all of them are asked for their suffix; hedging doubles | under 5 s |
 | A miner with a private lead of one block sent its proof, withheld the ancestry proof, and so stayed a rival with more work | 42% of returning phones refused | a silent proof causes no refusal if the leader contains its stable tip | the honest tip is adopted |
 
 A wrong guess on the way: sending the four-sample excerpt after every hedge let a slow liar collect one
 timeout per excerpt that it could answer. Only one excerpt is unanswered at a time now.
+
+Left as it is: a peer whose higher tip is real can answer the suffix request and go silent on the rest, and
+several such tips cost one timeout each. Downloading their proofs in parallel would let them spend the header
+budget instead, and each tip needs a private lead that a 30% miner rarely has.

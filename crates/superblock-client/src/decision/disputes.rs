@@ -10,7 +10,7 @@ use superblock_wire::{
     message::{ShortHash, get_ancestor_heights, shorten_hash},
 };
 
-use super::{SyncMachine, fork_search::ForkSearch};
+use super::{SyncMachine, fork_search::ForkSearch, peer::Job};
 
 /// A screen draws this many samples after a fork point...
 const SCREEN_SAMPLE_COUNT: usize = 12;
@@ -126,6 +126,21 @@ impl SyncMachine {
             }
         }
         has_leader_passed
+    }
+
+    /// Once a leader has failed or is late, requests the suffix of each tip that only its own
+    /// claimants' statements make the winner over a lower one. Such claims cost no work, and each
+    /// would otherwise cost a timeout in turn.
+    pub(super) fn screen_suffixes(&mut self, ranking: &[usize]) {
+        let leader_work = self.tips[ranking[0]].header.work;
+        if (0..self.tips.len()).any(|tip| self.tips[tip].header.work >= leader_work && self.is_suspect(tip)) {
+            for (rank, &tip) in ranking.iter().enumerate().skip(1) {
+                let has_settled_tip = ranking[rank + 1..].iter().any(|lower| self.is_settled(tip, *lower));
+                if has_settled_tip && self.tips[tip].walk.headers().is_empty() {
+                    self.dispatch_job(tip, Job::Suffix);
+                }
+            }
+        }
     }
 
     /// Requests the best argument of `tip` once its fork point with `other` is located.

@@ -9,10 +9,19 @@ use superblock_wire::Claim;
 pub(super) enum Job {
     Claim,
     Proof,
+    /// The start of a proof, down to the block k deep.
+    Suffix,
     Ancestry,
     Argument,
     /// An index into the tip's opening requests.
     Opening(usize),
+}
+
+impl Job {
+    /// Returns whether a request for `other` makes one for this job unnecessary for now.
+    fn overlaps(self, other: Self) -> bool {
+        self == other || [self, other].iter().all(|job| matches!(job, Self::Proof | Self::Suffix))
+    }
 }
 
 /// A request whose response has not fully arrived.
@@ -104,6 +113,6 @@ impl Peer {
     }
 
     pub(super) fn find_request(&self, job: Job) -> Option<&PendingRequest> {
-        self.pending.iter().find(|request| request.job == job)
+        self.pending.iter().find(|request| job.overlaps(request.job))
     }
 }

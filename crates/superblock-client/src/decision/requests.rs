@@ -109,10 +109,17 @@ impl SyncMachine {
             && !self.peers.iter().any(|peer| !peer.was_late && peer.pending.iter().any(is_opening))
     }
 
+    /// Returns the number of claimants of `tip` that work on `job` and are on time, and late.
+    fn count_workers(&self, tip: usize, job: Job) -> (usize, usize) {
+        let claimants = self.peers.iter().filter(|peer| peer.is_claimant(tip));
+        let requests = claimants.filter_map(|peer| peer.find_request(job));
+        let late_count = requests.clone().filter(|request| self.is_late(request)).count();
+        (requests.count() - late_count, late_count)
+    }
+
     /// Returns whether a claimant of `tip` is working on `job` and is not late.
     pub(super) fn is_job_on_time(&self, tip: usize, job: Job) -> bool {
-        let claimants = self.peers.iter().filter(|peer| peer.is_claimant(tip));
-        claimants.filter_map(|peer| peer.find_request(job)).any(|request| !self.is_late(request))
+        self.count_workers(tip, job).0 > 0
     }
 
     /// After a failure, a small part of the request goes to all other claimants at once, so that
@@ -135,12 +142,17 @@ impl SyncMachine {
         self.peers.iter().enumerate().filter(move |(_, peer)| is_available(peer))
     }
 
-    /// Asks another claimant of `tip` for `job`, unless one is answering on time. Once a claimant
-    /// has failed, the cheapest jobs go to all others.
+    /// Unless a claimant of `tip` is answering `job` on time, asks one more, or as many more as are
+    /// late. Once a claimant has failed, the cheapest jobs go to all others.
     pub(super) fn dispatch_job(&mut self, tip: usize, job: Job) {
         let header_limit = self.get_header_limit(tip, job);
         let asks_all = header_limit <= EXCERPT_BLOCK_COUNT && self.is_suspect(tip);
-        while asks_all || !self.is_job_on_time(tip, job) {
+        let request_count = match self.count_workers(tip, job) {
+            _ if asks_all => self.peers.len(),
+            (0, late_count) => late_count.max(1),
+            _ => 0,
+        };
+        for _ in 0..request_count {
             let available = self.list_available_peers(tip, job);
             let best = available.min_by_key(|(_, peer)| {
                 (peer.was_late, peer.state == PeerState::Idle, peer.proof_request_count, peer.claim_rank)
@@ -162,7 +174,7 @@ impl SyncMachine {
     fn get_header_limit(&self, tip: usize, job: Job) -> usize {
         match job {
             Job::Claim => 1,
-            Job::Proof => SEGMENT_HEADER_LIMIT,
+            Job::Proof | Job::Suffix => SEGMENT_HEADER_LIMIT,
             Job::Ancestry => 0,
             Job::Argument => MAXIMUM_ARGUMENT_HEADERS,
             Job::Opening(index) => {
@@ -175,6 +187,11 @@ impl SyncMachine {
         match job {
             Job::Claim => Request::Claim,
             Job::Proof => self.build_proof_request(index, tip),
+            Job::Suffix => Request::Proof {
+                after_height: 0,
+                before_height: u64::MAX,
+                header_limit: self.consensus.suffix_length() as u16 + 1,
+            },
             Job::Ancestry => Request::Ancestry {
                 stored_height: self.stored.as_ref().map_or(0, |stored| stored.proof.tip().header.height),
             },
@@ -220,7 +237,7 @@ impl SyncMachine {
             let peer = &self.peers[index];
             let evidence = &self.tips[tip];
             let is_redundant = |request: &PendingRequest| match request.job {
-                Job::Claim | Job::Ancestry => false,
+                Job::Claim | Job::Suffix | Job::Ancestry => false,
                 Job::Proof => evidence.walk.is_complete() || request.position < evidence.walk.headers().len(),
                 Job::Argument => evidence.argument.is_some(),
                 Job::Opening(opening) => {

@@ -60,7 +60,7 @@ impl SyncMachine {
         }
         let tip = match (request.job, response, peer.claim) {
             (Job::Claim, Response::Claim(claim), _) => return self.accept_claim(index, &request, claim),
-            (Job::Proof, Response::Segment { segment, is_last }, Some((tip, _))) => {
+            (Job::Proof | Job::Suffix, Response::Segment { segment, is_last }, Some((tip, _))) => {
                 self.accept_segment(index, tip, request, &segment, is_last)?;
                 tip
             }
@@ -131,6 +131,12 @@ impl SyncMachine {
                 return Err(WrongReply::Unrequested);
             }
             peer.pending.push_front(PendingRequest { position: request.position + headers.len(), ..request });
+            return Ok(());
+        }
+        if request.job == Job::Suffix {
+            if walk.headers().len() as u64 <= self.consensus.suffix_length() {
+                walk.to_proof()?;
+            }
             return Ok(());
         }
         if peer.proof_request_count >= LAST_PROOF_REQUEST_INDEX {

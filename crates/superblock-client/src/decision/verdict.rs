@@ -35,6 +35,7 @@ impl SyncMachine {
             return Poll::Ready(Err(UndecidedReason::NoVerifiableProof { tried_count: self.peers.len() }));
         };
         self.check_floor(self.tips[leader].header.work)?;
+        self.screen_suffixes(&ranking);
         if !has_leader_passed {
             return Poll::Pending;
         }

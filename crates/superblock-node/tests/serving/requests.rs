@@ -121,8 +121,8 @@ async fn a_corrupt_block_is_reported_and_not_served() {
     std::fs::set_permissions(&first_segment, permissions).unwrap();
     OpenOptions::new().write(true).open(first_segment).unwrap().write_all(&[0; 4096]).unwrap();
 
-    assert!(fixture.connect(&create_opening_request([5])).await.is_err());
-    // That segment holds only genesis, at which every interlink ends.
+    assert!(fixture.connect(&create_opening_request([1])).await.is_err());
+    // That segment holds only genesis, which is on the path of block 1 and ends every interlink.
     assert_eq!(fixture.inbox.corrupt_heights.recv().await, Some(0));
     fixture.wait_for_refusals("read_error", 1).await;
     assert_eq!(fixture.get_http("/v1/blocks/7").await.status(), 500);

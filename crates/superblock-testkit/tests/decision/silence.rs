@@ -69,6 +69,16 @@ fn a_silent_peer_with_a_private_lead_forces_no_refusal() {
 }
 
 #[test]
+fn silent_claims_that_a_statement_settles_time_out_in_parallel() {
+    let distinct_tips = (1..8).map(|lead| stop_after_claim(&build_fork(1, 1 + lead))).collect();
+    for silent_peers in [distinct_tips, vec![stop_after_claim(&build_fork(1, 3)); 7]] {
+        let record = set_up_new_client([silent_peers, list_peers(&HONEST, 13)].concat()).run_sync();
+        assert_adopts(&record, &HONEST);
+        assert!(record.elapsed < Duration::from_secs(5), "{:?}", record.elapsed);
+    }
+}
+
+#[test]
 fn a_slow_proof_is_requested_from_another_peer() {
     let mut peers = [vec![stop_after_claim(&HONEST)], list_peers(&HONEST, 7)].concat();
     peers[0].round_trip /= 2;
