@@ -25,22 +25,22 @@ use crate::output::{ExitStatus, Output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::Arguments),
     Sync(sync::Arguments),
     Confirm(confirm::Arguments),
-    Demo(demo::Arguments),
-    Devnet(devnet::Arguments),
-    Generate(generate::Arguments),
-    Simulate(simulate::Arguments),
-    HostileNode(hostile_node::Arguments),
-    MeasureAdversaries(measure_adversaries::Arguments),
+    Verify(verify::Arguments),
+    Node(node::Arguments),
     Key(key::Arguments),
     NetworkFile(network_file::Arguments),
-    Node(node::Arguments),
-    Verify(verify::Arguments),
     VerifyStore(verify_store::Arguments),
+    Generate(generate::Arguments),
+    Devnet(devnet::Arguments),
+    HostileNode(hostile_node::Arguments),
+    MeasureAdversaries(measure_adversaries::Arguments),
     Load(load::Arguments),
     Scenario(scenario::Arguments),
     Check(check::Arguments),
+    Simulate(simulate::Arguments),
 }
 
 impl Command {
