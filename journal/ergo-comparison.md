@@ -37,17 +37,17 @@ the first seed.
 ## Size and time
 
 Generated histories of 4 million blocks with varying difficulty, m = 15 and k = 32 on both sides. Times are
-the median (worst) of 101 alternating runs on a 32-core virtual AMD EPYC, at a load average of about 200.
+the median (worst) of 101 alternating runs on a 32-core virtual AMD EPYC, at a load average of about 70.
 
 | seed | headers | Ergo headers | bytes | Ergo bytes | ratio | ms | Ergo ms | of which parsing | ratio |
 |---|---|---|---|---|---|---|---|---|---|
-| 1 | 308 | 308 | 12,380 | 440,467 | 35.6 | 0.48 (1.99) | 15.3 (25.8) | 11.5 | 31.9 |
-| 2 | 317 | 292 | 12,751 | 382,383 | 30.0 | 0.49 (3.10) | 11.3 (26.4) | 8.4 | 23.3 |
-| 3 | 321 | 312 | 12,944 | 438,650 | 33.9 | 0.64 (0.76) | 19.1 (50.2) | 13.7 | 29.8 |
+| 1 | 308 | 308 | 12,380 | 440,467 | 35.6 | 0.58 (0.73) | 17.5 (18.4) | 12.8 | 29.9 |
+| 2 | 317 | 292 | 12,751 | 382,383 | 30.0 | 0.63 (0.75) | 16.3 (20.2) | 12.2 | 26.0 |
+| 3 | 321 | 312 | 12,944 | 438,650 | 33.9 | 0.62 (0.84) | 17.9 (22.1) | 13.0 | 28.9 |
 
-An earlier run with k = 24, at a load average of 17, gave size ratios of 33.3 to 33.9 and time ratios of 24.8
-to 31.2. Our medians were 0.50 to 0.65 ms and our worst run 0.82 ms. Both targets are met, and so is the
-1 ms for a full proof, except for single runs on the overloaded machine.
+Both targets are met, and so is the 1 ms for a full proof. The worst of three runs, at a load average of 200,
+had time ratios of 23.3 to 31.9, and single verifications of up to 3.1 ms with medians of 0.48 to 0.64 ms. The
+first run, with k = 24 and a load average of 17, had size ratios of 33.3 to 33.9 and time ratios of 24.8 to 31.2.
 
 The header counts are alike. The size differs because an Ergo header carries its whole interlink and a
 Merkle proof of it, about 1,400 bytes in all, and ours one 32-byte witness, 40 bytes in all.
@@ -57,6 +57,6 @@ The two times do not cover the same work:
 - Ours includes every puzzle, the pair check, the proof's completeness and its canonical encoding. Ergo's is
   parsing, links and interlink proofs, with no puzzle check.
 - Three quarters of Ergo's time is parsing, which decompresses two curve points per version 1 header. A
-  version 2 header has one. If parsing halved, the ratios would be 15 to 20; that is an estimate. Against
-  Ergo's checks without parsing they are 6 to 9.
+  version 2 header has one. If parsing halved, the ratios would be 16 to 19; that is an estimate. Against
+  Ergo's checks without parsing they are 7 to 8.
 - Ergo's headers have fields for a ledger, which we lack. They are 65 of the 1,400 bytes.
