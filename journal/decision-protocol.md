@@ -65,6 +65,7 @@ simulated syncs at 4 million blocks, with seven hostile peers and 100 ms links.
 | Slow liars were asked for their best argument, and for the fork point before the samples | 16.2 s | no argument from a suspect tip; prompt peers are asked first | 7.5 s |
 | A second silent liar was questioned only after the first had timed out | 6.2 s | once a leader is suspect, every lower tip is screened as leader and as rival | 3.6 s |
 | Seven higher claims that state honest ancestors, then go silent, were tried in turn | 17.8 s (real processes) | once a leader is suspect, all of them are asked for their suffix; hedging doubles | under 5 s |
+| A padded leader that passed its 12-sample screen could force a close race with the honest tip | 0.004% of syncs at 30% of the hash power | both sides of a close race pass 48 samples | |
 | A miner with a private lead of one block sent its proof, withheld the ancestry proof, and so stayed a rival with more work | 42% of returning phones refused | a silent proof causes no refusal if the leader contains its stable tip | the honest tip is adopted |
 
 A wrong guess on the way: sending the four-sample excerpt after every hedge let a slow liar collect one

@@ -10,7 +10,7 @@ use super::{
     verdict::Verdict,
 };
 
-/// The samples that a rival must pass before it can force "cannot decide".
+/// The samples that both sides of a close race must pass before it causes "cannot decide".
 const CLOSE_RACE_SAMPLE_COUNT: usize = 48;
 
 /// The leader must be shown to have at least `work`, given that `fork_point` is real.
@@ -54,7 +54,7 @@ impl SyncMachine {
         )
     }
 
-    /// Returns what the remaining rivals require. A rival in a close race is audited first.
+    /// Returns what the remaining rivals require. Both sides of a close race are sampled first.
     pub(super) fn require_no_close_race(
         &mut self,
         ranking: &[usize],
@@ -69,11 +69,12 @@ impl SyncMachine {
                 Requirement { fork_point, work: self.tips[rival].header.work, anchor: Some(anchor) };
             let is_ancestor = anchor.hash == self.tips[rival].hash;
             if let Some(reason) = self.find_close_race(proof, &requirement).filter(|_| !is_ancestor) {
-                let rival = &mut self.tips[rival];
-                let missing_count =
-                    CLOSE_RACE_SAMPLE_COUNT.saturating_sub(rival.samples.count_samples_after(anchor.work));
-                let has_passed = rival.require_samples(&anchor, missing_count, &mut self.rng);
-                return if has_passed { Poll::Ready(Err(reason)) } else { Poll::Pending };
+                let have_passed = [ranking[0], rival].map(|tip| {
+                    let tip = &mut self.tips[tip];
+                    let count = tip.samples.count_samples_after(anchor.work);
+                    tip.require_samples(&anchor, CLOSE_RACE_SAMPLE_COUNT.saturating_sub(count), &mut self.rng)
+                });
+                return if have_passed == [true; 2] { Poll::Ready(Err(reason)) } else { Poll::Pending };
             }
             requirements.push(requirement);
         }
