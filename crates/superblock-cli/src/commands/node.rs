@@ -134,8 +134,23 @@ fn load_config(Arguments { config, settings }: Arguments) -> anyhow::Result<Node
     })
 }
 
+/// After a large block is freed, glibc serves blocks of that size from per-thread arenas and keeps
+/// them. A fixed threshold turns that off; see `journal/catch-up.md`.
+#[cfg(target_env = "gnu")]
+#[expect(unsafe_code, reason = "mallopt has no safe wrapper")]
+fn fix_mmap_threshold() {
+    // SAFETY: the call takes no pointer, and no other thread exists yet.
+    unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20) };
+}
+
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
+    #[cfg(target_env = "gnu")]
+    fix_mmap_threshold();
+    run_node(arguments, output)
+}
+
 #[tokio::main]
-pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
+async fn run_node(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let node = Node::start(load_config(arguments)?).await?;
     let (peer, tip) = (node.address(), node.handle().load_snapshot().tip());

@@ -12,7 +12,7 @@ use std::{
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use superblock_chain::{BlockRecord, BlockReference, ChainState, ChainView, Hash, Work};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::{
     SyncContext, SyncError,
@@ -48,7 +48,8 @@ pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Resu
         match recent_batch {
             Some((fork, batch)) => {
                 let plan = ImportPlan { fork, claim, proven_tip: fork };
-                import_blocks(context, plan, download.stream_blocks(stream::iter([Ok(batch)]))).await
+                import_blocks(context, plan, &download, download.stream_blocks(stream::iter([Ok(batch)])))
+                    .await
             }
             None => download_chain(context, peer, &download).await,
         }
@@ -63,11 +64,11 @@ pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Resu
 async fn wait_for_turn(context: &SyncContext, peer: &Peer, claim: BlockReference) -> impl Send + use<> {
     let guard = context.start_gate.lock_key((claim.hash, peer.is_outbound())).await;
     loop {
-        let deadline = *context.fast_import_deadline.lock();
-        if deadline <= Instant::now() {
+        let remaining_time = context.saturation.get_remaining_time(Instant::now());
+        if remaining_time.is_zero() {
             return guard;
         }
-        sleep_until(deadline.min(Instant::now() + STAGGER_DELAY / 10)).await;
+        sleep(remaining_time.min(STAGGER_DELAY / 10)).await;
     }
 }
 
@@ -141,7 +142,7 @@ async fn download_chain(
     let plan = ImportPlan { fork, claim, proven_tip };
     if checkpoints.is_empty() {
         let batches = stream::iter([Ok(last_batch)]).chain(batches);
-        return import_blocks(context, plan, download.stream_blocks(batches)).await;
+        return import_blocks(context, plan, download, download.stream_blocks(batches)).await;
     }
     drop(batches);
     if last_batch.deferred_timestamp.is_none() {
@@ -155,7 +156,7 @@ async fn download_chain(
     let blocks = download.stream_blocks(batches).inspect_ok(|blocks| {
         staging_guard.take_if(|_| blocks[0].connected.record.header.height > proven_tip.header.height);
     });
-    import_blocks(context, plan, blocks).await
+    import_blocks(context, plan, download, blocks).await
 }
 
 /// Returns the work that headers must show before their blocks are stored.

@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use super::{
     SyncContext, SyncError,
+    saturation::measure_duration,
     validate::{ValidatedBatch, validate_batch},
 };
 use crate::peer::{
@@ -40,11 +41,17 @@ pub(super) struct Download<'a> {
     leader: &'a Arc<Peer>,
     /// The ids of the peers that turned out not to have this chain.
     excluded_ids: Mutex<HashSet<u64>>,
+    validation_time: Mutex<Duration>,
 }
 
 impl<'a> Download<'a> {
     pub fn new(context: &'a SyncContext, leader: &'a Arc<Peer>) -> Self {
-        Self { context, leader, excluded_ids: Mutex::default() }
+        Self { context, leader, excluded_ids: Mutex::default(), validation_time: Mutex::default() }
+    }
+
+    /// Returns the time spent validating headers since the last call.
+    pub fn take_validation_time(&self) -> Duration {
+        std::mem::take(&mut self.validation_time.lock())
     }
 
     /// Returns the number of batches in flight. Inbound peers are many, so each gets less memory.
@@ -118,11 +125,10 @@ impl<'a> Download<'a> {
         loop {
             if batch.parent_hash == state.tip().hash {
                 let (parent_state, header_count) = (state.clone(), batch.headers.len());
-                match self
-                    .context
-                    .run_for_peer(self.leader, move || validate_batch(parent_state, &batch))
-                    .await
-                {
+                let validate = move || measure_duration(|| validate_batch(parent_state, &batch));
+                let (result, duration) = self.context.run_for_peer(self.leader, validate).await;
+                *self.validation_time.lock() += duration;
+                match result {
                     Ok(result) => {
                         self.leader.record_validated_headers(header_count);
                         return Ok(result);

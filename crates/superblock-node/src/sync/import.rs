@@ -10,6 +10,8 @@ use tokio::time::Instant;
 use super::{
     SyncContext, SyncError,
     attempt::{check_claim, check_unknown},
+    download::Download,
+    saturation::measure_duration,
 };
 use crate::{
     chain_service::{StagedBranch, run_blocking},
@@ -37,6 +39,7 @@ pub(super) struct ImportPlan {
 pub(super) async fn import_blocks(
     context: &SyncContext,
     plan: ImportPlan,
+    download: &Download<'_>,
     chunks: impl Stream<Item = Result<Vec<Block>, SyncError>>,
 ) -> Result<(), SyncError> {
     let mut chunks = pin!(chunks);
@@ -46,12 +49,17 @@ pub(super) async fn import_blocks(
     while let Ok(Some(blocks)) = next_chunk {
         check_chunk(context, &plan, &blocks)?;
         let is_last = blocks[blocks.len() - 1].connected.record.header.height >= plan.claim.height;
-        let staged = run_blocking(move || {
-            blocks.into_iter().try_for_each(|block| branch.append_block(block)).map(|()| branch)
-        });
+        let append_blocks =
+            move || blocks.into_iter().try_for_each(|block| branch.append_block(block)).map(|()| branch);
+        let staged = run_blocking(move || measure_duration(append_blocks));
         let staged = async {
-            let branch = staged.await?;
-            if is_last { Ok(branch) } else { commit_if_due(context, branch, &mut commit_time).await }
+            let (result, write_time) = staged.await;
+            let branch = result?;
+            if is_last || branch.tip().header.work <= context.read_stored_work()? {
+                return Ok(branch);
+            }
+            context.saturation.record_progress(write_time + download.take_validation_time(), Instant::now());
+            commit_if_due(context, branch, &mut commit_time).await
         };
         let result;
         (result, next_chunk) = join(staged, chunks.try_next()).await;
@@ -60,7 +68,7 @@ pub(super) async fn import_blocks(
     let tip = *branch.tip();
     let is_committed = branch.count_blocks() > 0 && run_blocking(move || branch.commit(false)).await?;
     if is_committed {
-        *context.fast_import_deadline.lock() = Instant::now();
+        context.saturation.reset(Instant::now());
     }
     next_chunk.and_then(|_| check_claim(plan.claim, &tip))
 }
@@ -83,26 +91,22 @@ fn check_chunk(context: &SyncContext, plan: &ImportPlan, blocks: &[Block]) -> Re
     Ok(())
 }
 
-/// Commits a part of a long download, and returns the branch that continues it.
+/// Commits a heavier part of a long download, and returns the branch that continues it.
 async fn commit_if_due(
     context: &SyncContext,
     branch: StagedBranch,
     commit_time: &mut Instant,
 ) -> Result<StagedBranch, StoreError> {
     let (tip, block_count) = (*branch.tip(), branch.count_blocks());
-    let is_full = block_count >= COMMIT_BLOCK_COUNT;
     // A partial commit suspends readiness, which must cost more than k blocks of real work.
-    let is_due = is_full
+    let is_due = block_count >= COMMIT_BLOCK_COUNT
         || (commit_time.elapsed() >= COMMIT_INTERVAL
             && block_count > context.chain.store.view().consensus().suffix_length());
-    if !is_due || tip.header.work <= context.read_stored_work()? {
+    if !is_due {
         return Ok(branch);
     }
     *context.last_partial_commit_time.lock() = Some(Instant::now());
     run_blocking(move || branch.commit(true)).await?;
     *commit_time = Instant::now();
-    if is_full {
-        *context.fast_import_deadline.lock() = *commit_time + COMMIT_INTERVAL;
-    }
     context.chain.begin_branch(tip.header.height, tip.hash)
 }

@@ -9,6 +9,7 @@ mod fork;
 mod gate;
 mod import;
 mod maintenance;
+mod saturation;
 mod validate;
 
 use std::{
@@ -28,8 +29,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::gate::KeyedGate;
 pub(crate) use self::maintenance::maintain_store;
+use self::{gate::KeyedGate, saturation::SaturationTimer};
 use crate::{
     chain_service::{ChainService, read_clock, run_blocking},
     peer::{Peer, PeerError, Violation},
@@ -50,8 +51,8 @@ pub(crate) struct SyncContext {
     pub minimum_work: Work,
     /// When a part of a longer heavier chain was last flushed.
     pub last_partial_commit_time: Mutex<Option<Instant>>,
-    /// Until when a download runs so fast that no other is started.
-    fast_import_deadline: Mutex<Instant>,
+    /// Suspends new downloads while one is limited by this machine and not by its peers.
+    saturation: SaturationTimer,
     /// The transaction bytes stored for chains that were not shown to reach `minimum_work`.
     unproven_payload_bytes: AtomicU64,
     /// Staggers the downloads of one tip, separately for inbound and outbound peers.
@@ -97,7 +98,7 @@ impl SyncContext {
             chain,
             minimum_work,
             last_partial_commit_time: Mutex::default(),
-            fast_import_deadline: Mutex::new(Instant::now()),
+            saturation: SaturationTimer::new(Instant::now()),
             unproven_payload_bytes: AtomicU64::new(0),
             start_gate: KeyedGate::default(),
             staging_gate: KeyedGate::default(),

@@ -118,7 +118,11 @@ pub fn run(
     }
     devnet.nodes.iter_mut().for_each(|node| node.peers = advertised_peers[..arguments.seed_count].to_vec());
     let start_time = Instant::now();
-    devnet.start_nodes(interrupt)?;
+    // Starting in groups bounds the unfinished connections, which need descriptors too.
+    for nodes in devnet.nodes.chunks_mut(50) {
+        nodes.iter_mut().try_for_each(DevnetNode::start)?;
+        nodes.iter_mut().try_for_each(|node| node.wait_until(|_| true, TIMEOUT, interrupt).map(drop))?;
+    }
     println!("{} nodes ready after {:.1?}", devnet.nodes.len(), start_time.elapsed());
 
     let history = StoreView::open(devnet.history_directory())?;
