@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{bail, ensure};
 use superblock_store::StoreView;
 use superblock_testkit::{
-    checker::{Evidence, Report, check_history, inspect_disk},
+    checker::{DiskInspector, Evidence, Report, check_history},
     recording::Recorder,
 };
 use superblock_wire::PublicKey;
@@ -60,10 +60,10 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         ensure!(!path.exists(), "--output {} already exists", path.display());
     }
     let mut evidence = Evidence::read_files(&arguments.files)?;
-    let mut records = Vec::new();
+    let (mut records, mut inspector) = (Vec::new(), DiskInspector::default());
     for text in &arguments.disks {
         let (node, directory) = parse_disk(text, &evidence.list_nodes())?;
-        records.push(inspect_disk(node, &directory));
+        records.push(inspector.inspect_disk(node, &directory));
     }
     if let Some(directory) = &arguments.chain {
         records.push(evidence.build_chain_record(&*StoreView::open(directory)?)?);

@@ -95,17 +95,3 @@ impl Evidence {
         Ok(Record::Chain(ChainRecord { headers: headers.collect::<anyhow::Result<_>>()? }))
     }
 }
-
-/// Revalidates the whole chain in the data `directory` of `node`, which may be running.
-pub fn inspect_disk(node: PublicKey, directory: &Path) -> Record {
-    let time_us = get_unix_micros();
-    let (tip, defects) = match StoreView::open(directory) {
-        Ok(view) => {
-            let defects = view.verify_chain(|_| {}).defects.into_iter();
-            let defects = defects.map(|defect| format!("{}: {}", defect.file_name, defect.cause));
-            (view.read_tip().ok().map(|tip| tip.to_reference()), defects.collect())
-        }
-        Err(error) => (None, vec![error.to_string()]),
-    };
-    Record::Disk(DiskRecord { time_us, node, tip, defects })
-}

@@ -3,6 +3,7 @@
 //! [`Evidence`] holds every record but the syncs, which [`check_history`] streams from the files.
 
 mod block_tree;
+mod disks;
 mod evidence;
 mod nodes;
 mod promise;
@@ -19,7 +20,8 @@ use std::{
     time::Duration,
 };
 
-pub use evidence::{Evidence, inspect_disk};
+pub use disks::DiskInspector;
+pub use evidence::Evidence;
 pub use promise::{Promise, PromiseResult, PromiseResults};
 pub use report::{PhaseSummary, Report};
 pub use statistics::{NodeSummary, SyncSummary};

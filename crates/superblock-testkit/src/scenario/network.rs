@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use super::{Scenario, event::Disk};
 use crate::{
     branch::{MinedBranch, mine_branch},
-    checker::inspect_disk,
+    checker::DiskInspector,
     devnet::{Devnet, DevnetOptions},
     interrupt::Interrupt,
     link::{Link, LinkProfile, LinkProxy},
@@ -243,9 +243,11 @@ impl Network {
     /// Kills every node, and records the honest ones' events and revalidated disks.
     pub(super) fn record_nodes(&mut self) -> anyhow::Result<()> {
         self.devnet.nodes.iter_mut().try_for_each(|node| node.kill())?;
+        let mut inspector = DiskInspector::default();
         for node in &self.devnet.nodes[..self.honest_count] {
             self.interrupt.check()?;
-            self.recorder.write_record(&inspect_disk(node.peer_address().key, &node.get_data_directory()));
+            self.recorder
+                .write_record(&inspector.inspect_disk(node.peer_address().key, &node.get_data_directory()));
             read_records(&node.get_log_path(), SyncRecords::Skip, |record| {
                 self.recorder.write_record(&record);
                 Ok(())
