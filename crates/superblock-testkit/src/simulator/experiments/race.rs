@@ -86,7 +86,7 @@ pub struct RaceRow {
     pub deep_adoption: GoalResult,
     /// Refusals while the fork's peers answer.
     pub close_race: GoalResult,
-    /// Refusals if the peer of a leading fork also withholds everything after its proof.
+    /// Refusals if the peer of a leading fork also withholds the ancestry proof.
     pub silent_fork: GoalResult,
 }
 
@@ -104,12 +104,12 @@ struct Race {
     goal: Goal,
 }
 
-/// Returns a peer that sends its claim and its proof, and no ancestry proof or opening.
+/// Returns a peer that passes the screen and sends its proof, and withholds the ancestry proof.
 fn build_withholding_peer(fork: &Arc<Prover>) -> SimulatedPeer {
     let fork = fork.clone();
     SimulatedPeer::from_function(move |_, request| {
         let mut actions = build_honest_actions(&fork, true, request);
-        if matches!(request, Request::Update { .. } | Request::Ancestry { .. } | Request::Opening(_)) {
+        if matches!(request, Request::Update { .. } | Request::Ancestry { .. }) {
             actions.pop();
             actions.push(Action::StaySilent);
         }
