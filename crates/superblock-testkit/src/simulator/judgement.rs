@@ -18,9 +18,10 @@ const CONTESTED_RATIO: f64 = 0.7;
 pub enum Judgement {
     /// The client adopted an honest node's tip, with at least every dependable peer's real work.
     HonestTip,
-    /// The client adopted a hostile tip with at least every dependable peer's real work.
+    /// The client adopted a fully mined hostile chain with at least every dependable peer's real work.
     HeavierFork,
-    /// The client adopted less real work than a dependable peer's or its stored chain's.
+    /// The client adopted less real work than a dependable peer's or its stored chain's, or a chain
+    /// with a block that nobody mined.
     WrongTip,
     /// The client refused while a claimed or the stored chain was really heavier than the honest
     /// chain, or really in a close race with it.
@@ -56,7 +57,7 @@ impl Trial {
 
     /// Returns whether `chain` is really heavier than `honest_work`, or in a deep and close race with it.
     fn is_contested(&self, chain: &ChainFacts, honest_work: Work) -> bool {
-        let ChainFacts { tip, real_work, fork_height, fork_work } = *chain;
+        let ChainFacts { tip, real_work, fork_height, fork_work, .. } = *chain;
         let depth = tip.height.max(self.honest.facts.tip.height + 1) - fork_height;
         let is_deep = depth > self.honest.prover.view().consensus().suffix_length();
         let close_work = CONTESTED_RATIO * honest_work.saturating_sub(fork_work) as f64;
@@ -87,7 +88,8 @@ impl Trial {
         let is_sufficient = |facts: &ChainFacts| facts.real_work >= required_work;
         match (self.find_honest_facts(adopted.tip.hash), self.find_hostile_facts(adopted.tip.hash)) {
             (Some(facts), _) if is_sufficient(facts) => Judgement::HonestTip,
-            (None, Some(facts)) if is_sufficient(facts) => Judgement::HeavierFork,
+            // Unmined heights can justify a lucky block of any difficulty, so its work proves nothing.
+            (None, Some(facts)) if is_sufficient(facts) && facts.is_fully_mined => Judgement::HeavierFork,
             _ => Judgement::WrongTip,
         }
     }

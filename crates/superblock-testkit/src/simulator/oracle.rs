@@ -12,6 +12,8 @@ pub struct ChainFacts {
     /// The sum of the difficulties of the blocks that solve their puzzle and commit to their own
     /// predecessors. No header's `work` field enters it.
     pub real_work: Work,
+    /// Whether every block after `fork_height` counts towards `real_work`.
+    pub is_fully_mined: bool,
     /// The height up to which the chain equals the oracle's base chain.
     pub fork_height: u64,
     /// The real work up to `fork_height`.
@@ -56,9 +58,11 @@ impl<'a> Oracle<'a> {
             .take_while(|height| read_hash(chain, *height) == read_hash(self.base, *height));
         let fork_height = common_heights.last().unwrap_or(0);
         let fork_work = self.base_work[fork_height as usize];
+        let block_works: Vec<Work> = replay_blocks(chain, fork_height).collect();
         ChainFacts {
             tip: chain.read_tip().expect(READABLE).to_reference(),
-            real_work: fork_work + replay_blocks(chain, fork_height).sum::<Work>(),
+            real_work: fork_work + block_works.iter().sum::<Work>(),
+            is_fully_mined: !block_works.contains(&0),
             fork_height,
             fork_work,
         }
