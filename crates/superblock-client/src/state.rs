@@ -8,6 +8,7 @@ use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
     path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
 
@@ -76,10 +77,13 @@ pub fn import_chain(path: &Path, consensus: &Consensus, chain: StoredChain) -> R
 }
 
 /// A state file that several processes may share. Readers take no lock.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(crate) struct StateFile {
     path: PathBuf,
     consensus: Consensus,
+    /// The last valid bytes read or written, with their state, so that an unchanged file's proof is
+    /// verified only once.
+    cache: Mutex<Option<(Vec<u8>, State)>>,
 }
 
 impl StateFile {
@@ -88,16 +92,32 @@ impl StateFile {
         let create_error = |cause| ClientError::StateAccess { path: path.to_owned(), cause };
         let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path)).map_err(create_error)?;
         path.parent().map_or(Ok(()), fs::create_dir_all).map_err(create_error)?;
-        Ok(Self { path, consensus })
+        Ok(Self { path, consensus, cache: Mutex::new(None) })
     }
 
     pub(crate) fn read_contents(&self) -> Result<FileContents, ClientError> {
         let mut bytes = Vec::new();
         match File::open(&self.path).and_then(|file| file.take(MAXIMUM_READ_BYTES).read_to_end(&mut bytes)) {
-            Ok(_) => self.decode_contents(&bytes),
+            Ok(_) => self.decode_with_cache(bytes),
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(FileContents::Missing),
             Err(cause) => Err(self.create_access_error(cause)),
         }
+    }
+
+    fn lock_cache(&self) -> MutexGuard<'_, Option<(Vec<u8>, State)>> {
+        self.cache.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn decode_with_cache(&self, bytes: Vec<u8>) -> Result<FileContents, ClientError> {
+        let mut cache = self.lock_cache();
+        if let Some((_, state)) = cache.as_ref().filter(|(cached_bytes, _)| *cached_bytes == bytes) {
+            return Ok(FileContents::Valid(state.clone()));
+        }
+        let contents = self.decode_contents(&bytes)?;
+        if let FileContents::Valid(state) = &contents {
+            *cache = Some((bytes, state.clone()));
+        }
+        Ok(contents)
     }
 
     fn decode_contents(&self, bytes: &[u8]) -> Result<FileContents, ClientError> {
@@ -146,7 +166,10 @@ impl StateFile {
             FileContents::Missing => {}
         }
         merged.merge_chain(state.chain);
-        self.replace_file(&merged.encode_file(&self.consensus)).map_err(create_error)
+        let bytes = merged.encode_file(&self.consensus);
+        self.replace_file(&bytes).map_err(create_error)?;
+        *self.lock_cache() = Some((bytes, merged));
+        Ok(())
     }
 
     /// The lock ends when the returned file is closed, even if the process is killed.

@@ -49,7 +49,7 @@ impl Client {
         let mut progress =
             Progress { phase: Phase::Connecting, answered_peer_count: 0, received_byte_count: 0 };
         self.report_progress(progress);
-        memory.load_state(self.state_file.as_ref())?;
+        memory.load_state(self.state_file.as_deref())?;
         let (candidates, environment) = self.select_candidates(&memory.state.peer_memory, deadline).await;
         let now = clock.get_elapsed_time();
         if now >= deadline {

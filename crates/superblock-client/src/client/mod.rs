@@ -58,7 +58,7 @@ struct Memory {
 pub struct Client {
     network: NetworkFile,
     options: ClientOptions,
-    state_file: Option<StateFile>,
+    state_file: Option<Arc<StateFile>>,
     memory: Mutex<Memory>,
     network_change: Notify,
 }
@@ -103,8 +103,9 @@ impl Client {
         }
         let state_file =
             state_path.map(|path| StateFile::open(path, network.consensus.clone())).transpose()?;
+        let state_file = state_file.map(Arc::new);
         let mut memory = Memory::default();
-        memory.load_state(state_file.as_ref())?;
+        memory.load_state(state_file.as_deref())?;
         memory.reported_proof = memory.state.chain.as_ref().map(|chain| chain.proof.clone());
         Ok(Self { network, options, state_file, memory: Mutex::new(memory), network_change: Notify::new() })
     }
