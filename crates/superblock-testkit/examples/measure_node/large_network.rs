@@ -47,6 +47,8 @@ struct Proxies {
     link: Link,
     is_partitioned: watch::Sender<bool>,
     connection_count: AtomicU64,
+    /// Each delays a connection. A burst of dials can reach the descriptor limit.
+    accept_error_count: AtomicU64,
 }
 
 /// Even and odd nodes are the two sides.
@@ -57,7 +59,11 @@ fn get_side_ip(node_index: usize) -> IpAddr {
 /// Forwards connections to `target`. A partition closes and refuses those from the other side.
 async fn run_proxy(proxies: Arc<Proxies>, listener: TcpListener, target: PeerAddress, side_ip: IpAddr) {
     loop {
-        let (mut stream, source) = listener.accept().await.expect("the descriptor limit suffices");
+        let Ok((mut stream, source)) = listener.accept().await else {
+            proxies.accept_error_count.fetch_add(1, Relaxed);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
         proxies.connection_count.fetch_add(1, Relaxed);
         let (link, target) = (proxies.link.clone(), target.clone());
         let mut is_partitioned = proxies.is_partitioned.subscribe();
@@ -105,8 +111,12 @@ pub fn run(
     interrupt: &Interrupt,
 ) -> anyhow::Result<()> {
     let link = Link::new(LinkProfile { round_trip: arguments.round_trip, ..LinkProfile::default() }, 1);
-    let proxies =
-        Arc::new(Proxies { link, is_partitioned: watch::Sender::new(false), connection_count: 0.into() });
+    let proxies = Arc::new(Proxies {
+        link,
+        is_partitioned: watch::Sender::new(false),
+        connection_count: 0.into(),
+        accept_error_count: 0.into(),
+    });
     let mut advertised_peers = Vec::new();
     for (index, node) in devnet.nodes.iter_mut().enumerate() {
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))?;
@@ -161,5 +171,6 @@ pub fn run(
     println!("end of the partition to each losing node's reorg: {}", summarize_values(delays, "ms"));
     let memory = devnet.nodes.iter().map(read_private_memory).collect::<Result<_, _>>()?;
     println!("private memory: {}", summarize_values(memory, "MB"));
+    println!("failed accepts in the proxies: {}", proxies.accept_error_count.load(Relaxed));
     Ok(())
 }
