@@ -2,6 +2,7 @@
 
 mod attempt;
 mod follow;
+mod payment;
 mod queries;
 
 use std::{fs, path::Path, pin::pin, sync::Arc, time::Duration};

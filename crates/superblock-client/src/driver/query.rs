@@ -1,4 +1,4 @@
-//! One request to several peers after a sync.
+//! One request to each of several peers after a sync.
 
 use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
@@ -7,7 +7,7 @@ use superblock_wire::{Request, Response, decode, encode};
 use super::{CLOCK_POLL_INTERVAL, Session};
 use crate::decision::ConnectionId;
 
-/// Covers an interlink of 129 entries, a history path and a payload path.
+/// Covers an interlink of 129 entries and two paths.
 const MAXIMUM_RESPONSE_BYTES: usize = 8 * 1024;
 const MAXIMUM_CONNECTIONS_PER_PEER: u32 = 3;
 
@@ -18,29 +18,31 @@ pub(crate) struct QueryCounts {
     pub(crate) answered_count: usize,
 }
 
-#[derive(Default)]
 struct PendingPeer {
+    request: Vec<u8>,
     connection_count: u32,
     /// Whether the claim of a new connection precedes the response.
     expects_claim: bool,
 }
 
 impl Session<'_> {
-    /// Sends `request` to all `peers` at once, and passes at most one response of each to
+    /// Sends each peer its request at once, and passes at most one response of each peer to
     /// `on_response` until that breaks, all have answered or `timeout` has passed.
     pub(crate) async fn query_peers(
         &mut self,
-        peers: &[usize],
-        request: &Request,
+        requests: Vec<(usize, Request)>,
         timeout: Duration,
-        mut on_response: impl FnMut(Response) -> ControlFlow<()>,
+        mut on_response: impl FnMut(usize, Response) -> ControlFlow<()>,
     ) -> QueryCounts {
         let clock = self.connector.environment.clock.clone();
         let end = clock.get_elapsed_time().saturating_add(timeout);
-        let mut pending: BTreeMap<_, _> = peers.iter().map(|peer| (*peer, PendingPeer::default())).collect();
+        let build_state =
+            |request| PendingPeer { request: encode(&request), connection_count: 0, expects_claim: false };
+        let mut pending: BTreeMap<_, _> =
+            requests.into_iter().map(|(peer, request)| (peer, build_state(request))).collect();
         let mut counts = QueryCounts { asked_count: pending.len(), answered_count: 0 };
         for (peer, state) in &mut pending {
-            self.send_query(*peer, state, request);
+            self.send_query(*peer, state);
         }
         while !pending.is_empty() {
             let remaining = end.saturating_sub(clock.get_elapsed_time());
@@ -58,13 +60,13 @@ impl Session<'_> {
             match result {
                 Ok(_) if state.expects_claim => state.expects_claim = false,
                 Err(_) if state.connection_count < MAXIMUM_CONNECTIONS_PER_PEER => {
-                    self.send_query(id.peer, state, request);
+                    self.send_query(id.peer, state);
                 }
                 result => {
                     pending.remove(&id.peer);
                     let response = result.ok().and_then(|message| decode(&message).ok());
                     counts.answered_count += usize::from(response.is_some());
-                    if response.is_some_and(|response| on_response(response).is_break()) {
+                    if response.is_some_and(|response| on_response(id.peer, response).is_break()) {
                         break;
                     }
                 }
@@ -76,14 +78,13 @@ impl Session<'_> {
 
     /// Prefers the sync's connection, which answers for the tip that the peer claimed. A new one
     /// starts with a claim, because the first request has no forward secrecy.
-    fn send_query(&mut self, peer: usize, state: &mut PendingPeer, request: &Request) {
+    fn send_query(&mut self, peer: usize, state: &mut PendingPeer) {
         let open_id = self.connections.iter().map(|connection| connection.id).find(|id| id.peer == peer);
         let id = open_id.unwrap_or(ConnectionId { peer, generation: 0 });
         if open_id.is_none() {
             self.open_connection(id, encode(&Request::Claim), MAXIMUM_RESPONSE_BYTES);
         }
-        *state =
-            PendingPeer { connection_count: state.connection_count + 1, expects_claim: open_id.is_none() };
-        self.send_request(id, encode(request));
+        (state.connection_count, state.expects_claim) = (state.connection_count + 1, open_id.is_none());
+        self.send_request(id, state.request.clone());
     }
 }

@@ -82,7 +82,7 @@ async fn seven_peers_cannot_hide_what_a_slow_lagging_peer_proves() {
     set_inclusion_reaction(&network.peers[7], || {
         Reaction::Replace(Response::Addresses(vec!["x".repeat(50_000)]).into())
     });
-    for lag in [0, 2, SUFFIX_LENGTH + 25] {
+    for lag in [0, 2, SUFFIX_LENGTH + 25, 500] {
         network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - lag));
         let has_disconnected = AtomicBool::new(false);
         set_inclusion_reaction(&network.peers[0], move || {
@@ -94,6 +94,40 @@ async fn seven_peers_cannot_hide_what_a_slow_lagging_peer_proves() {
         let confirmation = find_confirmation(&network, build_transaction("main", 5).compute_id()).await;
         assert_eq!(confirmation.map(|found| found.confirmation_count), Some(TIP_HEIGHT - 4), "lag {lag}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_on_a_deep_fork_proves_only_what_precedes_the_fork() {
+    let (network, fork_height) = (TestNetwork::new(8), TIP_HEIGHT - 600);
+    network.peers[1..].iter().for_each(|peer| set_inclusion_proof(peer, None));
+    network.peers[0].set_prover(&build_prover(build_branch("fork", fork_height, fork_height + 200)));
+    let confirmation = find_confirmation(&network, build_transaction("main", 2000).compute_id()).await;
+    assert_eq!(confirmation.unwrap().confirmation_count, TIP_HEIGHT - 1999);
+    assert_eq!(
+        find_confirmation(&network, build_transaction("fork", fork_height + 1).compute_id()).await,
+        None
+    );
+
+    let chain = build_branch("main", TIP_HEIGHT, TIP_HEIGHT);
+    set_inclusion_proof(
+        &network.peers[0],
+        build_inclusion(&chain, &build_transaction("main", 2000).compute_id()),
+    );
+    assert_eq!(find_confirmation(&network, build_transaction("absent", 2000).compute_id()).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_changes_its_chain_after_the_sync_proves_nothing() {
+    let network = TestNetwork::new(8);
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 500));
+    let (peer, other_prover) =
+        (network.peers[0].clone(), build_prover(build_branch("fork", 0, TIP_HEIGHT - 500)));
+    let has_switched = AtomicBool::new(false);
+    set_inclusion_reaction(&network.peers[0], move || {
+        peer.set_prover(&other_prover);
+        if has_switched.swap(true, Ordering::Relaxed) { Reaction::Answer } else { Reaction::Disconnect }
+    });
+    assert_eq!(find_confirmation(&network, build_transaction("fork", 100).compute_id()).await, None);
 }
 
 #[tokio::test(start_paused = true)]
