@@ -37,7 +37,7 @@ pub use self::{
     miner::HashMeter,
     node::{HostileNodeOptions, run_hostile_node},
     session::{Action, Session},
-    strategy::{ParseStrategyError, Strategy},
+    strategy::Strategy,
     suppression::build_suppression_filter,
 };
 

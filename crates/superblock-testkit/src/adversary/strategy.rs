@@ -1,7 +1,7 @@
 //! The names of the hostile strategies.
 
 use serde::{Deserialize, Serialize};
-use strum::{Display, EnumString, VariantArray, VariantNames};
+use strum::{Display, VariantArray};
 
 use super::Fault;
 
@@ -18,13 +18,11 @@ use super::Fault;
     Serialize,
     Deserialize,
     Display,
-    EnumString,
     VariantArray,
-    VariantNames,
     clap::ValueEnum,
 )]
 #[serde(rename_all = "kebab-case")]
-#[strum(serialize_all = "kebab-case", parse_err_ty = ParseStrategyError, parse_err_fn = ParseStrategyError::new)]
+#[strum(serialize_all = "kebab-case")]
 pub enum Strategy {
     /// A valid fork, mined with the hash share.
     PrivateFork,
@@ -58,17 +56,6 @@ pub enum Strategy {
     Garbage,
     /// Another strategy for each hostile node; see [`Self::resolve`].
     Mixed,
-}
-
-/// A string names no [`Strategy`].
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("unknown strategy {0:?}, expected one of: {names}", names = <Strategy as VariantNames>::VARIANTS.join(", "))]
-pub struct ParseStrategyError(String);
-
-impl ParseStrategyError {
-    fn new(text: &str) -> Self {
-        Self(text.to_owned())
-    }
 }
 
 impl Strategy {

@@ -1,0 +1,69 @@
+# Hostile nodes that play well
+
+## Problem
+
+A hostile node that fails a trivial check makes the client look better than it is. The nodes must also
+start within the demo's minute at 4 million blocks, follow a live chain, and run both in the simulator
+and on sockets.
+
+## Structure
+
+An adversary is a mined chain plus a function from a request to a script of sends, waits and closes. The
+simulator and the socket node each perform that script in a few dozen lines, so no strategy exists twice.
+The fork lives in memory on top of the shared, read-only history: a node serves 0.3 to 0.5 s after its start.
+
+Before it sends a response, the node runs the client's verifier on it. It can thus answer every question
+that it survives, and go silent exactly at the one that would refute it.
+
+To follow a live chain we considered joining the peer network and extending the fork block by block. We
+built neither: an extension can expose or bury padding, so each strategy would need its own second miner.
+The node instead reads an honest node's data directory and mines the fork again once the honest chain has
+gained half of the gap between the claims. That one rule rebuilds an impostor on every block and a private
+fork almost never. Each rebuild gets a new budget, which favours the adversary.
+
+## Where the adversary was too weak
+
+| weakness | how it showed | change |
+|---|---|---|
+| `easy-fork` jumped a year ahead | on a 4,000-block chain the client rejected the claim itself, by the pair check against genesis | 23 hours, just inside the clock tolerance |
+| late responses assumed a 3 s timeout | reading the client: 85% of it exceeds the real 2.5 s | the timeout comes from the client's options |
+| pipelined requests waited concurrently | the client had begun to restart its timeout at each response | the waits add up |
+| every fork was 50,000 blocks deep | a sweep over depths took 17.8 s at depth 2, against 3.7 s | `stall` also forks 2 and 300 blocks deep |
+| seven forks drew their faults at random | one silent fork put the set in the 5 s class, so seven answering forks were hardly ever measured | one devnet per fault class; this exposed an 859-header sync |
+
+We guessed that deep forks would be the expensive ones for the client. They are the cheapest to refute,
+because most samples hit padding. The expensive ones pass the screen: shallow forks skip it, and sewn
+forks answer it with honest blocks.
+
+## What the adversaries found in the client
+
+Simulated syncs at 4 million blocks, on a 100 ms link with one honest peer among the first 8; the worst of
+84 or more. No sync adopted a wrong tip. The fixes landed in groups, so their separate gains are unknown.
+The last column is the worst real-process sync of that strategy and fault class after all of them.
+
+| case | first seen | cause | now |
+|---|---|---|---|
+| seven sewn forks | 34 of 168 syncs ran out of headers | each passed all samples and cost a whole proof | 486 headers |
+| seven sewn forks, late | 43.8 s | each fell only as leader, one after another | 6.9 s |
+| one sewn fork | 2.24 s | its seven claimants failed one by one | 0.75 s |
+| one `near-claim` fork | 114 KB | the same 12 samples came from all seven claimants | 94 KB |
+| one trickling `stall` fork | 14.4 s, 132 KB | small excerpts were pipelined, each with its own timeout | 7.6 s, 64 KB |
+| seven shallow silent claims | 17.8 s | only the leader was asked for its proof | 9.4 s, mixed with deep forks and resets |
+| seven `easy-fork` nodes, real processes | one refusal as a close race in 84 | a liar passed the screen by luck, and only its rival was then sampled | none in 84 |
+
+The real-process times were within a few tenths of a second of the simulated ones for the same case (0.75 s
+against 0.73 s for `private-fork`), even at a load average of 80. The simulator was therefore the tool for
+searching, and the processes confirmed.
+
+## Left as misses
+
+`docs/adversaries.md` lists them. With late answers, 10 s allows only four rounds, and a fork search with
+its screen can take five. A budget for a peer's total time would meet the target, but it would break the
+rule that an honest peer that keeps answering is never dropped. The slowest silent case is a shallow fork
+that resets and claims a sibling tip on each reconnect; the backoffs of its seven nodes appear to run in
+series, and that is the next thing to try.
+
+## Measuring memory
+
+The peak memory that `wait4` reports for a child includes what its parent held before `exec`, and the parent
+maps the history. The measurement starts `sync --follow` and reads `VmHWM` after the first result instead.
