@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -119,22 +119,20 @@ async fn low_work_header_flood_writes_nothing() {
 
 #[tokio::test]
 async fn second_pass_must_repeat_the_proven_headers() {
-    let chain = create_chain(3000, 100);
+    let chain = create_chain(3000, 4000);
     let heavier = mine_branch(&chain, 0, 3050, BLOCK_INTERVAL, "first pass");
-    let substitute = mine_branch(&chain, 0, 3050, BLOCK_INTERVAL, "second pass");
-    let first_batch_count = AtomicUsize::new(0);
-    let peer = ScriptedPeer::new(&heavier).filter_responses(move |request, response| match request {
-        PeerRequest::Headers(range)
-            if range.parent_height == 0 && first_batch_count.fetch_add(1, Relaxed) > 0 =>
-        {
-            let request = PeerRequest::Headers(HeaderRange { last_hash: None, ..*range });
-            Some(respond_from_chain(&substitute, &request).unwrap())
+    let lighter = mine_branch(&chain, 0, 3050, 2 * BLOCK_INTERVAL, "second pass");
+    let has_switched = AtomicBool::new(false);
+    let peer = ScriptedPeer::new(&heavier).filter_responses(move |request, response| {
+        assert!(!matches!(request, PeerRequest::Bodies(_)), "the node requested bodies of a lighter chain");
+        let is_last_batch = matches!(request, PeerRequest::Headers(range) if range.last_height == 3050);
+        match has_switched.fetch_or(is_last_batch, Relaxed) {
+            true => Some(respond_from_chain(&lighter, request).unwrap()),
+            false => Some(response),
         }
-        _ => Some(response),
     });
     let node = TestNode::start(&chain, &[]).await;
     peer.run_until_closed(node.address()).await;
-    wait_until("the peer is penalized", || node.count_penalties() == 1).await;
     assert_eq!(node.get_tip(), get_tip(&chain));
 }
 
