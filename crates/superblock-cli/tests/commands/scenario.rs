@@ -105,5 +105,6 @@ fn mistakes_are_named_with_their_line_before_anything_starts() {
         workspace.assert_error("scenario s.toml", &expected_phrases);
     }
     workspace.write_file("s.toml", NETWORK);
+    workspace.assert_error("scenario s.toml --history s.toml", &["s.toml exists and is not a history"]);
     workspace.assert_error("scenario s.toml --directory .", &["is not empty"]);
 }

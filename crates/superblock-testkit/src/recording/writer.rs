@@ -2,17 +2,18 @@
 
 use std::{
     fs::File,
-    io::{self, BufWriter, Write},
+    io::{self, BufWriter, Read, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 
 use super::Record;
 
 const BUFFER_BYTES: usize = 256 << 10;
+const RECORD_PREFIX: &[u8] = br#"{"type":"#;
 
 /// A history file that any thread may append to. Clones share the file.
 #[derive(Clone, Debug)]
@@ -23,8 +24,16 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Creates or truncates the file at `path`.
+    /// Creates the file at `path`. It replaces an earlier history, but no other contents.
     pub fn create(path: &Path) -> anyhow::Result<Self> {
+        if path.exists() {
+            ensure!(path.is_file(), "{} is not a regular file", path.display());
+            let mut prefix = Vec::new();
+            let result = File::open(path)
+                .and_then(|file| file.take(RECORD_PREFIX.len() as u64).read_to_end(&mut prefix));
+            result.with_context(|| format!("cannot read {}", path.display()))?;
+            ensure!(RECORD_PREFIX.starts_with(&prefix), "{} exists and is not a history", path.display());
+        }
         let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let file = Arc::new(Mutex::new(Ok(BufWriter::with_capacity(BUFFER_BYTES, file))));
         Ok(Self { path: Arc::new(path.to_owned()), file })
