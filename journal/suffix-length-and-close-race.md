@@ -15,7 +15,7 @@ backward induction, with a bisection on that share. As a check, the share of tim
 comes out as 3/7, the closed form for a reflected random walk.
 
 The policy only chooses the states. For each sync, 1,000 race steps after the previous one, both branches
-are mined and the real client decides. Measured refusals are up to a tenth above the model's, probably
+are mined and the real client decides. Measured refusals are up to 13% above the model's, probably
 because the client compares work, which drifts from block counts, and locates fork points approximately.
 
 ## Options
@@ -42,8 +42,7 @@ the 8 peers of every sync. A network that needs more margin can set k = 48.
 
 ## Wrong guesses
 
-**k = 24 was expected to be enough.** It was the default until this table showed 2%. A miner that only
-lets a fork run does worse than one that restarts as soon as it falls behind.
+**k = 24 was expected to be enough.** It was the default until this table showed 2%.
 
 **A silent fork's score was expected to matter little.** It was the largest effect in the first run: 41%
 to 44% refusals at every k. A silent peer with a verified proof stays a rival. So the miner kept a private
