@@ -74,3 +74,7 @@ timeout per excerpt that it could answer. Only one excerpt is unanswered at a ti
 Left as it is: a peer whose higher tip is real can answer the suffix request and go silent on the rest, and
 several such tips cost one timeout each. Downloading their proofs in parallel would let them spend the header
 budget instead, and each tip needs a private lead that a 30% miner rarely has.
+
+Parallel screening opened a new way to spend the budget: lower tips are cheap, and a peer gets up to three by
+resetting its connection. Probes ahead of need now have a quota of 52 headers per peer. A first quota of 20 that
+also counted the update brought back two timeouts in series (6.1 s against 3.6 s).

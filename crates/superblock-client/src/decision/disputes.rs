@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use superblock_chain::{BlockReference, Work};
 use superblock_wire::{
     Claim,
-    message::{ShortHash, get_ancestor_heights, shorten_hash},
+    message::{SEGMENT_HEADER_LIMIT, ShortHash, get_ancestor_heights, shorten_hash},
 };
 
 use super::{SyncMachine, fork_search::ForkSearch, peer::Job};
@@ -16,6 +16,8 @@ use super::{SyncMachine, fork_search::ForkSearch, peer::Job};
 const SCREEN_SAMPLE_COUNT: usize = 12;
 /// ...unless this many earlier ones already lie after it.
 const SUFFICIENT_SCREEN_SAMPLE_COUNT: usize = 8;
+/// Beyond this many headers, a peer is probed only as the leader or as the leader's rival.
+const PROBE_HEADER_QUOTA: usize = 52;
 /// Above this share of the leader's work, a rival is screened, because that costs less than the
 /// samples that its claim adds to the leader's audit.
 const RIVAL_SCREEN_RATIO: f64 = 0.6;
@@ -112,10 +114,15 @@ impl SyncMachine {
             let (tip, rivals) = (ranking[rank], self.find_rivals(&ranking[rank..]));
             rivals.iter().for_each(|rival| self.advance_fork_search(tip, *rival));
             if is_screening {
-                let has_passed = self.screen_tip(tip, &rivals);
+                let has_passed = self.screen_tip(tip, &rivals, rank == 0);
                 let is_first_attempt = rank == 0 && !has_failed_leader && !self.is_suspect(tip);
                 is_screening = !has_passed && !is_first_attempt && self.tips[tip].proof.is_none();
-                let unscreened_count = rivals.iter().filter(|rival| !self.screen_rival(tip, **rival)).count();
+                let mut unscreened_count = 0;
+                for &rival in &rivals {
+                    if rank == 0 || self.has_probe_quota(rival, SCREEN_SAMPLE_COUNT) {
+                        unscreened_count += usize::from(!self.screen_rival(tip, rival));
+                    }
+                }
                 has_leader_passed |= rank == 0 && has_passed && unscreened_count == 0;
             }
         }
@@ -128,19 +135,30 @@ impl SyncMachine {
         has_leader_passed
     }
 
-    /// Once a leader has failed or is late, requests the suffix of each tip that only its own
-    /// claimants' statements make the winner over a lower one. Such claims cost no work, and each
-    /// would otherwise cost a timeout in turn.
-    pub(super) fn screen_suffixes(&mut self, ranking: &[usize]) {
-        let leader_work = self.tips[ranking[0]].header.work;
-        if (0..self.tips.len()).any(|tip| self.tips[tip].header.work >= leader_work && self.is_suspect(tip)) {
-            for (rank, &tip) in ranking.iter().enumerate().skip(1) {
+    /// Once any peer has failed or is late, requests the suffix of each tip from `first_rank` on
+    /// that only its own claimants' statements make the winner over a lower one. Such claims cost
+    /// no work, and each would otherwise cost a timeout in turn.
+    pub(super) fn screen_suffixes(&mut self, ranking: &[usize], first_rank: usize) {
+        let suffix_length = self.consensus.suffix_length() as usize;
+        if self.peers.iter().any(|peer| peer.was_late) || self.tips.iter().any(|tip| tip.has_wrong_reply) {
+            for (rank, &tip) in ranking.iter().enumerate().skip(first_rank) {
                 let has_settled_tip = ranking[rank + 1..].iter().any(|lower| self.is_settled(tip, *lower));
-                if has_settled_tip && self.tips[tip].walk.headers().is_empty() {
+                if has_settled_tip
+                    && self.tips[tip].walk.headers().is_empty()
+                    && self.has_probe_quota(tip, suffix_length.min(SEGMENT_HEADER_LIMIT))
+                {
                     self.dispatch_job(tip, Job::Suffix);
                 }
             }
         }
+    }
+
+    /// Returns whether `tip` may be asked for `requested_count` headers ahead of need. The quota is
+    /// per peer, so that new claims after a reconnect do not renew it.
+    fn has_probe_quota(&self, tip: usize, requested_count: usize) -> bool {
+        let claimants = self.peers.iter().filter(|peer| peer.is_claimant(tip));
+        let header_count = claimants.map(|peer| peer.probe_header_count).min().unwrap_or(0);
+        header_count.max(self.tips[tip].samples.sample_count()) + requested_count <= PROBE_HEADER_QUOTA
     }
 
     /// Requests the best argument of `tip` once its fork point with `other` is located.
@@ -152,13 +170,19 @@ impl SyncMachine {
     }
 
     /// Samples `tip` after its fork point with each of `rivals`. Returns whether it has passed.
-    fn screen_tip(&mut self, tip: usize, rivals: &[usize]) -> bool {
+    fn screen_tip(&mut self, tip: usize, rivals: &[usize], is_leader: bool) -> bool {
         let searches = || rivals.iter().filter_map(|rival| self.find_fork_search(tip, *rival));
         let is_complete = searches().all(ForkSearch::is_complete);
         let mut anchors: Vec<BlockReference> = searches().filter_map(ForkSearch::anchor).collect();
         // Samples of a longer span also serve the shorter ones.
         anchors.sort_unstable_by_key(|anchor| anchor.work);
-        let unanswered_count = anchors.iter().filter(|anchor| !self.screen_after(tip, anchor)).count();
+        let unanswered_count = anchors
+            .iter()
+            .filter(|anchor| {
+                (is_leader || self.has_probe_quota(tip, SCREEN_SAMPLE_COUNT))
+                    && !self.screen_after(tip, anchor)
+            })
+            .count();
         is_complete && unanswered_count == 0 && !self.tips[tip].has_open_samples()
     }
 

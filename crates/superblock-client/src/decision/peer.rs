@@ -70,6 +70,8 @@ pub(super) struct Peer {
     /// The number of proof requests that it has answered for its tip.
     pub(super) proof_request_count: usize,
     pub(super) header_count: usize,
+    /// The part of `header_count` that is from openings and suffixes.
+    pub(super) probe_header_count: usize,
 }
 
 impl Peer {
@@ -85,6 +87,7 @@ impl Peer {
             was_late: false,
             proof_request_count: 0,
             header_count: 0,
+            probe_header_count: 0,
         }
     }
 

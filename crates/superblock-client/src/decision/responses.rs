@@ -55,6 +55,9 @@ impl SyncMachine {
         }
         let (header_count, header_limit) = (count_headers(&response), request.header_limit);
         peer.header_count += header_count.min(header_limit);
+        if matches!(request.job, Job::Opening(_) | Job::Suffix) {
+            peer.probe_header_count += header_count;
+        }
         if header_count > header_limit {
             return Err(WrongReply::HeaderCount { header_count, header_limit });
         }

@@ -28,14 +28,15 @@ impl SyncMachine {
         let has_leader_passed = ranking.is_empty() || self.screen_claims(&ranking);
         // No proof is downloaded while a better claim can arrive, so that early liars cannot spend
         // the header budget.
-        if self.peers.iter().any(Peer::is_awaited) {
+        let is_claim_awaited = self.peers.iter().any(Peer::is_awaited);
+        self.screen_suffixes(&ranking, usize::from(!is_claim_awaited));
+        if is_claim_awaited {
             return Poll::Pending;
         }
         let Some(&leader) = ranking.first() else {
             return Poll::Ready(Err(UndecidedReason::NoVerifiableProof { tried_count: self.peers.len() }));
         };
         self.check_floor(self.tips[leader].header.work)?;
-        self.screen_suffixes(&ranking);
         if !has_leader_passed {
             return Poll::Pending;
         }
