@@ -10,7 +10,7 @@ and on sockets.
 
 An adversary is a mined chain plus a function from a request to a script of sends, waits and closes. The
 simulator and the socket node each perform that script in a few dozen lines, so no strategy exists twice.
-The fork lives in memory on top of the shared, read-only history: a node serves 0.3 to 0.5 s after its start.
+The fork lives in memory on top of the shared, read-only history: a node serves about 0.3 s after its start.
 
 Before it sends a response, the node runs the client's verifier on it. It can thus answer every question
 that it survives, and go silent exactly at the one that would refute it.
