@@ -20,15 +20,16 @@ samples: dict[str, list[float]] = {}
 with tempfile.TemporaryDirectory() as directory:
     for _ in range(SYNC_COUNT):
         state_path = shutil.copy(initial_state_path, directory)
-        cpu_start = time.process_time()
+        open_cpu_start = time.process_time()
         client = WalletClient(network_path, state_path)
-        start = time.perf_counter()
+        start, cpu_start = time.perf_counter(), time.process_time()
         result = client.sync()
         elapsed_ms, cpu_ms = (time.perf_counter() - start) * 1e3, (time.process_time() - cpu_start) * 1e3
         if result.undecided:
             sys.exit(f"cannot decide: {result.undecided}")
         for name, value in {
-            "CPU of open and sync (ms)": cpu_ms,
+            "CPU of open (ms)": (cpu_start - open_cpu_start) * 1e3,
+            "CPU of sync (ms)": cpu_ms,
             "sync (ms)": elapsed_ms,
             "binding overhead (ms)": elapsed_ms - result.elapsed_ms,
             "headers": result.header_count,

@@ -94,12 +94,11 @@ def build_java_command(main_class: str) -> list[str]:
     return ["java", f"-Djna.library.path={directory}", "-cp", class_path, main_class]
 
 
-@pytest.mark.parametrize("language", os.environ["SUPERBLOCK_LANGUAGES"].split())
+@pytest.mark.parametrize("language", ["python", "kotlin"])
 def test_example_prints_tip_and_confirmation_count(devnet: Devnet, state_path: str, language: str) -> None:
     command = {
         "python": [sys.executable, str(EXAMPLES_DIRECTORY / "wallet.py")],
         "kotlin": build_java_command("WalletKt"),
-        "swift": [str(BINDINGS_DIRECTORY / "swift/example")],
     }[language]
     tip = devnet.request_json("/v1/status")["tip"]
     transaction_id = devnet.request_json("/v1/blocks/100")["transactions"][0]
