@@ -72,7 +72,12 @@ pub fn run(mut devnet: Devnet, runtime: &Runtime, interrupt: &Interrupt) -> anyh
     for _ in 0..200 {
         chain = Arc::new(mine_branch(chain.clone(), chain.tip_height(), 1, 1)?);
         let previous_sum = fetch_metric(node, "publish_seconds_sum")?;
+        let previous_count = fetch_metric(node, "publish_seconds_count")?;
         runtime.block_on(submit_chain(node.peer_address(), &*chain, TIMEOUT))?;
+        // The node announces the block before it records the time.
+        while fetch_metric(node, "publish_seconds_count")? == previous_count {
+            interrupt.check()?;
+        }
         publish_times.push((fetch_metric(node, "publish_seconds_sum")? - previous_sum) * 1e3);
     }
     println!("block flushed to proof published: {}", summarize_values(publish_times, "ms"));
