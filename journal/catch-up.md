@@ -86,4 +86,5 @@ Compilers kept the load average between 39 and 59.
 | block flushed to proof published, 200 times | 2 ms | median 0.97 ms, p99 5.8 ms |
 
 The last p99 misses its target. An earlier run on the same path had a worst case of 1.25 ms, so the tail is
-probably preemption on the loaded machine; it was not measured on an idle one.
+probably preemption on the loaded machine; it was not measured on an idle one. The other of the two runs gave
+a p99 of 9.1 ms, but its benchmark could count two blocks in one sample.
