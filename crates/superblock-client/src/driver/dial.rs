@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::select_ok;
+use futures_util::future::{select_all, select_ok};
 use superblock_wire::{Host, PeerAddress};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_socks::{TargetAddr, tcp::Socks5Stream};
@@ -17,6 +17,9 @@ use crate::Environment;
 const RECEIVE_BUFFER_BYTES: u32 = 24 * 1024;
 /// The delay between attempts on the addresses of one host name, as in RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// The delay between attempts on one address. The kernel repeats a lost SYN only after a second.
+const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(300);
+const CONNECT_ATTEMPT_COUNT: u32 = 3;
 const MAXIMUM_ADDRESSES_PER_NAME: usize = 4;
 
 /// Opens a TCP stream to `peer`. It ignores `environment.dialer`, so a dialer can wrap it.
@@ -28,7 +31,20 @@ pub async fn dial_tcp(environment: &Environment, peer: &PeerAddress) -> io::Resu
     }
 }
 
+/// Returns the first result of staggered attempts. See `journal/transport.md`.
 async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let attempts = (0..CONNECT_ATTEMPT_COUNT).map(|index| {
+        Box::pin(async move {
+            if index > 0 {
+                tokio::time::sleep(CONNECT_HEDGE_DELAY * index).await;
+            }
+            connect_once(address).await
+        })
+    });
+    select_all(attempts).await.0
+}
+
+async fn connect_once(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     socket.set_nodelay(true)?;
