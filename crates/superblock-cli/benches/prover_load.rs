@@ -28,6 +28,8 @@ use superblock_testkit::{
     recording::{NodeChange, Record, Recorder, SyncRecords, SyncResult, get_unix_micros, read_records},
 };
 
+const WARM_UP_DURATION: Duration = Duration::from_secs(1);
+
 #[derive(Parser)]
 struct Arguments {
     /// The output of `superblock generate`.
@@ -58,6 +60,9 @@ struct Arguments {
     /// The skew of node popularity; 0 is uniform.
     #[arg(long, default_value_t = 1.0)]
     zipf_exponent: f64,
+    /// Connect all clients from one address, as behind a carrier's NAT.
+    #[arg(long)]
+    one_source: bool,
     /// Evict the history's pages that no process has mapped from the page cache before the load.
     #[arg(long)]
     cold: bool,
@@ -125,7 +130,7 @@ fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Resu
     let options = LoadOptions {
         network: devnet.network.clone(),
         peers: peers.map(|(address, rank)| LoadPeer::new(address, rank, arguments.zipf_exponent)).collect(),
-        groups: vec![ClientGroup::default()],
+        groups: vec![ClientGroup { distinct_sources: !arguments.one_source, ..ClientGroup::default() }],
         chain: Some(StoreView::open(devnet.history_directory())?),
         seed: rand::random(),
     };
@@ -137,6 +142,10 @@ fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Resu
         }
     }
     let urls: Vec<_> = devnet.nodes[..arguments.node_count].iter().map(|node| node.get_http_url()).collect();
+    if !arguments.cold {
+        load.set_rate(0, arguments.rates[0] / 4.0);
+        thread::sleep(WARM_UP_DURATION);
+    }
     let mut readings = vec![read_metrics(&urls)?];
     for rate in &arguments.rates {
         load.set_rate(0, *rate);

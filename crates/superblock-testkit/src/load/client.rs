@@ -1,6 +1,6 @@
 //! One client: the real driver and state machine, with its stored chain, link and retries.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -10,6 +10,7 @@ use superblock_client::{
     driver::{Session, dial_tcp},
 };
 use superblock_wire::{NetworkFile, PeerAddress, PublicKey};
+use tokio::net::{TcpSocket, TcpStream};
 
 use super::{
     ClientGroup, LoadPeer,
@@ -147,18 +148,40 @@ impl GroupContext {
     /// Returns an environment whose connections share one new link, unless nothing is shaped.
     fn create_environment(&self, seed: u64) -> Environment {
         let mut environment = self.environment.clone();
-        if self.settings.link != LinkProfile::default() || !self.load.extra_delays.is_empty() {
+        let source = self
+            .settings
+            .distinct_sources
+            .then(|| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (seed % (1 << 23)) as u32));
+        if self.settings.link != LinkProfile::default()
+            || !self.load.extra_delays.is_empty()
+            || source.is_some()
+        {
             let link = Link::new(self.settings.link, seed);
             let (direct, extra_delays) = (self.environment.clone(), self.load.extra_delays.clone());
             environment.dialer = Some(Arc::new(move |peer: &PeerAddress| {
                 let extra_delay = extra_delays.get(&peer.key).copied().unwrap_or_default();
                 let (link, direct, peer) = (link.clone(), direct.clone(), peer.clone());
                 Box::pin(async move {
-                    let stream = link.connect(dial_tcp(&direct, &peer), extra_delay).await?;
+                    let stream = link.connect(dial_from(source, &direct, &peer), extra_delay).await?;
                     Ok(Box::new(stream) as Box<dyn Stream>)
                 })
             }));
         }
         environment
     }
+}
+
+async fn dial_from(
+    source: Option<Ipv4Addr>,
+    environment: &Environment,
+    peer: &PeerAddress,
+) -> io::Result<TcpStream> {
+    let Some((source, address)) = source.zip(peer.to_socket_address()) else {
+        return dial_tcp(environment, peer).await;
+    };
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    socket.set_zero_linger()?;
+    socket.bind((source, 0).into())?;
+    socket.connect(address).await
 }

@@ -50,6 +50,8 @@ pub struct ClientGroup {
     pub peers: Option<Vec<usize>>,
     /// Forces this many honest nodes among the first 8 peers. The others follow as replacements.
     pub honest_peer_count: Option<usize>,
+    /// Gives each client its own source address in 127.0.0.0/8, for nodes on Linux's loopback.
+    pub distinct_sources: bool,
     /// Each client's own access link.
     pub link: LinkProfile,
 }
@@ -71,6 +73,7 @@ impl Default for ClientGroup {
             retry_delay: Duration::from_secs(1),
             peers: None,
             honest_peer_count: None,
+            distinct_sources: false,
             link: LinkProfile::default(),
         }
     }
