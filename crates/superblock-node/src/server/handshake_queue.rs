@@ -61,6 +61,10 @@ impl State {
             &mut self.source_connection_counts[source_rank as usize % SOURCE_COUNTER_COUNT];
         *connection_count = connection_count.saturating_add(1);
         self.next_sequence += 1;
+        if super::is_variant("fifo") || super::is_variant("lifo") {
+            let sequence = if super::is_variant("fifo") { self.next_sequence } else { !self.next_sequence };
+            return Priority { is_above_source_limit: false, source_rank: 0, arrival_rank: 0, sequence };
+        }
         Priority {
             is_above_source_limit: *connection_count > SOURCE_CONNECTION_LIMIT,
             source_rank,
