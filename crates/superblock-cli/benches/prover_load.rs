@@ -25,7 +25,9 @@ use superblock_testkit::{
     generator::HistoryOptions,
     interrupt::Interrupt,
     load::{ClientGroup, Load, LoadOptions, LoadPeer, fetch_metrics},
-    recording::{NodeChange, Record, Recorder, SyncRecords, SyncResult, get_unix_micros, read_records},
+    recording::{
+        MetricsRecord, NodeChange, Record, Recorder, SyncRecords, SyncResult, get_unix_micros, read_records,
+    },
 };
 
 const WARM_UP_DURATION: Duration = Duration::from_secs(1);
@@ -79,10 +81,18 @@ struct Reading {
     maximum_memory_bytes: u64,
 }
 
+/// Under overload a node can answer late, and the clients can hold every descriptor.
+fn fetch_with_retries(url: &str) -> Result<MetricsRecord> {
+    (0..200).fold(fetch_metrics(url), |result, _| {
+        result.or_else(|_| {
+            thread::sleep(Duration::from_millis(5));
+            fetch_metrics(url)
+        })
+    })
+}
+
 fn read_metrics(urls: &[String]) -> Result<Reading> {
     let time_us = get_unix_micros();
-    let fetch_with_retries =
-        |url: &str| (0..20).fold(fetch_metrics(url), |result, _| result.or_else(|_| fetch_metrics(url)));
     let records = thread::scope(|scope| {
         let threads: Vec<_> = urls.iter().map(|url| scope.spawn(|| fetch_with_retries(url))).collect();
         threads
@@ -162,16 +172,23 @@ fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Resu
 struct Spans {
     /// From the scheduled start to the verified tip. A refusal never ends.
     syncs: Vec<Range<u64>>,
+    /// The syncs that got replies, but none from an honest node.
+    eclipsed_syncs: Vec<Range<u64>>,
     /// For each block, from the first node's flush to the last node's.
     blocks: Vec<Range<u64>>,
 }
 
-fn read_spans(paths: &[PathBuf]) -> Result<Spans> {
-    let (mut syncs, mut blocks) = (Vec::new(), HashMap::new());
+fn read_spans(paths: &[PathBuf], honest_count: usize) -> Result<Spans> {
+    let (mut syncs, mut eclipsed_syncs, mut blocks) = (Vec::new(), Vec::new(), HashMap::new());
     for path in paths {
         read_records(path, SyncRecords::Include, |record| {
             match record {
                 Record::Sync(sync) => {
+                    let answering_peers = sync.peers.iter().filter(|peer| !peer.replies.is_empty());
+                    if answering_peers.map(|peer| peer.peer).min().is_some_and(|index| index >= honest_count)
+                    {
+                        eclipsed_syncs.push(sync.scheduled_us..sync.end_us);
+                    }
                     let is_verified = matches!(sync.result, SyncResult::Verified { .. });
                     syncs.push(sync.scheduled_us..if is_verified { sync.end_us } else { u64::MAX });
                 }
@@ -184,7 +201,7 @@ fn read_spans(paths: &[PathBuf]) -> Result<Spans> {
             Ok(())
         })?;
     }
-    Ok(Spans { syncs, blocks: blocks.into_values().collect() })
+    Ok(Spans { syncs, eclipsed_syncs, blocks: blocks.into_values().collect() })
 }
 
 /// Formats a percentile, in milliseconds, of those `spans` that start in `phase`.
@@ -202,7 +219,7 @@ fn print_phase(rate: f64, start: &Reading, end: &Reading, spans: &Spans) {
     let phase = start.time_us..end.time_us;
     let sync_count = spans.syncs.iter().filter(|span| phase.contains(&span.end)).count() as f64;
     println!(
-        "| {rate} | {:.0} | {} | {} | {:.0} | {:.1} | {} | {} |",
+        "| {rate} | {:.0} | {} | {} | {:.0} | {:.1} | {} | {} | {} |",
         sync_count * 1e6 / (phase.end - phase.start) as f64,
         format_percentile(&spans.syncs, &phase, 50),
         format_percentile(&spans.syncs, &phase, 99),
@@ -210,6 +227,7 @@ fn print_phase(rate: f64, start: &Reading, end: &Reading, spans: &Spans) {
         (end.connection_count - start.connection_count) as f64 / sync_count,
         format_percentile(&spans.blocks, &phase, 100),
         end.maximum_memory_bytes >> 20,
+        spans.eclipsed_syncs.iter().filter(|span| phase.contains(&span.start)).count(),
     );
 }
 
@@ -223,11 +241,11 @@ fn main() -> Result<()> {
     paths.extend(devnet.nodes[..arguments.node_count].iter().map(|node| node.get_log_path()));
     drop(devnet);
 
-    let spans = read_spans(&paths)?;
+    let spans = read_spans(&paths, arguments.node_count)?;
     println!(
-        "| offered/s | verified/s | p50 ms | p99 ms | syncs/CPU s | connections/sync | block ms | MiB |"
+        "| offered/s | verified/s | p50 ms | p99 ms | syncs/CPU s | connections/sync | block ms | MiB | eclipsed |"
     );
-    println!("{}|", "|---".repeat(8));
+    println!("{}|", "|---".repeat(9));
     for (rate, pair) in arguments.rates.iter().zip(readings.windows(2)) {
         print_phase(*rate, &pair[0], &pair[1], &spans);
     }
