@@ -1,9 +1,6 @@
 //! One client connection, from the handshake to the close.
 
-use std::{
-    sync::Arc,
-    time::{Instant, SystemTime},
-};
+use std::{sync::Arc, time::Instant};
 
 use rand::seq::IteratorRandom;
 use superblock_wire::{
@@ -82,13 +79,9 @@ async fn serve_connection(
     let encrypted_request = timeout(limits.idle_timeout, reception).await??;
     let start_time = Instant::now();
 
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let admission = server.handshake_queue.acquire_permit(get_source(slot.remote_address()), unix_time);
-    let variant_timeout =
-        [("short-wait", 100), ("long-wait", 3000)].into_iter().find(|(name, _)| super::is_variant(name));
-    let queue_timeout = variant_timeout
-        .map_or(limits.handshake_queue_timeout, |(_, millis)| std::time::Duration::from_millis(millis));
-    let permit = timeout(queue_timeout, admission).await.map_err(|_| CloseReason::Overload)?;
+    let admission = server.handshake_queue.acquire_permit(get_source(slot.remote_address()), start_time);
+    let permit =
+        timeout(limits.handshake_queue_timeout, admission).await.map_err(|_| CloseReason::Overload)?;
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair)?;
     let request = decode(&message)?;
     if request == Request::JoinPeerNetwork {
@@ -175,7 +168,7 @@ async fn build_responses(
         let sample = addresses.choose_multiple(&mut rand::rng(), MAXIMUM_ADDRESS_COUNT);
         return Ok(vec![encode(&Response::Addresses(sample))]);
     }
-    if !can_wait_for_disk(snapshot, request) || super::is_variant("no-read-pool") {
+    if !can_wait_for_disk(snapshot, request) {
         return Ok(respond(snapshot.prover(), snapshot.is_ready(), request)?);
     }
     let reservation = timeout(server.limits.read_queue_timeout, server.read_pool.reserve_thread());

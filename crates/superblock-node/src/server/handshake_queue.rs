@@ -1,27 +1,22 @@
 //! Orders the key exchanges, which are most of a prover's CPU time.
 //!
 //! At most one runs per thread, so the runtime's own queues stay short and block relay never waits
-//! behind a backlog of clients.
-//!
-//! A sync needs answers from 8 provers. If overloaded provers dropped connections at random, nearly
-//! every sync would lose some and the rest would be wasted. So all provers derive the same priority
-//! from the source address and the time, and drop the same syncs. See `journal/overload.md`.
+//! behind a backlog of clients. The order is first in, first out, except that a flooding source
+//! waits behind all others. `journal/overload.md` compares other orders.
 
 use std::{
     collections::BTreeMap,
-    hash::{DefaultHasher, Hash, Hasher},
+    hash::{BuildHasher, RandomState},
     net::IpAddr,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// How often sources get a new rank, so that none is dropped for long.
+/// How often the counts per source are reset.
 const SOURCE_PERIOD: Duration = Duration::from_secs(2);
-/// Connections from one source that arrive in one such period share a rank.
-const ARRIVAL_PERIOD: Duration = Duration::from_millis(50);
-/// The connections per source and [`SOURCE_PERIOD`] after which a source ranks behind all others.
+/// The connections per source and [`SOURCE_PERIOD`] after which a source waits behind all others.
 const SOURCE_CONNECTION_LIMIT: u16 = 2048;
 /// The number of counters that sources share by hash.
 const SOURCE_COUNTER_COUNT: usize = 4096;
@@ -30,45 +25,30 @@ const SOURCE_COUNTER_COUNT: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Priority {
     is_above_source_limit: bool,
-    source_rank: u64,
-    arrival_rank: u64,
     sequence: u64,
-}
-
-/// The same in every process of one release.
-fn compute_rank(value: impl Hash) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    value.hash(&mut hasher);
-    hasher.finish()
 }
 
 struct State {
     free_permit_count: usize,
     waiters: BTreeMap<Priority, oneshot::Sender<()>>,
     next_sequence: u64,
-    source_period_index: u128,
+    source_period_start: Instant,
+    source_hasher: RandomState,
     source_connection_counts: Vec<u16>,
 }
 
 impl State {
-    fn assign_priority(&mut self, source: IpAddr, unix_time: Duration) -> Priority {
-        let period_index = unix_time.as_millis() / SOURCE_PERIOD.as_millis();
-        if std::mem::replace(&mut self.source_period_index, period_index) != period_index {
+    fn assign_priority(&mut self, source: IpAddr, now: Instant) -> Priority {
+        if now >= self.source_period_start + SOURCE_PERIOD {
+            (self.source_period_start, self.source_hasher) = (now, RandomState::new());
             self.source_connection_counts.fill(0);
         }
-        let source_rank = compute_rank((source, period_index));
-        let connection_count =
-            &mut self.source_connection_counts[source_rank as usize % SOURCE_COUNTER_COUNT];
+        let counter_index = self.source_hasher.hash_one(source) as usize % SOURCE_COUNTER_COUNT;
+        let connection_count = &mut self.source_connection_counts[counter_index];
         *connection_count = connection_count.saturating_add(1);
         self.next_sequence += 1;
-        if super::is_variant("fifo") || super::is_variant("lifo") {
-            let sequence = if super::is_variant("fifo") { self.next_sequence } else { !self.next_sequence };
-            return Priority { is_above_source_limit: false, source_rank: 0, arrival_rank: 0, sequence };
-        }
         Priority {
             is_above_source_limit: *connection_count > SOURCE_CONNECTION_LIMIT,
-            source_rank,
-            arrival_rank: compute_rank(unix_time.as_millis() / ARRIVAL_PERIOD.as_millis()),
             sequence: self.next_sequence,
         }
     }
@@ -83,14 +63,15 @@ impl HandshakeQueue {
             free_permit_count: permit_count,
             waiters: BTreeMap::new(),
             next_sequence: 0,
-            source_period_index: 0,
+            source_period_start: Instant::now(),
+            source_hasher: RandomState::new(),
             source_connection_counts: vec![0; SOURCE_COUNTER_COUNT],
         }))
     }
 
     /// Waits for the right to run one key exchange. Cancel safe.
-    pub(super) async fn acquire_permit(&self, source: IpAddr, unix_time: Duration) -> Permit<'_> {
-        let (permit, grant) = self.enqueue(source, unix_time);
+    pub(super) async fn acquire_permit(&self, source: IpAddr, now: Instant) -> Permit<'_> {
+        let (permit, grant) = self.enqueue(source, now);
         match grant {
             Some(grant) => grant.await.expect("only the permit removes its waiter without a grant"),
             // The runtime polls the sockets first, so that any backlog forms in this queue.
@@ -99,9 +80,9 @@ impl HandshakeQueue {
         permit
     }
 
-    fn enqueue(&self, source: IpAddr, unix_time: Duration) -> (Permit<'_>, Option<oneshot::Receiver<()>>) {
+    fn enqueue(&self, source: IpAddr, now: Instant) -> (Permit<'_>, Option<oneshot::Receiver<()>>) {
         let mut state = self.0.lock();
-        let priority = state.assign_priority(source, unix_time);
+        let priority = state.assign_priority(source, now);
         let permit = Permit { queue: self, priority };
         if state.free_permit_count > 0 {
             state.free_permit_count -= 1;
@@ -141,15 +122,11 @@ mod tests {
         [10, 0, 0, number].into()
     }
 
-    /// Returns `sources` in the order in which a busy queue serves them.
-    fn list_served(
-        queue: &HandshakeQueue,
-        sources: impl Iterator<Item = u8>,
-        unix_time: Duration,
-    ) -> Vec<u8> {
-        let running = queue.enqueue(create_source(255), unix_time);
+    /// Returns the sources 0 to 19, which arrive in that order, as a busy queue serves them.
+    fn list_served(queue: &HandshakeQueue, now: Instant) -> Vec<u8> {
+        let running = queue.enqueue(create_source(255), now);
         let mut waiters: Vec<_> =
-            sources.map(|number| (number, queue.enqueue(create_source(number), unix_time))).collect();
+            (0..20).map(|number| (number, queue.enqueue(create_source(number), now))).collect();
         drop(running);
         let mut served = Vec::new();
         while let Some(index) =
@@ -162,25 +139,20 @@ mod tests {
     }
 
     #[test]
-    fn provers_agree_on_the_order_and_change_it_each_period() {
-        let expected = list_served(&HandshakeQueue::new(1), 0..20, Duration::ZERO);
-        assert_eq!(list_served(&HandshakeQueue::new(1), (0..20).rev(), SOURCE_PERIOD / 2), expected);
-        assert_ne!(list_served(&HandshakeQueue::new(1), 0..20, SOURCE_PERIOD), expected);
-    }
-
-    #[test]
-    fn a_flooding_source_is_served_last() {
-        let queue = HandshakeQueue::new(1);
-        let first_source = list_served(&queue, 0..20, Duration::ZERO)[0];
-        (0..SOURCE_CONNECTION_LIMIT)
-            .for_each(|_| drop(queue.enqueue(create_source(first_source), Duration::ZERO)));
-        assert_eq!(list_served(&queue, 0..20, Duration::ZERO)[19], first_source);
+    fn a_flooding_source_waits_behind_others_for_one_period() {
+        let (now, queue) = (Instant::now(), HandshakeQueue::new(1));
+        (0..SOURCE_CONNECTION_LIMIT).for_each(|_| drop(queue.enqueue(create_source(0), now)));
+        // Another source can share the flooding one's counter.
+        let position = list_served(&queue, now).iter().position(|number| *number == 0);
+        assert!(position > Some(15), "{position:?}");
+        let later = Instant::now() + SOURCE_PERIOD;
+        assert_eq!(list_served(&queue, later), Vec::from_iter(0..20));
     }
 
     #[test]
     fn cancelled_waiters_lose_no_permit() {
         let queue = HandshakeQueue::new(1);
-        let [running, waiting, granted] = [0; 3].map(|_| queue.enqueue(create_source(0), Duration::ZERO));
+        let [running, waiting, granted] = [0; 3].map(|_| queue.enqueue(create_source(0), Instant::now()));
         drop(waiting);
         drop(running);
         drop(granted);

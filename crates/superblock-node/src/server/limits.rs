@@ -33,7 +33,7 @@ impl Default for ServerLimits {
         Self {
             connection_count: 16_384,
             unsent_byte_count: 32 << 20,
-            handshake_queue_timeout: Duration::from_millis(500),
+            handshake_queue_timeout: Duration::from_secs(3),
             read_queue_timeout: Duration::from_secs(5),
             idle_timeout: Duration::from_secs(30),
             write_timeout: Duration::from_secs(30),

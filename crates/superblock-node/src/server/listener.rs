@@ -20,7 +20,6 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     options.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]
     {
-        options.set_reuse_port(super::is_variant("per-core"))?;
         // These bound the kernel memory of a client that stops reading, also after the close.
         options.set_tcp_notsent_lowat(16 << 10)?;
         options.set_tcp_user_timeout(Some(Duration::from_secs(60)))?;

@@ -46,45 +46,6 @@ pub async fn run(
     metrics: ServerMetrics,
     limits: ServerLimits,
 ) {
-    if !is_variant("per-core") {
-        return run_accept_loop(listener, key_pair, node, metrics, limits).await;
-    }
-    let address = listener.local_addr().expect("the listener is bound");
-    drop(listener);
-    let mut stop_senders = Vec::new();
-    for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
-        let (key_pair, node, metrics) = (key_pair.clone(), node.clone(), metrics.clone());
-        let (stop_sender, stop) = tokio::sync::oneshot::channel::<()>();
-        stop_senders.push(stop_sender);
-        let runtime =
-            tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime starts");
-        std::thread::spawn(move || {
-            runtime.block_on(async {
-                let listener = bind_listener(address).expect("SO_REUSEPORT shares the port");
-                tokio::select! {
-                    _ = stop => {}
-                    () = run_accept_loop(listener, key_pair, node, metrics, limits) => {}
-                }
-            })
-        });
-    }
-    std::future::pending().await
-}
-
-/// Returns whether `SUPERBLOCK_SERVER_VARIANTS` selects the alternative design called `name`.
-fn is_variant(name: &str) -> bool {
-    static VARIANTS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("SUPERBLOCK_SERVER_VARIANTS").unwrap_or_default());
-    VARIANTS.contains(name)
-}
-
-async fn run_accept_loop(
-    listener: TcpListener,
-    key_pair: KeyPair,
-    node: NodeHandle,
-    metrics: ServerMetrics,
-    limits: ServerLimits,
-) {
     let connection_limit = limits::fit_descriptor_limit(limits.connection_count);
     let table = ConnectionTable::new(connection_limit, limits.unsent_byte_count, metrics.table().clone());
     let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
@@ -94,7 +55,7 @@ async fn run_accept_loop(
         node,
         metrics,
         limits,
-        handshake_queue: HandshakeQueue::new(if is_variant("no-queue") { usize::MAX } else { thread_count }),
+        handshake_queue: HandshakeQueue::new(thread_count),
         read_pool: ReadPool::new(thread_count),
     });
     listener::accept_connections(listener, table, |stream, slot| {
