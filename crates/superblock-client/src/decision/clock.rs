@@ -60,7 +60,8 @@ impl LinkClock {
     }
 
     /// A slow link or overloaded peers lengthen the delay, so that hedging does not add to the load.
+    /// Before the first claim it outlasts the longest wait in a prover's queue.
     pub(super) fn scale_hedge_delay(&self, delay: Duration) -> Duration {
-        self.first_claim_latency.map_or(delay * 3, |latency| delay.max(latency * 2))
+        self.first_claim_latency.map_or(delay * 8, |latency| delay.max(latency * 2))
     }
 }
