@@ -82,6 +82,10 @@ async fn serve_connection(
     let admission = server.handshake_queue.acquire_permit(get_source(slot.remote_address()), start_time);
     let permit =
         timeout(limits.handshake_queue_timeout, admission).await.map_err(|_| CloseReason::Overload)?;
+    // A busy runtime fires its timers late.
+    if start_time.elapsed() >= limits.handshake_queue_timeout {
+        return Err(CloseReason::Overload);
+    }
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair)?;
     let request = decode(&message)?;
     if request == Request::JoinPeerNetwork {

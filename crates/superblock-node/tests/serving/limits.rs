@@ -110,12 +110,14 @@ async fn a_burst_from_one_address_is_served_completely() {
 }
 
 #[tokio::test]
-async fn a_burst_beyond_the_queue_timeout_is_shed() {
-    let fixture =
-        Fixture::start(ServerLimits { handshake_queue_timeout: Duration::from_millis(2), ..create_limits() });
+async fn every_request_beyond_the_queue_timeout_is_shed() {
+    let fixture = Fixture::start(ServerLimits { handshake_queue_timeout: Duration::ZERO, ..create_limits() });
     let results = join_all((0..400).map(|_| fixture.connect(&Request::Claim))).await;
-    let refused_count = results.iter().filter(|result| result.is_err()).count() as u64;
-    assert!(refused_count > 0);
-    assert_eq!(fixture.count_refusals("overload").await, refused_count);
-    wait_until(async || fixture.connect(&Request::Claim).await.is_ok()).await;
+    assert!(results.iter().all(Result::is_err));
+    fixture.wait_for_refusals("overload", 400).await;
+    assert_eq!(
+        (fixture.count_refusals("overload").await, fixture.metrics.served_connection_count()),
+        (400, 0)
+    );
+    wait_until(async || fixture.metrics.open_connection_count() == 0).await;
 }
