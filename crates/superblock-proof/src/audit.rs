@@ -50,24 +50,17 @@ impl SampleLog {
             .count()
     }
 
-    /// Returns how many more points to draw after `fork_work`, so that a tip whose history is real
-    /// up to `common_work`, and that has less real work than `rival_work`, answers all with
-    /// probability below `2^-security_bits`. `common_work` is at least `fork_work`. The result
-    /// saturates if the rival's work is not below the tip's.
-    pub fn count_missing_samples(
-        &self,
-        fork_work: Work,
-        common_work: Work,
-        rival_work: Work,
-        security_bits: f64,
-    ) -> usize {
+    /// Returns how many more points to draw after `fork_work`, so that a tip that has this fork
+    /// point and less real work than `rival_work` answers all with probability below
+    /// `2^-security_bits`. The result saturates if the rival's work is not below the tip's.
+    pub fn count_missing_samples(&self, fork_work: Work, rival_work: Work, security_bits: f64) -> usize {
         let compute_sample_bits = |start_work: Work| {
             let ratio =
                 rival_work.saturating_sub(start_work).max(1) as f64 / (self.tip_work - start_work) as f64;
             (-ratio.log2()).max(0.0)
         };
         let starts = self.samples.iter().map(|(start_work, _)| *start_work);
-        let bits: f64 = starts.filter(|start_work| *start_work <= common_work).map(compute_sample_bits).sum();
+        let bits: f64 = starts.filter(|start_work| *start_work <= fork_work).map(compute_sample_bits).sum();
         let missing_bits = (security_bits + ROUNDING_MARGIN_BITS - bits).max(0.0);
         (missing_bits / compute_sample_bits(fork_work).max(f64::MIN_POSITIVE)).ceil() as usize
     }

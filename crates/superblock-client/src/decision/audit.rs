@@ -40,26 +40,24 @@ impl SyncMachine {
         let security_bits = self.compute_security_bits(leader);
         let remaining_budget = HEADER_BUDGET.saturating_sub(self.count_headers());
         for requirement in &requirements {
-            let tip = &mut self.tips[leader];
-            let fork_point = &requirement.fork_point;
+            let (tip, fork_point) = (&mut self.tips[leader], &requirement.fork_point);
+            let start = requirement.anchor.as_ref().unwrap_or(fork_point);
             has_passed &= tip.require_block(fork_point.height).is_some();
             if !is_exact(requirement) {
-                let missing_count = tip
-                    .samples
-                    .count_missing_samples(
-                        fork_point.work,
-                        requirement.get_common_work(),
-                        requirement.work,
-                        security_bits,
-                    )
-                    .max(
-                        MINIMUM_SAMPLE_COUNT.saturating_sub(tip.samples.count_samples_after(fork_point.work)),
-                    );
-                if tip.count_required_blocks(fork_point, missing_count) > remaining_budget {
+                has_passed &= tip.require_block(start.height).is_some();
+                let count = tip.samples.count_samples_after(fork_point.work);
+                has_passed &= tip.require_samples(
+                    fork_point,
+                    MINIMUM_SAMPLE_COUNT.saturating_sub(count),
+                    &mut self.rng,
+                );
+                let missing_count =
+                    tip.samples.count_missing_samples(start.work, requirement.work, security_bits);
+                if tip.count_required_blocks(start, missing_count) > remaining_budget {
                     let reason = self.find_close_race(proof, requirement);
                     return Poll::Ready(Err(reason.unwrap_or(UndecidedReason::HeaderBudget)));
                 }
-                has_passed &= tip.require_samples(fork_point, missing_count, &mut self.rng);
+                has_passed &= tip.require_samples(start, missing_count, &mut self.rng);
             }
         }
         if has_passed { Poll::Ready(Ok(())) } else { Poll::Pending }

@@ -199,11 +199,13 @@ impl SyncMachine {
             || self.screen_after(rival, &anchor)
     }
 
+    /// The tip opens `anchor` too, so that the pair check bounds the work right after it. Otherwise
+    /// leaves without work could lower the difficulty of a forged suffix.
     fn screen_after(&mut self, tip: usize, anchor: &BlockReference) -> bool {
         let tip = &mut self.tips[tip];
         let count = tip.samples.count_samples_after(anchor.work);
         let missing_count =
             if count < SUFFICIENT_SCREEN_SAMPLE_COUNT { SCREEN_SAMPLE_COUNT - count } else { 0 };
-        tip.require_samples(anchor, missing_count, &mut self.rng)
+        tip.require_block(anchor.height).is_some() & tip.require_samples(anchor, missing_count, &mut self.rng)
     }
 }

@@ -25,13 +25,6 @@ pub(super) struct Requirement {
     pub(super) anchor: Option<BlockReference>,
 }
 
-impl Requirement {
-    /// Returns the work up to which the leader's history needs no sample.
-    pub(super) fn get_common_work(&self) -> Work {
-        self.anchor.unwrap_or(self.fork_point).work
-    }
-}
-
 /// Returns the work up to which an audit of the sparse span from `start` to `tip_work` vouches.
 pub(super) fn compute_sparse_span_work(start: &BlockReference, tip_work: Work) -> Work {
     start.work + (tip_work - start.work).div_ceil(2)

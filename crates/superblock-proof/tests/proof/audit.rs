@@ -25,18 +25,18 @@ fn the_sample_count_reaches_the_security_level() {
     let mut rng = StdRng::seed_from_u64(1);
     let mut log = SampleLog::new(8000);
     // 64 / log2(7/3) = 52.4. A ratio of exactly 1/2 takes one sample more, for rounding.
-    assert_eq!(log.count_missing_samples(1000, 1000, 4000, 64.0), 53);
-    assert_eq!(log.count_missing_samples(1000, 1000, 4500, 64.0), 65);
-    assert_eq!(log.count_missing_samples(1000, 1000, 8000, 64.0), usize::MAX);
+    assert_eq!(log.count_missing_samples(1000, 4000, 64.0), 53);
+    assert_eq!(log.count_missing_samples(1000, 4500, 64.0), 65);
+    assert_eq!(log.count_missing_samples(1000, 8000, 64.0), usize::MAX);
     log.draw_points(1001, 100, &mut rng);
-    assert_eq!(log.count_missing_samples(1000, 1000, 4000, 64.0), 53, "later ranges skip disputed work");
-    assert_eq!(log.count_missing_samples(1000, 1001, 4000, 64.0), 0, "unless that work is common");
+    assert_eq!(log.count_missing_samples(1000, 4000, 64.0), 53, "later ranges skip disputed work");
+    assert_eq!(log.count_missing_samples(1001, 4000, 64.0), 0, "unless that work is common");
     log.draw_points(0, 20, &mut rng);
-    assert_eq!(log.count_missing_samples(1000, 1000, 4000, 64.0), 36, "wider ranges give 1 bit each");
+    assert_eq!(log.count_missing_samples(1000, 4000, 64.0), 36, "wider ranges give 1 bit each");
     log.draw_points(1000, 35, &mut rng);
-    assert_eq!(log.count_missing_samples(1000, 1000, 4000, 64.0), 1);
+    assert_eq!(log.count_missing_samples(1000, 4000, 64.0), 1);
     log.draw_points(1000, 1, &mut rng);
-    assert_eq!(log.count_missing_samples(1000, 1000, 4000, 64.0), 0);
+    assert_eq!(log.count_missing_samples(1000, 4000, 64.0), 0);
 }
 
 #[test]
