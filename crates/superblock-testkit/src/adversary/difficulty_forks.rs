@@ -76,7 +76,8 @@ pub(super) fn build_difficulty_raising(context: &mut BuildContext) -> Result<For
     use Justification::{Backdated, FreeHeights, PaddedHeights};
     let justification = context.choose_variant("justification", &[Backdated, FreeHeights, PaddedHeights]);
     let hard_block_count: Work = context.choose_variant("hard_block_count", &[1, 3, 16]);
-    let claimed_work = context.compute_higher_claim(0.01);
+    let excess = context.choose_variant("claim_excess", &[0.01, 0.5]);
+    let claimed_work = context.compute_higher_claim(excess);
     let mut miner = context.start_miner()?;
     let normal_difficulty = miner.compute_next_difficulty();
     let hard_work = (claimed_work - miner.tip().work).saturating_sub(Work::from(miner.meter.budget) * 9 / 10);
