@@ -1,0 +1,129 @@
+//! Valid inputs for each target.
+
+use std::{fs, path::Path};
+
+use superblock_chain::Hash;
+use superblock_node::peer::{
+    protocol::{Announcement, GossipAddress, HeaderRange, Hello, Message, PeerRequest, SyncStatus},
+    respond_from_chain,
+};
+use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Proof, ProofHeader};
+use superblock_wire::{NetworkFile, PublicKey, Request, encode, respond};
+
+use crate::{
+    files::save_wallet_state,
+    fixture::{CONSENSUS, DIRECTORY, HONEST, RIVALS, TIP_HEIGHT},
+    store::{FIXTURE_PATH, SEGMENT_NAME, split_frames},
+    verifiers::{HeaderPlan, mine_proof_file},
+};
+
+/// Receives a target's name and one input.
+type AddSeed<'a> = &'a mut dyn FnMut(&str, &[u8]);
+
+/// Passes every seed to `add_seed`, except the recorded history that `fuzz/run` makes.
+pub fn generate_seeds(add_seed: AddSeed) {
+    add_message_seeds(add_seed);
+    add_peer_seeds(add_seed);
+    add_proof_seeds(add_seed);
+    add_file_seeds(add_seed);
+}
+
+fn add_message_seeds(add_seed: AddSeed) {
+    let view = &**HONEST.view();
+    let mut requests = vec![Request::Claim, Request::Addresses];
+    for height in [1, 65, 203, TIP_HEIGHT - 5, TIP_HEIGHT - 1] {
+        let (id, stable_height) = (view.read_transactions(height).unwrap()[0].compute_id(), TIP_HEIGHT - 4);
+        let inclusion = InclusionProof::build(view, &id, stable_height).unwrap().unwrap();
+        add_seed("inclusion", &encode(&(id, inclusion)));
+        let opening = OpeningRequest {
+            prefix_sizes: vec![height / 2 + 1, TIP_HEIGHT - 4],
+            heights: vec![height],
+            work_points: vec![3 * u128::from(height)],
+        };
+        add_seed("opening", &encode(&(&opening, Opening::build(view, &opening).unwrap())));
+        requests.extend([
+            Request::Update { stored_height: height },
+            Request::Proof { after_height: height, before_height: TIP_HEIGHT + 1, header_limit: 60 },
+            Request::Ancestry { stored_height: height },
+            Request::Argument { after_height: height },
+            Request::Opening(opening),
+            Request::Inclusion { id, stable_height },
+        ]);
+    }
+    for request in requests {
+        add_seed("request", &encode(&request));
+        respond(&HONEST, true, &request).unwrap().iter().for_each(|response| add_seed("response", response));
+    }
+    add_seed("transport", &[&[0, 64], &[9; 64][..]].concat());
+}
+
+fn add_peer_seeds(add_seed: AddSeed) {
+    let view = &**HONEST.view();
+    let announcement = Announcement::read(view, SyncStatus::Ready).unwrap();
+    let address = GossipAddress { key: PublicKey([1; 32]), socket_address: ([127, 0, 0, 1], 1).into() };
+    let hello = Hello { advertised_address: Some(address), addresses: vec![address], announcement };
+    add_seed("peer_message", &encode(&Message::Hello(hello)));
+    for request in [
+        PeerRequest::Hashes(vec![0, 7]),
+        PeerRequest::Headers(HeaderRange { parent_height: 3, last_height: 12, last_hash: None }),
+        PeerRequest::Bodies(vec![(5, view.read_record(5).unwrap().payload_root)]),
+        PeerRequest::Transactions(vec![Hash::ZERO]),
+    ] {
+        add_seed("peer_message", &encode(&Message::Response(respond_from_chain(view, &request).unwrap())));
+        add_seed("peer_message", &encode(&Message::Request(request)));
+    }
+}
+
+fn plan_header(pair: &[ProofHeader]) -> HeaderPlan {
+    let (older, newer) = (pair[0].header, pair[1].header);
+    let (time_gap, step) =
+        (newer.parent_timestamp - older.timestamp, newer.timestamp - newer.parent_timestamp);
+    (
+        pair[1].witness.tag,
+        newer.height - older.height,
+        time_gap,
+        newer.work - older.work,
+        step,
+        pair[1].level.min(9),
+    )
+}
+
+fn add_proof_seeds(add_seed: AddSeed) {
+    for (index, rival) in RIVALS.iter().enumerate() {
+        add_seed("proof_file", &rival.proof().encode_file());
+        let plans: Vec<_> = rival.proof().headers().windows(2).map(plan_header).collect();
+        Proof::verify_file(&CONSENSUS, &mine_proof_file(&plans).unwrap()).unwrap();
+        add_seed("mined_proof", &encode(&plans));
+        add_seed("mined_proof", &encode(&&plans[plans.len() - 5..]));
+        if let Some(ancestry) = AncestryProof::build(&**HONEST.view(), rival.tip().height).unwrap() {
+            add_seed("ancestry", &encode(&(index, ancestry)));
+        }
+        for stored_index in 0..6 {
+            add_seed("sync", &[&[3, stored_index], &[index as u8; 4][..], &[0; 32]].concat());
+        }
+    }
+}
+
+fn add_file_seeds(add_seed: AddSeed) {
+    let (mut network, key) = (NetworkFile::new(CONSENSUS.clone()), PublicKey([0xab; 32]));
+    add_seed("peer_address", key.to_string().as_bytes());
+    for host in ["127.0.0.1", "[::1]", "node.example"] {
+        let address = format!("{key}@{host}:7400");
+        add_seed("peer_address", address.as_bytes());
+        network.peers.push(address.parse().unwrap());
+    }
+    add_seed("network_file", network.to_toml().as_bytes());
+    for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../scenarios")).unwrap() {
+        add_seed("scenario_file", &fs::read(entry.unwrap().path()).unwrap());
+    }
+
+    let state_path = DIRECTORY.path().join("seed.state");
+    assert!(save_wallet_state(&state_path));
+    add_seed("wallet_state", fs::read(state_path).unwrap().split_last_chunk::<32>().unwrap().0);
+
+    let [log, segment] =
+        ["chain.log", SEGMENT_NAME].map(|name| fs::read(Path::new(FIXTURE_PATH).join(name)).unwrap());
+    add_seed("store_log", &[&[0], &log[..]].concat());
+    add_seed("store_log", &encode(&(1_u8, split_frames(&log))));
+    (0..2).for_each(|mode| add_seed("store_segment", &[&[mode], &segment[..]].concat()));
+}
