@@ -32,6 +32,18 @@ pub(crate) struct Commit {
     pub(crate) blocks: Vec<Block>,
 }
 
+impl Commit {
+    /// Returns whether this leaves a chain without gaps when applied to the blocks below `end_height`.
+    fn is_well_formed(&self, end_height: u64) -> bool {
+        let is_complete = |(block, height): (&Block, u64)| {
+            block.height() == height && block.connected.inner_nodes.len() == height.trailing_ones() as usize
+        };
+        self.first_height <= end_height
+            && (self.first_height > 0 || !self.blocks.is_empty())
+            && self.blocks.iter().zip(self.first_height..).all(is_complete)
+    }
+}
+
 /// The open log of a store.
 pub(crate) struct Log {
     file: Box<dyn AppendFile>,
@@ -104,10 +116,23 @@ pub(crate) fn replay_log(directory: &dyn Directory, bytes: &[u8]) -> Result<Stor
 
     let checkpoint: Checkpoint = postcard::from_bytes(checkpoint_bytes).map_err(make_decode_error)?;
     let consensus = Consensus::new(checkpoint.parameters).map_err(|error| make_error(error.to_string()))?;
+    let mut end_height = 0;
+    for descriptor in &checkpoint.segments {
+        if !descriptor.is_well_formed(end_height) {
+            return Err(make_error(format!(
+                "the segment from height {end_height} is malformed: {descriptor:?}"
+            )));
+        }
+        end_height = descriptor.end_height;
+    }
     let segments = checkpoint.segments.into_iter().map(|descriptor| Segment::open(directory, descriptor));
     let mut view = StoreView::from_segments(Arc::new(consensus), segments.collect::<Result<_, _>>()?);
     for body in commit_bodies {
-        view.apply_commit(postcard::from_bytes(body).map_err(make_decode_error)?);
+        let commit: Commit = postcard::from_bytes(body).map_err(make_decode_error)?;
+        if !commit.is_well_formed(view.tail.end_height()) {
+            return Err(make_error(format!("the commit from height {} is malformed", commit.first_height)));
+        }
+        view.apply_commit(commit);
     }
     Ok(view)
 }

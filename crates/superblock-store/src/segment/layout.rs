@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockRecord, Hash, Header, history::count_inner_nodes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::index::IndexLocation;
+use super::index::{IndexLocation, MAXIMUM_BLOCK_COUNT};
 use crate::FORMAT_VERSION;
 
 const FILE_EXTENSION: &str = ".segment";
@@ -15,6 +15,8 @@ pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const FILE_HEADER_LENGTH: usize = 12;
 pub(super) const RECORD_LENGTH: usize = 156;
 pub(super) const NODE_LENGTH: usize = 32;
+/// Far above any real file size, and low enough that sums of offsets cannot overflow.
+const MAXIMUM_OFFSET: u64 = 1 << 50;
 
 /// What the log knows about one segment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +38,14 @@ impl Descriptor {
         self.first_height..self.end_height
     }
 
+    /// Returns whether this can describe a segment that starts at `first_height`.
+    pub(crate) fn is_well_formed(&self, first_height: u64) -> bool {
+        self.first_height == first_height
+            && (first_height + 1..=first_height + MAXIMUM_BLOCK_COUNT).contains(&self.end_height)
+            && [self.payloads_offset, self.block_index.offset, self.transaction_index.offset, MAXIMUM_OFFSET]
+                .is_sorted()
+    }
+
     pub(crate) fn format_file_name(&self) -> String {
         format!("{:012}-{:016x}{FILE_EXTENSION}", self.first_height, self.id)
     }
@@ -45,6 +55,11 @@ impl Descriptor {
         let index = self.transaction_index;
         self.block_index.offset - self.payloads_offset + index.get_bucket_offset(index.bucket_count)
             - index.offset
+    }
+
+    /// Saturates, so that reading a corrupt record's payload fails like any read past the end.
+    pub(super) fn get_payload_offset(&self, stored: &StoredRecord) -> u64 {
+        self.payloads_offset.saturating_add(stored.payload_offset)
     }
 
     pub(super) fn get_record_offset(&self, height: u64) -> u64 {

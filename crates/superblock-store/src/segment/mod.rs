@@ -64,10 +64,8 @@ impl Segment {
         }
         self.prefetch_bytes(descriptor.get_record_offset(start)..descriptor.get_record_offset(end));
         if let (Ok(first), Ok(last)) = (self.read_stored_record(start), self.read_stored_record(end - 1)) {
-            let end_offset = last.payload_offset + u64::from(last.payload_length);
-            self.prefetch_bytes(
-                descriptor.payloads_offset + first.payload_offset..descriptor.payloads_offset + end_offset,
-            );
+            let end_offset = descriptor.get_payload_offset(&last).saturating_add(last.payload_length.into());
+            self.prefetch_bytes(descriptor.get_payload_offset(&first).min(end_offset)..end_offset);
         }
     }
 
@@ -111,7 +109,7 @@ impl Segment {
             return Ok(Vec::new());
         }
         let height = stored.record.header.height;
-        let offset = self.descriptor.payloads_offset + stored.payload_offset;
+        let offset = self.descriptor.get_payload_offset(stored);
         postcard::from_bytes(self.read_entry(height, offset, stored.payload_length as usize)?)
             .map_err(|_| self.make_error(height, offset, "is not a list of transactions"))
     }

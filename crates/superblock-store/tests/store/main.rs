@@ -4,6 +4,7 @@ mod corruption;
 mod crash;
 mod directory;
 mod fixture;
+mod forged_checksums;
 mod model;
 mod reorg;
 mod work_search;
