@@ -26,8 +26,8 @@ should name the defect instead of panicking.
 
 The log is now checked once, at replay, which costs reads nothing. The payload offset saturates.
 
-## Open
-
-The prover follows a record's `higher_level_height` without requiring it to decrease, so a forged record
-could make it loop. This was read from the code, not reproduced: the fuzzer did not reach it with the
-store's small fixture. `verify-store` compares that field with the derived one.
+A third defect took 546,073 inputs: an endless loop in the prover. It follows `higher_level_height`
+until it finds a high enough level, and relies on genesis having level 255. The loop was suspected
+from reading the code, and wrongly thought unreachable with the store's small fixture. `read_record` now
+refuses a link that does not descend, and a block 0 that is not genesis. The check is in the store and
+not in the prover, so that every walk gets it. Its cost, one comparison per read, was not measured.

@@ -26,7 +26,7 @@ The section on messages was not implemented, so it is not shown to be sufficient
 
 | inputs | result |
 |---|---|
-| Mutations of a valid file | Of the first 1,598, 840 failed the puzzle and 72 were valid: the puzzle is easy enough that a changed tip often solves it again. Python must therefore decide each case; "mutated means invalid" is false. |
+| Mutations of a valid file | Of 2,167, 1,398 failed the puzzle and 74 were valid: the puzzle is easy enough that a changed tip often solves it again. Python must therefore decide each case; "mutated means invalid" is false. |
 | Mining a whole chain with one bad block | Not built. It cannot put a gap's work exactly on its bound. |
 | Re-mining only the proof's headers, each at a chosen level | Chosen. Witnesses are opaque, so omitted blocks need not exist. 121 proofs, on both sides of each limit, take under a second. |
 

@@ -167,10 +167,17 @@ impl ChainView for StoreView {
     }
 
     fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
-        match self.locate_height(height)? {
-            Location::Tail(block) => Ok(block.connected.record),
-            Location::Segment(segment) => segment.read_record(height),
-        }
+        let record = match self.locate_height(height)? {
+            Location::Tail(block) => block.connected.record,
+            Location::Segment(segment) => segment.read_record(height)?,
+        };
+        // A walk along `higher_level_height` ends only if it descends and then finds genesis.
+        let cause = match height {
+            0 if record.hash != self.consensus.genesis().hash => "the block is not the network's genesis",
+            1.. if record.higher_level_height >= height => "higher_level_height is not below the height",
+            _ => return Ok(record),
+        };
+        Err(ReadError::Corrupt { height, cause: cause.to_owned() })
     }
 
     fn read_history_node(&self, position: NodePosition) -> Result<Hash, ReadError> {

@@ -1,6 +1,6 @@
 //! Regression tests for the fuzzer's findings: wrong contents under a right checksum.
 
-use std::fs;
+use std::{fs, ops::Range, sync::Arc};
 
 use superblock_chain::{ChainView, ReadError};
 use superblock_store::{StoreError, StoreView};
@@ -40,21 +40,32 @@ fn malformed_log_frames_are_refused_or_verified_without_a_panic() {
     }
 }
 
-#[test]
-fn payload_offset_that_overflows_is_a_corrupt_read() {
+/// Returns a chain in which the bytes `field` of the record at `height`, 0 or 1, are all ones.
+fn forge_record(height: usize, field: Range<usize>) -> Arc<StoreView> {
     let (directory, _) = create_directory();
-    let path = &list_segments(&directory)[1];
+    let path = &list_segments(&directory)[height];
     let (_, id) = path.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap();
     let (mut bytes, record) = (fs::read(path).unwrap(), 16..172);
-    // The record of height 1 ends with its payload's offset and length.
-    bytes[record.end - 12..record.end].fill(0xff);
+    bytes[record.clone()][field].fill(0xff);
     let seed = u64::from_str_radix(id, 16).unwrap() ^ record.start as u64;
     let checksum = xxh3_64_with_seed(&bytes[record.clone()], seed) as u32;
     bytes[record.end..][..4].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, bytes).unwrap();
+    StoreView::open(&directory).unwrap()
+}
 
-    let view = StoreView::open(&directory).unwrap();
+#[test]
+fn payload_offset_that_overflows_is_a_corrupt_read() {
+    let view = forge_record(1, 144..156);
     view.read_record(1).unwrap();
     view.prefetch_blocks(1..3);
     assert!(matches!(view.read_transactions(1), Err(ReadError::Corrupt { height: 1, .. })));
+}
+
+#[test]
+fn record_that_would_make_the_prover_loop_is_a_corrupt_read() {
+    for (height, field, expected_text) in [(0, 40..72, "genesis"), (1, 136..144, "higher_level_height")] {
+        let error = forge_record(height, field).read_record(height as u64).unwrap_err();
+        assert!(error.to_string().contains(expected_text), "{error}");
+    }
 }
