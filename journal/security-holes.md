@@ -22,3 +22,45 @@ and future timestamps. These were found later.
 4. **A tree node could be confirmed as a transaction.** Leaves were the ids themselves, so the zero root
    of an empty block, or any inner node, had a valid path. A payer who hands over such an "id" would have
    been confirmed by a hostile node. Leaves now hash the id again.
+
+## A model's review of the client
+
+A language model that had written none of the code read the proof against the chain, proof and client
+crates. Its counterexamples run on the simulator with 30,000 blocks: `cargo test -p superblock-testkit --test review`.
+
+### What broke
+
+- **A forged stable tip for 128 hashes, when an honest block cost 28 (fixed).** The leader's history was the
+  whole honest chain, 132 unmined leaves that advance the timestamp by 22 h, and 64 blocks at the lowered
+  difficulty. Its interlink skipped to an old superblock, so `F` was deep. The fork search took the last
+  common block from the honest tip, so that block never met the leader's pair check. The screen's samples
+  hit the cheap blocks and supplied all 64 bits; the others hit honest blocks. One hostile peer among seven
+  honest ones won 15 of 20 syncs of a new client and 13 of 20 of a returning one. The theorem held, because
+  this tip has more real work than the honest one: it says nothing about the stable tip. The leader now
+  opens the last common block itself.
+- **A free refusal from the same chain (fixed).** With a lead of one hash, all 40 syncs ended as a close
+  race before the audit's first sample.
+- **Three peers exhaust the deadline for a few solved headers (open).** Each claims the honest tip, answers
+  first, and disconnects when asked for the proof. It then reconnects twice with higher false claims and
+  answers just within each timeout. The download waits for it, so the next impostor starts only afterwards:
+  one costs 17.8 s, two 35.2 s, and three reach the 45 s deadline, with 25 honest peers in the address book.
+  A likely fix is to continue the best screened tip's download while a failed peer reconnects, or to give all
+  failed peers one shared time budget. The test is marked `#[ignore]` until then.
+
+### What held
+
+- The same cheap suffix 1, 2 or 40 blocks below the honest tip is refuted.
+- Seven slow liars that change their claims from the start delay a sync to 35.3 s, but it decides.
+- Seven unmined rivals at different depths, just under the screening ratio, raised a sync to 751 headers
+  at 30,000 blocks and to 931 of the 999 at 4 million, before the fix above. That margin is small, and 40
+  million blocks were not tried.
+- By reading only: no overflow or panic on a peer's values, no way to blame an honest peer through the
+  header pool or the ancestry proof, and no forged inclusion proof under an honest stable tip.
+
+### Suspected, not tested
+
+- A private fork with maximal timestamp steps mines 33 blocks for the work of about 24, which shortens
+  the effective k.
+- The sparse test accepts about half of the expected superblocks, so with no honest peer a floor may cost
+  about half of the hashes that it claims.
+- A payment in the last blocks of a far lagging honest peer, above the last common proof header, has no proof.
