@@ -51,3 +51,13 @@ A killed process keeps its page cache, so the early acknowledgement is caught on
 
 Validating 20 directories from genesis took about 180 of a scenario's 200 CPU seconds, although they share their
 sealed files. The inspector now validates the first directory and compares the others' bytes with it.
+
+## A check that was wrong
+
+The first checker required a ready peer to claim the adopted tip itself. The run with 224 power losses gave 680
+violations of that, and four runs with mixed hostile nodes, partitions and restarts gave 16 to 51 each. The client
+adopts a syncing node's heavier tip when a ready peer's chain has the block k deep; adopting the ready peer's lighter tip
+would break the main promise. The check now tests that rule on the recorded block tree.
+
+In those four runs 8% to 18% of the syncs refused, mostly with `silent_higher_claim` while honest nodes were down and
+fewer than 8 peers could complete.

@@ -17,7 +17,7 @@ pub enum Promise {
     TipNearHonestPeer,
     /// No client adopts less work than an honest peer's or its stored chain's, and no node less than its own.
     NoLighterTip,
-    /// An adopted tip has its one complete, valid proof, and a ready peer claimed it.
+    /// An adopted tip has its one complete, valid proof, a peer claimed it, and a ready peer has its stable tip.
     VerifiedProof,
     /// No honest node is found to give a wrong reply.
     HonestPeerNotBlamed,

@@ -60,26 +60,48 @@ impl<'a> SyncChecker<'a> {
         self.results.record_check(Promise::ProofSize, sync.header_count < HEADER_LIMIT, || {
             format!("{} downloaded {} headers", describe_sync(sync), sync.header_count)
         });
-        let mut ready_tips = Vec::with_capacity(sync.peers.len());
+        let mut last_replies = Vec::with_capacity(sync.peers.len());
         for peer in &sync.peers {
-            let last_reply = self.check_peer(sync, load, peer, &mut findings)?;
-            ready_tips.extend(last_reply.filter(|reply| reply.is_ready).map(|reply| reply.tip));
+            last_replies.extend(self.check_peer(sync, load, peer, &mut findings)?);
         }
         if let SyncResult::Verified { tip, stable_tip, proof, .. } = &sync.result {
             findings.is_hostile_tip = !self.evidence.nodes.is_empty() && !self.activity.is_honest_tip(tip);
             findings.proof_header_count = self.check_proof(sync, load, [tip, stable_tip], *proof)?;
-            self.results.record_check(Promise::VerifiedProof, ready_tips.contains(tip), || {
-                format!(
-                    "{} adopted {}, which no ready peer claimed",
-                    describe_sync(sync),
-                    describe_block(tip)
-                )
-            });
+            self.check_claims(sync, [tip, stable_tip], &last_replies);
             if let Some(stored_tip) = &sync.stored_tip {
                 self.check_work(sync, tip, stored_tip, "its stored tip");
             }
         }
         Ok(findings)
+    }
+
+    /// Some peer must have claimed the tip. If only syncing peers did, a ready peer's chain must
+    /// contain the stable tip.
+    fn check_claims(
+        &mut self,
+        sync: &SyncRecord,
+        [tip, stable_tip]: [&BlockReference; 2],
+        replies: &[&ReplyRecord],
+    ) {
+        let confirm_tip = |reply: &&ReplyRecord| {
+            if reply.tip == *tip {
+                Some(true)
+            } else {
+                self.tree.is_on_chain((stable_tip.height, stable_tip.hash), &reply.tip)
+            }
+        };
+        let mut is_confirmed = Some(false);
+        if replies.iter().any(|reply| reply.tip == *tip) {
+            for verdict in replies.iter().filter(|reply| reply.is_ready).map(confirm_tip) {
+                if verdict != Some(false) && is_confirmed != Some(true) {
+                    is_confirmed = verdict;
+                }
+            }
+        }
+        self.results.record_check(Promise::VerifiedProof, is_confirmed, || {
+            let (sync, tip) = (describe_sync(sync), describe_block(tip));
+            format!("{sync} adopted {tip}, which no peer claimed or whose stable tip no ready peer has")
+        });
     }
 
     /// Returns the peer's last reply.

@@ -223,6 +223,16 @@ fn catches_a_tip_without_a_complete_proof() {
 }
 
 #[test]
+fn syncing_peers_tip_needs_a_ready_peer_that_has_its_stable_tip() {
+    let set_ready_tip = |run: &mut Run, depth: u64| {
+        run.replies[0].is_ready = false;
+        run.replies[2].tip = run.old.view().read_record(500 - depth).unwrap().to_reference();
+    };
+    assert_violations(|run| set_ready_tip(run, 0), &[]);
+    assert_violations(|run| set_ready_tip(run, 100), &[VerifiedProof]);
+}
+
+#[test]
 fn catches_a_blamed_honest_peer_and_an_oversized_sync() {
     assert_violations(|run| run.sync.peers[1].outcome = PeerOutcome::WrongReply, &[HonestPeerNotBlamed]);
     assert_violations(|run| run.sync.peers[2].outcome = PeerOutcome::WrongReply, &[]);
