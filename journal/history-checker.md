@@ -58,6 +58,7 @@ The first checker required a ready peer to claim the adopted tip itself. The run
 violations of that, and four runs with mixed hostile nodes, partitions and restarts gave 16 to 51 each. The client
 adopts a syncing node's heavier tip when a ready peer's chain has the block k deep; adopting the ready peer's lighter tip
 would break the main promise. The check now tests that rule on the recorded block tree.
+All five records pass it with nothing unchecked.
 
 In those four runs 8% to 18% of the syncs refused, mostly with `silent_higher_claim` while honest nodes were down and
 fewer than 8 peers could complete.

@@ -225,7 +225,7 @@ fn catches_a_tip_without_a_complete_proof() {
 #[test]
 fn syncing_peers_tip_needs_a_ready_peer_that_has_its_stable_tip() {
     let set_ready_tip = |run: &mut Run, depth: u64| {
-        run.replies[0].is_ready = false;
+        run.replies[..2].iter_mut().for_each(|reply| reply.is_ready = false);
         run.replies[2].tip = run.old.view().read_record(500 - depth).unwrap().to_reference();
     };
     assert_violations(|run| set_ready_tip(run, 0), &[]);
