@@ -40,20 +40,23 @@ crates. Its counterexamples run on the simulator with 30,000 blocks: `cargo test
   opens the last common block itself.
 - **A free refusal from the same chain (fixed).** With a lead of one hash, all 40 syncs ended as a close
   race before the audit's first sample.
-- **Three peers exhaust the deadline for a few solved headers (open).** Each claims the honest tip, answers
+- **Three peers exhaust the deadline for a few solved headers (fixed).** Each claims the honest tip, answers
   first, and disconnects when asked for the proof. It then reconnects twice with higher false claims and
   answers just within each timeout. The download waits for it, so the next impostor starts only afterwards:
   one costs 17.8 s, two 35.2 s, and three reach the 45 s deadline, with 25 honest peers in the address book.
-  A likely fix is to continue the best screened tip's download while a failed peer reconnects, or to give all
-  failed peers one shared time budget. The test is marked `#[ignore]` until then.
+  Continuing the download during a reconnect would not suffice, since a liar can fail on any later request, and
+  ignoring late claims would let liars stall until an honest node's idle timeout and so remove it. Instead, after
+  the first 3.5 s a failed peer's claim stands without a connection, and peers are reconnected only together and
+  only when the decision needs them. A peer gets three tips at most.
 
 ### What held
 
 - The same cheap suffix 1, 2 or 40 blocks below the honest tip is refuted.
 - Seven slow liars that change their claims from the start delay a sync to 35.3 s, but it decides.
 - Seven unmined rivals at different depths, just under the screening ratio, raised a sync to 751 headers
-  at 30,000 blocks and to 931 of the 999 at 4 million, before the fix above. That margin is small, and 40
-  million blocks were not tried.
+  at 30,000 blocks and to 931 of the 999 at 4 million, before the fix above. That margin was small, so
+  rivals are now screened from `R/L = 0.1` when forks lie at four or more scales of depth. Doing so for any five
+  tips was tried first, and cost seven dripping forks of one depth 2.2 s more.
 - By reading only: no overflow or panic on a peer's values, no way to blame an honest peer through the
   header pool or the ancestry proof, and no forged inclusion proof under an honest stable tip.
 

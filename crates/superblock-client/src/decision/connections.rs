@@ -14,8 +14,19 @@ use super::{
 const CONTACT_LIMIT_FACTOR: usize = 4;
 /// A peer with this many failures is not contacted again.
 const FAILURE_LIMIT: u32 = 3;
+/// A peer that has changed its tip this often is not reconnected after its connection ends.
+const TIP_CHANGE_LIMIT: u32 = 2;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LAST_BACKOFF: Duration = Duration::from_secs(1);
+
+/// Returns the time to wait before `peer` is reconnected.
+pub(super) fn compute_backoff(peer: &Peer) -> Duration {
+    match peer.failure_count {
+        0 => Duration::ZERO,
+        1 => FIRST_BACKOFF,
+        _ => LAST_BACKOFF,
+    }
+}
 
 impl SyncMachine {
     pub(super) fn get_connection(&self, index: usize) -> ConnectionId {
@@ -73,18 +84,22 @@ impl SyncMachine {
 
     /// A peer that has claimed is retried twice and another peer once, before it counts as silent.
     pub(super) fn fail_connection(&mut self, index: usize, is_oversized: bool) {
-        let now = self.clock.now();
+        let (now, reconnects_at_once) = (self.clock.now(), self.reconnects_at_once());
         let peer = &mut self.peers[index];
-        if peer.pending.is_empty() && peer.generation < 2 * FAILURE_LIMIT {
+        let has_new_claim_left = peer.tip_change_count < TIP_CHANGE_LIMIT;
+        if peer.pending.is_empty() && peer.generation < 2 * FAILURE_LIMIT && has_new_claim_left {
             return self.disconnect_peer(index, PeerState::Idle);
         }
         peer.was_late = true;
         peer.failure_count += 1;
-        let state = match (peer.failure_count, peer.claim) {
-            (1, _) => PeerState::Backoff(now + FIRST_BACKOFF),
-            (2, Some(_)) => PeerState::Backoff(now + LAST_BACKOFF),
-            _ if is_oversized => PeerState::Silent("its messages were larger than requested"),
-            _ => PeerState::Silent("its connections failed"),
+        let retry_limit = if peer.claim.is_some() { FAILURE_LIMIT - 1 } else { 1 };
+        let state = match peer.failure_count <= retry_limit && has_new_claim_left {
+            true if reconnects_at_once || peer.claim.is_none() => {
+                PeerState::Backoff(now + compute_backoff(peer))
+            }
+            true => PeerState::Idle,
+            false if is_oversized => PeerState::Silent("its messages were larger than requested"),
+            false => PeerState::Silent("its connections failed"),
         };
         self.disconnect_peer(index, state);
     }

@@ -2,7 +2,7 @@
 //!
 //! Probes only eliminate peers. A leader is adopted on the evidence that `verdict` demands.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use superblock_chain::{BlockReference, Work};
 use superblock_wire::{
@@ -21,6 +21,11 @@ const PROBE_HEADER_QUOTA: usize = 52;
 /// Above this share of the leader's work, a rival is screened, because that costs less than the
 /// samples that its claim adds to the leader's audit.
 const RIVAL_SCREEN_RATIO: f64 = 0.6;
+/// Each doubling of the fork depth needs its own samples. With rivals at this many, the audits
+/// against false claims could add up to the header budget...
+const CROWDED_DEPTH_COUNT: usize = 4;
+/// ...so rivals are screened from this share on.
+const CROWDED_RIVAL_SCREEN_RATIO: f64 = 0.1;
 
 /// Returns the rival's work after `fork_point` divided by the leader's.
 pub(super) fn compute_work_ratio(fork_point: &BlockReference, leader_work: Work, rival_work: Work) -> f64 {
@@ -186,7 +191,7 @@ impl SyncMachine {
         is_complete && unanswered_count == 0 && !self.tips[tip].has_open_samples()
     }
 
-    fn screen_rival(&mut self, leader: usize, rival: usize) -> bool {
+    pub(super) fn screen_rival(&mut self, leader: usize, rival: usize) -> bool {
         let Some(anchor) = self
             .find_fork_search(leader, rival)
             .filter(|search| search.is_narrowed())
@@ -194,8 +199,13 @@ impl SyncMachine {
         else {
             return false;
         };
+        let searches = (0..self.tips.len()).filter_map(|tip| self.find_fork_search(leader, tip));
+        let depths = searches
+            .filter(|search| search.is_narrowed())
+            .map(|search| self.tips[leader].header.height - search.get_common_height());
+        let is_crowded = depths.map(u64::checked_ilog2).collect::<BTreeSet<_>>().len() >= CROWDED_DEPTH_COUNT;
         compute_work_ratio(&anchor, self.tips[leader].header.work, self.tips[rival].header.work)
-            <= RIVAL_SCREEN_RATIO
+            <= if is_crowded { CROWDED_RIVAL_SCREEN_RATIO } else { RIVAL_SCREEN_RATIO }
             || self.screen_after(rival, &anchor)
     }
 

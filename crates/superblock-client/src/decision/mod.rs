@@ -13,6 +13,7 @@ mod fork_search;
 mod options;
 mod outcome;
 mod peer;
+mod reconnects;
 mod report;
 mod requests;
 mod requirements;
@@ -245,6 +246,7 @@ impl SyncMachine {
             Poll::Pending if is_past_deadline => self.finish(Err(UndecidedReason::Deadline)),
             Poll::Pending => {
                 self.dispatch_disputes();
+                self.reconnect_required_peers();
                 if self.count_headers() + self.find_largest_header_limit() > HEADER_BUDGET {
                     self.finish(Err(UndecidedReason::HeaderBudget));
                 }

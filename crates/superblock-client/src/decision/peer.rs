@@ -42,7 +42,7 @@ pub(super) struct PendingRequest {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum PeerState {
     Connected,
-    /// Disconnected while it owed nothing. Its claim stands, and it is reconnected on demand.
+    /// Disconnected. Its claim stands, and it is reconnected on demand.
     Idle,
     /// Its connection failed, and it is reconnected at this time.
     Backoff(Duration),
@@ -58,6 +58,8 @@ pub(super) struct Peer {
     /// Numbers its connections, so that events of an earlier one are ignored.
     pub(super) generation: u32,
     pub(super) failure_count: u32,
+    /// The number of reconnects after which it claimed another tip.
+    pub(super) tip_change_count: u32,
     /// Its last claim, with the index of the tip.
     pub(super) claim: Option<(usize, Claim)>,
     /// The position of its last claim among all claims; lower for faster peers.
@@ -80,6 +82,7 @@ impl Peer {
             state: PeerState::Idle,
             generation: 0,
             failure_count: 0,
+            tip_change_count: 0,
             claim: None,
             claim_rank: 0,
             pending: VecDeque::new(),

@@ -136,8 +136,12 @@ impl SyncMachine {
     }
 
     fn list_available_peers(&self, tip: usize, job: Job) -> impl Iterator<Item = (usize, &Peer)> {
+        let can_reconnect = self.reconnects_at_once();
         let is_available = move |peer: &Peer| {
-            peer.is_claimant(tip) && !peer.is_awaited() && peer.find_request(job).is_none()
+            peer.is_claimant(tip)
+                && !peer.is_awaited()
+                && peer.find_request(job).is_none()
+                && (can_reconnect || peer.state == PeerState::Connected)
         };
         self.peers.iter().enumerate().filter(move |(_, peer)| is_available(peer))
     }

@@ -107,6 +107,7 @@ impl SyncMachine {
         let peer = &mut self.peers[index];
         if peer.claim.is_none_or(|(earlier_tip, _)| earlier_tip != tip) {
             peer.proof_request_count = 0;
+            peer.tip_change_count += u32::from(peer.claim.is_some());
         }
         peer.claim = Some((tip, claim));
         peer.claim_rank = self.claim_count;

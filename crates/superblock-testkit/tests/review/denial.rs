@@ -54,7 +54,6 @@ fn sync_with_honest_peers(hostile_peers: Vec<SimulatedPeer>, honest_count: usize
 }
 
 #[test]
-#[ignore = "open defect: 3 hostile peers cause UndecidedReason::Deadline; see journal/security-holes.md"]
 fn impostors_that_reconnect_with_higher_claims_do_not_exhaust_the_deadline() {
     for hostile_count in [1, 2, 3, 7] {
         let build_peer = |index: u64| {
