@@ -49,11 +49,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_subcommand_has_an_example() {
+    fn every_help_text_has_an_example_and_no_rustdoc_link() {
         Arguments::command().debug_assert();
         for subcommand in Arguments::command().get_subcommands_mut() {
             let help = subcommand.render_long_help().to_string();
             assert!(help.contains("Example"), "{} --help has no example", subcommand.get_name());
+            assert!(!help.contains("[`"), "{} --help has a rustdoc link", subcommand.get_name());
         }
     }
 }

@@ -30,13 +30,13 @@ pub enum Strategy {
     SuperblockFork,
     /// A higher claim, padded with blocks that have no proof of work.
     InflatedWork,
-    /// [`Self::InflatedWork`] with as many superblocks as the claim implies.
+    /// Like inflated-work, with as many superblocks as the claim implies.
     InflatedSuperblocks,
     /// More blocks than the honest chain, at a lower difficulty, with future timestamps.
     EasyFork,
     /// A higher claim that rests on a few very hard blocks.
     DifficultyRaising,
-    /// [`Self::PrivateFork`] against a history from [`super::build_suppression_filter`].
+    /// Like private-fork, against a history that lacks most of its deciding superblocks.
     Suppression,
     /// Blocks of different chains in one history or interlink.
     ChainSewing,
@@ -54,7 +54,7 @@ pub enum Strategy {
     Stall,
     /// Malformed, oversized or endless responses, and large proofs of cheap chains.
     Garbage,
-    /// Another strategy for each hostile node; see [`Self::resolve`].
+    /// Another strategy for each hostile node.
     Mixed,
 }
 
