@@ -14,6 +14,10 @@ pub struct SyncExplanation<'a>(pub &'a SyncReport);
 /// The tip or the reason for having none, with the notices and the cost.
 pub struct SyncVerdict<'a>(pub &'a SyncReport);
 
+fn format_count(count: u64, noun: &str) -> String {
+    format!("{} {noun}{}", HumanCount(count), if count == 1 { "" } else { "s" })
+}
+
 fn format_block(block: &BlockReference) -> String {
     format!("{} at height {}, work {}", block.hash, HumanCount(block.height), block.work)
 }
@@ -54,7 +58,7 @@ fn write_group(
         PeerOutcome::Syncing => "Still catching up",
         PeerOutcome::Undecided => "Answered",
     };
-    writeln!(formatter, "{label}: {} {}", group.len(), if group.len() == 1 { "peer" } else { "peers" })?;
+    writeln!(formatter, "{label}: {}", format_count(group.len() as u64, "peer"))?;
     for row in group.chunks(4) {
         let addresses: Vec<_> =
             row.iter().map(|peer| format!("{}:{}", peer.peer.host, peer.peer.port)).collect();
@@ -134,11 +138,11 @@ impl Display for SyncVerdict<'_> {
         }
         writeln!(
             formatter,
-            "  {} peers, {} headers, {} bytes, {} round trips, {:.1} ms",
-            report.peers.len(),
-            report.header_count,
-            HumanCount(report.byte_count),
-            report.round_trip_count,
+            "  {}, {}, {}, {}, {:.1} ms",
+            format_count(report.peers.len() as u64, "peer"),
+            format_count(report.header_count as u64, "header"),
+            format_count(report.byte_count, "byte"),
+            format_count(report.round_trip_count as u64, "round trip"),
             report.elapsed.as_secs_f64() * 1e3
         )
     }

@@ -2,10 +2,11 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    fs,
     path::PathBuf,
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
@@ -31,7 +32,7 @@ pub struct Arguments {
     /// The number of blocks below the tip at which minimum_work is read.
     #[arg(long, value_name = "BLOCKS", default_value_t = 1440, requires = "data_directory")]
     depth: u64,
-    /// The file to write. It may be the same as --network.
+    /// The file to write. It may replace a network file, such as --network, but no other contents.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
 }
@@ -51,6 +52,9 @@ fn warn_about_shared_groups(peers: &[PeerAddress]) {
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let mut network = NetworkFile::load(&arguments.network)?;
+    if fs::metadata(&arguments.output).is_ok_and(|metadata| metadata.len() > 0) {
+        NetworkFile::load(&arguments.output).context("--output exists and is not a network file")?;
+    }
     let mut keys = HashSet::new();
     for peer in &arguments.peers {
         ensure!(keys.insert(peer.key), "--peer has the key {} twice; every node needs its own key", peer.key);

@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use indicatif::HumanCount;
 use serde::Serialize;
 use superblock_chain::{BlockReference, Consensus};
@@ -90,6 +90,9 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     });
     let report = build_report(&network, proofs.collect::<Result<_, _>>()?, arguments.security_bits);
     if let Some(path) = &arguments.svg {
+        let is_proof_file = path.is_file()
+            && fs::read(path).is_ok_and(|bytes| Proof::verify_file(&network.consensus, &bytes).is_ok());
+        ensure!(!is_proof_file, "--svg names the image to write, but {} is a proof file", path.display());
         fs::write(path, draw_report(&report)).with_context(|| format!("cannot write {}", path.display()))?;
     }
     output.print_result(&report, &report)?;

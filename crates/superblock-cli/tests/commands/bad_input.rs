@@ -1,9 +1,11 @@
-use std::{fs, net::TcpListener};
+use std::{fs, io, net::TcpListener, process::Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use superblock_chain::ChainView;
+use superblock_store::StoreView;
 
-use crate::support::{Workspace, fetch_tip, wait_until};
+use crate::support::{Process, Workspace, fetch_tip, wait_until};
 
 const NODE_COMMAND: &str = "node --network history/network.toml --data-directory history --listen";
 
@@ -42,4 +44,34 @@ fn every_reader_of_a_network_file_names_the_line_of_a_mistake() {
         assert!(serde_json::from_str::<Value>(&stderr).unwrap()["error"].is_string());
     }
     assert!(!workspace.get_path("data").exists());
+}
+
+#[test]
+fn a_closed_pipe_causes_no_panic_and_does_not_stop_a_node() {
+    let workspace = Workspace::new();
+    let create_closed_pipe = || Stdio::from(io::pipe().unwrap().1);
+    let mut command = workspace.build_command("generate --blocks 10 --output-directory history");
+    // The status is 0 only if another test's child briefly holds the read end of the pipe.
+    let status = command.stdout(create_closed_pipe()).stderr(create_closed_pipe()).status().unwrap();
+    assert!(matches!(status.code(), Some(0 | 1)), "{status}");
+
+    let mut command =
+        workspace.build_command(&format!("{NODE_COMMAND} 127.0.0.1:0 --mine --mining-interval 10ms"));
+    let mut process = Process::spawn(command.stdout(Stdio::null()).stderr(create_closed_pipe()));
+    wait_until("the node has mined blocks", || {
+        let view = StoreView::open(workspace.get_path("history")).unwrap();
+        (view.tip_height() > 20).then_some(())
+    });
+    assert!(process.stop_with_signal(Signal::TERM).success());
+}
+
+#[test]
+fn network_file_does_not_replace_a_key_file() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 10 --output-directory history", 0);
+    let public_key = workspace.run_command("key generate node.key", 0).stdout;
+    let command_line = "network-file --network history/network.toml --output";
+    workspace.assert_error(&format!("{command_line} node.key"), &["not a network file", "node.key"]);
+    assert_eq!(workspace.run_command("key show node.key", 0).stdout, public_key);
+    workspace.run_command(&format!("{command_line} history/network.toml"), 0);
 }

@@ -65,6 +65,16 @@ fn shallow_forks_and_ancestors_lose_exactly_in_any_order() {
 }
 
 #[test]
+fn svg_without_a_file_name_does_not_replace_a_proof() {
+    let fixture = Fixture::new();
+    fixture.write_prefix("ancestor", BLOCK_COUNT - 10);
+    fixture
+        .workspace
+        .assert_error("verify --network network.toml --svg honest ancestor", &["--svg", "honest"]);
+    fixture.run_verify("honest", 0);
+}
+
+#[test]
 fn superblock_fork_loses_with_the_security_bits_reached() {
     let fixture = Fixture::new();
     fixture.write_fork("<fork>", Strategy::SuperblockFork, 5000);
