@@ -189,7 +189,7 @@ impl ChainService {
             ),
             Err(error) => {
                 self.handle.report_read_error(&error);
-                self.publish_snapshot(old_snapshot.with_readiness(false), None);
+                self.publish_snapshot(old_snapshot.with_pending_repair(), None);
             }
         }
     }

@@ -14,18 +14,35 @@ pub struct Snapshot {
     view: Arc<StoreView>,
     tip: BlockReference,
     is_ready: bool,
+    is_awaiting_repair: bool,
 }
 
 impl Snapshot {
     /// Builds the proof for the tip of `view`.
     pub fn new(view: Arc<StoreView>, is_ready: bool) -> Result<Self, ReadError> {
         let tip = view.read_tip()?.to_reference();
-        Ok(Self { prover: Arc::new(Prover::new(view.clone())?), view, tip, is_ready })
+        Ok(Self {
+            prover: Arc::new(Prover::new(view.clone())?),
+            view,
+            tip,
+            is_ready,
+            is_awaiting_repair: false,
+        })
     }
 
     /// Returns the same chain and proof with another readiness.
     pub fn with_readiness(&self, is_ready: bool) -> Self {
         Self { is_ready, ..self.clone() }
+    }
+
+    /// Returns the same chain and proof as the substitute for a stored chain that is corrupt.
+    pub(crate) fn with_pending_repair(&self) -> Self {
+        Self { is_ready: false, is_awaiting_repair: true, ..self.clone() }
+    }
+
+    /// Returns whether the node stores a later tip, which it cannot serve until a repair ends.
+    pub(crate) fn is_awaiting_repair(&self) -> bool {
+        self.is_awaiting_repair
     }
 
     /// Returns the prover, which holds the cached proof.

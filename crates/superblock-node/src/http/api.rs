@@ -20,7 +20,7 @@ use superblock_chain::{
 use superblock_store::StoreView;
 
 use super::{ApiError, HttpState};
-use crate::{NodeHandle, SubmitError};
+use crate::{NodeHandle, SubmitError, chain_service::run_blocking};
 
 #[derive(Serialize)]
 pub(super) struct Status {
@@ -135,9 +135,13 @@ pub(super) async fn get_block(
 ) -> Result<Json<BlockDetails>, ApiError> {
     let Path(text) = path.map_err(|rejection| ApiError::new(rejection.status(), rejection.body_text()))?;
     let (selector, snapshot) = (text.parse()?, state.node.load_snapshot());
-    let tip_height = snapshot.tip().height;
+    let (tip_height, is_awaiting_repair) = (snapshot.tip().height, snapshot.is_awaiting_repair());
     let details = run_blocking(move || read_block_details(snapshot.view(), selector)).await;
     details.map_err(|error| report_read_error(&state.node, &error))?.map(Json).ok_or_else(|| {
+        if is_awaiting_repair {
+            let message = format!("block {text} is unavailable until the node has repaired its stored chain");
+            return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message);
+        }
         ApiError::new(
             StatusCode::NOT_FOUND,
             format!("block {text} is not in the chain, whose tip has height {tip_height}"),
@@ -183,9 +187,4 @@ pub(super) async fn post_transaction(
 fn report_read_error(node: &NodeHandle, error: &ReadError) -> ApiError {
     node.report_read_error(error);
     ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error)
-}
-
-/// Runs a read that can wait for the disk.
-async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(job).await.expect("the job does not panic, and ends before its runtime")
 }
