@@ -78,6 +78,9 @@ pub struct PeerConfig {
     /// How long a syncing node that hears only a minority of its seeds, and has no recent tip that a
     /// ready peer confirms, waits before it becomes ready.
     pub minority_timeout: Duration,
+    /// The transaction bytes that the node stores for chains not yet shown to reach the network's
+    /// minimum work. Below this limit an empty node catches up in one pass.
+    pub unproven_payload_limit: u64,
 }
 
 impl Default for PeerConfig {
@@ -91,6 +94,7 @@ impl Default for PeerConfig {
             timeout: DEFAULT_PEER_TIMEOUT,
             rotation_interval: Duration::from_secs(10),
             minority_timeout: Duration::from_secs(60),
+            unproven_payload_limit: 256 << 20,
         }
     }
 }

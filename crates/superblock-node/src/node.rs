@@ -62,7 +62,7 @@ impl Node {
 
         let (failure_sender, failures) = mpsc::channel(1);
         let (chain, inbox) = ChainService::start(store, failure_sender);
-        let context = Arc::new(SyncContext::new(chain.clone(), config.network.minimum_work));
+        let context = Arc::new(SyncContext::new(chain.clone(), &config));
         let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
         tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));
         tasks.spawn(maintain_store(context, inbox.corrupt_heights));

@@ -31,14 +31,19 @@ pub async fn dial_tcp(environment: &Environment, peer: &PeerAddress) -> io::Resu
     }
 }
 
-/// Returns the first result of staggered attempts. See `journal/transport.md`.
 async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    hedge_attempts(|| connect_once(address)).await
+}
+
+/// Returns the first result of staggered attempts. See `journal/transport.md`.
+async fn hedge_attempts<F: Future>(start_attempt: impl Fn() -> F) -> F::Output {
+    let start_attempt = &start_attempt;
     let attempts = (0..CONNECT_ATTEMPT_COUNT).map(|index| {
         Box::pin(async move {
             if index > 0 {
                 tokio::time::sleep(CONNECT_HEDGE_DELAY * index).await;
             }
-            connect_once(address).await
+            start_attempt().await
         })
     });
     select_all(attempts).await.0
@@ -86,4 +91,30 @@ async fn connect_through_proxy(proxy: SocketAddr, peer: &PeerAddress) -> io::Res
     let tunnel =
         Socks5Stream::connect_with_socket(stream, target).await.map_err(|cause| create_error(&cause))?;
     Ok(tunnel.into_inner())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::pending};
+
+    use tokio::time::{Instant, timeout};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unanswered_connect_is_repeated_a_bounded_number_of_times() {
+        for (lost_count, expected_attempt_count, expected_delay_ms) in
+            [(0, 1, Some(0)), (1, 2, Some(300)), (2, 3, Some(600)), (3, 3, None)]
+        {
+            let (attempt_count, start_time) = (Cell::new(0), Instant::now());
+            let connection = hedge_attempts(|| async {
+                if attempt_count.replace(attempt_count.get() + 1) < lost_count {
+                    pending::<()>().await;
+                }
+                start_time.elapsed().as_millis()
+            });
+            assert_eq!(timeout(Duration::from_secs(60), connection).await.ok(), expected_delay_ms);
+            assert_eq!(attempt_count.get(), expected_attempt_count);
+        }
+    }
 }

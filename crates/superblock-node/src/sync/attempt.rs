@@ -18,7 +18,7 @@ use super::{
     SyncContext, SyncError,
     download::Download,
     fork::find_fork_height,
-    import::{ImportPlan, UNPROVEN_PAYLOAD_LIMIT, import_blocks},
+    import::{ImportPlan, import_blocks},
     validate::{ValidatedBatch, validate_batch},
 };
 use crate::{
@@ -161,7 +161,7 @@ async fn download_chain(
 
 /// Returns the work that headers must show before their blocks are stored.
 fn get_required_work(context: &SyncContext) -> Result<Work, SyncError> {
-    let is_limit_reached = context.unproven_payload_bytes.load(Relaxed) >= UNPROVEN_PAYLOAD_LIMIT;
+    let is_limit_reached = context.unproven_payload_bytes.load(Relaxed) >= context.unproven_payload_limit;
     Ok((context.read_stored_work()? + 1).max(if is_limit_reached { context.minimum_work } else { 0 }))
 }
 

@@ -108,14 +108,15 @@ impl<'a> Download<'a> {
     }
 
     async fn fetch_headers(&self, range: HeaderRange) -> Result<(Arc<Peer>, HeaderBatch), SyncError> {
-        let helper_height = range.last_hash.map(|_| range.last_height);
-        match self.fetch_response(PeerRequest::Headers(range), helper_height).await? {
+        let required_height = range.last_hash.map(|_| range.last_height);
+        match self.fetch_response(PeerRequest::Headers(range), required_height).await? {
             (source, PeerResponse::Headers(batch)) => Ok((source, batch)),
             _ => Err(SyncError::Undelivered),
         }
     }
 
-    /// Validates the response for `range`, and fetches it again while a helper's is unusable.
+    /// Validates the response for `range`, and fetches it again while that of a peer other than the leader
+    /// is unusable.
     async fn validate_range(
         &self,
         state: ChainState,
@@ -215,17 +216,17 @@ impl<'a> Download<'a> {
     }
 
     /// Returns the first available response. Peers other than the leader are asked only if they
-    /// announced at least `helper_height`.
+    /// announced at least `required_height`.
     async fn fetch_response(
         &self,
         request: PeerRequest,
-        helper_height: Option<u64>,
+        required_height: Option<u64>,
     ) -> Result<(Arc<Peer>, PeerResponse), SyncError> {
         let mut asked_ids = Vec::new();
         let mut responses = pin!(FuturesUnordered::new());
         loop {
             let mut hedge_delay = MAXIMUM_HEDGE_DELAY;
-            if let Some(source) = self.choose_source(helper_height, &asked_ids) {
+            if let Some(source) = self.choose_source(required_height, &asked_ids) {
                 hedge_delay = (source.estimate_delay() * 3).clamp(MINIMUM_HEDGE_DELAY, MAXIMUM_HEDGE_DELAY);
                 asked_ids.push(source.id);
                 let request = request.clone();
@@ -243,14 +244,15 @@ impl<'a> Download<'a> {
     }
 
     /// Returns the peer outside `asked_ids` that should answer soonest.
-    fn choose_source(&self, helper_height: Option<u64>, asked_ids: &[u64]) -> Option<Arc<Peer>> {
+    fn choose_source(&self, required_height: Option<u64>, asked_ids: &[u64]) -> Option<Arc<Peer>> {
         let (peers, excluded_ids) = (self.context.chain.handle.list_connections(), self.excluded_ids.lock());
-        let helpers = peers.iter().filter(|peer| {
+        let other_sources = peers.iter().filter(|peer| {
             peer.is_outbound()
                 && !excluded_ids.contains(&peer.id)
-                && helper_height.is_some_and(|height| peer.announcement.borrow().tip.height >= height)
+                && required_height.is_some_and(|height| peer.announcement.borrow().tip.height >= height)
         });
-        let sources = [self.leader].into_iter().chain(helpers).filter(|peer| !asked_ids.contains(&peer.id));
+        let sources =
+            [self.leader].into_iter().chain(other_sources).filter(|peer| !asked_ids.contains(&peer.id));
         sources.min_by_key(|peer| peer.estimate_delay()).cloned()
     }
 }

@@ -18,9 +18,6 @@ use crate::{
     peer::protocol::MAXIMUM_BATCH_LENGTH,
 };
 
-/// The transaction bytes that a process stores for chains not yet shown to reach the network's
-/// minimum work. Below it an empty node catches up in one pass.
-pub(super) const UNPROVEN_PAYLOAD_LIMIT: u64 = 256 << 20;
 /// A long download is committed after this time, or after one full segment of the store.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
 const COMMIT_BLOCK_COUNT: u64 = 1 << 18;
@@ -84,7 +81,7 @@ fn check_chunk(context: &SyncContext, plan: &ImportPlan, blocks: &[Block]) -> Re
     if record.header.work.max(plan.proven_tip.header.work) < context.minimum_work {
         let transactions = blocks.iter().flat_map(|block| &block.transactions);
         let byte_count = transactions.map(|transaction| transaction.0.len() as u64).sum();
-        if context.unproven_payload_bytes.fetch_add(byte_count, Relaxed) >= UNPROVEN_PAYLOAD_LIMIT {
+        if context.unproven_payload_bytes.fetch_add(byte_count, Relaxed) >= context.unproven_payload_limit {
             return Err(SyncError::Overtaken);
         }
     }

@@ -32,6 +32,7 @@ use tokio::{
 pub(crate) use self::maintenance::maintain_store;
 use self::{gate::KeyedGate, saturation::SaturationTimer};
 use crate::{
+    NodeConfig,
     chain_service::{ChainService, read_clock, run_blocking},
     peer::{Peer, PeerError, Violation},
 };
@@ -55,6 +56,7 @@ pub(crate) struct SyncContext {
     saturation: SaturationTimer,
     /// The transaction bytes stored for chains that were not shown to reach `minimum_work`.
     unproven_payload_bytes: AtomicU64,
+    unproven_payload_limit: u64,
     /// Staggers the downloads of one tip, separately for inbound and outbound peers.
     start_gate: KeyedGate<(Hash, bool)>,
     /// Lets one attempt at a time stage a given deep fork on disk.
@@ -93,13 +95,14 @@ impl From<ReadError> for SyncError {
 }
 
 impl SyncContext {
-    pub fn new(chain: Arc<ChainService>, minimum_work: Work) -> Self {
+    pub fn new(chain: Arc<ChainService>, config: &NodeConfig) -> Self {
         Self {
             chain,
-            minimum_work,
+            minimum_work: config.network.minimum_work,
             last_partial_commit_time: Mutex::default(),
             saturation: SaturationTimer::new(Instant::now()),
             unproven_payload_bytes: AtomicU64::new(0),
+            unproven_payload_limit: config.peers.unproven_payload_limit,
             start_gate: KeyedGate::default(),
             staging_gate: KeyedGate::default(),
             inbound_threads: Arc::new(Semaphore::new(1)),

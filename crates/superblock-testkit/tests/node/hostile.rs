@@ -5,7 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use superblock_chain::{BlockTemplate, ChainState, Hash, MemoryChain, interlink::compute_content_hash};
@@ -115,6 +115,20 @@ async fn low_work_header_flood_writes_nothing() {
     wait_until("the peer is penalized", || node.count_penalties() == 1).await;
     assert!(batch_count.load(Relaxed) >= 30_000 / MAXIMUM_BATCH_LENGTH);
     assert_eq!(node.get_tip(), get_tip(&chain));
+}
+
+#[tokio::test]
+async fn transactions_of_a_chain_below_the_minimum_work_are_bounded() {
+    let empty_chain = create_chain(0, 4000);
+    let light_chain = extend_chain(&empty_chain, 3000);
+    let chain = extend_chain(&light_chain, 1000);
+    let setup = NodeSetup::new(&empty_chain, &[]).configure(|config| {
+        (config.network.minimum_work, config.peers.unproven_payload_limit) = (get_tip(&chain).work, 1);
+    });
+    let node = setup.start().await;
+    ScriptedPeer::new(&light_chain).inflate_claim().run_until_closed(node.address()).await;
+    assert!(node.get_tip().height <= MAXIMUM_BATCH_LENGTH as u64, "{:?}", node.get_tip());
+    assert_eq!(node.submit_chain(&chain).await, get_tip(&chain));
 }
 
 #[tokio::test]
@@ -233,6 +247,22 @@ async fn protocol_violations_are_penalized() {
         link.writer.write_message(&message).await.ok();
         wait_until("the peer is penalized", || node.count_penalties() == penalty_count).await;
     }
+}
+
+#[tokio::test]
+async fn a_message_flood_is_read_at_the_rate_limit() {
+    let chain = create_chain(10, 0);
+    let setup = NodeSetup::new(&chain, &[]).configure(|config| config.peers.timeout = TIMEOUT);
+    let (node, start_time) = (setup.start().await, Instant::now());
+    let mut link = ScriptedPeer::new(&chain).connect(node.address()).await;
+    for _ in 0..2 * 4096 {
+        link.writer.write_message(&Message::PoolSequence(0)).await.unwrap();
+    }
+    link.writer.write_message(&Message::Request(PeerRequest::Hashes(vec![0]))).await.unwrap();
+    while !matches!(link.reader.read_message().await.unwrap(), Message::Response(_)) {}
+    // Only a lower bound, which a loaded machine cannot violate.
+    assert!(start_time.elapsed() >= Duration::from_secs(2), "answered after {:?}", start_time.elapsed());
+    assert_eq!(node.count_penalties(), 0);
 }
 
 #[tokio::test]
