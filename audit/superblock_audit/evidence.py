@@ -1,0 +1,81 @@
+"""The records of one run, indexed for the checks, and the checks' results."""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from itertools import pairwise
+from operator import itemgetter
+
+from superblock_verifier.consensus import Network
+
+from .block_tree import BlockTree
+from .records import Json
+
+TIP_MESSAGES = ("started", "tip_changed", "status_changed")
+MAXIMUM_PROBE_GAP_SECONDS = 1.5
+
+
+class Evidence:
+    def __init__(self, records: Iterable[Json], network: Network, history_url: str, clock_tolerance: float) -> None:
+        self.network = network
+        self.clock_tolerance = clock_tolerance
+        self.records: dict[str, list[Json]] = defaultdict(list)
+        for record in records:
+            self.records[record["type"]].append(record)
+        self.mined_blocks = [event for event in self.records["event"] if event["message"] == "block_mined"]
+        self.tree = BlockTree(network, history_url, self.mined_blocks)
+        self.strategies = {peer["node"]: peer["strategy"] for peer in self.records["peer"]}
+        self.honest_nodes = {node for node, strategy in self.strategies.items() if strategy is None}
+        self.events: dict[str, list[Json]] = defaultdict(list)
+        self.tip_events: dict[str, list[Json]] = defaultdict(list)
+        for event in self.records["event"]:
+            self.events[event["node"]].append(event)
+            if event["message"] in TIP_MESSAGES:
+                self.tip_events[event["node"]].append(event)
+        self._probes: dict[tuple[str, str], list[Json]] = defaultdict(list)
+        for probe in self.records["probe"]:
+            self._probes[probe["recorder"], probe["node"]].append(probe)
+
+    def list_states(self, node: str, start: float, end: float) -> list[Json]:
+        """Returns the logged states that `node` can have served from `start` to `end`.
+
+        A state is logged just before it is served, so the one that it replaces is included too.
+        """
+        events = self.tip_events[node]
+        first_index = bisect_left(events, start - self.clock_tolerance, key=itemgetter("time"))
+        return events[
+            max(first_index - 2, 0) : bisect_right(events, end + self.clock_tolerance, key=itemgetter("time"))
+        ]
+
+    def find_reachable_tip(self, node: str, call: Json) -> Json | None:
+        """Returns the tip that `node` served before `call`, if it answered that machine's probes throughout."""
+        probes = self._probes[call["recorder"], node]
+        first_index = bisect_left(probes, call["start"], key=itemgetter("end")) - 1
+        last_index = bisect_right(probes, call["end"], key=itemgetter("start"))
+        if first_index < 0 or last_index == len(probes):
+            return None
+        window = probes[first_index : last_index + 1]
+        states = self.list_states(node, call["start"], call["end"])
+        is_reachable = (
+            all(probe["tip"] for probe in window)
+            and all(newer["end"] - older["end"] <= MAXIMUM_PROBE_GAP_SECONDS for older, newer in pairwise(window))
+            and not any(state["message"] == "started" and state["time"] >= window[0]["start"] for state in states)
+        )
+        return window[0]["tip"] if is_reachable else None
+
+
+class Report:
+    def __init__(self) -> None:
+        self.check_counts: Counter[str] = Counter()
+        self.violations: dict[str, list[object]] = defaultdict(list)
+        self.counts: Counter[str] = Counter()
+        self.maxima: dict[str, float] = {}
+
+    def check_promise(self, promise: str, is_kept: object, example: object) -> bool:
+        self.check_counts[promise] += 1
+        if not is_kept:
+            self.violations[promise].append(example)
+        return bool(is_kept)
+
+    def update_maximum(self, name: str, value: float) -> None:
+        self.maxima[name] = max(self.maxima.get(name, value), value)

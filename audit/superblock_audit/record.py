@@ -1,0 +1,190 @@
+"""Runs wallets, payments and HTTP probes against a network, and records every request and result."""
+
+import argparse
+import hashlib
+import itertools
+import json
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+import uuid
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import TextIO
+
+from .records import REQUEST_ERRORS, Json, fetch_bytes, fetch_json, get_key
+
+PROBE_INTERVAL_SECONDS = 0.5
+PROBE_TIMEOUT_SECONDS = 1.0
+PROCESS_TIMEOUT_SECONDS = 120
+WALLET_KINDS = ("address_book", "one_honest", "three_honest", "address_book", "one_honest", "no_honest")
+
+
+@dataclass(frozen=True)
+class Settings:
+    executable: Path
+    network_path: Path
+    nodes: list[Json]
+    offline_states: list[Path]
+    wallet_count: int
+
+
+class Recorder:
+    def __init__(self, settings: Settings, output: TextIO) -> None:
+        self.stop_event = threading.Event()
+        self._settings = settings
+        self._output = output
+        self._lock = threading.Lock()
+        self._id = uuid.uuid4().hex[:8]
+        self._honest = [node for node in settings.nodes if node["role"] == "honest"]
+        self._hostile = [node for node in settings.nodes if node["role"] == "hostile"]
+        self._transaction_ids: list[str] = []
+        self._recorded_ids: set[str] = set()
+
+    def run_until_stopped(self) -> None:
+        for node in self._settings.nodes:
+            strategy = fetch_json(node["http"] + "/v1/status")["strategy"] if node["role"] == "hostile" else None
+            self._write_record("peer", node=get_key(node["peer"]), strategy=strategy)
+        with tempfile.TemporaryDirectory() as directory:
+            tasks: list[Callable[[], None]] = [self._send_payments]
+            tasks += [partial(self._probe_node, node) for node in self._honest]
+            tasks += [partial(self._run_wallet, index, Path(directory)) for index in range(self._settings.wallet_count)]
+            with ThreadPoolExecutor(len(tasks)) as pool:
+                futures = [pool.submit(task) for task in tasks]
+            for future in futures:
+                future.result()
+
+    def _write_record(self, record_type: str, **fields: object) -> None:
+        with self._lock:
+            print(json.dumps({"type": record_type, "recorder": self._id, **fields}), file=self._output, flush=True)
+
+    def _probe_node(self, node: Json) -> None:
+        """Records the node's status twice a second, and its proof and metrics after each change of its tip."""
+        key, url, proven_tip = get_key(node["peer"]), node["http"], None
+        while not self.stop_event.wait(PROBE_INTERVAL_SECONDS):
+            start = time.time()
+            try:
+                status = fetch_json(url + "/v1/status", timeout=PROBE_TIMEOUT_SECONDS)
+                self._write_record(
+                    "probe", node=key, start=start, end=time.time(), tip=status["tip"], ready=status["ready"]
+                )
+                if status["tip"] != proven_tip:
+                    self._record_proof(key, url)
+                    proven_tip = status["tip"]
+            except REQUEST_ERRORS:
+                self._write_record("probe", node=key, start=start, end=time.time(), tip=None, ready=False)
+
+    def _record_proof(self, key: str, url: str) -> None:
+        start = time.time()
+        data = fetch_bytes(url + "/v1/proof", timeout=PROBE_TIMEOUT_SECONDS)
+        digest = hashlib.sha256(data).hexdigest()
+        if digest not in self._recorded_ids:
+            self._recorded_ids.add(digest)
+            self._write_record("proof_file", digest=digest, data=data.hex())
+        self._write_record("proof", node=key, start=start, end=time.time(), digest=digest)
+        lines = fetch_bytes(url + "/metrics", timeout=PROBE_TIMEOUT_SECONDS).decode().splitlines()
+        metrics = dict(line.split() for line in lines if line.startswith(("superblock_proof_b", "superblock_tip_c")))
+        self._write_record("metrics", node=key, **{name: int(value) for name, value in metrics.items()})
+
+    def _send_payments(self) -> None:
+        while not self.stop_event.wait(0.25):
+            body = f"payment {uuid.uuid4()}"
+            with suppress(*REQUEST_ERRORS):
+                url = random.choice(self._honest)["http"] + "/v1/transactions"
+                transaction_id = fetch_json(url, body.encode(), PROBE_TIMEOUT_SECONDS)["id"]
+                self._write_record("payment", id=transaction_id, body=body)
+                self._transaction_ids.append(transaction_id)
+
+    def _run_wallet(self, index: int, directory: Path) -> None:
+        """Alternates between one long-lived wallet and single-use wallets that are new or were offline."""
+        kind = WALLET_KINDS[index % len(WALLET_KINDS)]
+        if kind == "no_honest" and not self._hostile:
+            return
+        home_nodes = random.sample(self._honest, min(3, len(self._honest)))
+        for call_index in itertools.count():
+            if self.stop_event.wait(random.uniform(0, 2)):
+                return
+            honest = {"one_honest": home_nodes[:1], "three_honest": home_nodes}.get(kind, [])
+            hostile_count = min(random.randint(0 if honest else 1, 8 - len(honest)), len(self._hostile))
+            peers = [] if kind == "address_book" else honest + random.sample(self._hostile, hostile_count)
+            origin = random.choices(["stored", "new", "offline"], [6, 2, 2 if self._settings.offline_states else 0])[0]
+            wallet = f"{self._id}-{index}" + ("" if origin == "stored" else f"-{call_index}")
+            if origin == "offline":
+                shutil.copy(random.choice(self._settings.offline_states), directory / wallet)
+            self._call_client(directory / wallet, [node["peer"] for node in peers], kind, origin)
+
+    def _call_client(self, state_path: Path, peers: list[str], kind: str, origin: str) -> None:
+        transaction_id = None
+        if self._transaction_ids and random.random() < 0.3:
+            choices = [self._transaction_ids[-20:], self._transaction_ids, [random.randbytes(32).hex()]]
+            transaction_id = random.choice(random.choices(choices, [5, 4, 1])[0])
+        command = [str(self._settings.executable)]
+        command += ["confirm", "--transaction", transaction_id] if transaction_id else ["sync"]
+        command += ["--json", "--network", str(self._settings.network_path), "--state", str(state_path)]
+        command += [f"--peer={peer}" for peer in peers]
+        is_killed = random.random() < 0.03
+        start = time.time()
+        try:
+            timeout = random.uniform(0, 0.05) if is_killed else PROCESS_TIMEOUT_SECONDS
+            process = subprocess.run(command, capture_output=True, text=True, timeout=timeout)
+            status, stderr, result = process.returncode, process.stderr, json.loads(process.stdout or "{}")
+            is_killed = False
+        except subprocess.TimeoutExpired:
+            status, stderr, result = None, "", {}
+        self._write_record(
+            "call",
+            wallet=state_path.name,
+            kind=kind,
+            origin=origin,
+            given_peers=[get_key(peer) for peer in peers],
+            start=start,
+            end=time.time(),
+            is_killed=is_killed,
+            exit_status=status,
+            stderr=stderr,
+            transaction_id=transaction_id,
+            sync=result.pop("sync", {}) if transaction_id else result,
+            confirmation=result if transaction_id else None,
+        )
+        if result.get("block"):
+            self._record_block(result["block"]["hash"])
+
+    def _record_block(self, block_hash: str) -> None:
+        for node in random.sample(self._honest, len(self._honest)):
+            if block_hash not in self._recorded_ids:
+                with suppress(*REQUEST_ERRORS):
+                    block = fetch_json(f"{node['http']}/v1/blocks/{block_hash}", timeout=PROBE_TIMEOUT_SECONDS)
+                    self._write_record("block", **block)
+                    self._recorded_ids.add(block_hash)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--executable", type=Path, required=True, help="the superblock command")
+    parser.add_argument("--network", type=Path, required=True, help="a network file that lists every node")
+    parser.add_argument("--nodes", type=Path, required=True, help="role, peer and http of each node, as in devnet.json")
+    parser.add_argument("--offline-state", type=Path, action="append", default=[], help="an old wallet state file")
+    parser.add_argument("--wallets", type=int, default=48, help="concurrent wallets; each makes up to 1 call a second")
+    parser.add_argument("--duration", type=float, required=True, help="seconds; SIGTERM ends the run earlier")
+    parser.add_argument("--output", type=Path, required=True)
+    arguments = parser.parse_args()
+    nodes = json.loads(arguments.nodes.read_text())["nodes"]
+    settings = Settings(arguments.executable, arguments.network, nodes, arguments.offline_state, arguments.wallets)
+    with arguments.output.open("a") as output:
+        recorder = Recorder(settings, output)
+        for number in (signal.SIGALRM, signal.SIGINT, signal.SIGTERM):
+            signal.signal(number, lambda *_: recorder.stop_event.set())
+        signal.setitimer(signal.ITIMER_REAL, arguments.duration)
+        recorder.run_until_stopped()
+
+
+if __name__ == "__main__":
+    main()

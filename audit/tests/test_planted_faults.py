@@ -1,0 +1,186 @@
+"""Records a short real run, then alters one record at a time and expects the matching violation."""
+
+import copy
+import os
+import signal
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from superblock_audit.check import check_run
+from superblock_audit.evidence import Report
+from superblock_audit.loopback import LoopbackRun, wait_until
+from superblock_audit.records import Json, fetch_json
+
+UNKNOWN_HASH = "ab" * 32
+HISTORY_HEIGHT = 200
+
+
+class Recording:
+    """A private copy of the run's records."""
+
+    def __init__(self, run: LoopbackRun, records: list[Json]) -> None:
+        self._run = run
+        self.records = copy.deepcopy(records)
+
+    def check_promises(self) -> Report:
+        return check_run(self.records, self._run.network_path, self._run.history_url, clock_tolerance=0)
+
+    def list_records(self, **fields: object) -> list[Json]:
+        return [record for record in self.records if fields.items() <= record.items()]
+
+    def list_verified_calls(self) -> list[Json]:
+        return [call for call in self.list_records(type="call") if call["sync"].get("tip")]
+
+    def find_returning_sync(self) -> Json:
+        return next(call["sync"] for call in self.list_verified_calls() if call["sync"]["previous_tip"])
+
+    def list_confirmed_calls(self) -> list[Json]:
+        return [call for call in self.list_verified_calls() if (call["confirmation"] or {}).get("block")]
+
+    def fetch_old_tip(self, height: int = 150) -> Json:
+        block = fetch_json(f"{self._run.history_url}/v1/blocks/{height}")
+        return {name: block[name] for name in ("hash", "height", "work")}
+
+
+@pytest.fixture(scope="module")
+def recorded_run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[LoopbackRun, list[Json]]]:
+    executable, directory = Path(os.environ["SUPERBLOCK_EXECUTABLE"]), tmp_path_factory.mktemp("audit") / "run"
+    with ExitStack() as stack:
+        run = LoopbackRun(executable, directory, stack, ["--nodes", "3", "--blocks", str(HISTORY_HEIGHT)], "2s")
+
+        def has_evidence() -> bool:
+            counts = check_run(run.read_records(), run.network_path, run.history_url, 0).check_counts
+            return min(counts["confirmation_not_hidden"], counts["reorg_reported"]) > 3
+
+        with run.record_clients(wallet_count=10):
+            wait_until(lambda: run.nodes[1].fetch_status()["tip"]["height"] > HISTORY_HEIGHT + 4, "mined blocks")
+            run.nodes[1].send_signal(signal.SIGKILL)
+            run.nodes[1].start_process()
+            wait_until(has_evidence, "confirmed payments")
+        yield run, run.collect_records()
+
+
+def adopt_lighter_tip(recording: Recording) -> None:
+    for call in recording.list_verified_calls():
+        call["sync"].update(tip=recording.fetch_old_tip(), stable_tip=recording.fetch_old_tip(118))
+
+
+def ignore_reachable_peers(recording: Recording) -> None:
+    adopt_lighter_tip(recording)
+    for call in recording.list_verified_calls():
+        for peer in call["sync"]["peers"]:
+            peer.update(outcome="silent", tip=None)
+
+
+def forget_stored_chain(recording: Recording) -> None:
+    call = copy.deepcopy(recording.list_verified_calls()[-1])
+    call["start"] += 3600
+    call["sync"]["tip"] = recording.fetch_old_tip()
+    recording.records.append(call)
+
+
+def adopt_forged_tip(recording: Recording) -> None:
+    forged_tip = {"hash": UNKNOWN_HASH, "height": 999, "work": "9999999"}
+    recording.find_returning_sync().update(tip=forged_tip, stable_tip=forged_tip)
+
+
+def blame_honest_peer(recording: Recording) -> None:
+    recording.find_returning_sync()["peers"][0]["outcome"] = "wrong_reply"
+
+
+def omit_reorg_notice(recording: Recording) -> None:
+    recording.find_returning_sync()["previous_tip"]["hash"] = UNKNOWN_HASH
+
+
+def exceed_header_budget(recording: Recording) -> None:
+    recording.find_returning_sync()["header_count"] = 1000
+
+
+def forge_confirmation(recording: Recording) -> None:
+    recording.list_confirmed_calls()[0]["transaction_id"] = UNKNOWN_HASH
+
+
+def miscount_confirmations(recording: Recording) -> None:
+    recording.list_confirmed_calls()[0]["confirmation"]["confirmation_count"] += 1
+
+
+def hide_confirmations(recording: Recording) -> None:
+    for call in recording.list_confirmed_calls():
+        call["confirmation"]["block"], call["exit_status"] = None, 3
+
+
+def serve_before_flush(recording: Recording) -> None:
+    for event in recording.list_records(type="event"):
+        event["time"] += 3600
+
+
+def lose_saved_blocks(recording: Recording) -> None:
+    recording.list_records(message="started")[-1].update(recording.fetch_old_tip(HISTORY_HEIGHT))
+
+
+def vouch_before_catch_up(recording: Recording) -> None:
+    start = recording.list_records(message="started")[-1]
+    start.update(recording.fetch_old_tip(), is_ready=True)
+
+
+def vouch_while_syncing(recording: Recording) -> None:
+    for event in recording.list_records(type="event"):
+        event["is_ready"] = False
+
+
+def corrupt_proof(recording: Recording) -> None:
+    file = recording.list_records(type="proof_file")[0]
+    data = bytearray.fromhex(file["data"])
+    data[len(data) // 2 : len(data) // 2 + 64] = bytes(64)
+    file["data"] = data.hex()
+
+
+def remove_mined_blocks(recording: Recording) -> None:
+    recording.records = [record for record in recording.records if record.get("message") != "block_mined"]
+
+
+def corrupt_interlink(recording: Recording) -> None:
+    recording.list_records(type="disk")[0]["blocks"][-1]["interlink"].pop()
+
+
+def omit_disk(recording: Recording) -> None:
+    recording.records.remove(recording.list_records(type="disk")[0])
+
+
+def test_unaltered_run_has_no_violation(recorded_run: tuple[LoopbackRun, list[Json]]) -> None:
+    assert not Recording(*recorded_run).check_promises().violations
+
+
+@pytest.mark.parametrize(
+    ("plant_fault", "promise"),
+    [
+        (adopt_lighter_tip, "work_of_answering_peer"),
+        (forget_stored_chain, "wallet_work_rises"),
+        (ignore_reachable_peers, "work_of_reachable_peer"),
+        (adopt_forged_tip, "unverifiable_tip_refused"),
+        (adopt_forged_tip, "within_k_blocks"),
+        (blame_honest_peer, "honest_peer_not_blamed"),
+        (omit_reorg_notice, "reorg_reported"),
+        (exceed_header_budget, "header_budget"),
+        (forge_confirmation, "confirmation_is_real"),
+        (miscount_confirmations, "confirmation_is_real"),
+        (hide_confirmations, "confirmation_not_hidden"),
+        (serve_before_flush, "served_tip_is_saved"),
+        (lose_saved_blocks, "saved_blocks_survive"),
+        (vouch_before_catch_up, "catches_up_before_ready"),
+        (vouch_while_syncing, "vouches_only_when_ready"),
+        (corrupt_proof, "proof_verifies"),
+        (remove_mined_blocks, "proof_is_one_chain"),
+        (corrupt_interlink, "disk_interlinks"),
+        (omit_disk, "disk_is_valid"),
+    ],
+)
+def test_planted_fault_is_reported(
+    recorded_run: tuple[LoopbackRun, list[Json]], plant_fault: Callable[[Recording], None], promise: str
+) -> None:
+    recording = Recording(*recorded_run)
+    plant_fault(recording)
+    assert promise in recording.check_promises().violations
