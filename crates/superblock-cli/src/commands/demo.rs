@@ -25,9 +25,9 @@ use crate::{
     output::{ExitStatus, Output},
 };
 
-const HONEST_NODE_COUNT: usize = 13;
+const HONEST_COUNT: usize = 13;
 /// One less than a sync's peers, so that every sync reaches an honest node.
-const HOSTILE_NODE_COUNT: usize = 7;
+const HOSTILE_COUNT: usize = 7;
 /// Three days of blocks.
 const OFFLINE_BLOCK_COUNT: u64 = 4320;
 
@@ -61,9 +61,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let [fork_depth, offline_block_count] =
         [DEFAULT_FORK_DEPTH, OFFLINE_BLOCK_COUNT].map(|count| count.min(block_count / 2));
     let history = HistoryOptions::new(block_count, seed);
-    let mut options =
-        DevnetOptions::new(&std::env::current_exe()?, directory.path(), history, HONEST_NODE_COUNT);
-    options.adversaries = AdversaryOptions::list_for_nodes(strategy, seed, HOSTILE_NODE_COUNT);
+    let mut options = DevnetOptions::new(&std::env::current_exe()?, directory.path(), history, HONEST_COUNT);
+    options.adversaries = AdversaryOptions::list_for_nodes(strategy, seed, HOSTILE_COUNT);
     options.adversaries.iter_mut().for_each(|adversary| adversary.fork_depth = fork_depth);
 
     output
@@ -77,7 +76,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     ))?;
 
     output.print_text(format_args!(
-        "2. Starting {HONEST_NODE_COUNT} honest nodes, and {HOSTILE_NODE_COUNT} hostile ones ({strategy}, {} blocks deep)",
+        "2. Starting {HONEST_COUNT} honest nodes, and {HOSTILE_COUNT} hostile ones ({strategy}, {} blocks deep)",
         HumanCount(fork_depth)
     ))?;
     devnet.start_nodes(&interrupt)?;
@@ -105,10 +104,9 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         format!("4. A phone that missed {} blocks asks 8 random nodes", HumanCount(offline_block_count));
     run_phone("returning", &title, Some(&state_path), all_peers)?;
 
-    let title = format!(
-        "5. The worst case: a new phone asks 1 honest node and all {HOSTILE_NODE_COUNT} hostile ones"
-    );
-    run_phone("one_honest_peer", &title, None, &all_peers[HONEST_NODE_COUNT - 1..])?;
+    let title =
+        format!("5. The worst case: a new phone asks 1 honest node and all {HOSTILE_COUNT} hostile ones");
+    run_phone("one_honest_peer", &title, None, &all_peers[HONEST_COUNT - 1..])?;
 
     let node_count = devnet.nodes.len();
     drop(devnet);
@@ -127,7 +125,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         "status": status,
         "honest_tip": honest_tip,
         "node_count": node_count,
-        "hostile_count": HOSTILE_NODE_COUNT,
+        "hostile_count": HOSTILE_COUNT,
         "strategy": strategy,
         "fork_depth": fork_depth,
         "generation_ms": to_milliseconds(generation_time),

@@ -8,7 +8,7 @@ use superblock_chain::ChainView;
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Fault, Strategy},
-    devnet::{Devnet, DevnetOptions, MAXIMUM_NODE_COUNT},
+    devnet::{Devnet, DevnetOptions, MAXIMUM_DEVNET_SIZE},
     generator::HistoryOptions,
     interrupt::Interrupt,
 };
@@ -38,7 +38,7 @@ pub struct Arguments {
     history_directory: Option<PathBuf>,
     /// The number of nodes, hostile ones included.
     #[arg(long = "nodes", value_name = "COUNT", default_value_t = 20)]
-    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAXIMUM_NODE_COUNT as u64))]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAXIMUM_DEVNET_SIZE as u64))]
     node_count: usize,
     /// The number of hostile nodes.
     #[arg(long = "hostile", value_name = "COUNT", default_value_t = 0)]

@@ -20,11 +20,12 @@ use superblock_testkit::{
     devnet::{Devnet, DevnetNode},
     interrupt::Interrupt,
     link::{Link, LinkProfile},
+    recording::get_unix_micros,
 };
 use superblock_wire::PeerAddress;
 use tokio::{io::copy_bidirectional, net::TcpListener, runtime::Runtime, sync::watch};
 
-use crate::{TIMEOUT, mine_branch, read_events, read_private_memory, read_unix_micros, summarize_values};
+use crate::{TIMEOUT, mine_branch, read_events, read_private_memory, summarize_values};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -141,7 +142,7 @@ pub fn run(
     for _ in 0..arguments.sample_count {
         chain = mine_branch(Arc::new(chain.clone()), chain.tip_height(), 1, 1)?;
         let origin = devnet.nodes.choose(&mut rand::rng()).context("there is no node")?;
-        let start_micros = read_unix_micros();
+        let start_micros = get_unix_micros();
         runtime.block_on(submit_chain(origin.peer_address(), &chain, TIMEOUT))?;
         // Polling during the propagation would disturb it.
         sleep(Duration::from_secs(2));
@@ -156,7 +157,7 @@ pub fn run(
     let mine_side = |block_count| mine_branch(trunk.clone(), trunk.tip_height(), block_count, 1);
     let branches = [mine_side(100)?, mine_side(120)?];
     for (side, branch) in branches.iter().enumerate() {
-        let start_micros = read_unix_micros();
+        let start_micros = get_unix_micros();
         runtime.block_on(submit_chain(devnet.nodes[side].peer_address(), branch, TIMEOUT))?;
         let delays =
             time_adoption(devnet.nodes.iter_mut().skip(side).step_by(2), branch, start_micros, interrupt)?;
@@ -165,7 +166,7 @@ pub fn run(
     sleep(arguments.partition_duration.saturating_sub(start_time.elapsed()));
     let is_separate = devnet.nodes[0].fetch_status()?.tip == branches[0].read_tip()?.to_reference();
     anyhow::ensure!(is_separate, "the heavier branch crossed the partition");
-    let start_micros = read_unix_micros();
+    let start_micros = get_unix_micros();
     proxies.is_partitioned.send_replace(false);
     let delays = time_adoption(devnet.nodes.iter_mut().step_by(2), &branches[1], start_micros, interrupt)?;
     println!("end of the partition to each losing node's reorg: {}", summarize_values(delays, "ms"));

@@ -3,12 +3,7 @@
 mod large_network;
 mod single_node;
 
-use std::{
-    fs,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use clap::Parser;
 use superblock_chain::{ChainView, MemoryChain, Transaction};
@@ -53,15 +48,13 @@ fn main() -> anyhow::Result<()> {
     };
     let runtime = tokio::runtime::Runtime::new()?;
     match benchmark {
-        Benchmark::Single => single_node::run(prepare_devnet(single_node::NODE_COUNT)?, &runtime, &interrupt),
+        Benchmark::Single => {
+            single_node::run(prepare_devnet(single_node::DEVNET_SIZE)?, &runtime, &interrupt)
+        }
         Benchmark::Network(arguments) => {
             large_network::run(prepare_devnet(arguments.node_count)?, &arguments, &runtime, &interrupt)
         }
     }
-}
-
-fn read_unix_micros() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 /// Returns the node's logged events with their Unix times in microseconds.
@@ -98,13 +91,5 @@ fn summarize_values(mut values: Vec<f64>, unit: &str) -> String {
 
 /// Returns the node's anonymous resident memory in MB.
 fn read_private_memory(node: &DevnetNode) -> anyhow::Result<f64> {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.get_pid().unwrap_or_default()))?;
-    let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
-    Ok(field.unwrap_or_default().trim().parse::<f64>()? * 1024.0 / 1e6)
-}
-
-/// Returns the value of the metric `superblock_{name}`.
-fn fetch_metric(node: &DevnetNode, name: &str) -> anyhow::Result<f64> {
-    let (text, prefix) = (String::from_utf8(node.fetch_body("/metrics")?)?, format!("superblock_{name} "));
-    Ok(text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap_or_default().parse()?)
+    Ok(node.fetch_metric("process_private_memory_bytes")? / 1e6)
 }

@@ -9,9 +9,9 @@ use superblock_store::{Block, Store, StoreView, share_history};
 use superblock_testkit::{devnet::Devnet, interrupt::Interrupt};
 use tokio::runtime::Runtime;
 
-use crate::{TIMEOUT, fetch_metric, mine_branch, read_private_memory, summarize_values};
+use crate::{TIMEOUT, mine_branch, read_private_memory, summarize_values};
 
-pub const NODE_COUNT: usize = 4;
+pub const DEVNET_SIZE: usize = 4;
 const REPEAT_COUNT: usize = 3;
 const FORK_DEPTH: u64 = 50_000;
 
@@ -20,7 +20,7 @@ pub fn run(mut devnet: Devnet, runtime: &Runtime, interrupt: &Interrupt) -> anyh
     let history = StoreView::open(devnet.history_directory())?;
     let (tip, history_directory) =
         (history.read_tip()?.to_reference(), devnet.history_directory().to_owned());
-    let (node, peers) = devnet.nodes.split_last_mut().expect("NODE_COUNT is not 0");
+    let (node, peers) = devnet.nodes.split_last_mut().expect("DEVNET_SIZE is not 0");
     let interval = history.consensus().parameters().block_interval;
 
     let mut start_times = Vec::new();
@@ -46,7 +46,10 @@ pub fn run(mut devnet: Devnet, runtime: &Runtime, interrupt: &Interrupt) -> anyh
         println!("empty directory to ready at height {}: {duration:.2?}, {memory:.1} MB private", tip.height);
     }
     for peer in peers.iter() {
-        println!("header batches served by a peer: {}", fetch_metric(peer, "served_header_batches_total")?);
+        println!(
+            "header batches served by a peer: {}",
+            peer.fetch_metric("superblock_served_header_batches_total")?
+        );
     }
 
     // Slower blocks lower the difficulty, so the fork has less work.
@@ -71,14 +74,14 @@ pub fn run(mut devnet: Devnet, runtime: &Runtime, interrupt: &Interrupt) -> anyh
     let (mut chain, mut publish_times): (Arc<dyn ChainView>, _) = (history, Vec::new());
     for _ in 0..200 {
         chain = Arc::new(mine_branch(chain.clone(), chain.tip_height(), 1, 1)?);
-        let previous_sum = fetch_metric(node, "publish_seconds_sum")?;
-        let previous_count = fetch_metric(node, "publish_seconds_count")?;
+        let previous_sum = node.fetch_metric("superblock_publish_seconds_sum")?;
+        let previous_count = node.fetch_metric("superblock_publish_seconds_count")?;
         runtime.block_on(submit_chain(node.peer_address(), &*chain, TIMEOUT))?;
         // The node announces the block before it records the time.
-        while fetch_metric(node, "publish_seconds_count")? == previous_count {
+        while node.fetch_metric("superblock_publish_seconds_count")? == previous_count {
             interrupt.check()?;
         }
-        publish_times.push((fetch_metric(node, "publish_seconds_sum")? - previous_sum) * 1e3);
+        publish_times.push((node.fetch_metric("superblock_publish_seconds_sum")? - previous_sum) * 1e3);
     }
     println!("block flushed to proof published: {}", summarize_values(publish_times, "ms"));
     Ok(())

@@ -222,11 +222,6 @@ impl Adversary {
         self.prover().tip()
     }
 
-    /// Returns the blocks of the first tip's history tree. Only sewing makes them differ from the prover's.
-    pub fn history_chain(&self) -> &Arc<dyn ChainView> {
-        self.tips[0].history.as_ref().unwrap_or(self.prover().view())
-    }
-
     /// Returns the puzzle hashes that the chains cost.
     pub fn meter(&self) -> HashMeter {
         self.meter

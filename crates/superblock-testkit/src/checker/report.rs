@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use comfy_table::{CellAlignment, Table, presets};
 use serde::{Serialize, Serializer};
 
 use super::{NodeSummary, PromiseResults, SyncSummary};
+use crate::table::format_plain_table;
 
 /// The verdict and the figures of a run.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -87,7 +87,7 @@ impl Report {
             "headers mean/max",
             "bytes mean/max",
         ];
-        format_table(titles, rows)
+        format_plain_table(titles, rows)
     }
 
     fn format_node_table(&self) -> String {
@@ -115,15 +115,8 @@ impl Report {
             "CPU µs/connection",
             "private MB",
         ];
-        format_table(titles, rows)
+        format_plain_table(titles, rows)
     }
-}
-
-fn format_table<const N: usize>(titles: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
-    let mut table = Table::new();
-    table.load_preset(presets::NOTHING).set_header(titles).add_rows(rows);
-    table.column_iter_mut().skip(1).for_each(|column| column.set_cell_alignment(CellAlignment::Right));
-    table.trim_fmt()
 }
 
 impl fmt::Display for Report {
@@ -133,7 +126,8 @@ impl fmt::Display for Report {
             let [checks, unchecked, violations] = counts.map(|count| count.to_string());
             [promise.to_string(), checks, unchecked, violations]
         });
-        let promise_table = format_table(["promise", "checks", "unchecked", "violations"], promise_rows);
+        let promise_table =
+            format_plain_table(["promise", "checks", "unchecked", "violations"], promise_rows);
         writeln!(
             formatter,
             "{}\n\n{}\n\n{promise_table}\n",

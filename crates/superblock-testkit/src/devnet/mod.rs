@@ -40,7 +40,7 @@ const LOCK_FILE_NAME: &str = "devnet.lock";
 /// The name of the directory with the generated history.
 pub const HISTORY_DIRECTORY_NAME: &str = "history";
 /// The most nodes in one devnet.
-pub const MAXIMUM_NODE_COUNT: usize = 2000;
+pub const MAXIMUM_DEVNET_SIZE: usize = 2000;
 /// Covers a hostile node's mining and an honest node's catch-up on a loaded machine.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -123,8 +123,8 @@ impl Devnet {
     pub fn prepare(options: &DevnetOptions, interrupt: &Interrupt) -> anyhow::Result<Self> {
         let node_count = options.honest_count.saturating_add(options.adversaries.len());
         ensure!(
-            (1..=MAXIMUM_NODE_COUNT).contains(&node_count),
-            "node count is {node_count}, expected 1 to {MAXIMUM_NODE_COUNT}"
+            (1..=MAXIMUM_DEVNET_SIZE).contains(&node_count),
+            "node count is {node_count}, expected 1 to {MAXIMUM_DEVNET_SIZE}"
         );
         let directory = std::path::absolute(&options.directory)?;
         ensure!(directory.to_str().is_some(), "devnet directory {} is not valid UTF-8", directory.display());

@@ -15,11 +15,13 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use superblock_chain::BlockReference;
-use superblock_store::share_history;
 use superblock_wire::{KeyPair, PeerAddress};
 
 use super::{ReservedPort, process_group::ProcessGroup};
-use crate::interrupt::Interrupt;
+use crate::{
+    http::{fetch_body, find_metric_value},
+    interrupt::Interrupt,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -201,30 +203,19 @@ impl DevnetNode {
         remove_directory(&self.get_data_directory())
     }
 
-    /// Copies the node's chain to the new directory `backup_directory`. The node may be running.
-    pub fn back_up_disk(&self, backup_directory: &Path) -> anyhow::Result<()> {
-        Ok(share_history(self.get_data_directory(), backup_directory)?)
-    }
-
-    /// Replaces the chain of this stopped node with that of a backup or a history.
-    pub fn restore_disk(&mut self, backup_directory: &Path) -> anyhow::Result<()> {
-        self.erase_disk()?;
-        Ok(share_history(backup_directory, self.get_data_directory())?)
-    }
-
     /// Returns the body of a successful `GET` of `path`, such as `/v1/proof`.
     pub fn fetch_body(&self, path: &str) -> anyhow::Result<Vec<u8>> {
-        let url = self.get_http_url() + path;
-        let request = ureq::get(&url).config().proxy(None).timeout_global(Some(HTTP_TIMEOUT)).build();
-        request
-            .call()
-            .and_then(|response| response.into_body().read_to_vec())
-            .with_context(|| format!("GET {url}"))
+        fetch_body(&(self.get_http_url() + path), HTTP_TIMEOUT)
     }
 
     /// Queries the node's readiness and tip.
     pub fn fetch_status(&self) -> anyhow::Result<NodeStatus> {
         Ok(serde_json::from_slice(&self.fetch_body("/v1/status")?)?)
+    }
+
+    /// Queries the value of the metric series `name`.
+    pub fn fetch_metric(&self, name: &str) -> anyhow::Result<f64> {
+        find_metric_value(&String::from_utf8(self.fetch_body("/metrics")?)?, name)
     }
 
     /// Polls until the node is ready and its status satisfies `condition`.

@@ -6,7 +6,10 @@ use std::{
     time::Duration,
 };
 
-use crate::recording::{MetricsRecord, Record, Recorder, get_unix_micros};
+use crate::{
+    http::{fetch_body, find_metric_value},
+    recording::{MetricsRecord, Record, Recorder, get_unix_micros},
+};
 
 const READING_INTERVAL: Duration = Duration::from_secs(1);
 /// A paused or unreachable node delays a round by this long.
@@ -63,14 +66,9 @@ impl Drop for MetricsSampler {
 
 /// Reads the metrics of the node whose HTTP API has the base `url`.
 pub fn fetch_metrics(url: &str) -> anyhow::Result<MetricsRecord> {
-    let request = ureq::get(format!("{}/metrics", url.trim_end_matches('/')));
-    let request = request.config().proxy(None).timeout_global(Some(HTTP_TIMEOUT)).build();
-    let text = request.call()?.into_body().read_to_string()?;
-    let find_value = |name: &str| {
-        let value =
-            text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse::<f64>().ok());
-        value.ok_or_else(|| anyhow::anyhow!("the metric {name} is missing"))
-    };
+    let body = fetch_body(&format!("{}/metrics", url.trim_end_matches('/')), HTTP_TIMEOUT)?;
+    let text = String::from_utf8(body)?;
+    let find_value = |name| find_metric_value(&text, name);
     Ok(MetricsRecord {
         time_us: get_unix_micros(),
         url: url.to_owned(),

@@ -11,7 +11,7 @@ use toml::Spanned;
 use super::{event::Event, expectation::Bounds};
 use crate::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, Fault, Strategy},
-    devnet::MAXIMUM_NODE_COUNT,
+    devnet::MAXIMUM_DEVNET_SIZE,
     generator::{HashRateSchedule, HistoryOptions},
     link::LinkProfile,
     load::{ClientGroup, MAXIMUM_RATE, check_duration, check_link, check_range, find_group},
@@ -119,7 +119,7 @@ impl NodeSettings {
     }
 
     fn check_settings(&self) -> anyhow::Result<()> {
-        check_range("count", self.count, 1..=MAXIMUM_NODE_COUNT)?;
+        check_range("count", self.count, 1..=MAXIMUM_DEVNET_SIZE)?;
         ensure!(self.count_honest() > 0, "count is {}, expected more than the hostile nodes", self.count);
         check_range("zipf_exponent", self.zipf_exponent, 0.0..=10.0)?;
         for hostile in &self.hostile {

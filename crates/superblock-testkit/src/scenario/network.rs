@@ -21,7 +21,7 @@ use crate::{
     },
 };
 
-/// The limit on a catch-up or a reorg. It detects a stuck network and is no speed target.
+/// The limit on a catch-up or a reorg. It detects a stalled network and is no speed target.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(180);
 /// A live block can overtake a branch between its mining and its arrival.
 const REORG_ATTEMPT_COUNT: usize = 8;

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     adversary::{Responsiveness, Strategy},
-    simulator::experiments::format_table,
+    table::format_markdown_table,
 };
 
 const HEADER_TARGET: usize = 750;
@@ -191,7 +191,7 @@ impl CostRow {
 
 impl fmt::Display for MeasurementReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let costs = format_table(
+        let costs = format_markdown_table(
             [
                 "strategy",
                 "forks",
@@ -207,7 +207,7 @@ impl fmt::Display for MeasurementReport {
                 report.by_fork_count.iter().map(|(fork_count, row)| row.format_cells(*strategy, *fork_count))
             }),
         );
-        let decisions = format_table(
+        let decisions = format_markdown_table(
             [
                 "strategy",
                 "heard, slow link",

@@ -10,9 +10,12 @@ use superblock_chain::{ChainView, Hash, MemoryChain, Work};
 use superblock_client::decision::SyncOptions;
 use superblock_proof::Prover;
 
-use super::{compute_fraction, format_percent, format_table};
-use crate::simulator::{
-    Oracle, SimulatedPeer, SyncSetup, build_history, chains::build_prover, trial::derive_random,
+use super::{compute_fraction, format_percent};
+use crate::{
+    simulator::{
+        Oracle, SimulatedPeer, SyncSetup, build_history, chains::build_prover, trial::derive_random,
+    },
+    table::format_markdown_table,
 };
 
 /// Each row's `R/L` and `security_bits`.
@@ -134,6 +137,6 @@ impl fmt::Display for AuditReport {
             ]
         });
         let header = ["R/L", "security bits", "t", "liar adopted", "measured", "(R/L)^t", "2^-bits"];
-        formatter.write_str(&format_table(header, rows))
+        formatter.write_str(&format_markdown_table(header, rows))
     }
 }

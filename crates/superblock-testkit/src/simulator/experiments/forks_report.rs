@@ -5,10 +5,9 @@ use std::{collections::BTreeMap, fmt};
 use super::{
     compute_fraction,
     forks::{ForkTally, ForksReport, SyncTally},
-    format_table,
     plot::{Plot, Series},
 };
-use crate::{adversary::Strategy, simulator::Judgement};
+use crate::{adversary::Strategy, simulator::Judgement, table::format_markdown_table};
 
 const REFUSALS: [Judgement; 3] =
     [Judgement::ContestedRefusal, Judgement::EclipsedRefusal, Judgement::NeedlessRefusal];
@@ -102,7 +101,7 @@ impl fmt::Display for ForksReport {
         writeln!(
             formatter,
             "{}\n",
-            format_table(header, rows.chain([format_sync_row("all".to_owned(), &total)]))
+            format_markdown_table(header, rows.chain([format_sync_row("all".to_owned(), &total)]))
         )?;
 
         let rows = self.refusals.iter().map(|(reason, counts)| {
@@ -113,7 +112,7 @@ impl fmt::Display for ForksReport {
         writeln!(
             formatter,
             "{}\n",
-            format_table(["reason for refusal", "contested", "eclipsed", "needless"], rows)
+            format_markdown_table(["reason for refusal", "contested", "eclipsed", "needless"], rows)
         )?;
 
         let rows = self
@@ -123,7 +122,7 @@ impl fmt::Display for ForksReport {
         let all_row =
             format_fork_row("all".to_owned(), sum_tallies(self.forks.values().flat_map(BTreeMap::values)));
         let header = ["strategy", "lighter forks", "chosen by the plain rule", "chosen by this client"];
-        writeln!(formatter, "{}\n", format_table(header, rows.chain([all_row])))?;
+        writeln!(formatter, "{}\n", format_markdown_table(header, rows.chain([all_row])))?;
 
         writeln!(
             formatter,

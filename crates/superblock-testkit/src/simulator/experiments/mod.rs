@@ -10,17 +10,7 @@ pub mod race;
 mod race_policy;
 pub mod silent_score;
 
-use comfy_table::{Table, presets::ASCII_MARKDOWN};
-
 use crate::adversary::BuildError;
-
-/// Returns a Markdown table.
-pub(crate) fn format_table<const N: usize>(
-    header: [&str; N],
-    rows: impl IntoIterator<Item = [String; N]>,
-) -> String {
-    Table::new().load_preset(ASCII_MARKDOWN).set_header(header).add_rows(rows).to_string()
-}
 
 fn format_percent(fraction: f64) -> String {
     format!("{:.3}%", 100.0 * fraction)

@@ -8,10 +8,7 @@ use serde::Serialize;
 use strum::VariantArray;
 use superblock_proof::Proof;
 
-use super::{
-    format_table,
-    plot::{Plot, Series},
-};
+use super::plot::{Plot, Series};
 use crate::{
     adversary::build_suppression_filter,
     generator::{HashRateSchedule, HistoryOptions, HistoryPlan},
@@ -19,6 +16,7 @@ use crate::{
         build_branch,
         chains::{build_history_options, build_prover},
     },
+    table::format_markdown_table,
 };
 
 /// The number of measured tips at equal distances, and again at distances that grow geometrically.
@@ -150,6 +148,6 @@ impl fmt::Display for ProofSizeReport {
             "most: rise",
             "most: fall",
         ];
-        formatter.write_str(&format_table(header, rows))
+        formatter.write_str(&format_markdown_table(header, rows))
     }
 }

@@ -12,7 +12,7 @@ use superblock_proof::Prover;
 use superblock_wire::Request;
 
 use super::{
-    check_hash_share, compute_fraction, format_percent, format_table,
+    check_hash_share, compute_fraction, format_percent,
     race_policy::{RacePolicy, RaceState},
 };
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
         chains::{build_history_options, build_prover},
         trial::derive_random,
     },
+    table::format_markdown_table,
 };
 
 const BASE_BLOCK_COUNT: u64 = 2000;
@@ -241,6 +242,6 @@ impl fmt::Display for RaceReport {
             "refused: also silent",
             "(model)",
         ];
-        formatter.write_str(&format_table(header, rows))
+        formatter.write_str(&format_markdown_table(header, rows))
     }
 }

@@ -8,10 +8,11 @@ use rayon::prelude::*;
 use serde::Serialize;
 use superblock_client::decision::SyncOptions;
 
-use super::{check_hash_share, compute_fraction, format_percent, format_table};
+use super::{check_hash_share, compute_fraction, format_percent};
 use crate::{
     adversary::{Adversary, AdversaryOptions, Fault, Strategy},
     simulator::{SimulatedPeer, SyncSetup, build_history, trial::derive_random},
+    table::format_markdown_table,
 };
 
 /// The depths of the forks, one per row.
@@ -94,7 +95,9 @@ impl fmt::Display for SilentScoreReport {
                 format_rate(row.chain_sewing_count),
             ]
         });
-        formatter
-            .write_str(&format_table(["fork depth", "refused: inflated-work", "refused: chain-sewing"], rows))
+        formatter.write_str(&format_markdown_table(
+            ["fork depth", "refused: inflated-work", "refused: chain-sewing"],
+            rows,
+        ))
     }
 }
