@@ -109,7 +109,7 @@ impl NodeHandle {
     }
 
     /// Returns a receiver that is notified after each published snapshot.
-    pub fn subscribe_snapshots(&self) -> watch::Receiver<()> {
+    pub(crate) fn subscribe_snapshots(&self) -> watch::Receiver<()> {
         self.0.snapshot_changes.subscribe()
     }
 

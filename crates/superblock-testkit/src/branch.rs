@@ -15,12 +15,12 @@ pub struct MinedBranch {
 
 impl MinedBranch {
     /// Returns the heights of the new blocks.
-    pub fn list_heights(&self) -> RangeInclusive<u64> {
+    pub(crate) fn list_heights(&self) -> RangeInclusive<u64> {
         self.fork_height + 1..=self.chain.tip_height()
     }
 
     /// Returns the new blocks in the form that a store commits.
-    pub fn build_blocks(&self) -> anyhow::Result<Vec<Block>> {
+    pub(crate) fn build_blocks(&self) -> anyhow::Result<Vec<Block>> {
         let mut state = ChainState::load(&self.chain, self.fork_height)?;
         let build_block = |height| {
             let connected =

@@ -15,13 +15,13 @@ use super::Violation;
 /// The limit on the length of every list that has no other limit.
 pub const MAXIMUM_BATCH_LENGTH: usize = MAXIMUM_TRANSACTION_COUNT;
 /// The limit on the heights in [`PeerRequest::Hashes`].
-pub const MAXIMUM_HASH_COUNT: usize = 128;
+pub(crate) const MAXIMUM_HASH_COUNT: usize = 128;
 /// The limit on the headers in an [`Announcement`].
-pub const MAXIMUM_RECENT_COUNT: usize = 8;
+const MAXIMUM_RECENT_COUNT: usize = 8;
 /// The limit on the addresses in a [`Hello`].
 pub const MAXIMUM_ADDRESS_COUNT: usize = 32;
 /// The limit on one peer's unanswered requests.
-pub const MAXIMUM_PENDING_REQUESTS: usize = 16;
+pub(crate) const MAXIMUM_PENDING_REQUESTS: usize = 16;
 /// The limit on an encoded message: one full payload and its length prefixes.
 pub const MAXIMUM_MESSAGE_BYTES: usize = MAXIMUM_PAYLOAD_BYTES + 16 * 1024;
 

@@ -81,7 +81,7 @@ const DRIP_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Fault {
     /// Returns the latency class of a peer with this fault.
-    pub fn get_responsiveness(self) -> Responsiveness {
+    pub(crate) fn get_responsiveness(self) -> Responsiveness {
         match self {
             Self::Silence | Self::Reset | Self::RandomFrame | Self::Flood => Responsiveness::Silent,
             Self::Drip | Self::Trickle | Self::Delay => Responsiveness::Dripping,

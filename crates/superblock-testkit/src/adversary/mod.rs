@@ -100,7 +100,7 @@ impl AdversaryOptions {
     }
 
     /// Returns the flags of `superblock hostile-node` for the options that it can set.
-    pub fn build_arguments(&self) -> Vec<String> {
+    pub(crate) fn build_arguments(&self) -> Vec<String> {
         let values = [
             ("--strategy", self.strategy.to_string()),
             ("--seed", self.seed.to_string()),
@@ -185,7 +185,10 @@ impl Adversary {
 
     /// Returns this adversary mined again against `honest`, once that chain has gained half of the
     /// difference between the claim and the earlier honest work. A claim thus keeps its rank.
-    pub fn rebuild_if_outdated(&self, honest: Arc<dyn ChainView>) -> Result<Option<Arc<Self>>, BuildError> {
+    pub(crate) fn rebuild_if_outdated(
+        &self,
+        honest: Arc<dyn ChainView>,
+    ) -> Result<Option<Arc<Self>>, BuildError> {
         let earlier_work = self.honest.read_tip()?.header.work;
         let gained_work = honest.read_tip()?.header.work.saturating_sub(earlier_work);
         let is_outdated = gained_work > self.tip().work.abs_diff(earlier_work) / 2;
@@ -198,7 +201,7 @@ impl Adversary {
     }
 
     /// Returns the honest chain that this adversary was built against.
-    pub fn honest_chain(&self) -> &Arc<dyn ChainView> {
+    pub(crate) fn honest_chain(&self) -> &Arc<dyn ChainView> {
         &self.honest
     }
 
@@ -223,7 +226,7 @@ impl Adversary {
     }
 
     /// Returns the puzzle hashes that the chains cost.
-    pub fn meter(&self) -> HashMeter {
+    pub(crate) fn meter(&self) -> HashMeter {
         self.meter
     }
 

@@ -174,7 +174,7 @@ impl DevnetNode {
     }
 
     /// Sends SIGTERM to all `nodes`, waits for their exits, and kills those that exceed the timeout.
-    pub fn terminate_all(nodes: &mut [Self]) -> io::Result<()> {
+    pub(crate) fn terminate_all(nodes: &mut [Self]) -> io::Result<()> {
         nodes.iter().try_for_each(|node| node.send_signal(Signal::TERM).and_then(|()| node.resume()))?;
         let deadline = Instant::now() + TERMINATION_TIMEOUT;
         for node in nodes {
@@ -250,7 +250,7 @@ impl DevnetNode {
     }
 
     /// Returns the last lines of the log, for an error message.
-    pub fn quote_log(&self) -> String {
+    pub(crate) fn quote_log(&self) -> String {
         let log = fs::read_to_string(self.get_log_path()).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         let last_lines = lines[lines.len().saturating_sub(QUOTED_LINE_COUNT)..].join("\n");

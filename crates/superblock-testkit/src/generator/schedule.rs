@@ -60,7 +60,7 @@ impl Default for HashRateSchedule {
 
 impl HashRateSchedule {
     /// Returns the schedule through the `(position, hash_rate)` pairs, without oscillation.
-    pub fn from_points(points: impl IntoIterator<Item = (f64, f64)>) -> Self {
+    pub(crate) fn from_points(points: impl IntoIterator<Item = (f64, f64)>) -> Self {
         let points = points.into_iter().map(|(position, hash_rate)| HashRatePoint { position, hash_rate });
         Self {
             points: points.collect(),
@@ -90,7 +90,7 @@ impl HashRateSchedule {
     /// # Panics
     ///
     /// Panics if the schedule has no points, which [`Self::check_ranges`] reports.
-    pub fn compute_hash_rate(&self, height: u64, block_count: u64) -> f64 {
+    pub(crate) fn compute_hash_rate(&self, height: u64, block_count: u64) -> f64 {
         let position = height as f64 / block_count.max(1) as f64;
         let index = self.points.partition_point(|point| point.position <= position);
         let previous = self.points[index.saturating_sub(1)];

@@ -129,7 +129,7 @@ impl ClientGroup {
     }
 
     /// Checks that an address book with these node counts can provide [`Self::honest_peer_count`].
-    pub fn check_forced_peers(&self, honest_count: usize, hostile_count: usize) -> anyhow::Result<()> {
+    pub(crate) fn check_forced_peers(&self, honest_count: usize, hostile_count: usize) -> anyhow::Result<()> {
         let peer_count = SyncOptions::default().peer_count.min(honest_count + hostile_count);
         let range = peer_count.saturating_sub(hostile_count)..=honest_count.min(peer_count);
         self.honest_peer_count.map_or(Ok(()), |count| check_range("honest_peer_count", count, range))

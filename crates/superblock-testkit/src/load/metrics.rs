@@ -49,7 +49,7 @@ impl MetricsSampler {
     }
 
     /// Reads every node's metrics and waits for the result.
-    pub fn read_now(&self) {
+    pub(crate) fn read_now(&self) {
         let (request, completion) = mpsc::channel();
         if self.requests.as_ref().is_some_and(|requests| requests.send(request).is_ok()) {
             let _ = completion.recv();

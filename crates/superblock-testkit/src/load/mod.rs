@@ -100,7 +100,7 @@ impl Load {
     }
 
     /// Starts `count` clients of the group with index `group` at once.
-    pub fn start_burst(&self, group: usize, count: u64) {
+    pub(crate) fn start_burst(&self, group: usize, count: u64) {
         self.send_command(Command::StartBurst { group, count });
     }
 

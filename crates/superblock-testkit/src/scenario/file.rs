@@ -114,7 +114,7 @@ pub struct NodeDelay {
 
 impl NodeSettings {
     /// Returns the number of honest nodes.
-    pub fn count_honest(&self) -> usize {
+    pub(crate) fn count_honest(&self) -> usize {
         self.hostile.iter().fold(self.count, |count, hostile| count.saturating_sub(hostile.count))
     }
 

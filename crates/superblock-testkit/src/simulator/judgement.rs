@@ -95,7 +95,7 @@ impl Trial {
     }
 
     /// Returns whether `record` adopted a chain whose block k deep is not on the honest chain.
-    pub fn is_deep_adoption(&self, record: &SyncRecord) -> bool {
+    pub(crate) fn is_deep_adoption(&self, record: &SyncRecord) -> bool {
         record.outcome.result.as_ref().is_ok_and(|adopted| {
             let honest = self.honest.prover.view();
             let height = adopted.stable_tip.height;

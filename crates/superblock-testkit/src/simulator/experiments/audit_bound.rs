@@ -51,7 +51,7 @@ pub struct AuditReport {
 
 impl AuditRow {
     /// Returns `(R/L)^t`, if any liar passed.
-    pub fn compute_bound(&self) -> Option<f64> {
+    fn compute_bound(&self) -> Option<f64> {
         self.sample_count.map(|sample_count| self.work_ratio.powi(sample_count as i32))
     }
 
