@@ -17,6 +17,7 @@ use superblock_chain::ChainView;
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, Strategy},
+    client_state::OFFLINE_BLOCK_COUNT,
     devnet::{Devnet, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
@@ -24,7 +25,6 @@ use superblock_testkit::{
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_superblock");
 const SYNC_COUNT: usize = 50;
-const OFFLINE_BLOCK_COUNT: u64 = 4320;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Parser)]

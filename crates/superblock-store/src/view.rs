@@ -66,8 +66,15 @@ impl StoreView {
         view
     }
 
+    /// Like [`Self::open`], but refuses a chain of another network than `expected`.
+    pub fn open_for_network(directory: &Path, expected: &Consensus) -> Result<Arc<Self>, StoreError> {
+        let view = Self::open(directory)?;
+        view.check_network(directory, expected)?;
+        Ok(view)
+    }
+
     /// Checks that this chain, which was read from `directory`, belongs to the network `expected`.
-    pub fn check_network(&self, directory: &Path, expected: &Consensus) -> Result<(), StoreError> {
+    pub(crate) fn check_network(&self, directory: &Path, expected: &Consensus) -> Result<(), StoreError> {
         if self.consensus.genesis() == expected.genesis() {
             return Ok(());
         }

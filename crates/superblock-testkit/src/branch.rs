@@ -18,17 +18,16 @@ impl MinedBranch {
     pub(crate) fn list_heights(&self) -> RangeInclusive<u64> {
         self.fork_height + 1..=self.chain.tip_height()
     }
+}
 
-    /// Returns the new blocks in the form that a store commits.
-    pub(crate) fn build_blocks(&self) -> anyhow::Result<Vec<Block>> {
-        let mut state = ChainState::load(&self.chain, self.fork_height)?;
-        let build_block = |height| {
-            let connected =
-                state.connect_header(&self.chain.read_record(height)?.to_compact_header(), None)?;
-            Ok(Block { connected, transactions: self.chain.read_transactions(height)? })
-        };
-        self.list_heights().map(build_block).collect()
-    }
+/// Returns the blocks of the valid `chain` above `fork_height`, in the form that a store commits.
+pub fn read_blocks(chain: &dyn ChainView, fork_height: u64) -> anyhow::Result<Vec<Block>> {
+    let mut state = ChainState::load(chain, fork_height)?;
+    let read_block = |height| {
+        let connected = state.connect_header(&chain.read_record(height)?.to_compact_header(), None)?;
+        Ok(Block { connected, transactions: chain.read_transactions(height)? })
+    };
+    (fork_height + 1..=chain.tip_height()).map(read_block).collect()
 }
 
 /// Replaces the newest `depth` blocks of `base` with the fewest blocks that have more than

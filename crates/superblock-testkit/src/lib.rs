@@ -3,6 +3,7 @@
 pub mod adversary;
 pub mod branch;
 pub mod checker;
+pub mod client_state;
 pub mod devnet;
 pub mod generator;
 mod http;

@@ -14,6 +14,7 @@ use superblock_client::{Client, ClientOptions, SyncReport, decision::SyncOptions
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy},
+    client_state::OFFLINE_BLOCK_COUNT,
     devnet::{Devnet, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
@@ -28,8 +29,6 @@ use crate::{
 const HONEST_COUNT: usize = 13;
 /// One less than a sync's peers, so that every sync reaches an honest node.
 const HOSTILE_COUNT: usize = 7;
-/// Three days of blocks.
-const OFFLINE_BLOCK_COUNT: u64 = 4320;
 
 /// Generate a history, start 20 nodes of which 7 are hostile, and sync phones against them.
 ///

@@ -117,9 +117,7 @@ impl Arguments {
 
     fn open_chain(&self, network: &NetworkFile) -> anyhow::Result<Option<Arc<dyn ChainView>>> {
         let open_view = |directory: &Path| -> anyhow::Result<Arc<dyn ChainView>> {
-            let view = StoreView::open(directory)?;
-            view.check_network(directory, &network.consensus)?;
-            Ok(view)
+            Ok(StoreView::open_for_network(directory, &network.consensus)?)
         };
         if let Some(directory) = &self.chain {
             return open_view(directory).map(Some);

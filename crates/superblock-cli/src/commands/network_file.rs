@@ -62,8 +62,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     network.peers.retain(|peer| !keys.contains(&peer.key));
     network.peers.extend(arguments.peers);
     if let Some(directory) = &arguments.data_directory {
-        let view = StoreView::open(directory)?;
-        view.check_network(directory, &network.consensus)?;
+        let view = StoreView::open_for_network(directory, &network.consensus)?;
         let record = view.read_record(view.tip_height().saturating_sub(arguments.depth))?;
         network.minimum_work = network.minimum_work.max(record.header.work);
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Context;
-use clap::value_parser;
+use clap::{builder::RangedU64ValueParser, value_parser};
 use indicatif::ProgressBar;
 use serde_json::json;
 use superblock_testkit::simulator::experiments::{
@@ -52,10 +52,10 @@ enum Experiment {
     /// Count wrong tips and refusals against every strategy, beside the plain best-argument rule.
     Forks {
         /// The number of honest histories, each with its own forks.
-        #[arg(long = "trials", value_name = "N", default_value_t = 1000, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        #[arg(long = "trials", value_name = "N", default_value_t = 1000, value_parser = create_count_parser())]
         trial_count: u64,
         /// The number of syncs in each trial.
-        #[arg(long, value_name = "N", default_value_t = 42, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        #[arg(long, value_name = "N", default_value_t = 42, value_parser = create_count_parser())]
         syncs_per_trial: u64,
         #[command(flatten)]
         depth: DepthArguments,
@@ -75,7 +75,7 @@ enum Experiment {
     /// Compare a liar's pass rate with the audit's bound, at lowered security levels.
     AuditBound {
         /// The number of syncs in each row.
-        #[arg(long = "syncs", value_name = "N", default_value_t = 10_000, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        #[arg(long = "syncs", value_name = "N", default_value_t = 10_000, value_parser = create_count_parser())]
         sync_count: u64,
     },
     /// Count deep adoptions and refusals against a miner that forks continuously.
@@ -95,7 +95,7 @@ enum Experiment {
         )]
         close_race_ratios: Vec<f64>,
         /// The number of syncs in each cell.
-        #[arg(long = "syncs", value_name = "N", default_value_t = 5000, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        #[arg(long = "syncs", value_name = "N", default_value_t = 5000, value_parser = create_count_parser())]
         sync_count: u64,
     },
     /// Count refusals against a miner that claims more work than it has and then goes silent.
@@ -104,7 +104,7 @@ enum Experiment {
         #[arg(long, default_value_t = 0.3)]
         hash_share: f64,
         /// The number of forks in each cell.
-        #[arg(long = "forks", value_name = "N", default_value_t = 1000, value_parser = value_parser!(u64).range(1..=COUNT_LIMIT))]
+        #[arg(long = "forks", value_name = "N", default_value_t = 1000, value_parser = create_count_parser())]
         fork_count: u64,
     },
     /// Measure honest proofs, also under suppression and after 100-fold steps in the hash rate.
@@ -121,6 +121,10 @@ enum Experiment {
         #[arg(long, value_name = "FILE")]
         plot: Option<PathBuf>,
     },
+}
+
+fn create_count_parser() -> RangedU64ValueParser {
+    value_parser!(u64).range(1..=COUNT_LIMIT)
 }
 
 fn write_plot(path: Option<&Path>, draw_plot: impl FnOnce() -> anyhow::Result<String>) -> anyhow::Result<()> {

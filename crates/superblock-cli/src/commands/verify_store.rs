@@ -27,10 +27,12 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let start = Instant::now();
-    let view = StoreView::open(&arguments.data_directory)?;
-    if let Some(path) = &arguments.network {
-        view.check_network(&arguments.data_directory, &NetworkFile::load(path)?.consensus)?;
-    }
+    let view = match &arguments.network {
+        Some(path) => {
+            StoreView::open_for_network(&arguments.data_directory, &NetworkFile::load(path)?.consensus)?
+        }
+        None => StoreView::open(&arguments.data_directory)?,
+    };
     let block_count = view.tip_height() + 1;
     let style =
         ProgressStyle::with_template("verifying {wide_bar} {human_pos}/{human_len} blocks, {eta} left")?;

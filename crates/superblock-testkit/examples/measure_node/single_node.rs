@@ -3,10 +3,10 @@
 use std::{path::Path, sync::Arc, time::Instant};
 
 use anyhow::ensure;
-use superblock_chain::{ChainState, ChainView};
+use superblock_chain::ChainView;
 use superblock_node::peer::submit_chain;
-use superblock_store::{Block, Store, StoreView, share_history};
-use superblock_testkit::{devnet::Devnet, interrupt::Interrupt};
+use superblock_store::{Store, StoreView, share_history};
+use superblock_testkit::{branch::read_blocks, devnet::Devnet, interrupt::Interrupt};
 use tokio::runtime::Runtime;
 
 use crate::{TIMEOUT, mine_branch, read_private_memory, summarize_values};
@@ -89,13 +89,6 @@ pub fn run(mut devnet: Devnet, runtime: &Runtime, interrupt: &Interrupt) -> anyh
 
 /// Replaces the blocks of `directory` above `fork_height` with those of `chain`.
 fn store_branch(directory: &Path, chain: &dyn ChainView, fork_height: u64) -> anyhow::Result<()> {
-    let store = Store::open(directory, chain.consensus())?;
-    let mut state = ChainState::load(chain, fork_height)?;
-    let mut branch = store.begin_branch(fork_height)?;
-    for height in fork_height + 1..=chain.tip_height() {
-        let connected = state.connect_header(&chain.read_record(height)?.to_compact_header(), None)?;
-        branch.append_block(Block { connected, transactions: chain.read_transactions(height)? })?;
-    }
-    store.commit_branch(branch)?;
+    Store::open(directory, chain.consensus())?.commit(fork_height, read_blocks(chain, fork_height)?)?;
     Ok(())
 }

@@ -142,9 +142,7 @@ pub struct Adversary {
 impl Adversary {
     /// Mines the chain that `options` describe, as a fork of `honest`.
     pub fn build(mut options: AdversaryOptions, honest: Arc<dyn ChainView>) -> Result<Arc<Self>, BuildError> {
-        if !(options.hash_share > 0.0 && options.hash_share < 0.5) {
-            return Err(BuildError::HashShare(options.hash_share));
-        }
+        check_hash_share(options.hash_share)?;
         if options.fork_depth == 0 {
             return Err(BuildError::ForkDepth);
         }
@@ -239,6 +237,10 @@ impl Adversary {
     pub fn variant(&self) -> &str {
         &self.variant
     }
+}
+
+pub(crate) fn check_hash_share(hash_share: f64) -> Result<(), BuildError> {
+    (hash_share > 0.0 && hash_share < 0.5).then_some(()).ok_or(BuildError::HashShare(hash_share))
 }
 
 fn choose_behaviour(context: &mut BuildContext) -> (Trigger, Fault) {

@@ -21,17 +21,15 @@ pub use node::{DevnetNode, NodeStatus, Role};
 pub use port::ReservedPort;
 use process_group::ProcessGroup;
 use serde::{Deserialize, Serialize};
-use superblock_chain::{ChainView, MemoryChain, Work};
-use superblock_client::import_chain;
-use superblock_proof::Prover;
+use superblock_chain::{ChainView, Work};
 use superblock_store::{StoreError, StoreView, share_history};
 use superblock_wire::{FileAccess, NetworkFile, PeerAddress, write_atomically};
 
 use crate::{
     adversary::AdversaryOptions,
+    client_state::write_client_state,
     generator::{HistoryOptions, NETWORK_FILE_NAME},
     interrupt::Interrupt,
-    simulator::build_stored_chain,
 };
 
 /// The name of the file that lists a running devnet's nodes.
@@ -235,8 +233,7 @@ impl Devnet {
     pub fn write_client_state(&self, missed_block_count: u64, path: &Path) -> anyhow::Result<()> {
         let history = StoreView::open(&self.history_directory)?;
         let height = history.tip_height().saturating_sub(missed_block_count);
-        let prover = Prover::new(Arc::new(MemoryChain::fork(history, height)?))?;
-        Ok(import_chain(path, &self.network.consensus, build_stored_chain(&prover))?)
+        write_client_state(history, height, path)
     }
 
     /// Returns the absolute path of the devnet's directory.

@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 
 use super::{Scenario, event::Disk};
 use crate::{
-    branch::{MinedBranch, mine_branch},
+    branch::{MinedBranch, mine_branch, read_blocks},
     checker::DiskInspector,
     devnet::{Devnet, DevnetOptions},
     interrupt::Interrupt,
@@ -155,7 +155,7 @@ impl Network {
             Disk::Fork { depth, work_ratio } => {
                 let store = Store::open(directory, consensus)?;
                 let branch = self.mine_recorded_branch(store.view(), depth, work_ratio)?;
-                store.commit(branch.fork_height, branch.build_blocks()?)?;
+                store.commit(branch.fork_height, read_blocks(&branch.chain, branch.fork_height)?)?;
             }
         }
         Ok(())

@@ -7,12 +7,10 @@ use std::{
     time::Duration,
 };
 
-use superblock_chain::{
-    BlockReference, ChainState, ChainView, Consensus, MemoryChain, Parameters, Transaction,
-};
+use superblock_chain::{BlockReference, ChainView, Consensus, MemoryChain, Parameters, Transaction};
 use superblock_node::{Node, NodeConfig, peer::submit_chain};
-use superblock_store::{Block, Limits, Store};
-use superblock_testkit::generator::get_unix_time;
+use superblock_store::{Limits, Store};
+use superblock_testkit::{branch::read_blocks, generator::get_unix_time};
 use superblock_wire::{NetworkFile, PeerAddress};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -94,13 +92,7 @@ impl NodeSetup {
         let (directory, consensus) = (TempDir::new().unwrap(), chain.consensus());
         let limits =
             Limits { tail_byte_count: 0, segment_block_count: SEGMENT_BLOCK_COUNT, ..Limits::default() };
-        let mut state = ChainState::new(consensus.clone());
-        let blocks = (1..=chain.tip_height()).map(|height| Block {
-            connected: state
-                .connect_header(&chain.read_record(height).unwrap().to_compact_header(), None)
-                .unwrap(),
-            transactions: chain.read_transactions(height).unwrap(),
-        });
+        let blocks = read_blocks(chain, 0).unwrap();
         Store::open_with_limits(&directory, consensus, limits).unwrap().commit(0, blocks).unwrap();
         let peers = seeds.iter().copied().cloned().collect();
         let network = NetworkFile { peers, ..NetworkFile::new(consensus.clone()) };

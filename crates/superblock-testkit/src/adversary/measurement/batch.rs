@@ -18,13 +18,12 @@ use super::{
 };
 use crate::{
     adversary::{Responsiveness, Strategy},
+    client_state::OFFLINE_BLOCK_COUNT,
     devnet::{Devnet, DevnetOptions},
     interrupt::Interrupt,
     simulator::{build_branch, build_stored_chain},
 };
 
-/// A returning client has been offline for three days of one-minute blocks.
-const OFFLINE_BLOCK_COUNT: u64 = 4320;
 /// The time between two starts, so that the clients do not queue for one core.
 const START_INTERVAL: Duration = Duration::from_millis(15);
 

@@ -5,7 +5,7 @@ mod http;
 
 use std::{
     net::SocketAddr,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -48,10 +48,10 @@ pub async fn run_hostile_node(mut options: HostileNodeOptions) -> anyhow::Result
     for address in [options.listen_address, options.http_address] {
         ensure!(address.ip().is_loopback(), "a hostile node listens only on loopback, not on {address}");
     }
-    let history = open_chain(&options.history_directory, &options.consensus)?;
+    let history = StoreView::open_for_network(&options.history_directory, &options.consensus)?;
     let live_chain = options.honest_directory.as_ref().and_then(|directory| {
         options.adversary.minimum_lead_blocks = LIVE_LEAD_BLOCKS;
-        open_chain(directory, &options.consensus).ok()
+        StoreView::open_for_network(directory, &options.consensus).ok()
     });
     // The honest node's disk may be empty or behind the history.
     let honest = live_chain.filter(|chain| chain.tip_height() > history.tip_height()).unwrap_or(history);
@@ -73,12 +73,6 @@ pub async fn run_hostile_node(mut options: HostileNodeOptions) -> anyhow::Result
         result = axum::serve(http_listener, http::build_router(receiver.clone())) => Ok(result?),
         () = accept_connections(listener, Arc::new(options.key_pair), receiver) => Ok(()),
     }
-}
-
-fn open_chain(directory: &Path, consensus: &Consensus) -> anyhow::Result<Arc<dyn ChainView>> {
-    let view = StoreView::open(directory)?;
-    view.check_network(directory, consensus)?;
-    Ok(view)
 }
 
 async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
@@ -109,7 +103,7 @@ async fn follow_honest_chain(directory: PathBuf, current: watch::Sender<Arc<Adve
     while !current.is_closed() {
         let (start, adversary, directory) = (Instant::now(), current.borrow().clone(), directory.clone());
         let rebuild = spawn_blocking(move || {
-            let honest = open_chain(&directory, adversary.honest_chain().consensus())?;
+            let honest = StoreView::open_for_network(&directory, adversary.honest_chain().consensus())?;
             anyhow::Ok(adversary.rebuild_if_outdated(honest)?)
         });
         match rebuild.await.expect("building an adversary does not panic") {

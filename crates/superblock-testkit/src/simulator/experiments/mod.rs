@@ -10,16 +10,10 @@ pub mod race;
 mod race_policy;
 pub mod silent_score;
 
-use crate::adversary::BuildError;
-
 fn format_percent(fraction: f64) -> String {
     format!("{:.3}%", 100.0 * fraction)
 }
 
 fn compute_fraction(count: u64, total_count: u64) -> f64 {
     count as f64 / total_count.max(1) as f64
-}
-
-fn check_hash_share(hash_share: f64) -> Result<(), BuildError> {
-    (hash_share > 0.0 && hash_share < 0.5).then_some(()).ok_or(BuildError::HashShare(hash_share))
 }

@@ -12,11 +12,11 @@ use superblock_proof::Prover;
 use superblock_wire::Request;
 
 use super::{
-    check_hash_share, compute_fraction, format_percent,
+    compute_fraction, format_percent,
     race_policy::{RacePolicy, RaceState},
 };
 use crate::{
-    adversary::Action,
+    adversary::{Action, check_hash_share},
     generator::{HashRateSchedule, HistoryOptions, HistoryPlan},
     simulator::{
         SimulatedPeer, SyncSetup, build_branch, build_honest_actions, build_stored_chain,

@@ -8,9 +8,9 @@ use rayon::prelude::*;
 use serde::Serialize;
 use superblock_client::decision::SyncOptions;
 
-use super::{check_hash_share, compute_fraction, format_percent};
+use super::{compute_fraction, format_percent};
 use crate::{
-    adversary::{Adversary, AdversaryOptions, Fault, Strategy},
+    adversary::{Adversary, AdversaryOptions, Fault, Strategy, check_hash_share},
     simulator::{SimulatedPeer, SyncSetup, build_history, trial::derive_random},
     table::format_markdown_table,
 };
