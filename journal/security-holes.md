@@ -26,7 +26,7 @@ and future timestamps. These were found later.
 ## A model's review of the client
 
 A language model that had written none of the code read the proof against the chain, proof and client
-crates. Its counterexamples run on the simulator with 30,000 blocks: `cargo test -p superblock-testkit --test review`.
+crates. Its counterexamples run on the simulator with 30,000 blocks: `cargo test -p superblock-testkit --test decision -- anchor denial`.
 
 ### What broke
 

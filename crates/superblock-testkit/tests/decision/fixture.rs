@@ -81,6 +81,17 @@ pub fn assert_adopts<'a>(record: &'a SyncRecord, expected: &Prover) -> &'a Adopt
 }
 
 #[track_caller]
+pub fn assert_adopts_honest_tip(record: &SyncRecord) {
+    assert_eq!(
+        record.outcome.result.as_ref().map(|adopted| adopted.tip),
+        Ok(HONEST.tip()),
+        "after {:?} and {} headers",
+        record.elapsed,
+        record.outcome.header_count
+    );
+}
+
+#[track_caller]
 pub fn get_reason(record: &SyncRecord) -> &UndecidedReason {
     record.outcome.result.as_ref().map(|adopted| adopted.tip).unwrap_err()
 }

@@ -6,7 +6,10 @@ use superblock_chain::Work;
 use superblock_proof::Prover;
 use superblock_testkit::simulator::{SimulatedPeer, SyncSetup, build_branch, build_stored_chain};
 
-use crate::forgery::{ForgedChain, HONEST, assert_adopts_honest_tip};
+use crate::{
+    fixture::{HONEST, assert_adopts_honest_tip},
+    forgery::ForgedChain,
+};
 
 const SUFFIX_BLOCK_COUNT: u64 = 64;
 

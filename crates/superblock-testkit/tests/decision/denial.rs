@@ -9,7 +9,10 @@ use superblock_testkit::{
 };
 use superblock_wire::Request;
 
-use crate::forgery::{ForgedChain, HONEST, assert_adopts_honest_tip};
+use crate::{
+    fixture::{HONEST, assert_adopts_honest_tip},
+    forgery::ForgedChain,
+};
 
 /// Returns a chain that forks `fork_depth` blocks deep, has one solved block, and commits to
 /// `work_ratio` times the honest work after the fork point.

@@ -1,26 +1,14 @@
-//! The honest chain, and hostile chains whose unmined blocks cost nothing.
+//! Hostile chains whose unmined blocks cost nothing.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use superblock_chain::{
     BlockRecord, BlockTemplate, ChainView, Consensus, Hash, MemoryChain, ReadError, Transaction, Work,
     history::NodePosition, interlink::Witness,
 };
 use superblock_proof::Prover;
-use superblock_testkit::simulator::{SyncRecord, build_history};
 
-pub static HONEST: LazyLock<Arc<Prover>> = LazyLock::new(|| build_history(30_000, 1));
-
-#[track_caller]
-pub fn assert_adopts_honest_tip(record: &SyncRecord) {
-    assert_eq!(
-        record.outcome.result.as_ref().map(|adopted| adopted.tip),
-        Ok(HONEST.tip()),
-        "after {:?} and {} headers",
-        record.elapsed,
-        record.outcome.header_count
-    );
-}
+use crate::fixture::HONEST;
 
 /// A chain whose history has the honest blocks up to `fork_height`, while the interlinks of its
 /// later blocks skip all honest blocks after the highest superblock.
