@@ -54,7 +54,7 @@ sealed files. The inspector now validates the first directory and compares the o
 
 ## A check that was wrong
 
-The first checker required a ready peer to claim the adopted tip itself. The run with 224 power losses gave 680
+The first checker required a ready peer to claim the adopted tip itself. The run with 212 power losses gave 680
 violations of that, and four runs with mixed hostile nodes, partitions and restarts gave 16 to 51 each. The client
 adopts a syncing node's heavier tip when a ready peer's chain has the block k deep; adopting the ready peer's lighter tip
 would break the main promise. The check now tests that rule on the recorded block tree.
