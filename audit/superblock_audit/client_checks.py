@@ -12,8 +12,7 @@ from .records import Json, get_key
 DEADLINE_MILLISECONDS = 45_000
 SCHEDULING_ALLOWANCE_MILLISECONDS = 1_000
 CLOSE_RACE_RATIO = 0.8
-# docs/adversaries.md: the strategies with a variant whose committed work is real.
-VALID_STRATEGIES = {"private-fork", "superblock-fork", "suppression", "close-race", "stale", "easy-fork"}
+VALID_STRATEGIES = {"private-fork", "superblock-fork", "suppression", "close-race", "stale"}
 
 
 def check_clients(evidence: Evidence, report: Report, minimum_work: int) -> None:
@@ -53,6 +52,11 @@ def check_result(report: Report, call: Json) -> bool:
     return True
 
 
+def has_valid_chain(peer: Json) -> bool:
+    """Returns whether a hostile peer's committed work is real, according to docs/adversaries.md."""
+    return peer["strategy"] in VALID_STRATEGIES or (peer["strategy"] == "easy-fork" and "Gradual" in peer["variant"])
+
+
 def list_honest_peers(evidence: Evidence, call: Json) -> dict[str, Json]:
     peers = {get_key(peer["peer"]): peer for peer in call["sync"]["peers"]}
     return {node: peer for node, peer in peers.items() if node in evidence.honest_nodes}
@@ -73,11 +77,10 @@ def check_adoption(evidence: Evidence, report: Report, call: Json) -> None:
     tip = tree.find_block(sync["tip"])
     real_work = int(sync["tip"]["work"])
     if tip is None:
-        strategies = {
-            evidence.strategies[get_key(peer["peer"])] for peer in sync["peers"] if peer["tip"] == sync["tip"]
-        }
-        report.counts[f"hostile tips adopted, {call['kind']}: {', '.join(sorted(map(str, strategies)))}"] += 1
-        if not report.check_promise("unverifiable_tip_refused", strategies & VALID_STRATEGIES, call):
+        claimants = [evidence.peers[get_key(peer["peer"])] for peer in sync["peers"] if peer["tip"] == sync["tip"]]
+        strategies = ", ".join(sorted({str(peer["strategy"]) for peer in claimants}))
+        report.counts[f"hostile tips adopted, {call['kind']}: {strategies}"] += 1
+        if not report.check_promise("unverifiable_tip_refused", any(map(has_valid_chain, claimants)), call):
             real_work = 0
     else:
         stable_tip = tree.get_ancestor(tip, max(tip.height - evidence.network.k, 0))

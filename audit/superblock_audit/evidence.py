@@ -24,8 +24,8 @@ class Evidence:
             self.records[record["type"]].append(record)
         self.mined_blocks = [event for event in self.records["event"] if event["message"] == "block_mined"]
         self.tree = BlockTree(network, history_url, self.mined_blocks)
-        self.strategies = {peer["node"]: peer["strategy"] for peer in self.records["peer"]}
-        self.honest_nodes = {node for node, strategy in self.strategies.items() if strategy is None}
+        self.peers = {peer["node"]: peer for peer in self.records["peer"]}
+        self.honest_nodes = {node for node, peer in self.peers.items() if peer["strategy"] is None}
         self.events: dict[str, list[Json]] = defaultdict(list)
         self.tip_events: dict[str, list[Json]] = defaultdict(list)
         for event in self.records["event"]:

@@ -133,6 +133,19 @@ class LoopbackRun:
             else:
                 node.start_process()
 
+    def inject_deep_fork(self, seconds: float) -> None:
+        """Runs only one half of the nodes for `seconds`, and then only the other half, so that each mines a branch."""
+        halves = [self.nodes[::2], self.nodes[1::2]]
+        for paused, running in (halves, halves[::-1]):
+            for node in paused:
+                node.send_signal(signal.SIGSTOP)
+                node.mark_fault("pause")
+            for node in running:
+                node.send_signal(signal.SIGCONT)
+            time.sleep(seconds)
+        for node in self.nodes:
+            node.send_signal(signal.SIGCONT)
+
     def collect_records(self) -> list[Json]:
         """Restarts the nodes without mining, waits for them to agree, and returns the whole run's records."""
         for node in self.nodes:
@@ -164,6 +177,8 @@ def main() -> None:
         run = LoopbackRun(arguments.executable, arguments.directory, stack, flags, arguments.mining_interval)
         with run.record_clients(arguments.wallets):
             deadline = time.monotonic() + arguments.duration
+            wait_until(lambda: all(node.fetch_status()["ready"] for node in run.nodes), "readiness")
+            run.inject_deep_fork(arguments.duration / 4)
             while time.monotonic() < deadline:
                 time.sleep(random.uniform(0, 6))
                 run.inject_random_fault()

@@ -51,8 +51,9 @@ class Recorder:
 
     def run_until_stopped(self) -> None:
         for node in self._settings.nodes:
-            strategy = fetch_json(node["http"] + "/v1/status")["strategy"] if node["role"] == "hostile" else None
-            self._write_record("peer", node=get_key(node["peer"]), strategy=strategy)
+            status = fetch_json(node["http"] + "/v1/status") if node["role"] == "hostile" else {}
+            strategy, variant = status.get("strategy"), status.get("variant")
+            self._write_record("peer", node=get_key(node["peer"]), strategy=strategy, variant=variant)
         with tempfile.TemporaryDirectory() as directory:
             tasks: list[Callable[[], None]] = [self._send_payments]
             tasks += [partial(self._probe_node, node) for node in self._honest]
@@ -67,7 +68,7 @@ class Recorder:
             print(json.dumps({"type": record_type, "recorder": self._id, **fields}), file=self._output, flush=True)
 
     def _probe_node(self, node: Json) -> None:
-        """Records the node's status twice a second, and its proof and metrics after each change of its tip."""
+        """Records the node's status twice a second, and its proof, metrics and block after each change of its tip."""
         key, url, proven_tip = get_key(node["peer"]), node["http"], None
         while not self.stop_event.wait(PROBE_INTERVAL_SECONDS):
             start = time.time()
@@ -78,6 +79,7 @@ class Recorder:
                 )
                 if status["tip"] != proven_tip:
                     self._record_proof(key, url)
+                    self._record_block(status["tip"]["hash"], [node])
                     proven_tip = status["tip"]
             except REQUEST_ERRORS:
                 self._write_record("probe", node=key, start=start, end=time.time(), tip=None, ready=False)
@@ -155,10 +157,10 @@ class Recorder:
             confirmation=result if transaction_id else None,
         )
         if result.get("block"):
-            self._record_block(result["block"]["hash"])
+            self._record_block(result["block"]["hash"], random.sample(self._honest, len(self._honest)))
 
-    def _record_block(self, block_hash: str) -> None:
-        for node in random.sample(self._honest, len(self._honest)):
+    def _record_block(self, block_hash: str, nodes: list[Json]) -> None:
+        for node in nodes:
             if block_hash not in self._recorded_ids:
                 with suppress(*REQUEST_ERRORS):
                     block = fetch_json(f"{node['http']}/v1/blocks/{block_hash}", timeout=PROBE_TIMEOUT_SECONDS)
