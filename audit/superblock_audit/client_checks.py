@@ -6,7 +6,7 @@ from superblock_verifier.consensus import compute_hash
 
 from .block_tree import Block, compute_payload_root
 from .evidence import Evidence, Report
-from .node_checks import check_served_tip
+from .node_checks import check_served_tip, list_proof_headers
 from .records import Json, get_key
 
 DEADLINE_MILLISECONDS = 45_000
@@ -80,8 +80,14 @@ def check_adoption(evidence: Evidence, report: Report, call: Json) -> None:
         claimants = [evidence.peers[get_key(peer["peer"])] for peer in sync["peers"] if peer["tip"] == sync["tip"]]
         strategies = ", ".join(sorted({str(peer["strategy"]) for peer in claimants}))
         report.counts[f"hostile tips adopted, {call['kind']}: {strategies}"] += 1
-        if not report.check_promise("unverifiable_tip_refused", any(map(has_valid_chain, claimants)), call):
-            real_work = 0
+        is_valid = any(map(has_valid_chain, claimants))
+        if data := evidence.adopted_proofs.get(sync["tip"]["hash"]):
+            headers = list_proof_headers(evidence.network, data)
+            is_proven = isinstance(headers, list) and headers[-1]["hash"] == sync["tip"]["hash"]
+        else:
+            is_proven = is_valid
+        report.check_promise("unverifiable_tip_refused", is_proven, call)
+        real_work = real_work if is_valid else 0
     else:
         stable_tip = tree.get_ancestor(tip, max(tip.height - evidence.network.k, 0))
         report.check_promise("stable_tip_is_k_deep", tree.find_block(sync["stable_tip"]) == stable_tip, call)

@@ -26,6 +26,7 @@ class Evidence:
         self.tree = BlockTree(network, history_url, self.mined_blocks)
         self.peers = {peer["node"]: peer for peer in self.records["peer"]}
         self.honest_nodes = {node for node, peer in self.peers.items() if peer["strategy"] is None}
+        self.adopted_proofs = {proof["hash"]: proof["data"] for proof in self.records["adopted_proof"]}
         self.events: dict[str, list[Json]] = defaultdict(list)
         self.tip_events: dict[str, list[Json]] = defaultdict(list)
         for event in self.records["event"]:

@@ -1,7 +1,7 @@
 """The promises about what a node saves and serves."""
 
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from functools import cache, partial
 from multiprocessing import get_context
 
 from superblock_verifier.consensus import InvalidProofError, Network
@@ -75,6 +75,7 @@ def check_log(evidence: Evidence, report: Report, node: str) -> None:
         saved_tip = tip
 
 
+@cache
 def list_proof_headers(network: Network, data: str) -> list[Json] | str:
     """Returns the references of a proof's headers, or the cause of its rejection."""
     try:

@@ -48,6 +48,7 @@ class Recorder:
         self._hostile = [node for node in settings.nodes if node["role"] == "hostile"]
         self._transaction_ids: list[str] = []
         self._recorded_ids: set[str] = set()
+        self._proven_hashes: set[str] = set()
 
     def run_until_stopped(self) -> None:
         for node in self._settings.nodes:
@@ -141,6 +142,7 @@ class Recorder:
             is_killed = False
         except subprocess.TimeoutExpired:
             status, stderr, result = None, "", {}
+        sync = result.pop("sync", {}) if transaction_id else result
         self._write_record(
             "call",
             wallet=state_path.name,
@@ -153,11 +155,24 @@ class Recorder:
             exit_status=status,
             stderr=stderr,
             transaction_id=transaction_id,
-            sync=result.pop("sync", {}) if transaction_id else result,
+            sync=sync,
             confirmation=result if transaction_id else None,
         )
+        self._record_adopted_proof(sync)
         if result.get("block"):
             self._record_block(result["block"]["hash"], random.sample(self._honest, len(self._honest)))
+
+    def _record_adopted_proof(self, sync: Json) -> None:
+        """Records the proof of a tip that only hostile peers claimed, unless they have replaced it since."""
+        claimants = {peer["peer"] for peer in sync.get("peers", []) if peer["outcome"] == "agreed"}
+        nodes = [node for node in self._hostile if node["peer"] in claimants]
+        for node in nodes if len(nodes) == len(claimants) else []:
+            if sync["tip"]["hash"] not in self._proven_hashes:
+                with suppress(*REQUEST_ERRORS):
+                    data = fetch_bytes(node["http"] + "/v1/proof")
+                    if fetch_json(node["http"] + "/v1/status")["tip"] == sync["tip"]:
+                        self._write_record("adopted_proof", hash=sync["tip"]["hash"], data=data.hex())
+                        self._proven_hashes.add(sync["tip"]["hash"])
 
     def _record_block(self, block_hash: str, nodes: list[Json]) -> None:
         for node in nodes:
