@@ -62,7 +62,7 @@ impl Log {
         let parent_hash = segments.last().map_or(Hash::ZERO, |descriptor| descriptor.last_hash);
         log.append_frame(&(FORMAT_VERSION, Checkpoint { parameters, segments }))?;
         let blocks = view.tail.iter_blocks().cloned().collect();
-        log.append_commit(&Commit { first_height: view.tail.first_height(), parent_hash, blocks })?;
+        log.write_commit(&Commit { first_height: view.tail.first_height(), parent_hash, blocks })?;
         // The entries of new segments must be durable before the log that names them.
         directory.flush()?;
         directory.rename_file(TEMPORARY_LOG_FILE_NAME, LOG_FILE_NAME)?;
@@ -77,6 +77,16 @@ impl Log {
 
     /// Appends `commit` and flushes it.
     pub(crate) fn append_commit(&mut self, commit: &Commit) -> Result<(), StoreError> {
+        self.write_commit(commit).map_err(|mut error| {
+            // The open file still reports the name under which it was created.
+            if let StoreError::Io { path, .. } = &mut error {
+                path.set_file_name(LOG_FILE_NAME);
+            }
+            error
+        })
+    }
+
+    fn write_commit(&mut self, commit: &Commit) -> Result<(), StoreError> {
         self.byte_count +=
             commit.blocks.iter().map(Block::estimate_size).sum::<usize>().max(EMPTY_COMMIT_BYTES);
         self.append_frame(commit)?;
