@@ -1,0 +1,91 @@
+# The final check
+
+This is a model's independent check. The model wrote none of the product before it, and did not read the testkit's
+checker. It listed what the requirements, the README and `docs/` promise about behaviour, and wrote the recorder and
+checker in [`audit/`](../audit).
+
+## Method
+
+The recorder runs `superblock sync --json` and `confirm --json` with state files, and posts four payments a second.
+Wallets are long-lived, new, or 10 blocks to 30 days old. They use the whole address book, or are given one, three or no
+honest peers among up to 8. 3% of the calls get SIGKILL within 50 ms. It also polls each honest node's status twice a
+second, and downloads its proof after each change of tip.
+
+The checker builds a block tree from the generated history and the nodes' `block_mined` lines. It recomputes each mined
+block's work and puzzle, and verifies proofs with the Python verifier. It does not take the client's word that a peer was
+unreachable: a peer that answered the same machine's probes throughout a sync counts as reached. A hostile chain that is
+not valid counts as having no real work. `audit/check` plants 19 faults in a real record and requires each to be reported.
+
+Limits of the method:
+
+- Client connections are encrypted, so the record has each peer's claim as the client reports it, and whole proofs only
+  from HTTP.
+- A mined block's hash is recomputed only where it appears in a downloaded proof. `verify-store`, which is the product's
+  own code, revalidates the rest of the final directories.
+- A log line shows that the node says that it has flushed. Only a power loss tests that statement.
+- `superblock load` adds traffic, and its syncs are not checked here.
+
+## Promises that a record shows
+
+| promise | checks |
+|---|---|
+| A client that reaches an honest node never adopts less real work than that node's | `work_of_answering_peer`, `work_of_reachable_peer` |
+| The adopted tip is within k blocks of the honest peer's, unless that peer lags or was outmined by more than the close-race margin | `within_k_blocks`, `stable_tip_is_k_deep` |
+| Without a verifiable proof the client reports no tip | `tip_or_refusal`, `unverifiable_tip_refused` |
+| No tip has less work than the stored one or `minimum_work` | `wallet_work_rises`, `minimum_work` |
+| An honest peer is never blamed, and no peer causes an error | `honest_peer_not_blamed`, `no_client_error` |
+| A sync takes under 1,000 headers and at most 45 s (1 s is allowed for scheduling) | `header_budget`, `deadline` |
+| A reorg is reported exactly when the previous tip is orphaned, with a block of both chains | `reorg_reported`, `reorg_common_block`, `previous_tip_is_last_result` |
+| A killed wallet keeps its state | `state_file_intact`, `previous_tip_is_last_result` |
+| A confirmation cannot be forged, miscounted or hidden | `confirmation_is_real`, `confirmation_not_hidden`, `transaction_id`, `block_payload` |
+| Every served proof is consistent and from one chain | `proof_verifies`, `proof_is_one_chain` |
+| Nothing is served before it is saved | `served_tip_is_saved` |
+| Proofs stay under 1,000 headers across restarts, and are built once per tip | `proof_size`, `one_proof_build_per_tip` |
+| After a crash a node has its acknowledged chain or the commit in progress, with matching interlinks, and needs no repair | `saved_blocks_survive`, `disk_is_valid`, `disk_interlinks`; any error line in a log is a violation |
+| A node starts as `syncing`, and catches up before it vouches, also from an old or empty disk | `starts_not_ready`, `catches_up_before_ready`, `vouches_only_when_ready` |
+| Nodes save only valid, heavier chains, log the right fork height, and converge after a partition | `mined_block_is_valid`, `saved_tip_is_valid`, `node_work_rises`, `logged_fork_height`, `nodes_converge` |
+
+## Promises that a record does not show
+
+The assertions of each named test were read. *By hand* means run once during this check, on 600,000 blocks.
+
+| promise | evidence |
+|---|---|
+| The error probability is 2^-64 | No run can show it. [security.md](../docs/security.md) proves it; `the_leader_answers_enough_samples_for_the_security_level` counts the samples, and `a_liar_passes_sometimes_at_a_low_security_level_and_within_the_bound` tests the bound at 2 bits. |
+| The superblock fork would win under the papers' rule | `plain_best_argument_rule_picks_the_superblock_fork_but_not_the_private_fork` |
+| 1,000 clients on 20 provers during a 6-block reorg | The bounds of `scenarios/reorg-burst.toml`, judged by the testkit's checker |
+| A connection, and an HTTP reply, answer from one snapshot | `a_connection_answers_pipelined_requests_from_its_first_snapshot`, `no_http_reply_combines_two_forks` |
+| A crash at any operation, torn writes included, leaves the old or the new chain | `crash_at_every_operation_leaves_the_old_or_the_new_chain`, `every_removed_flush_is_detected` |
+| A failed write stops the node and loses no saved block | `full_disk_publishes_nothing_and_stops_the_store`; by hand, with a file size limit |
+| Corrupt history is not served, and is repaired from peers | `flipped_bit_anywhere_in_a_segment_is_detected_and_never_served`, `corrupt_history_is_repaired_before_the_node_is_ready`; by hand: 500, then 200 and a valid directory |
+| A backup of a running node is valid | No test; by hand, 20 of 20 while it mined a block every 20 ms |
+| SIGTERM gives status 0, keys are private, HTTP errors are as listed | `key_file_is_private_and_is_never_replaced`, `each_error_names_its_cause`; all three by hand |
+| A directory or state that is in use, newer or of another network is refused unchanged | `directory_in_use_is_refused_but_readable`, `newer_version_is_refused_and_unchanged`, `newer_version_and_other_network_are_refused_and_kept` |
+| A hostile full node cannot fill the disk, and future blocks are deferred | `low_work_header_flood_writes_nothing`, `future_block_is_deferred_without_penalty`. The audit's hostile nodes serve only clients. |
+| Connections are bounded | `idle_connections_are_evicted_for_new_clients`, `each_quota_closes_the_connection_and_releases_its_snapshot` |
+| Replies cannot be replayed; peers are uniform and from distinct networks | `a_recorded_response_fails_on_another_connection`, `first_eight_are_uniform`, `keys_and_network_groups_are_distinct` |
+| A wrong clock or a suspension gives no wrong tip | `wrong_clock_blames_no_peer_and_adopts_no_fork`, `suspension_in_any_phase_returns_the_tip_after_it`, both with a simulated clock |
+| A corrupt state is reported and replaced; two processes can share one | `corrupt_state_is_reported_once_kept_aside_and_replaced`, `state_survives_concurrent_processes_and_kills_during_the_write` |
+| Follow mode, cancellation, and no direct connection beside a proxy | `follower_reports_new_tips_reorgs_outages_and_a_frozen_network`, `cancelled_call_closes_its_connections_and_keeps_the_reorg_notice`, `proxy_carries_everything_and_its_failure_causes_no_direct_connection` |
+| `generate` is reproducible, `demo` adopts the honest tip and cleans up, `verify` refuses inflated claims | `history_is_reproducible_and_passes_full_validation`, `every_phone_adopts_the_honest_tip_and_no_file_remains`, `inflated_claims_are_not_verified` |
+| The systemd unit works; the library works on a phone or through Tor; a wallet's state survives a power loss | Nothing shows these. |
+
+## Rehearsals on loopback
+
+`python -m superblock_audit.loopback` with 8 honest and 14 `mixed` hostile nodes, under kills, pauses, and old and empty
+disks.
+
+| run | code | history; fork depth | syncs | violations |
+|---|---|---|---|---|
+| 1 | 3747c85 | 4,000,000; 50,000 | 1,667 | 0 |
+| 2 | 3747c85 | 200,000; 2,000 | 20,731 | 0 |
+| 3 | 8583b34 | 200,000; 300, and a 70-block reorg | 12,565 | 6 |
+| 4 | 8583b34 | as run 3, with the replaced check; no deep reorg occurred | 13,415 | 0 |
+
+In run 3, six new wallets **with no honest peer** adopted a padded `hidden-fork-point` chain. The check demanded a valid
+chain, because security.md said that such a client can adopt "a valid lighter fork". The product checks only the proof in
+that case, and a little padding is invisible in a proof. The page was corrected. The check now downloads the adopted proof
+and verifies it, and the model that wrote the client reviewed that change. Run 4 had two such adoptions, and both proofs
+verified.
+
+The failed write by hand found a wrong file name in its error: `chain.log.tmp` for `chain.log`. 41d83a7 fixes it.
