@@ -40,8 +40,8 @@ Each cell is the p99 in ms and the mean number of connections.
 The delay changed nothing with honest peers on a clean link, in the reorg, or against the two forks. 100 and 200 ms are
 equal because the delay is at least twice the time of the first claim.
 
-**Decision: 400 ms stays.** A shorter delay gains at most 131 ms of p99, and on a fast link it would repeat requests to
-provers that are only queueing. A longer one gives a withholding peer three times the increase. Under loss alone 1,600 ms
+**Decision: 400 ms stays.** A shorter delay gains at most 131 ms of p99, and on a fast link it could repeat requests to
+provers that are only queueing. A longer one lets withholding peers add twice the increase. Under loss alone 1,600 ms
 is best, which we did not expect: it opens no replacement connections, whose packets can be lost too.
 
 The large delays are not the hedge's. A sync waits for a silent peer until its claim timeout of 3.5 s, because that peer
