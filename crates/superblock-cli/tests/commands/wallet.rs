@@ -27,6 +27,10 @@ fn sync_and_confirm_explain_their_results() {
     assert!(text.starts_with("Agreed: 2 peers") && text.contains("2 round trips"), "{text}");
     let text = workspace.run_command(&format!("{SYNC} --timeout 0s"), 3).stdout;
     assert!(text.starts_with("Cannot decide (deadline)"), "{text}");
+    workspace.run_command("generate --blocks 10 --seed 9 --output-directory other", 0);
+    let command_line = format!("sync --network other/network.toml --peer {}", node["peer"].as_str().unwrap());
+    let text = workspace.run_command(&command_line, 3).stdout;
+    assert!(text.contains("has another key, network or protocol version"), "{text}");
     workspace.assert_error("sync --network net/network.toml --state net", &["state file", "Is a directory"]);
 
     let block: Value = serde_json::from_slice(&fetch_body(node, "/v1/blocks/100").unwrap()).unwrap();

@@ -35,6 +35,8 @@ pub struct SyncOptions {
     /// The largest accepted difference between the clock and the timestamp of the block k deep.
     pub clock_tolerance: Duration,
     /// Whether a client with a stored chain asks one peer for its update together with its claim.
+    /// Turning it off costs a round trip, and saves about 10% of the bytes only when peers disagree;
+    /// see `journal/request-timing.md`.
     pub requests_update_first: bool,
 }
 

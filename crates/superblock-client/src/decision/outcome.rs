@@ -43,7 +43,7 @@ pub struct AdoptedChain {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message documents its variant and fields")]
 pub enum UndecidedReason {
-    #[error("none of the {tried_count} peers tried gave a verifiable proof")]
+    #[error("no peer gave a verifiable proof; {tried_count} tried")]
     NoVerifiableProof { tried_count: usize },
     #[error("only {completed_count} of the {tried_count} peers tried completed the sync")]
     TooFewPeers { completed_count: usize, tried_count: usize },

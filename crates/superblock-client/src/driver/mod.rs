@@ -10,6 +10,7 @@ mod reply;
 mod stall;
 
 use std::{
+    collections::BTreeMap,
     future::poll_fn,
     pin::pin,
     task::{Context, Poll},
@@ -28,7 +29,7 @@ use self::{
 };
 use crate::{
     Environment,
-    decision::{Action, ConnectionId, StoredChain, SyncMachine, SyncOptions, SyncOutcome},
+    decision::{Action, ConnectionId, PeerOutcome, StoredChain, SyncMachine, SyncOptions, SyncOutcome},
 };
 
 /// The runtime's timers stop while a phone is suspended, so the clock is read at least this often.
@@ -47,6 +48,15 @@ pub struct Session<'a> {
 struct Input {
     byte_count: usize,
     message: Option<(ConnectionId, TransportResult<Vec<u8>>)>,
+}
+
+/// Adds each silent peer's last transport error, which the state machine does not see, to its cause.
+fn append_errors(outcome: &mut SyncOutcome, last_errors: &BTreeMap<usize, TransportError>) {
+    for report in outcome.peers.iter_mut().filter(|report| report.outcome == PeerOutcome::Silent) {
+        if let Some((cause, error)) = report.cause.as_mut().zip(last_errors.get(&report.peer)) {
+            *cause = format!("{cause}; last error: {error}");
+        }
+    }
 }
 
 impl<'a> Session<'a> {
@@ -77,12 +87,13 @@ impl<'a> Session<'a> {
             clock.get_unix_time(),
             rand::random(),
         );
-        let mut now = Duration::ZERO;
+        let (mut now, mut last_errors) = (Duration::ZERO, BTreeMap::new());
         loop {
             while let Some(action) = machine.poll_action() {
                 self.perform_action(action, &machine);
             }
-            if let Some(outcome) = machine.poll_outcome() {
+            if let Some(mut outcome) = machine.poll_outcome() {
+                append_errors(&mut outcome, &last_errors);
                 self.close_connections(|id| machine.get_read_limit(id) > 0);
                 return outcome;
             }
@@ -100,7 +111,10 @@ impl<'a> Session<'a> {
                 Some((id, Err(TransportError::MessageTooLong { .. }))) => {
                     machine.handle_oversized_message(now, id)
                 }
-                Some((id, Err(_))) => machine.handle_disconnect(now, id),
+                Some((id, Err(error))) => {
+                    last_errors.insert(id.peer, error);
+                    machine.handle_disconnect(now, id);
+                }
                 None if now >= machine.poll_timeout() => machine.handle_timeout(now),
                 None => {}
             }

@@ -159,9 +159,10 @@ impl fmt::Display for Report {
         self.missed_expectations.iter().try_for_each(|miss| writeln!(formatter, "MISSED {miss}"))?;
         writeln!(
             formatter,
-            "{}: {} violations.",
+            "{}: {} violations in {} checks.",
             if self.is_success() { "Passed" } else { "FAILED" },
-            self.violation_count
+            self.violation_count,
+            self.promises.0.values().map(|result| result.check_count).sum::<u64>()
         )
     }
 }
