@@ -11,6 +11,7 @@ pub mod interrupt;
 pub mod link;
 pub mod load;
 pub mod recording;
+pub mod reorg;
 pub mod scenario;
 pub mod simulator;
 mod table;

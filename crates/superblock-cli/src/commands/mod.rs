@@ -15,6 +15,7 @@ mod load;
 mod measure_adversaries;
 mod network_file;
 mod node;
+mod reorg;
 mod scenario;
 mod simulate;
 mod sync;
@@ -38,6 +39,7 @@ pub enum Command {
     HostileNode(hostile_node::Arguments),
     MeasureAdversaries(measure_adversaries::Arguments),
     Load(load::Arguments),
+    Reorg(reorg::Arguments),
     Scenario(scenario::Arguments),
     Check(check::Arguments),
     Simulate(simulate::Arguments),
@@ -60,6 +62,7 @@ impl Command {
             Self::Verify(arguments) => verify::run(arguments, output),
             Self::VerifyStore(arguments) => verify_store::run(arguments, output),
             Self::Load(arguments) => load::run(arguments, output),
+            Self::Reorg(arguments) => reorg::run(arguments, output),
             Self::Scenario(arguments) => scenario::run(arguments, output),
             Self::Check(arguments) => check::run(arguments, output),
         }

@@ -25,7 +25,11 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
         options.set_tcp_user_timeout(Some(Duration::from_secs(60)))?;
     }
     socket.bind(address)?;
-    socket.listen(BACKLOG_LENGTH)
+    let listener = socket.listen(BACKLOG_LENGTH)?;
+    // The response carries the request's acknowledgement. `listen` resets this option.
+    #[cfg(target_os = "linux")]
+    SockRef::from(&listener).set_tcp_quickack(false)?;
+    Ok(listener)
 }
 
 /// Spawns `serve` for each connection. A task ends when `table` evicts it or this future is dropped.

@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use superblock_chain::ChainView;
-use superblock_node::peer::submit_chain;
 use superblock_store::{Store, StoreView};
 use tokio::runtime::Handle;
 
@@ -16,15 +15,13 @@ use crate::{
     interrupt::Interrupt,
     link::{Link, LinkProfile, LinkProxy},
     recording::{
-        BlockRecord, FaultRecord, REPLACE_DISK_ACTION, Record, Recorder, SyncRecords, get_unix_micros,
-        read_records,
+        FaultRecord, REPLACE_DISK_ACTION, Record, Recorder, SyncRecords, get_unix_micros, read_records,
     },
+    reorg::{REORG_ATTEMPT_COUNT, Reorg},
 };
 
-/// The limit on a catch-up or a reorg. It detects a stalled network and is no speed target.
+/// The limit on a catch-up. It detects a stalled network and is no speed target.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(180);
-/// A live block can overtake a branch between its mining and its arrival.
-const REORG_ATTEMPT_COUNT: usize = 8;
 
 /// The running nodes of a scenario.
 pub(super) struct Network {
@@ -169,29 +166,21 @@ impl Network {
     ) -> anyhow::Result<MinedBranch> {
         self.next_branch_seed = self.next_branch_seed.wrapping_add(1);
         let branch = mine_branch(base, depth, work_ratio, self.next_branch_seed)?;
-        for height in branch.list_heights() {
-            self.recorder.write_record(&Record::Block(BlockRecord::read(&branch.chain, height)?));
-        }
+        branch.record_blocks(&self.recorder)?;
         Ok(branch)
     }
 
     /// Offers a heavier branch to `node` as a peer would, and waits until the node has saved it.
     pub(super) fn inject_reorg(&mut self, node: usize, depth: u64, work_ratio: f64) -> anyhow::Result<()> {
-        for _ in 0..REORG_ATTEMPT_COUNT {
-            let base = StoreView::open(self.devnet.nodes[node].get_data_directory())?;
-            let chain = self.mine_recorded_branch(base, depth, work_ratio)?.chain;
-            let submission = submit_chain(self.devnet.nodes[node].peer_address(), &chain, CATCH_UP_TIMEOUT);
-            self.runtime
-                .block_on(submission)
-                .with_context(|| format!("cannot offer a branch to node {node}"))?;
-            if StoreView::open(self.devnet.nodes[node].get_data_directory())?
-                .find_height(&chain.read_tip()?.hash)?
-                .is_some()
-            {
-                return Ok(());
-            }
-        }
-        bail!("live blocks overtook {REORG_ATTEMPT_COUNT} branches that were offered to node {node}")
+        let (node, seed) = (&self.devnet.nodes[node], self.next_branch_seed.wrapping_add(1));
+        self.next_branch_seed = self.next_branch_seed.wrapping_add(REORG_ATTEMPT_COUNT);
+        let reorg = Reorg { depth, work_ratio, seed };
+        self.runtime.block_on(reorg.inject_branch(
+            node.peer_address(),
+            &node.get_data_directory(),
+            &self.recorder,
+        ))?;
+        Ok(())
     }
 
     /// Without `sides` this heals the network.
