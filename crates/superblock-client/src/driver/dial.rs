@@ -55,6 +55,9 @@ async fn connect_once(address: SocketAddr) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     // Closing sends one reset: it stops a flooding peer at once and leaves no TIME_WAIT entry.
     socket.set_zero_linger()?;
+    // The first request carries the last acknowledgement of the TCP handshake.
+    #[cfg(any(target_os = "android", target_os = "linux"))]
+    socket2::SockRef::from(&socket).set_tcp_quickack(false)?;
     socket.connect(address).await
 }
 
