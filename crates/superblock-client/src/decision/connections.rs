@@ -151,12 +151,19 @@ impl SyncMachine {
     pub(super) fn contact_peers(&mut self) {
         let peer_count = self.options.peer_count;
         let is_responsive = |peer: &&Peer| {
-            peer.is_completing() && (!peer.was_late || matches!(peer.state, PeerState::Eliminated(_)))
+            let has_answered = peer.failure_count == 0 && peer.claim.is_some() && peer.pending.is_empty();
+            let is_eliminated = matches!(peer.state, PeerState::Eliminated(_));
+            peer.is_completing() && (!peer.was_late || has_answered || is_eliminated)
         };
         let missing_count = peer_count.saturating_sub(self.peers.iter().filter(is_responsive).count());
-        // Replacements can be silent too, and each further wave delays the decision.
-        let contact_count =
-            if self.peers.is_empty() || missing_count == 0 { missing_count } else { 2 * missing_count + 1 };
+        let contact_count = match missing_count {
+            _ if self.peers.is_empty() => missing_count,
+            0 => 0,
+            // One overloaded prover must not overload the others.
+            1 if self.peers.len() == peer_count => 1,
+            // Replacements can be silent too, and each further wave delays the decision.
+            _ => 2 * missing_count + 1,
+        };
         let contact_limit = self.candidate_count.min(peer_count.saturating_mul(CONTACT_LIMIT_FACTOR));
         for index in self.peers.len()..contact_limit.min(self.peers.len() + contact_count) {
             self.peers.push(Peer::new());

@@ -27,6 +27,18 @@ fn silent_and_unreachable_peers_are_replaced_in_parallel() {
 }
 
 #[test]
+fn one_late_peer_gets_one_replacement_and_two_get_five() {
+    let late_peer =
+        SimulatedPeer { first_response_delay: Duration::from_secs(2), ..SimulatedPeer::from_prover(&HONEST) };
+    for (late_count, expected_contact_count) in [(0, 8), (1, 9), (2, 13)] {
+        let peers = [vec![late_peer.clone(); late_count], list_peers(&HONEST, 20 - late_count)].concat();
+        let record = set_up_new_client(peers).run_sync();
+        assert_adopts(&record, &HONEST);
+        assert_eq!(record.outcome.peers.len(), expected_contact_count, "late_count = {late_count}");
+    }
+}
+
+#[test]
 fn without_replacements_more_than_half_must_complete() {
     let set_up = |silent_count| {
         let silent_peers = vec![SimulatedPeer::new_silent(); silent_count];
