@@ -125,3 +125,22 @@ fn unusable_input_is_an_error_and_never_a_pass() {
         .assert_error("load --network chain/network.toml --rate 1 --duration 1s", &["address book is empty"]);
     workspace.assert_error("load --network chain/network.toml --rate NaN --duration 1s", &["rate is NaN"]);
 }
+
+#[test]
+fn reorg_replaces_the_newest_blocks_and_records_the_branch() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 2000 --seed 1 --output-directory chain", 0);
+    superblock_store::share_history(workspace.get_path("chain"), workspace.get_path("data")).unwrap();
+    let (_process, node) = workspace.start_server(
+        "node --network chain/network.toml --data-directory data --listen 127.0.0.1:0 --http 127.0.0.1:0",
+    );
+    let reorg = format!("reorg --peer {} --depth 6", node["peer"].as_str().unwrap());
+    let report = workspace.run_json(&format!("{reorg} --data-directory data --history reorg.jsonl"), 0);
+    wait_until("the node serves the branch", || {
+        fetch_tip(&node).filter(|tip| tip["hash"] == report["tip"]["hash"])
+    });
+    let history = fs::read_to_string(workspace.get_path("reorg.jsonl")).unwrap();
+    let first_block: Value = serde_json::from_str(history.lines().next().unwrap()).unwrap();
+    assert_eq!(first_block["height"], node["tip"]["height"].as_u64().unwrap() - 5);
+    workspace.assert_error(&format!("{reorg} --data-directory chain"), &["belongs to another node"]);
+}
