@@ -141,6 +141,6 @@ fn reorg_replaces_the_newest_blocks_and_records_the_branch() {
     });
     let history = fs::read_to_string(workspace.get_path("reorg.jsonl")).unwrap();
     let first_block: Value = serde_json::from_str(history.lines().next().unwrap()).unwrap();
-    assert_eq!(first_block["height"], node["tip"]["height"].as_u64().unwrap() - 5);
+    assert_eq!(first_block["block"]["height"], node["tip"]["height"].as_u64().unwrap() - 5);
     workspace.assert_error(&format!("{reorg} --data-directory chain"), &["belongs to another node"]);
 }

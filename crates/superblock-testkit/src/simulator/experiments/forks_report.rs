@@ -5,9 +5,13 @@ use std::{collections::BTreeMap, fmt};
 use super::{
     compute_fraction,
     forks::{ForkTally, ForksReport, SyncTally},
-    plot::{Plot, Series},
 };
-use crate::{adversary::Strategy, simulator::Judgement, table::format_markdown_table};
+use crate::{
+    adversary::Strategy,
+    plot::{Plot, Series},
+    simulator::Judgement,
+    table::format_markdown_table,
+};
 
 const REFUSALS: [Judgement; 3] =
     [Judgement::ContestedRefusal, Judgement::EclipsedRefusal, Judgement::NeedlessRefusal];

@@ -4,7 +4,6 @@
 pub mod audit_bound;
 pub mod forks;
 mod forks_report;
-mod plot;
 pub mod proof_size;
 pub mod race;
 mod race_policy;

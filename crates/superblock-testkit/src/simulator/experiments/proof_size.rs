@@ -8,10 +8,10 @@ use serde::Serialize;
 use strum::VariantArray;
 use superblock_proof::Proof;
 
-use super::plot::{Plot, Series};
 use crate::{
     adversary::build_suppression_filter,
     generator::{HashRateSchedule, HistoryOptions, HistoryPlan},
+    plot::{Plot, Series},
     simulator::{
         build_branch,
         chains::{build_history_options, build_prover},

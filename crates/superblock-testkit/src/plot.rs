@@ -17,20 +17,31 @@ const FONT_FAMILY: &str = "sans-serif";
 const PLOT_SIZE: (u32, u32) = (960, 460);
 const LEGEND_WIDTH: u32 = 250;
 
-pub(super) struct Series {
+/// One line.
+#[derive(serde::Deserialize)]
+pub struct Series {
+    /// The text in the legend.
     pub label: String,
+    /// Pairs of x and y, by ascending x.
     pub points: Vec<(f64, f64)>,
 }
 
-pub(super) struct Plot {
+/// A plot of up to five lines.
+pub struct Plot {
+    /// The caption.
     pub title: &'static str,
+    /// The quantity and unit of the x axis.
     pub x_label: &'static str,
+    /// The quantity and unit of the y axis.
     pub y_label: &'static str,
+    /// The values of the y axis.
     pub y_range: Range<f64>,
+    /// The lines, in the legend's order.
     pub series: Vec<Series>,
 }
 
 impl Plot {
+    /// Returns the SVG document.
     pub fn draw_svg(&self) -> anyhow::Result<String> {
         let x_values = || self.series.iter().flat_map(|series| &series.points).map(|(x, _)| *x);
         let (x_start, x_end) = (x_values().reduce(f64::min), x_values().reduce(f64::max));
