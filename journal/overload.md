@@ -45,6 +45,8 @@ The mean meets the target, single windows do not, and recovery within 5 s held i
 15 handshakes per completed sync; the rest of the gain is in the client's replacement rule. With a third of the nodes hostile
 and 1,500 syncs/s on one core, several times the capacity, completed syncs fell to 4 to 28 a second under every order.
 
+Across machines, twice the capacity collapsed the network: see `cluster-load.md`.
+
 **Idle and slow connections** are evicted, never refused, so that they cannot lock clients out. `docs/http.md` lists the limits.
 In one run of `scenarios/connection-flood.toml` (family 26, load average 34), two nodes each faced 3,000 idle and 1,000 slow
 connections. Their private memory peaked at 37 MB, no sync of 1,513 was refused, and p99 was 330 ms against 332 before the flood.
