@@ -67,7 +67,7 @@ In the first fault run, 9,800 to 10,200 syncs/s completed from 4 s after the fau
 completed 4,148, 4,961, **9,090, 8,154, 2,258, 1,327, 1,094** (the burst), 286, 196, 339, 137, 4, 0, 0 and 0 a second.
 
 **Our mistake was the order.** The runs "after overload" began on a network that had not recovered: the generators
-retransmitted 10,000 to 2 million segments a second, against under 50 before. When we looked, after the burst, dozens of
+retransmitted 10,000 to 2 million segments a second, against tens in a healthy run. When we looked, after the burst, dozens of
 tunnels to provers did not answer, and a minute without load did not restore the network. In the last run the tunnel
 processes used a whole core each while the provers accepted 505 connections a second in all. These runs cannot separate
 the product from the tunnels, and they leave build 4, and Zipf popularity with a reorg or with faults, without a clean run.

@@ -46,6 +46,13 @@ impl Plot {
         let x_values = || self.series.iter().flat_map(|series| &series.points).map(|(x, _)| *x);
         let (x_start, x_end) = (x_values().reduce(f64::min), x_values().reduce(f64::max));
         let x_range = x_start.unwrap_or(1.0) / 1.3..x_end.unwrap_or(1.0) * 1.3;
+        // A range within one power of ten has too few round values, so its points are labelled.
+        let mut x_ticks = LogCoord::from(x_range.clone().log_scale()).key_points(8);
+        if x_ticks.len() < 2 {
+            x_ticks = x_values().collect();
+            x_ticks.sort_by(f64::total_cmp);
+            x_ticks.dedup();
+        }
         let mut svg = String::new();
         {
             let root = SVGBackend::with_string(&mut svg, PLOT_SIZE).into_drawing_area();
@@ -56,13 +63,12 @@ impl Plot {
                 .margin(16)
                 .x_label_area_size(50)
                 .y_label_area_size(64)
-                .build_cartesian_2d(x_range.log_scale(), self.y_range.clone())?;
+                .build_cartesian_2d(x_range.log_scale().with_key_points(x_ticks), self.y_range.clone())?;
             let format_count = |value: &f64| HumanCount(value.round() as u64).to_string();
             chart
                 .configure_mesh()
                 .max_light_lines(0)
                 .bold_line_style(BLACK.mix(0.1))
-                .x_labels(8)
                 .x_desc(self.x_label)
                 .y_desc(self.y_label)
                 .label_style((FONT_FAMILY, 16))
