@@ -47,7 +47,7 @@ crates. Its counterexamples run on the simulator with 30,000 blocks: `cargo test
   Continuing the download during a reconnect would not suffice, since a liar can fail on any later request, and
   ignoring late claims would let liars stall until an honest node's idle timeout and so remove it. Instead, after
   the first 3.5 s a failed peer's claim stands without a connection, and peers are reconnected only together and
-  only when the decision needs them. A peer gets three tips at most.
+  only when the decision needs them. A peer that has changed its tip twice gets fewer reconnects.
 
 ### What held
 
@@ -67,3 +67,12 @@ crates. Its counterexamples run on the simulator with 30,000 blocks: `cargo test
 - The sparse test accepts about half of the expected superblocks, so with no honest peer a floor may cost
   about half of the hashes that it claims.
 - A payment in the last blocks of a far lagging honest peer, above the last common proof header, has no proof.
+
+## A hole that a fix introduced
+
+The first version of the reconnect limit set a peer aside at the next close after two changes of its tip, even
+if it owed nothing. An honest node closes a connection that has been idle for 30 s. Liars that stalled a sync
+for that long, after two new blocks, could thus remove the only honest claim, and a lighter fork was adopted.
+A million simulated syncs would not have shown it, because simulated peers have no idle timeout; rereading the
+change did. A close after 2.5 s without a request now never counts, and every peer gets one retry, since a
+request can cross that close. `an_idle_timeout_never_sets_a_claim_aside` adopts the fork without the fix.

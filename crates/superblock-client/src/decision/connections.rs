@@ -14,7 +14,7 @@ use super::{
 const CONTACT_LIMIT_FACTOR: usize = 4;
 /// A peer with this many failures is not contacted again.
 const FAILURE_LIMIT: u32 = 3;
-/// A peer that has changed its tip this often is not reconnected after its connection ends.
+/// A peer that has changed its tip this often gets fewer reconnects.
 const TIP_CHANGE_LIMIT: u32 = 2;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LAST_BACKOFF: Duration = Duration::from_secs(1);
@@ -87,13 +87,17 @@ impl SyncMachine {
         let (now, reconnects_at_once) = (self.clock.now(), self.reconnects_at_once());
         let peer = &mut self.peers[index];
         let has_new_claim_left = peer.tip_change_count < TIP_CHANGE_LIMIT;
-        if peer.pending.is_empty() && peer.generation < 2 * FAILURE_LIMIT && has_new_claim_left {
+        // Others can stall a sync until an honest node's idle timeout, so that close never counts.
+        let is_idle_timeout = now.saturating_sub(peer.answered_at) >= self.options.request_timeout;
+        let is_free = is_idle_timeout || (peer.generation < 2 * FAILURE_LIMIT && has_new_claim_left);
+        if peer.pending.is_empty() && is_free {
             return self.disconnect_peer(index, PeerState::Idle);
         }
         peer.was_late = true;
         peer.failure_count += 1;
-        let retry_limit = if peer.claim.is_some() { FAILURE_LIMIT - 1 } else { 1 };
-        let state = match peer.failure_count <= retry_limit && has_new_claim_left {
+        // Every peer gets one retry, because a request can cross an honest node's idle close.
+        let retry_limit = if peer.claim.is_some() && has_new_claim_left { FAILURE_LIMIT - 1 } else { 1 };
+        let state = match peer.failure_count <= retry_limit {
             true if reconnects_at_once || peer.claim.is_none() => {
                 PeerState::Backoff(now + compute_backoff(peer))
             }

@@ -6,7 +6,7 @@ use superblock_client::decision::{PeerOutcome, SyncOptions, UndecidedReason};
 use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::Action,
-    simulator::{SimulatedPeer, SyncSetup},
+    simulator::{SimulatedPeer, SyncSetup, build_honest_actions},
 };
 use superblock_wire::Request;
 
@@ -88,6 +88,24 @@ fn silent_claims_that_a_statement_settles_time_out_in_parallel() {
         assert_adopts(&record, &HONEST);
         assert!(record.elapsed < Duration::from_secs(5), "{:?}", record.elapsed);
     }
+}
+
+#[test]
+fn an_idle_timeout_never_sets_a_claim_aside() {
+    // The honest peer changes its tip twice across resets, and then closes its idle connection.
+    let chains = [build_fork(2, 0), build_fork(1, 0), HONEST.clone()];
+    let honest = SimulatedPeer::from_function(move |context, request| {
+        build_honest_actions(&chains[context.connection_index.min(2)], true, request)
+    });
+    let outages = [250, 700, 10_000].map(Duration::from_millis).map(|time| time..time).to_vec();
+    let fork = build_fork(900, 300);
+    let late =
+        SimulatedPeer { first_response_delay: Duration::from_secs(15), ..SimulatedPeer::from_prover(&fork) };
+    let peers = [vec![SimulatedPeer { outages, ..honest }, late], list_peers(&fork, 18)];
+    let options = SyncOptions { claim_timeout: Duration::from_secs(20), ..SyncOptions::default() };
+    let record = SyncSetup { options, ..set_up_new_client(peers.concat()) }.run_sync();
+    assert_adopts(&record, &HONEST);
+    assert_eq!(record.peers[0].connection_count, 4);
 }
 
 #[test]
