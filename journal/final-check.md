@@ -89,3 +89,26 @@ and verifies it, and the model that wrote the client reviewed that change. Run 4
 verified.
 
 The failed write by hand found a wrong file name in its error: `chain.log.tmp` for `chain.log`. 41d83a7 fixes it.
+
+## Runs on separate machines
+
+4 million blocks on 12 mining nodes, each a 2-core virtual machine, with 1.5 live blocks a second. Four disks were limited to
+100 IOPS, so that flushes are slow. Three 8-core virtual machines each ran 96 wallets, 60 syncs/s of `superblock load`, and
+8 hostile nodes that followed the live chain: 14 strategies in all. A power loss kills the processes and discards unflushed
+writes. Clocks were allowed to differ by 50 ms.
+
+| seconds | faults |
+|---|---|
+| 0 to 130 | A partition of 7 and 5 nodes, both mining; two power losses and a pause |
+| 130 to 165 | The heal, with 24 power losses in its first 5 s, the last of all nodes; two old disks, and an empty one that loses power while it catches up |
+| 165 to 365 | Every 3 to 7 s, a power loss of 4 or all 12 nodes, or SIGKILL of 4 |
+| then, 125 s | Pauses of 4 and of all nodes; a 70 s partition of 6 and 6 that also cuts one client machine off from one side; a power loss of all nodes |
+
+**Run 1, 76689ba: 36,220 syncs, 226 power losses, 3 violations, all caused by the fault script.** It replaced three disks
+without killing their nodes, so the new processes logged "Address already in use". All other checks passed, with reorgs of up to
+79 blocks. Meanwhile a separate review found a way to make a client adopt a lighter fork, which b0be205 fixes
+([security-holes.md](security-holes.md)). **This run had that bug and did not trigger it**: a clean record shows only the
+behaviour of the strategies that ran.
+
+**Control.** After run 1, four nodes ran for 12 s with `fsync` and `fdatasync` replaced by empty functions, and then all 12 lost
+power. `saved_blocks_survive` failed for exactly those four, which had each lost 18 blocks.
