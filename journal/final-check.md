@@ -100,7 +100,7 @@ writes. Clocks were allowed to differ by 50 ms.
 | seconds | faults |
 |---|---|
 | 0 to 130 | A partition of 7 and 5 nodes, both mining; two power losses and a pause |
-| 130 to 165 | The heal, with 24 power losses in its first 5 s, the last of all nodes; two old disks, and an empty one that loses power while it catches up |
+| 130 to 165 | The heal, with 24 power losses in its first 6 s, the last of all nodes; two old disks, and an empty one that loses power while it catches up |
 | 165 to 365 | Every 3 to 7 s, a power loss of 4 or all 12 nodes, or SIGKILL of 4 |
 | then, 125 s | Pauses of 4 and of all nodes; a 70 s partition of 6 and 6 that also cuts one client machine off from one side; a power loss of all nodes |
 
@@ -112,3 +112,32 @@ behaviour of the strategies that ran.
 
 **Control.** After run 1, four nodes ran for 12 s with `fsync` and `fdatasync` replaced by empty functions, and then all 12 lost
 power. `saved_blocks_survive` failed for exactly those four, which had each lost 18 blocks.
+
+**Run 2, aed7380, with that fix and the same faults: 31,330 syncs, 226 power losses, and 5 violations that a clock offset
+explains.** In all five, one client machine saw one node's tip 53 to 55 ms before that node logged it as saved. The 50 ms
+allowance had been an assumption. The offsets were then measured apart from the record, from the instant at which each node's HTTP
+`Date` header changes: that node was 64 ms ahead of that machine, and the others were between -25 and 30 ms. With every
+timestamp corrected by its machine's offset, and the allowance *reduced* to 20 ms, the same record passes all 742,448 checks. The
+run was not repeated, and the correction was a one-off script.
+
+| run 2 | |
+|---|---|
+| adopted tips compared with an honest peer that answered; that the probes reached | 56,636; 49,976 |
+| recoveries compared with the last acknowledged tip | 254; one found a commit that had not been acknowledged |
+| deepest reorg, of a node and of a wallet | 80 blocks; 27 wallet reorgs were deeper than k |
+| confirmations | 2,718 |
+| most headers in a proof; in a sync | 331; 910 |
+| hostile tips adopted | 119, all of valid forks: 109 with no honest peer, and 10 whose only honest peer was unreachable |
+
+### What the passes do not say
+
+- **"Within k blocks" holds only in security.md's form.** 4,946 times a client adopted a heavier chain that had forked from an
+  answering honest peer's more than k blocks back, and in run 1 three honest peers lagged by more than k. The requirement, read
+  literally, asks for a refusal there. The client refuses only in a close race.
+- **Refusals were frequent.** Of 11,071 syncs with the whole address book, 4,025 were undecided: 2,947 met the `close-race` node,
+  658 fell in the first partition, and 418 met a silent higher claim, around restarts. Wallets with one honest peer and no
+  replacements decided only 29% of their syncs. `superblock load`, which knew only the honest nodes and did not retry, was refused
+  in 36% of 88,136 syncs, three quarters of them for `too_few_peers`.
+- **Some syncs were slow.** With hostile peers stalling and honest ones restarting, the slowest took 40 s.
+- The 80-block reorgs took place in the heal's first second, so few of its power losses can have hit one in progress. The store's
+  crash tests cover that case.
