@@ -77,6 +77,22 @@ the hostile nodes the keys of seven idle honest ones whose logs were among the f
 none, and left 98,679 proofs unchecked, probably for lack of the blocks that those nodes mined. The other checks were complete.
 No disks were revalidated.
 
+## Build 4 on new machines
+
+The released code, on 20 new provers of 4 cores and 50 generators of 8, in this order:
+
+| choice, event | offered | done/s | p50 / p99 ms | misses | peers | provers busy |
+|---|---|---|---|---|---|---|
+| uniform, first traffic on the tunnels, 8 s | 3,000 | 3,002 | 212 / 448 | 0 | 8.0 | 31% |
+| uniform, reorg, 24 s, checked | 10,000 | 9,963 | 216 / 332 | 0 | 8.0 | 62% |
+| Zipf, reorg, 16 s | 7,500 | 7,468 | 244 / 386 | 0 | 8.0 | 49% |
+| Zipf, 12 s | 10,000 | 4,680 | 3,836 / 14,371 | 0.7% | 14.7 | 80% |
+| uniform, 2 killed and 2 paused after 6 s, reorg, 20 s | 10,000 | 8,517 | 3,531 / 4,102 | 0 | 10.1 | 63% |
+
+A single replacement for one late peer does not save Zipf popularity at 10,000: the busiest prover served 8,947
+connections a second, the others saturated after it, and clients contacted 14.7 peers each. The network was healthy
+again when the next run began, 18 s after that load ended.
+
 ## Provers of one core
 
 The 5 and the 20 are address books within one network of 80. A sync on 5 provers has 5 connections.

@@ -118,7 +118,7 @@ explains.** In all five, one client machine saw one node's tip 53 to 55 ms befor
 allowance had been an assumption. The offsets were then measured apart from the record, from the instant at which each node's HTTP
 `Date` header changes: that node was 64 ms ahead of that machine, and the others were between -25 and 30 ms. With every
 timestamp corrected by its machine's offset, and the allowance *reduced* to 20 ms, the same record passes all 742,448 checks. The
-run was not repeated, and the correction was a one-off script.
+run was not repeated, and the correction was a one-off script, which a second model read and agreed with.
 
 | run 2 | |
 |---|---|
