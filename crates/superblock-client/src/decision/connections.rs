@@ -35,9 +35,8 @@ impl SyncMachine {
 
     pub(super) fn connect_peer(&mut self, index: usize) {
         let is_first_connection = index == 0 && self.peers[index].generation == 0;
-        let stored =
-            self.stored.as_ref().filter(|_| is_first_connection && self.options.requests_update_first);
-        let stored_height = stored.map(|stored| stored.proof.tip().header.height);
+        let stored_height =
+            self.get_stored_height().filter(|_| is_first_connection && self.options.requests_update_first);
         let peer = &mut self.peers[index];
         peer.state = PeerState::Connected;
         peer.generation += 1;

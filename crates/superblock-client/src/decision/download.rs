@@ -27,7 +27,7 @@ impl SyncMachine {
         let tip = &self.tips[leader];
         let stable_height = self.consensus.get_stable_height(tip.header.height);
         tip.contains_stored_tip.is_none()
-            && self.stored.as_ref().is_some_and(|stored| stored.proof.tip().header.height < stable_height)
+            && self.get_stored_height().is_some_and(|height| height < stable_height)
     }
 
     /// The merge drops old headers whether or not the stored tip survived, so below the suffix

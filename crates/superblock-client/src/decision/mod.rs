@@ -254,6 +254,10 @@ impl SyncMachine {
         }
     }
 
+    fn get_stored_height(&self) -> Option<u64> {
+        self.stored.as_ref().map(|stored| stored.proof.tip().header.height)
+    }
+
     fn count_eliminated_peers(&self) -> usize {
         self.peers.iter().filter(|peer| matches!(peer.state, PeerState::Eliminated(_))).count()
     }

@@ -196,9 +196,7 @@ impl SyncMachine {
                 before_height: u64::MAX,
                 header_limit: self.consensus.suffix_length() as u16 + 1,
             },
-            Job::Ancestry => Request::Ancestry {
-                stored_height: self.stored.as_ref().map_or(0, |stored| stored.proof.tip().header.height),
-            },
+            Job::Ancestry => Request::Ancestry { stored_height: self.get_stored_height().unwrap_or(0) },
             Job::Argument => Request::Argument { after_height: self.tips[tip].argument_height.unwrap_or(0) },
             Job::Opening(opening) => Request::Opening(self.tips[tip].start_attempt(opening)),
         }
@@ -211,8 +209,7 @@ impl SyncMachine {
             self.tips[tip].walk.headers().last().map_or(u64::MAX, |oldest| oldest.header.height);
         let get_shared_height =
             |height: u64| self.consensus.get_stable_height(height.min(self.tips[tip].header.height));
-        let stored_height =
-            self.stored.as_ref().map(|stored| get_shared_height(stored.proof.tip().header.height));
+        let stored_height = self.get_stored_height().map(get_shared_height);
         let other_heights =
             (0..self.tips.len()).filter(|other| self.tips[*other].proof.is_some()).map(|other| {
                 let search = self.find_fork_search(tip, other);

@@ -4,7 +4,7 @@ use superblock_chain::Hash;
 use superblock_proof::{AncestryProof, ProofError, Segment};
 use superblock_wire::{
     Claim, Response, decode,
-    message::{DecodeError, SEGMENT_HEADER_LIMIT, UPDATE_HEADER_LIMIT, get_ancestor_heights, shorten_hash},
+    message::{DecodeError, SEGMENT_HEADER_LIMIT, UPDATE_HEADER_LIMIT, shorten_hash},
 };
 
 use super::{
@@ -166,7 +166,7 @@ impl SyncMachine {
         tip: usize,
         ancestry: Option<AncestryProof>,
     ) -> Result<(), WrongReply> {
-        let height = self.stored.as_ref().map_or(0, |stored| stored.proof.tip().header.height);
+        let height = self.get_stored_height().unwrap_or(0);
         let tip = &mut self.tips[tip];
         if ancestry.is_none() && height < self.consensus.get_stable_height(tip.header.height) {
             return Err(WrongReply::MissingAncestry { height });
@@ -208,8 +208,7 @@ impl SyncMachine {
         for index in 0..self.peers.len() {
             let Some((tip, claim)) = self.peers[index].get_live_claim() else { continue };
             let tip = &self.tips[*tip];
-            let heights = get_ancestor_heights(&self.consensus, tip.header.height);
-            let false_ancestor = heights.into_iter().zip(claim.ancestors).find(|(height, stated_hash)| {
+            let false_ancestor = self.get_stated_ancestors(claim).find(|(height, stated_hash)| {
                 tip.find_contiguous_ancestor(*height)
                     .is_some_and(|ancestor| shorten_hash(&ancestor.hash) != *stated_hash)
             });
