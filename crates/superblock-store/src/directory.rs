@@ -28,6 +28,13 @@ pub(crate) trait Directory: Send + Sync {
     fn rename_file(&self, name: &str, new_name: &str) -> Result<(), StoreError>;
     fn remove_file(&self, name: &str) -> Result<(), StoreError>;
     fn flush(&self) -> Result<(), StoreError>;
+
+    /// Removes a file that the chain does not use. After a failure the next open removes it.
+    fn remove_unused_file(&self, name: &str) {
+        if let Err(error) = self.remove_file(name) {
+            tracing::warn!(%error, "an unused file remains on disk");
+        }
+    }
 }
 
 /// A file whose appended bytes are durable only after [`Self::flush`].

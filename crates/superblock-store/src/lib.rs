@@ -25,7 +25,9 @@
 
 mod block;
 mod branch;
+mod chain_index;
 mod directory;
+mod entry;
 mod error;
 mod frame;
 mod log;

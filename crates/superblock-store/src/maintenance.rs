@@ -55,7 +55,7 @@ impl Store {
     }
 
     /// Merges one run of small segments if there are more than [`Limits::segment_count`], and
-    /// returns whether it did. Each segment costs a mapping, and a probe per index lookup, so a
+    /// returns whether it did. Each segment costs a mapping, and a probe per lookup by hash, so a
     /// long-running writer calls this now and then on a background thread.
     pub fn merge_segments(&self) -> Result<bool, StoreError> {
         let view = self.view();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Block, StoreError,
-    segment::{self, MAXIMUM_BLOCK_COUNT, Segment, SegmentWriter},
+    segment::{MAXIMUM_BLOCK_COUNT, Segment, SegmentWriter},
     store::Context,
 };
 
@@ -52,7 +52,7 @@ impl Sealer {
 impl Drop for Sealer {
     fn drop(&mut self) {
         for segment in &self.segments {
-            segment::remove_file(&*self.context.directory, &segment.descriptor);
+            self.context.directory.remove_unused_file(&segment.descriptor.format_file_name());
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::{
 
 /// Creates the data directory `destination` with the chain of `source`, where a node may be running.
 ///
-/// Segments become hard links, or copies across file systems. The two directories are independent
+/// Segments and index files become hard links, or copies across file systems. The two directories are independent
 /// afterwards, because no store writes to an existing segment. An interrupted call can be repeated.
 ///
 /// # Errors
@@ -21,8 +21,7 @@ pub fn share_history(source: impl AsRef<Path>, destination: impl AsRef<Path>) ->
     if directory.list_files()?.iter().any(|name| name == LOG_FILE_NAME) {
         return Err(StoreError::AlreadyExists { directory: directory.path().to_owned() });
     }
-    for segment in view.segments.iter() {
-        let file_name = segment.descriptor.format_file_name();
+    for file_name in view.list_file_names() {
         directory.remove_file(&file_name)?;
         directory.link_file(source.as_ref(), &file_name)?;
     }

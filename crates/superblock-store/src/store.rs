@@ -11,10 +11,11 @@ use superblock_chain::{ChainView, Consensus};
 
 use crate::{
     Block, Branch, StoreError, StoreView,
+    chain_index::{ChainIndex, is_index_file},
     directory::{Directory, SystemDirectory},
     log::{Commit, LOG_FILE_NAME, Log, TEMPORARY_LOG_FILE_NAME},
     sealer::Sealer,
-    segment::{self, MAXIMUM_BLOCK_COUNT, is_segment_file},
+    segment::{MAXIMUM_BLOCK_COUNT, is_segment_file},
 };
 
 /// The sizes at which a store seals and merges. They are not part of the file format.
@@ -103,14 +104,11 @@ impl Store {
         limits: Limits,
     ) -> Result<Self, StoreError> {
         let file_names = directory.list_files()?;
-        let mut segment_names: HashSet<_> =
-            file_names.into_iter().filter(|name| is_segment_file(name)).collect();
-        let view = match StoreView::load(&*directory) {
-            Err(StoreError::NotFound { .. }) if segment_names.is_empty() => {
-                StoreView::from_genesis(consensus)
-            }
+        let segment_count = file_names.iter().filter(|name| is_segment_file(name)).count();
+        let mut view = match StoreView::load(&*directory) {
+            Err(StoreError::NotFound { .. }) if segment_count == 0 => StoreView::from_genesis(consensus),
             Err(StoreError::NotFound { directory }) => {
-                let cause = format!("the file is missing beside {} segment files", segment_names.len());
+                let cause = format!("the file is missing beside {segment_count} segment files");
                 return Err(StoreError::CorruptLog { path: directory.join(LOG_FILE_NAME), cause });
             }
             result => result?,
@@ -121,10 +119,12 @@ impl Store {
         // Writing a new one makes it durable, drops a torn frame and restores damaged frame copies.
         directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
         let log = Log::create(&*directory, &view)?;
-        for segment in view.segments.iter() {
-            segment_names.remove(&segment.descriptor.format_file_name());
-        }
-        segment_names.iter().try_for_each(|name| directory.remove_file(name))?;
+        view.load_index(&*directory, &file_names)?;
+        let used_names: HashSet<_> = view.list_file_names().collect();
+        file_names
+            .iter()
+            .filter(|name| !used_names.contains(*name) && (is_segment_file(name) || is_index_file(name)))
+            .try_for_each(|name| directory.remove_file(name))?;
         let context = Arc::new(Context { directory, limits, failure: OnceLock::new() });
         Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)) })
     }
@@ -196,13 +196,17 @@ impl Store {
         let mut log = self.log.lock().map_err(|error| StoreError::Failed { cause: error.to_string() })?;
         self.context.check_health()?;
         let old_view = self.view();
-        let view = Arc::new(self.context.record_failure(change(&mut log, (*old_view).clone()))?);
+        let mut view = self.context.record_failure(change(&mut log, (*old_view).clone()))?;
+        if !Arc::ptr_eq(&old_view.segments, &view.segments) {
+            view.index = Arc::new(ChainIndex::new(old_view.index.files.clone(), &view.segments));
+        }
+        let view = Arc::new(view);
         *self.view.write().unwrap_or_else(PoisonError::into_inner) = view.clone();
         drop(log);
-        if !Arc::ptr_eq(&old_view.segments, &view.segments) {
-            let used_ids: HashSet<_> = view.segments.iter().map(|segment| segment.descriptor.id).collect();
-            for segment in old_view.segments.iter().filter(|old| !used_ids.contains(&old.descriptor.id)) {
-                segment::remove_file(&*self.context.directory, &segment.descriptor);
+        if !Arc::ptr_eq(&old_view.index, &view.index) {
+            let used_names: HashSet<_> = view.list_file_names().collect();
+            for name in old_view.list_file_names().filter(|name| !used_names.contains(name)) {
+                self.context.directory.remove_unused_file(&name);
             }
         }
         Ok(view)

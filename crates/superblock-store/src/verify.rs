@@ -6,7 +6,12 @@ use rayon::prelude::*;
 use serde::Serialize;
 use superblock_chain::{ReadError, payload};
 
-use crate::{StoreError, StoreView, log::LOG_FILE_NAME, segment::Segment};
+use crate::{
+    StoreError, StoreView,
+    chain_index::{IndexFile, resolve_key},
+    log::LOG_FILE_NAME,
+    segment::Segment,
+};
 
 /// The number of blocks in one parallel task.
 const TASK_BLOCK_COUNT: u64 = 16_384;
@@ -14,7 +19,7 @@ const TASK_BLOCK_COUNT: u64 = 16_384;
 /// The first defect of one file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Defect {
-    /// The segment's file, or the log for the tail.
+    /// A segment, an index file, or the log for the tail.
     pub file_name: String,
     /// The height of the file's first block.
     pub first_height: u64,
@@ -88,7 +93,34 @@ impl StoreView {
             let defect = self.describe_defect(heights.start, &error);
             defects.entry(defect.first_height).or_insert(defect);
         }
-        Verification { defects: defects.into_values().collect(), verified_block_count }
+        let index_defects = self.index.files.iter().filter_map(|file| self.verify_index_file(file));
+        let mut defects: Vec<_> = defects.into_values().chain(index_defects).collect();
+        defects.sort_by_key(|defect| defect.first_height);
+        Verification { defects, verified_block_count }
+    }
+
+    /// Checks each bucket of `file`, and that it finds each transaction of its segments.
+    fn verify_index_file(&self, file: &IndexFile) -> Option<Defect> {
+        let segments: Vec<_> =
+            file.segments().iter().filter_map(|key| resolve_key(*key, &self.segments)).collect();
+        let find_omission = |segment: &&Segment| {
+            let mut cause = None;
+            // An unreadable segment has its own defect.
+            let _ = segment.visit_transaction_ids(|id| {
+                if !file.find_segments(id).is_ok_and(|keys| keys.contains(&segment.to_key())) {
+                    cause.get_or_insert_with(|| format!("the index lacks {id}"));
+                }
+            });
+            cause
+        };
+        let damage = file.read_buckets().find_map(Result::err).map(|error| error.to_string());
+        let cause = damage.or_else(|| segments.par_iter().find_map_first(find_omission))?;
+        Some(Defect {
+            file_name: file.format_file_name(),
+            first_height: segments.iter().map(|segment| segment.descriptor.first_height).min()?,
+            last_height: segments.iter().map(|segment| segment.descriptor.end_height - 1).max()?,
+            cause: format!("{cause}; remove this file, and the node rebuilds it after its next start"),
+        })
     }
 
     fn describe_defect(&self, task_height: u64, error: &StoreError) -> Defect {

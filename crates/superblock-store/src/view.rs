@@ -8,9 +8,10 @@ use superblock_chain::{
 
 use crate::{
     Block, StoreError,
+    chain_index::{ChainIndex, IndexFile},
     directory::{Directory, SystemDirectory},
     log::{Commit, LOG_FILE_NAME, replay_log},
-    segment::Segment,
+    segment::{Segment, find_segment},
     tail::Tail,
     work_search::search_work,
 };
@@ -24,6 +25,8 @@ pub struct StoreView {
     pub(crate) consensus: Arc<Consensus>,
     /// Covers the heights below the tail without gaps, in ascending order.
     pub(crate) segments: Arc<Vec<Segment>>,
+    /// Was built for `segments`, or for a list that was truncated to them.
+    pub(crate) index: Arc<ChainIndex>,
     pub(crate) tail: Tail,
 }
 
@@ -43,7 +46,25 @@ impl StoreView {
                 view = Self::load(&directory)?;
             }
         }
+        view.load_index(&directory, &directory.list_files()?)?;
         Ok(Arc::new(view))
+    }
+
+    /// Opens the index files among `file_names`.
+    pub(crate) fn load_index(
+        &mut self,
+        directory: &dyn Directory,
+        file_names: &[String],
+    ) -> Result<(), StoreError> {
+        let files = file_names.iter().filter_map(|name| IndexFile::open(directory, name).transpose());
+        self.index = Arc::new(ChainIndex::new(files.collect::<Result<_, _>>()?, &self.segments));
+        Ok(())
+    }
+
+    /// Returns the names of the segments and index files.
+    pub(crate) fn list_file_names(&self) -> impl Iterator<Item = String> {
+        let segment_names = self.segments.iter().map(|segment| segment.descriptor.format_file_name());
+        segment_names.chain(self.index.files.iter().map(|file| file.format_file_name()))
     }
 
     pub(crate) fn load(directory: &dyn Directory) -> Result<Self, StoreError> {
@@ -56,7 +77,8 @@ impl StoreView {
 
     pub(crate) fn from_segments(consensus: Arc<Consensus>, segments: Vec<Segment>) -> Self {
         let tail = Tail::new(segments.last().map_or(0, |segment| segment.descriptor.end_height));
-        Self { consensus, segments: Arc::new(segments), tail }
+        let index = Arc::new(ChainIndex::new(Vec::new(), &segments));
+        Self { consensus, segments: Arc::new(segments), index, tail }
     }
 
     /// Returns the chain that holds only the genesis block, in memory.
@@ -129,7 +151,7 @@ impl StoreView {
     }
 
     pub(crate) fn find_segment(&self, height: u64) -> Option<&Segment> {
-        self.segments.get(self.segments.partition_point(|segment| segment.descriptor.end_height <= height))
+        find_segment(&self.segments, height)
     }
 
     fn locate_height(&self, height: u64) -> Result<Location<'_>, ReadError> {
@@ -206,7 +228,10 @@ impl ChainView for StoreView {
     }
 
     fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
-        let sealed_height = self.segments.iter().find_map(|segment| segment.find_transaction(id).transpose());
+        let sealed_height = self
+            .index
+            .find_candidates(id, &self.segments)
+            .find_map(|segment| segment.find_transaction(id).transpose());
         Ok(sealed_height.transpose()?.or_else(|| self.tail.find_transaction(id)))
     }
 

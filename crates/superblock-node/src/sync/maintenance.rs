@@ -1,4 +1,4 @@
-//! Replaces corrupt sealed history with blocks from peers, and merges small segments.
+//! Replaces corrupt sealed history with blocks from peers, merges small segments and indexes new ones.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -12,7 +12,10 @@ use tokio::{
 };
 
 use super::{SyncContext, SyncError, download::Download};
-use crate::{chain_service::run_blocking, peer::Peer};
+use crate::{
+    chain_service::{ChainService, run_blocking},
+    peer::Peer,
+};
 
 const MERGE_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,13 +32,19 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, mut corrupt_height
                 while corrupt_heights.try_recv().is_ok() {}
                 run_blocking(move || chain.republish_chain()).await;
             }
-            () = sleep(MERGE_INTERVAL) => run_blocking(move || match chain.store.merge_segments() {
-                Ok(true) => chain.republish_chain(),
-                Ok(false) => {}
-                Err(error) => chain.report_error(&error),
-            })
-            .await,
+            () = sleep(MERGE_INTERVAL) => run_blocking(move || merge_and_index_segments(&chain)).await,
         }
+    }
+}
+
+fn merge_and_index_segments(chain: &ChainService) {
+    let is_merged = chain.store.merge_segments().inspect_err(|error| chain.report_error(error));
+    let is_indexed = chain.store.index_segments().inspect_err(|error| match error {
+        StoreError::Io { .. } => tracing::warn!(%error, "cannot extend the transaction index"),
+        _ => chain.report_error(error),
+    });
+    if is_merged.unwrap_or(false) || is_indexed.unwrap_or(false) {
+        chain.republish_chain();
     }
 }
 

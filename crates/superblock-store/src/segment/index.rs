@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use superblock_chain::{Hash, ReadError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::layout::get_stride;
+use crate::entry::get_stride;
 
 const BLOCK_INDEX_BITS: u32 = 18;
 /// The number of blocks that a slot can address.

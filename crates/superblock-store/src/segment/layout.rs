@@ -5,13 +5,11 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockRecord, Hash, Header, history::count_inner_nodes};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::index::{IndexLocation, MAXIMUM_BLOCK_COUNT};
-use crate::FORMAT_VERSION;
+use crate::{FORMAT_VERSION, entry::get_stride};
 
 const FILE_EXTENSION: &str = ".segment";
-pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const FILE_HEADER_LENGTH: usize = 12;
 pub(super) const RECORD_LENGTH: usize = 156;
 pub(super) const NODE_LENGTH: usize = 32;
@@ -57,6 +55,10 @@ impl Descriptor {
             - index.offset
     }
 
+    pub(crate) fn has_transactions(&self) -> bool {
+        self.transaction_index.bucket_count > 0
+    }
+
     /// Saturates, so that reading a corrupt record's payload fails like any read past the end.
     pub(super) fn get_payload_offset(&self, stored: &StoredRecord) -> u64 {
         self.payloads_offset.saturating_add(stored.payload_offset)
@@ -80,17 +82,6 @@ pub(crate) fn is_segment_file(name: &str) -> bool {
     name.strip_suffix(FILE_EXTENSION).and_then(|stem| stem.split_once('-')).is_some_and(|(height, id)| {
         height.parse::<u64>().is_ok() && id.len() == 16 && u64::from_str_radix(id, 16).is_ok()
     })
-}
-
-/// Returns the size of an entry of `length` bytes with its checksum.
-pub(super) const fn get_stride(length: usize) -> u64 {
-    (length + CHECKSUM_LENGTH) as u64
-}
-
-/// The seed binds an entry to its file and offset, which detects misdirected writes.
-#[inline]
-pub(super) fn compute_checksum(segment_id: u64, offset: u64, entry: &[u8]) -> [u8; CHECKSUM_LENGTH] {
-    (xxh3_64_with_seed(entry, segment_id ^ offset) as u32).to_le_bytes()
 }
 
 pub(super) fn encode_file_header() -> Vec<u8> {

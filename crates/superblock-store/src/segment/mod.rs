@@ -11,6 +11,7 @@ mod writer;
 
 use std::{ops::Range, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockRecord, ConnectedBlock, Hash, ReadError, Transaction};
 
 pub(crate) use self::{
@@ -20,12 +21,20 @@ pub(crate) use self::{
 };
 use self::{
     index::{BUCKET_LENGTH, IndexLocation},
-    layout::{CHECKSUM_LENGTH, NODE_LENGTH, RECORD_LENGTH, StoredRecord},
+    layout::{NODE_LENGTH, RECORD_LENGTH, StoredRecord},
 };
 use crate::{
     Block, StoreError,
     directory::{Directory, MappedFile},
+    entry,
 };
+
+/// Identifies a segment's file, also after a reorg has cut the segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct SegmentKey {
+    pub(crate) first_height: u64,
+    id: u64,
+}
 
 /// Read access to one segment. Every method verifies the checksum of each entry that it reads.
 #[derive(Clone)]
@@ -39,6 +48,10 @@ impl Segment {
     pub(crate) fn open(directory: &dyn Directory, descriptor: Descriptor) -> Result<Self, StoreError> {
         let file = directory.map_file(&descriptor.format_file_name())?;
         Ok(Self { descriptor, file: file.unwrap_or_else(|| Arc::new(Vec::new())) })
+    }
+
+    pub(crate) fn to_key(&self) -> SegmentKey {
+        SegmentKey { first_height: self.descriptor.first_height, id: self.descriptor.id }
     }
 
     fn bytes(&self) -> &[u8] {
@@ -78,15 +91,8 @@ impl Segment {
     /// Returns the entry of `length` bytes at `offset`. Errors name `height`.
     #[inline]
     fn read_entry(&self, height: u64, offset: u64, length: usize) -> Result<&[u8], ReadError> {
-        let rest = usize::try_from(offset).ok().and_then(|offset| self.bytes().get(offset..));
-        let (entry, checksum) = rest
-            .and_then(|rest| rest.get(..length + CHECKSUM_LENGTH))
-            .ok_or_else(|| self.make_error(height, offset, "is absent: the file is missing or truncated"))?
-            .split_at(length);
-        if checksum != layout::compute_checksum(self.descriptor.id, offset, entry) {
-            return Err(self.make_error(height, offset, "has a wrong checksum"));
-        }
-        Ok(entry)
+        entry::read_entry(self.bytes(), self.descriptor.id, offset, length)
+            .map_err(|problem| self.make_error(height, offset, problem))
     }
 
     fn read_stored_record(&self, height: u64) -> Result<StoredRecord, ReadError> {
@@ -116,6 +122,21 @@ impl Segment {
 
     pub(crate) fn read_transactions(&self, height: u64) -> Result<Vec<Transaction>, ReadError> {
         self.read_payload(&self.read_stored_record(height)?)
+    }
+
+    /// Calls `visit_id` for each transaction in the file. Reads only the payload section.
+    pub(crate) fn visit_transaction_ids(&self, mut visit_id: impl FnMut(&Hash)) -> Result<(), ReadError> {
+        let Descriptor { first_height, payloads_offset: mut offset, block_index, .. } = self.descriptor;
+        self.prefetch_bytes(offset..block_index.offset);
+        while offset < block_index.offset {
+            let bytes = self.bytes().get(offset as usize..block_index.offset as usize).unwrap_or_default();
+            let (transactions, rest) = postcard::take_from_bytes::<Vec<Transaction>>(bytes)
+                .map_err(|_| self.make_error(first_height, offset, "is not a list of transactions"))?;
+            offset +=
+                entry::get_stride(self.read_entry(first_height, offset, bytes.len() - rest.len())?.len());
+            transactions.iter().for_each(|transaction| visit_id(&transaction.compute_id()));
+        }
+        Ok(())
     }
 
     pub(crate) fn read_block(&self, height: u64) -> Result<Block, ReadError> {
@@ -162,9 +183,7 @@ impl Segment {
     }
 }
 
-/// Removes a segment that the log does not name. After a failure the next open removes it.
-pub(crate) fn remove_file(directory: &dyn Directory, descriptor: &Descriptor) {
-    if let Err(error) = directory.remove_file(&descriptor.format_file_name()) {
-        tracing::warn!(%error, "an unused segment remains on disk");
-    }
+/// Returns the one of the consecutive `segments` that holds `height`.
+pub(crate) fn find_segment(segments: &[Segment], height: u64) -> Option<&Segment> {
+    segments.get(segments.partition_point(|segment| segment.descriptor.end_height <= height))
 }

@@ -11,22 +11,19 @@ use super::{
 };
 use crate::{
     Block, StoreError,
-    directory::{AppendFile, Directory},
+    directory::Directory,
+    entry::{EntryWriter, get_stride},
 };
 
-const WRITE_BUFFER_LENGTH: usize = 1 << 20;
 /// The memory that the writer needs to index one transaction, rounded.
 const INDEXED_TRANSACTION_BYTES: u64 = 64;
 
 /// An unfinished segment. Dropping it removes its file.
 pub(crate) struct SegmentWriter {
     directory: Arc<dyn Directory>,
-    file: Box<dyn AppendFile>,
+    file: EntryWriter,
     is_finished: bool,
     descriptor: Descriptor,
-    buffer: Vec<u8>,
-    /// The file offset of the next entry.
-    offset: u64,
     payloads: Vec<Vec<u8>>,
     payload_byte_count: u64,
     block_keys: Vec<(u64, u32)>,
@@ -45,18 +42,16 @@ impl SegmentWriter {
         };
         let mut writer = Self {
             directory: directory.clone(),
-            file: directory.create_file(&descriptor.format_file_name())?,
+            file: EntryWriter::new(directory.create_file(&descriptor.format_file_name())?, descriptor.id),
             is_finished: false,
             descriptor,
-            buffer: Vec::new(),
-            offset: 0,
             payloads: Vec::new(),
             payload_byte_count: 0,
             block_keys: Vec::new(),
             transaction_keys: Vec::new(),
             transaction_ids: HashSet::new(),
         };
-        writer.write_entry(&layout::encode_file_header())?;
+        writer.file.write_entry(&layout::encode_file_header())?;
         Ok(writer)
     }
 
@@ -76,7 +71,7 @@ impl SegmentWriter {
         if !block.transactions.is_empty() {
             let payload = postcard::to_stdvec(&block.transactions).expect("a slice has a known length");
             stored.payload_length = payload.len() as u32;
-            self.payload_byte_count += layout::get_stride(payload.len());
+            self.payload_byte_count += get_stride(payload.len());
             self.payloads.push(payload);
         }
         for id in block.transactions.iter().map(Transaction::compute_id) {
@@ -87,19 +82,18 @@ impl SegmentWriter {
         self.block_keys.push((index::compute_digest(self.descriptor.id, &record.hash), block_index));
         self.descriptor.end_height += 1;
         self.descriptor.last_hash = record.hash;
-        self.write_entry(&stored.encode())?;
-        block.connected.inner_nodes.iter().try_for_each(|node| self.write_entry(&node.0))
+        self.file.write_entry(&stored.encode())?;
+        block.connected.inner_nodes.iter().try_for_each(|node| self.file.write_entry(&node.0))
     }
 
     /// Writes the remaining sections and flushes the file, but not its directory entry.
     pub(crate) fn finish(mut self) -> Result<Segment, StoreError> {
-        self.descriptor.payloads_offset = self.offset;
-        std::mem::take(&mut self.payloads).iter().try_for_each(|payload| self.write_entry(payload))?;
+        self.descriptor.payloads_offset = self.file.offset();
+        std::mem::take(&mut self.payloads).iter().try_for_each(|payload| self.file.write_entry(payload))?;
         let block_keys = std::mem::take(&mut self.block_keys);
         self.descriptor.block_index = self.write_index(&block_keys)?;
         let transaction_keys = std::mem::take(&mut self.transaction_keys);
         self.descriptor.transaction_index = self.write_index(&transaction_keys)?;
-        self.file.append(&self.buffer)?;
         self.file.flush()?;
         let segment = Segment::open(&*self.directory, self.descriptor)?;
         self.is_finished = true;
@@ -108,28 +102,16 @@ impl SegmentWriter {
 
     fn write_index(&mut self, keys: &[(u64, u32)]) -> Result<IndexLocation, StoreError> {
         let buckets = index::build_buckets(keys);
-        let location = IndexLocation { offset: self.offset, bucket_count: buckets.len() as u32 };
-        buckets.iter().try_for_each(|bucket| self.write_entry(bucket.as_flattened()))?;
+        let location = IndexLocation { offset: self.file.offset(), bucket_count: buckets.len() as u32 };
+        buckets.iter().try_for_each(|bucket| self.file.write_entry(bucket.as_flattened()))?;
         Ok(location)
-    }
-
-    #[inline]
-    fn write_entry(&mut self, entry: &[u8]) -> Result<(), StoreError> {
-        if self.buffer.len() + entry.len() + layout::CHECKSUM_LENGTH > WRITE_BUFFER_LENGTH {
-            self.file.append(&self.buffer)?;
-            self.buffer.clear();
-        }
-        self.buffer.extend_from_slice(entry);
-        self.buffer.extend_from_slice(&layout::compute_checksum(self.descriptor.id, self.offset, entry));
-        self.offset += layout::get_stride(entry.len());
-        Ok(())
     }
 }
 
 impl Drop for SegmentWriter {
     fn drop(&mut self) {
         if !self.is_finished {
-            super::remove_file(&*self.directory, &self.descriptor);
+            self.directory.remove_unused_file(&self.descriptor.format_file_name());
         }
     }
 }

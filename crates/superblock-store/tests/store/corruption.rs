@@ -8,7 +8,7 @@ use superblock_store::{Block, StoreError, StoreView, share_history};
 use crate::model::{Model, build_consensus, create_directory, list_segments, open_store};
 
 /// Calls `check` once per byte of `path`, with one bit of that byte flipped.
-fn flip_every_byte(path: &Path, check: impl Fn(usize)) {
+pub fn flip_every_byte(path: &Path, check: impl Fn(usize)) {
     let bytes = fs::read(path).unwrap();
     for offset in 0..bytes.len() {
         flip_bit(path, offset);
@@ -17,7 +17,7 @@ fn flip_every_byte(path: &Path, check: impl Fn(usize)) {
     }
 }
 
-fn flip_bit(path: &Path, offset: usize) {
+pub fn flip_bit(path: &Path, offset: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 1 << (offset % 8);
     std::io::Write::write_all(&mut fs::File::options().write(true).open(path).unwrap(), &bytes).unwrap();

@@ -1,5 +1,6 @@
 //! Tests of the store through its public interface.
 
+mod chain_index;
 mod corruption;
 mod crash;
 mod directory;

@@ -143,8 +143,13 @@ pub fn create_directory() -> (tempfile::TempDir, Model) {
 
 /// Returns the segment files by ascending height.
 pub fn list_segments(directory: impl AsRef<Path>) -> Vec<PathBuf> {
+    list_files(directory, "segment")
+}
+
+/// Returns the files with `expected_extension`, sorted by name.
+pub fn list_files(directory: impl AsRef<Path>, expected_extension: &str) -> Vec<PathBuf> {
     let mut paths: Vec<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "segment"));
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == expected_extension));
     paths.sort();
     paths
 }

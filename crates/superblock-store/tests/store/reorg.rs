@@ -14,7 +14,7 @@ use crate::model::{
 #[test]
 fn random_reorgs_match_the_reference_and_preserve_old_views() {
     let consensus = build_consensus();
-    let mut merge_count = 0;
+    let (mut merge_count, mut index_count) = (0, 0);
     for seed in 0..20 {
         let mut random = StdRng::seed_from_u64(seed);
         let limits = Limits {
@@ -45,6 +45,7 @@ fn random_reorgs_match_the_reference_and_preserve_old_views() {
                     store = directory.open_store(&consensus, limits).unwrap();
                 }
                 1 => merge_count += usize::from(store.merge_segments().unwrap()),
+                2 | 3 => index_count += usize::from(store.index_segments().unwrap()),
                 _ => {}
             }
             snapshots.push((model.clone(), store.view()));
@@ -57,6 +58,7 @@ fn random_reorgs_match_the_reference_and_preserve_old_views() {
         );
     }
     assert!(merge_count > 0, "the workload never merged segments");
+    assert!(index_count > 20, "the workload extended the index only {index_count} times");
 }
 
 #[test]

@@ -74,7 +74,9 @@ fn fill_store(
         drop(sender);
         writer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })?;
-    Ok(interrupt.check()?)
+    interrupt.check()?;
+    store.index_segments()?;
+    Ok(())
 }
 
 fn save_network(store: &Store, directory: &Path) -> anyhow::Result<BlockReference> {
