@@ -48,7 +48,11 @@ from there.
   limit and 8,272 of 13,259 syncs were recorded as not started. In `partition`, 16 phones whose stored tips were
   on the losing side ran out of header budget while their peers were up to 17 blocks apart.
 - `restarts` missed its target of no retry in the rolling phase, with 8. All 8 had started less than 90 ms before
-  the simultaneous kill of every node, and were counted in the phase of their start. The next phase now begins a
-  second before that kill. The target and the faults are unchanged.
+  the simultaneous kill of every node, and were counted in the phase of their start. The first correction began
+  the next phase a second before that kill. An independent check found the original bound wrong, since a client must
+  refuse when every peer dies under it, but the correction too loose: it exempted about 200 syncs to excuse about 10.
+  That second is now the phase `recovered`, in which no attempt may *end* undecided, and `rolling` keeps its bound by
+  start time. Three runs at 4 million blocks met both (load average 10 to 14). Their 10, 11 and 11 retries from
+  `recovered` had started at most 80 ms before the kill, and failed at least 489 ms after it.
 - A node that caught up 4 million blocks from an empty disk reached 174 MB of private memory in the first run of
   `disk-recovery`, and 36 MB after the node was changed.

@@ -27,7 +27,7 @@ pub use report::{PhaseSummary, Report};
 pub use statistics::{NodeSummary, SyncSummary};
 
 use self::{block_tree::BlockTree, nodes::NodeActivity, statistics::SyncStatistics, syncs::SyncChecker};
-use crate::recording::{Record, SyncRecords, read_records};
+use crate::recording::{Record, SyncRecords, SyncResult, read_records};
 
 /// Checks `evidence` and the syncs in the files at `paths`.
 ///
@@ -58,14 +58,20 @@ pub fn check_history(
 
     let mut total = SyncStatistics::default();
     let mut groups = BTreeMap::<String, SyncStatistics>::new();
-    let mut phases: Vec<_> = evidence.phases.iter().map(|_| SyncStatistics::default()).collect();
+    let mut phases: Vec<_> = evidence.phases.iter().map(|_| PhaseStatistics::default()).collect();
+    let find_phase_index =
+        |time_us| evidence.phases.partition_point(|phase| phase.time_us <= time_us).checked_sub(1);
     for path in paths {
         read_records(path.as_ref(), SyncRecords::Include, |record| {
             let Record::Sync(sync) = record else { return Ok(()) };
             let findings = checker.check_sync(&sync)?;
-            let phase_count = evidence.phases.partition_point(|phase| phase.time_us <= sync.scheduled_us);
+            if let (SyncResult::Undecided { .. }, Some(index)) = (&sync.result, find_phase_index(sync.end_us))
+            {
+                phases[index].ended_miss_count += 1;
+            }
+            let phase = find_phase_index(sync.scheduled_us).map(|index| &mut phases[index].syncs);
             let group = groups.entry(sync.group.clone()).or_default();
-            for statistics in [&mut total, group].into_iter().chain(phases[..phase_count].last_mut()) {
+            for statistics in [&mut total, group].into_iter().chain(phase) {
                 statistics.add_attempt(&sync, &findings);
             }
             Ok(())
@@ -87,19 +93,25 @@ pub fn check_history(
     })
 }
 
+#[derive(Default)]
+struct PhaseStatistics {
+    syncs: SyncStatistics,
+    ended_miss_count: u64,
+}
+
 fn summarize_phases(
     evidence: &Evidence,
     activity: &NodeActivity,
-    statistics: Vec<SyncStatistics>,
+    statistics: Vec<PhaseStatistics>,
 ) -> Vec<(String, PhaseSummary)> {
     let mut first_cpu_us = None;
-    let summarize_phase = |(index, statistics): (usize, SyncStatistics)| {
-        let (phase, syncs) = (&evidence.phases[index], statistics.summarize());
+    let summarize_phase = |(index, PhaseStatistics { syncs, ended_miss_count }): (usize, _)| {
+        let (phase, syncs) = (&evidence.phases[index], syncs.summarize());
         let end_us = evidence.phases.get(index + 1).map_or(u64::MAX, |next| next.time_us);
         let nodes = NodeSummary::new(evidence, activity, phase.time_us..end_us, syncs.sync_count);
         let cpu_us = nodes.prover_cpu_us_per_connection;
         let prover_cpu_ratio = cpu_us.map(|cpu_us| cpu_us / *first_cpu_us.get_or_insert(cpu_us));
-        (phase.name.clone(), PhaseSummary { syncs, nodes, prover_cpu_ratio })
+        (phase.name.clone(), PhaseSummary { syncs, ended_miss_count, nodes, prover_cpu_ratio })
     };
     statistics.into_iter().enumerate().map(summarize_phase).collect()
 }

@@ -41,6 +41,8 @@ pub struct PhaseSummary {
     /// The syncs that were scheduled in the phase.
     #[serde(flatten)]
     pub syncs: SyncSummary,
+    /// The attempts that ended without a tip during the phase, whenever they were scheduled.
+    pub ended_miss_count: u64,
     /// The nodes during the phase.
     #[serde(flatten)]
     pub nodes: NodeSummary,

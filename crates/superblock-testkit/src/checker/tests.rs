@@ -265,6 +265,24 @@ fn refusal_counts_as_its_timeout() {
 }
 
 #[test]
+fn retry_counts_in_the_phase_of_its_start_and_its_miss_in_the_phase_of_its_end() {
+    let mut run = Run::new();
+    let phases = [(150, "first"), (250, "second"), (350, "third")];
+    run.other_records
+        .extend(phases.map(|(time_us, name)| Record::Phase(PhaseRecord { time_us, name: name.to_owned() })));
+    let list_counts = |run: &Run| -> Vec<_> {
+        let phases = run.check().unwrap().phases;
+        phases.iter().map(|(_, phase)| (phase.syncs.retry_count, phase.ended_miss_count)).collect()
+    };
+    assert_eq!(list_counts(&run), [(0, 0); 3]);
+    run.sync.result = SyncResult::Undecided { reason: "too_few_peers".to_owned() };
+    run.sync.is_retried = true;
+    assert_eq!(list_counts(&run), [(1, 0), (0, 1), (0, 0)]);
+    run.sync.end_us = 249;
+    assert_eq!(list_counts(&run), [(1, 1), (0, 0), (0, 0)]);
+}
+
+#[test]
 fn missing_evidence_is_reported_and_never_passes_as_checked() {
     let mut run = Run::new();
     run.other_records.retain(|record| !matches!(record, Record::Chain(_)));
