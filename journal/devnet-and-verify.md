@@ -28,6 +28,14 @@ disconnecting and silent variants explicitly. The simulator still draws them by 
 became a test of its own: with `--fault reset`, an address book of 20 gives the honest tip, and one of 8
 gives `silent_higher_claim`.
 
+An independent check agreed that the first test expected the wrong result, but found its replacement narrower: it
+has one strategy and no returning client. The random simulation never gives a valid fork a fault, and accepts any
+refusal without an honest replacement. `tests/decision/faulty_forks.rs` now combines all 16 strategies with silence,
+resets, drips, trickles and delays: 960 syncs of new and returning clients, with 7 hostile peers against 1 and 13
+honest ones. None adopts a hostile tip, and each refusal must have the reason that its case permits. With 13 honest
+peers only `close-race` causes refusals, and one silent `difficulty-raising` variant whose waived blocks really have
+more work than the honest chain.
+
 ## The default of `--security-bits`
 
 Two proof files of a 50,000-block fork with 30% of the hash power gave 9.1 and 10.5 bits. A default of 8

@@ -5,6 +5,7 @@ mod anchor;
 mod audit;
 mod claims;
 mod denial;
+mod faulty_forks;
 mod fixture;
 mod forgery;
 mod limits;
