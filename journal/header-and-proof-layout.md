@@ -79,9 +79,19 @@ cost is that a merge after a reorg deeper than 18 blocks, not 32, may need one m
 to k + 2 - 2m = 4 would make that happen after an ordinary 6-block reorg. A smaller m would weaken the
 test for sparse windows.
 
+The merge test's bound moved from depth k to k + 1 - m with this change. An independent check found that necessary, as
+2 of the test's 354 cases under the old bound now need a request, but 99 of the 354 were left without any bound on
+requests. The test now predicts for every case whether a request is needed, and a second one shows that the first
+depth to need one is exactly k + 2 - m. The cost is also higher than stated above. Of 300 simulated updates per depth,
+those that took a third round trip were 0 at depth 18, 35 at 19, 110 at 25 and 140 at 32, where 3 more took a fourth.
+
 ## Opened blocks share their interlinks
 
 An audit sample first carried its whole interlink. The entries older than the preceding opened block
 follow from that block, so they are now left out, with no count to send. This also makes the verifier
 check that the samples' interlinks agree. Together with counting screening samples towards the audit (12
 fewer samples), the worst of 168 simulated syncs against `private-fork` went from 94 KB to 68 KB.
+
+The node's test of a corrupt genesis record then had to open block 1 instead of block 5, whose opening no longer reads
+genesis. An independent check found it as strict as before: its assertions are unchanged, and of the openings of
+blocks 1 to 199 on the corrupt store, only the first is refused and the other 198 equal those of the intact store.

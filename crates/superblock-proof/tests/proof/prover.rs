@@ -8,13 +8,18 @@ use superblock_proof::{HeaderPool, MAXIMUM_ARGUMENT_HEADERS, Proof, ProofWalk, c
 
 use crate::fixture::{append_levels, build_proof, build_prover, create_chain, extend_chain, fork_chain};
 
+/// Returns k + 1 - m, computed independently of the code under test.
+fn count_uncompressed_blocks(chain: &MemoryChain) -> u64 {
+    let parameters = chain.consensus().parameters();
+    (parameters.k + 1).saturating_sub(parameters.m).into()
+}
+
 /// Scans the whole chain: genesis, the last k + 1 - m blocks, and at each level the last 2m
 /// superblocks of the rest, extended back to the m-th last of the level above and capped at 3m.
 fn select_heights_naively(chain: &MemoryChain) -> Vec<u64> {
     let consensus = chain.consensus();
     let m = consensus.parameters().m as usize;
-    let uncompressed_count = (consensus.suffix_length() + 1).saturating_sub(m as u64);
-    let compressed_height = chain.tip_height().saturating_sub(uncompressed_count);
+    let compressed_height = chain.tip_height().saturating_sub(count_uncompressed_blocks(chain));
     let get_level = |height| consensus.compute_level(&chain.read_record(height).unwrap().hash);
     let mut heights: BTreeSet<u64> = (compressed_height + 1..=chain.tip_height()).chain([0]).collect();
     let mut superblocks: Vec<u64> = (1..=compressed_height).rev().collect();
@@ -88,6 +93,15 @@ fn merge_update(stored: &Proof, chain: &MemoryChain, after_height: u64) -> usize
     panic!("the walk did not reach genesis");
 }
 
+/// Returns whether `stored` has each header of `proof` up to `maximum_height`, with at least as much
+/// of its interlink.
+fn has_needed_headers(stored: &Proof, proof: &Proof, maximum_height: u64) -> bool {
+    proof.headers().iter().filter(|needed| needed.header.height <= maximum_height).all(|needed| {
+        let known = stored.find_at_or_below(needed.header.height);
+        known.hash == needed.hash && known.witness.tag <= needed.witness.tag
+    })
+}
+
 #[test]
 fn proofs_match_and_merge_across_random_extensions_and_reorgs() {
     for seed in 0..30 {
@@ -104,11 +118,33 @@ fn proofs_match_and_merge_across_random_extensions_and_reorgs() {
             check_prover(&chain);
             let stable_height = stored.get_stable_header(chain.consensus()).header.height;
             let request_count = merge_update(&stored, &chain, stable_height);
-            let uncompressed_count = chain.consensus().parameters().count_uncompressed_headers();
-            if depth <= uncompressed_count.into() && block_count >= depth {
+            let is_mergeable = has_needed_headers(&stored, &build_proof(&chain), stable_height);
+            assert_eq!(request_count == 0, is_mergeable, "{request_count} extra requests with seed {seed}");
+            if depth <= count_uncompressed_blocks(&chain) && block_count >= depth {
                 assert_eq!(request_count, 0, "the compression is not online with seed {seed}");
             }
         }
+    }
+}
+
+#[test]
+fn the_compression_is_online_up_to_exactly_the_uncompressed_depth() {
+    for (m, k) in [(1, 1), (1, 8), (2, 5), (4, 8), (8, 3), (15, 32)] {
+        let mut chain = extend_chain(create_chain(m, k), 300, 0);
+        let online_depth = count_uncompressed_blocks(&chain);
+        let mut needs_request_by_depth = vec![false; online_depth as usize + 2];
+        for seed in 1..=40 {
+            chain = extend_chain(chain, 7, seed);
+            let stored = build_proof(&chain);
+            let stable_height = stored.get_stable_header(chain.consensus()).header.height;
+            for (depth, needs_request) in (0..).zip(&mut needs_request_by_depth) {
+                let fork = fork_chain(&chain, chain.tip_height() - depth);
+                let fork = extend_chain(fork, depth + seed % 3, u64::MAX - seed);
+                *needs_request |= merge_update(&stored, &fork, stable_height) > 0;
+            }
+        }
+        let first_depth = needs_request_by_depth.iter().position(|needs_request| *needs_request);
+        assert_eq!(first_depth, Some(online_depth as usize + 1), "m = {m}, k = {k}");
     }
 }
 

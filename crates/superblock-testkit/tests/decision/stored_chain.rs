@@ -5,6 +5,7 @@ use superblock_testkit::{
     adversary::{Fault, Strategy},
     simulator::{SimulatedPeer, SyncSetup, build_branch},
 };
+use superblock_wire::Request;
 
 use crate::fixture::*;
 
@@ -16,6 +17,20 @@ fn an_update_takes_two_round_trips() {
         let relation = assert_adopts(&record, &HONEST).stored_tip_relation;
         assert_eq!((relation, record.outcome.round_trip_count), (Some(StoredTipRelation::Extended), 2));
         assert!(record.outcome.header_count <= 200, "{offline_blocks}: {}", record.outcome.header_count);
+    }
+}
+
+#[test]
+fn an_update_merges_without_another_proof_request_after_a_reorg_of_up_to_18_blocks() {
+    for depth in 1..=18 {
+        for missed_count in (1..=10).map(|index| depth + index * index) {
+            let stored = build_fork(missed_count, depth);
+            let record = set_up_returning_client(&stored, list_peers(&HONEST, 8)).run_sync();
+            assert_adopts(&record, &HONEST);
+            let mut requests = record.peers.iter().flat_map(|peer| &peer.requests);
+            let proof_request = requests.find(|request| matches!(request, Request::Proof { .. }));
+            assert_eq!(proof_request, None, "depth = {depth}, missed_count = {missed_count}");
+        }
     }
 }
 
