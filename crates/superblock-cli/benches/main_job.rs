@@ -21,6 +21,7 @@ use superblock_testkit::{
     devnet::{Devnet, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
+    percentile::compute_percentiles,
 };
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_superblock");
@@ -59,10 +60,9 @@ impl Samples {
 
     fn print_table(self) {
         println!("| measure | samples | minimum | median | maximum |\n|---|---|---|---|---|");
-        for (name, mut values) in self.0 {
-            values.sort_by(f64::total_cmp);
-            let [minimum, median, maximum] =
-                [0, values.len() / 2, values.len() - 1].map(|index| (values[index] * 1e3).round() / 1e3);
+        for (name, values) in self.0 {
+            let [minimum, median, maximum] = compute_percentiles(values.iter().copied(), [0, 50, 100])
+                .map(|value| (value * 1e3).round() / 1e3);
             println!("| {name} | {} | {minimum} | {median} | {maximum} |", values.len());
         }
     }

@@ -14,6 +14,7 @@ use superblock_client::decision::SyncOptions;
 use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::{Action, Adversary, AdversaryOptions, Strategy},
+    percentile::compute_percentiles,
     simulator::{
         SimulatedPeer, SyncRecord, SyncSetup, build_branch, build_history, build_honest_actions,
         build_stored_chain,
@@ -56,10 +57,9 @@ fn run_sync(setup: &SyncSetup, round_trip_ms: u64, seed: u64) -> SyncRecord {
 }
 
 /// Returns the table cells of `records`.
-fn summarize_records(mut records: Vec<SyncRecord>) -> String {
-    records.sort_by_key(|record| record.elapsed);
-    let [p50, p90, p99] =
-        [50, 90, 99].map(|percent| records[records.len() * percent / 100].elapsed.as_millis());
+fn summarize_records(records: Vec<SyncRecord>) -> String {
+    let times_ms = records.iter().map(|record| record.elapsed.as_millis() as f64);
+    let [p50, p90, p99] = compute_percentiles(times_ms, [50, 90, 99]);
     let compute_mean = |count: fn(&SyncRecord) -> usize| {
         records.iter().map(count).sum::<usize>() as f64 / records.len() as f64
     };

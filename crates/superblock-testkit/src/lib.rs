@@ -10,6 +10,7 @@ mod http;
 pub mod interrupt;
 pub mod link;
 pub mod load;
+pub mod percentile;
 pub mod plot;
 pub mod recording;
 pub mod reorg;

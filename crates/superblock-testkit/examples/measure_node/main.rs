@@ -12,6 +12,7 @@ use superblock_testkit::{
     devnet::{Devnet, DevnetNode, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
+    percentile::compute_percentiles,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -79,10 +80,8 @@ fn mine_branch(
 }
 
 /// Returns the minimum, median, 99th percentile and maximum of `values`.
-fn summarize_values(mut values: Vec<f64>, unit: &str) -> String {
-    values.sort_by(f64::total_cmp);
-    let [minimum, median, p99, maximum] =
-        [0, 50, 99, 100].map(|percent| values[(values.len() * percent).div_ceil(100).max(1) - 1]);
+fn summarize_values(values: Vec<f64>, unit: &str) -> String {
+    let [minimum, median, p99, maximum] = compute_percentiles(values.iter().copied(), [0, 50, 99, 100]);
     format!(
         "min {minimum:.2}, median {median:.2}, p99 {p99:.2}, max {maximum:.2} {unit} (n = {})",
         values.len()
