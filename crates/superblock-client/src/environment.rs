@@ -11,6 +11,8 @@ use futures_util::future::BoxFuture;
 use superblock_wire::PeerAddress;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::driver::exchange_udp;
+
 /// A byte stream to a peer.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -18,6 +20,11 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// Opens a stream to a peer. The client authenticates and encrypts what it carries.
 pub type Dialer = Arc<dyn Fn(&PeerAddress) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> + Send + Sync>;
+
+/// Sends one datagram to a peer and returns the first reply, which the client authenticates. The
+/// future may never end; the client repeats the request and drops it.
+pub type DatagramExchange =
+    Arc<dyn Fn(&PeerAddress, &[u8]) -> BoxFuture<'static, io::Result<Vec<u8>>> + Send + Sync>;
 
 /// A source of time.
 pub trait Clock: Send + Sync {
@@ -67,6 +74,8 @@ pub struct Environment {
     pub socks5_proxy: Option<SocketAddr>,
     /// Replaces TCP and `socks5_proxy`, for example with a simulated link.
     pub dialer: Option<Dialer>,
+    /// Replaces UDP. Without it, no datagram is sent while `socks5_proxy` or `dialer` is set.
+    pub datagram_exchange: Option<DatagramExchange>,
 }
 
 impl Environment {
@@ -77,7 +86,25 @@ impl Environment {
             resolver: Arc::new(|name| Ok((name, 0).to_socket_addrs()?.map(|address| address.ip()).collect())),
             socks5_proxy: None,
             dialer: None,
+            datagram_exchange: None,
         }
+    }
+
+    /// Returns whether connections go straight to the peers, so that no proxy hides the phone.
+    pub(crate) fn is_direct(&self) -> bool {
+        self.socks5_proxy.is_none() && self.dialer.is_none()
+    }
+
+    /// Returns the carrier of datagrams, if any may be sent.
+    pub(crate) fn find_datagram_exchange(&self) -> Option<DatagramExchange> {
+        if self.datagram_exchange.is_some() || !self.is_direct() {
+            return self.datagram_exchange.clone();
+        }
+        let environment = self.clone();
+        Some(Arc::new(move |peer, request| {
+            let (environment, peer, request) = (environment.clone(), peer.clone(), request.to_vec());
+            Box::pin(async move { exchange_udp(&environment, &peer, &request).await })
+        }))
     }
 
     /// Resolves `name`. Dropping the future does not wait for the resolver.

@@ -28,7 +28,7 @@ mod state;
 
 pub use client::{Client, ClientOptions, Follower, ProgressListener};
 pub use decision::{PeerOutcome, UndecidedReason};
-pub use environment::{Clock, Dialer, Environment, Resolver, Stream, SystemClock};
+pub use environment::{Clock, DatagramExchange, Dialer, Environment, Resolver, Stream, SystemClock};
 pub use error::ClientError;
 pub use report::{Confirmation, PaymentReport, PeerSummary, Phase, Progress, Reorg, SyncReport, VerifiedTip};
 pub use state::import_chain;

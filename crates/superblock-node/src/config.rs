@@ -21,7 +21,7 @@ pub struct NodeConfig {
     pub data_directory: PathBuf,
     /// The key that clients and peers expect.
     pub key_pair: KeyPair,
-    /// The socket for clients and peers. Port 0 selects a free port.
+    /// The TCP and UDP address for clients and peers. Port 0 selects a free port.
     pub listen_address: SocketAddr,
     /// The socket of the HTTP API, if any.
     pub http_address: Option<SocketAddr>,

@@ -13,7 +13,7 @@ use crate::{
     http,
     miner::run_miner,
     peer::PeerNetwork,
-    server::{self, ServerMetrics},
+    server::{self, ServerMetrics, ServerSockets},
     sync::{SyncContext, maintain_store},
 };
 
@@ -53,7 +53,9 @@ impl Node {
         let (directory, consensus) = (config.data_directory.clone(), config.network.consensus.clone());
         let store =
             run_blocking(move || Store::open(directory, &consensus)).await.map_err(NodeError::Open)?;
-        let (listener, listen_address) = bind_socket(config.listen_address)?;
+        let sockets = ServerSockets::bind(config.listen_address)
+            .map_err(|cause| NodeError::Listen { address: config.listen_address, cause })?;
+        let listen_address = sockets.address();
         let (http_listener, http_address) = config.http_address.map(bind_socket).transpose()?.unzip();
 
         let key = config.key_pair.public_key();
@@ -73,7 +75,7 @@ impl Node {
             tasks.spawn(http::run(listener, handle.clone(), metrics.clone()));
         }
         let address = PeerAddress::new(key, listen_address);
-        tasks.spawn(server::run(listener, config.key_pair, handle.clone(), metrics, config.server_limits));
+        tasks.spawn(server::run(sockets, config.key_pair, handle.clone(), metrics, config.server_limits));
         Ok(Self { handle, address, http_address, tasks, failures })
     }
 

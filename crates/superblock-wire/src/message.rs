@@ -3,6 +3,8 @@
 //! A connection answers for the tip that it first announced. Requests may be pipelined, and their
 //! responses arrive in order.
 
+use std::collections::VecDeque;
+
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use superblock_chain::{Consensus, Hash, SealedHeader};
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Segment};
@@ -11,6 +13,8 @@ use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, S
 pub const MAXIMUM_MESSAGE_BYTES: usize = 60_000;
 /// The size limit of an encoded [`Request`].
 pub const MAXIMUM_REQUEST_BYTES: usize = 2048;
+/// The size limit of an encoded [`Response::Claim`].
+pub const MAXIMUM_CLAIM_BYTES: usize = 160;
 /// The most headers in one response to [`Request::Proof`]. It bounds what a wrong response costs.
 pub const SEGMENT_HEADER_LIMIT: usize = 48;
 /// The most headers in the response to [`Request::Update`].
@@ -62,6 +66,14 @@ pub enum Request {
     Addresses,
     /// As a first request, hands the connection to the node's peer network.
     JoinPeerNetwork,
+    /// As a first request, makes the connection answer for a tip that the node recently claimed in
+    /// a datagram. A node that no longer holds that tip closes the connection.
+    Resume {
+        /// The claimed tip.
+        tip: ShortHash,
+        /// At least one encoded request. They are answered in order.
+        requests: Vec<Vec<u8>>,
+    },
 }
 
 /// A node's message.
@@ -122,6 +134,9 @@ pub enum DecodeError {
     /// More bytes follow a complete message.
     #[error("malformed message: {0} bytes follow its end")]
     TrailingBytes(usize),
+    /// A [`Request::Resume`] has nothing to answer.
+    #[error("malformed message: a resumption has no request")]
+    EmptyResumption,
 }
 
 /// Returns the encoding of `message`.
@@ -134,5 +149,40 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     match postcard::take_from_bytes(bytes)? {
         (message, []) => Ok(message),
         (_, rest) => Err(DecodeError::TrailingBytes(rest.len())),
+    }
+}
+
+/// Returns a [`Request::Resume`] with the first of the encoded `requests` and as many more as fit
+/// in one request, and removes those from `requests`.
+pub fn encode_resumption(tip: ShortHash, requests: &mut Vec<Vec<u8>>) -> Vec<u8> {
+    let encode_first = |count: usize| encode(&Request::Resume { tip, requests: requests[..count].to_vec() });
+    let count =
+        (2..=requests.len()).take_while(|count| encode_first(*count).len() <= MAXIMUM_REQUEST_BYTES).last();
+    encode(&Request::Resume { tip, requests: requests.drain(..count.unwrap_or(1)).collect() })
+}
+
+/// The payload of a client's handshake message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FirstRequests {
+    /// The tip of a [`Request::Resume`].
+    pub resumed_tip: Option<ShortHash>,
+    /// The request that the handshake's response answers.
+    pub first: Request,
+    /// The requests that precede those of later messages.
+    pub rest: VecDeque<Request>,
+}
+
+impl FirstRequests {
+    /// Decodes one request, and unpacks it if it is a [`Request::Resume`].
+    pub fn decode(message: &[u8]) -> Result<Self, DecodeError> {
+        match decode(message)? {
+            Request::Resume { tip, requests } => {
+                let mut rest: VecDeque<_> =
+                    requests.iter().map(|request| decode(request)).collect::<Result<_, _>>()?;
+                let first = rest.pop_front().ok_or(DecodeError::EmptyResumption)?;
+                Ok(Self { resumed_tip: Some(tip), first, rest })
+            }
+            first => Ok(Self { resumed_tip: None, first, rest: VecDeque::new() }),
+        }
     }
 }

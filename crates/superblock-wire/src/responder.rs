@@ -22,7 +22,7 @@ pub enum RespondError {
     RequestTooLarge { block_count: usize, prefix_count: usize },
     #[error("response of {byte_count} bytes exceeds the limit of {MAXIMUM_MESSAGE_BYTES}")]
     ResponseTooLarge { byte_count: usize },
-    #[error("a connection can join the peer network only with its first request")]
+    #[error("a connection can join the peer network or resume a tip only with its first request")]
     NotAClientRequest,
 }
 
@@ -82,7 +82,7 @@ pub fn build_responses(
             vec![Response::Inclusion(InclusionProof::build(view, &id, stable_height)?)]
         }
         Request::Addresses => vec![Response::Addresses(Vec::new())],
-        Request::JoinPeerNetwork => return Err(RespondError::NotAClientRequest),
+        Request::JoinPeerNetwork | Request::Resume { .. } => return Err(RespondError::NotAClientRequest),
     })
 }
 

@@ -83,9 +83,12 @@ pub struct Arguments {
     /// The emulated download rate of each client's link.
     #[arg(long, value_name = "RATE")]
     kilobits_per_second: Option<NonZeroU64>,
-    /// The emulated probability that a packet is retransmitted.
+    /// The emulated probability that a packet is lost.
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     loss: f64,
+    /// Emulate links that drop every UDP datagram.
+    #[arg(long = "block-udp")]
+    blocks_udp: bool,
     /// The limit on one attempt.
     #[arg(long, value_name = "DURATION", default_value_t = ClientGroup::default().timeout.into())]
     timeout: humantime::Duration,
@@ -100,7 +103,7 @@ pub struct Arguments {
 impl Arguments {
     fn build_group(&self) -> ClientGroup {
         let Self { rate, fresh_share, abandoned_share, retry_count, .. } = *self;
-        let Self { round_trip, jitter, kilobits_per_second, loss, .. } = *self;
+        let Self { round_trip, jitter, kilobits_per_second, loss, blocks_udp, .. } = *self;
         ClientGroup {
             name: self.group.clone(),
             rate,
@@ -110,7 +113,14 @@ impl Arguments {
             abandoned_share,
             timeout: self.timeout.into(),
             retry_count,
-            link: LinkProfile { round_trip, jitter, kilobits_per_second, loss, ..LinkProfile::default() },
+            link: LinkProfile {
+                round_trip,
+                jitter,
+                kilobits_per_second,
+                loss,
+                blocks_udp,
+                ..LinkProfile::default()
+            },
             ..ClientGroup::default()
         }
     }

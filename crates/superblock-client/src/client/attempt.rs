@@ -63,6 +63,10 @@ impl Client {
             ..self.options.sync.clone()
         };
         let mut session = Session::new(&self.network.consensus, &candidates, environment);
+        if call.transaction_id.is_some() {
+            // Every peer is asked for the payment, so each needs a connection anyway.
+            session.disable_datagrams();
+        }
         let mut answered_peers = BTreeSet::new();
         let on_reply = |reply: Reply<'_>| {
             answered_peers.insert(reply.connection.peer);
@@ -181,9 +185,8 @@ impl Client {
 
 /// Resolves nothing locally when a proxy or a dialer carries the connections.
 async fn resolve_names(environment: &Environment, peers: &[PeerAddress], timeout: Duration) -> ResolvedNames {
-    let is_direct = environment.socks5_proxy.is_none() && environment.dialer.is_none();
     let names = peers.iter().filter_map(|peer| match &peer.host {
-        Host::Name(name) if is_direct => Some(name.clone()),
+        Host::Name(name) if environment.is_direct() => Some(name.clone()),
         _ => None,
     });
     let lookups = names.collect::<BTreeSet<_>>().into_iter().map(|name| async move {

@@ -34,22 +34,25 @@ impl SyncMachine {
     }
 
     pub(super) fn connect_peer(&mut self, index: usize) {
-        let is_first_connection = index == 0 && self.peers[index].generation == 0;
+        let is_first_connection =
+            index == self.options.early_peer.unwrap_or(0) && self.peers[index].generation == 0;
         let stored_height =
             self.get_stored_height().filter(|_| is_first_connection && self.options.requests_update_first);
         let peer = &mut self.peers[index];
         peer.state = PeerState::Connected;
         peer.generation += 1;
+        // A returning phone's early stream has opened during its admission.
+        peer.needs_stream = stored_height.is_none() || self.options.early_peer.is_none();
         let request = stored_height.map_or(Request::Claim, |stored_height| Request::Update { stored_height });
         self.actions.push_back(Action::Connect {
             connection: self.get_connection(index),
             peer: index,
             request: encode(&request),
         });
-        self.expect_response(index, Job::Claim, 1, 2);
+        self.expect_response(index, Job::Claim, 1);
         if stored_height.is_some() {
-            self.expect_response(index, Job::Proof, UPDATE_HEADER_LIMIT, 2);
-            self.expect_response(index, Job::Ancestry, 0, 2);
+            self.expect_response(index, Job::Proof, UPDATE_HEADER_LIMIT);
+            self.expect_response(index, Job::Ancestry, 0);
         }
     }
 
@@ -110,8 +113,8 @@ impl SyncMachine {
     /// Returns the time at which the oldest request to `peer` times out.
     fn find_expiry(&self, peer: &Peer) -> Option<Duration> {
         let request = peer.pending.front()?;
-        let timeout =
-            if request.job == Job::Claim { self.options.claim_timeout } else { self.options.request_timeout };
+        let is_connecting = request.job == Job::Claim || peer.needs_stream;
+        let timeout = if is_connecting { self.options.claim_timeout } else { self.options.request_timeout };
         Some(request.sent_at.max(peer.answered_at).saturating_add(self.clock.scale_timeout(timeout)))
     }
 

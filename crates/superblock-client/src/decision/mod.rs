@@ -44,7 +44,7 @@ use self::{
 };
 
 /// An input that comes this much later than [`SyncMachine::poll_timeout`] shows a suspension.
-const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(5);
+pub(crate) const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// Identifies one connection to one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -148,10 +148,14 @@ impl SyncMachine {
     /// Handles one authenticated message.
     pub fn handle_message(&mut self, now: Duration, connection: ConnectionId, message: &[u8]) {
         self.handle_event(now, connection, |machine| {
-            if let Err(error) = machine.accept_message(connection.peer, message) {
-                machine.eliminate_peer(connection.peer, &error);
-            }
+            machine.receive_message(connection.peer, message, false)
         });
+    }
+
+    /// Handles an authenticated first message that came in a datagram. The connection counts as
+    /// open, and the caller opens its stream for the claimed tip with the next [`Action::Send`].
+    pub fn handle_datagram(&mut self, now: Duration, connection: ConnectionId, message: &[u8]) {
+        self.handle_event(now, connection, |machine| machine.receive_message(connection.peer, message, true));
     }
 
     /// Handles a message whose announced length exceeds [`Self::get_read_limit`].

@@ -38,6 +38,9 @@ pub struct SyncOptions {
     /// Turning it off costs a round trip, and saves about 10% of the bytes only when peers disagree;
     /// see `journal/request-timing.md`.
     pub requests_update_first: bool,
+    /// The one of the first `peer_count` candidates to which the caller has begun to open a stream.
+    /// It is preferred for the update or the proof. A [`crate::driver::Session`] sets it.
+    pub early_peer: Option<usize>,
 }
 
 impl Default for SyncOptions {
@@ -54,6 +57,7 @@ impl Default for SyncOptions {
             close_race_ratio: 0.8,
             clock_tolerance: Duration::from_secs(24 * 60 * 60),
             requests_update_first: true,
+            early_peer: None,
         }
     }
 }

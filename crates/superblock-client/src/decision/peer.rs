@@ -58,6 +58,8 @@ pub(super) struct Peer {
     /// Numbers its connections, so that events of an earlier one are ignored.
     pub(super) generation: u32,
     pub(super) failure_count: u32,
+    /// Whether its next response waits for a stream to open, which takes a round trip.
+    pub(super) needs_stream: bool,
     /// The number of reconnects after which it claimed another tip.
     pub(super) tip_change_count: u32,
     /// Its last claim, with the index of the tip.
@@ -82,6 +84,7 @@ impl Peer {
             state: PeerState::Idle,
             generation: 0,
             failure_count: 0,
+            needs_stream: true,
             tip_change_count: 0,
             claim: None,
             claim_rank: 0,

@@ -3,7 +3,7 @@
 use superblock_proof::{MAXIMUM_ARGUMENT_HEADERS, OpeningRequest};
 use superblock_wire::{
     Request, encode,
-    message::{MAXIMUM_MESSAGE_BYTES, SEGMENT_HEADER_LIMIT},
+    message::{MAXIMUM_CLAIM_BYTES, MAXIMUM_MESSAGE_BYTES, SEGMENT_HEADER_LIMIT},
 };
 
 use super::{
@@ -21,20 +21,13 @@ const MERGE_RETRY_HEADERS: u16 = 2 * SEGMENT_HEADER_LIMIT as u16;
 /// A peer's proof request with this index asks for all remaining headers.
 pub(super) const LAST_PROOF_REQUEST_INDEX: usize = 2;
 
-const MAXIMUM_CLAIM_BYTES: usize = 160;
 /// Covers an interlink of 129 entries, or a history path, with the other fields of its message.
 const MAXIMUM_PATH_BYTES: usize = 4300;
 const MAXIMUM_PROOF_HEADER_BYTES: usize = 80;
 
 impl SyncMachine {
-    /// Records that a response is due after `round_trip_count` more round trips.
-    pub(super) fn expect_response(
-        &mut self,
-        index: usize,
-        job: Job,
-        header_limit: usize,
-        round_trip_count: usize,
-    ) {
+    /// Records that a response is due.
+    pub(super) fn expect_response(&mut self, index: usize, job: Job, header_limit: usize) {
         let tip = self.peers[index].claim.map(|(tip, _)| &self.tips[tip]);
         let byte_limit = match (job, tip) {
             (Job::Claim, _) => MAXIMUM_CLAIM_BYTES,
@@ -47,7 +40,7 @@ impl SyncMachine {
         let request = PendingRequest {
             job,
             sent_at: self.clock.now(),
-            round_trip_count: self.round_trip_count + round_trip_count,
+            round_trip_count: self.round_trip_count + 1 + usize::from(self.peers[index].needs_stream),
             header_limit,
             byte_limit,
             position: tip.map_or(0, |tip| tip.walk.headers().len()),
@@ -159,7 +152,13 @@ impl SyncMachine {
         for _ in 0..request_count {
             let available = self.list_available_peers(tip, job);
             let best = available.min_by_key(|(_, peer)| {
-                (peer.was_late, peer.state == PeerState::Idle, peer.proof_request_count, peer.claim_rank)
+                (
+                    peer.was_late,
+                    peer.state == PeerState::Idle,
+                    peer.proof_request_count,
+                    peer.needs_stream,
+                    peer.claim_rank,
+                )
             });
             let Some((index, peer)) = best else { return };
             if peer.state == PeerState::Idle {
@@ -171,7 +170,7 @@ impl SyncMachine {
             }
             let request = encode(&self.build_request(index, tip, job));
             self.actions.push_back(Action::Send { connection: self.get_connection(index), request });
-            self.expect_response(index, job, header_limit, 1);
+            self.expect_response(index, job, header_limit);
         }
     }
 

@@ -45,10 +45,20 @@ fn count_headers(response: &Response) -> usize {
 }
 
 impl SyncMachine {
-    pub(super) fn accept_message(&mut self, index: usize, message: &[u8]) -> Result<(), WrongReply> {
+    pub(super) fn receive_message(&mut self, index: usize, message: &[u8], is_datagram: bool) {
+        if let Err(error) = self.accept_message(index, message, is_datagram) {
+            self.eliminate_peer(index, &error);
+        }
+    }
+
+    fn accept_message(&mut self, index: usize, message: &[u8], is_datagram: bool) -> Result<(), WrongReply> {
         let peer = &mut self.peers[index];
         let request = peer.pending.pop_front().ok_or(WrongReply::Unrequested)?;
-        self.round_trip_count = self.round_trip_count.max(request.round_trip_count);
+        self.round_trip_count =
+            self.round_trip_count.max(request.round_trip_count - usize::from(is_datagram));
+        // The clock's scale is a connect and a request.
+        let latency_factor = if is_datagram || !peer.needs_stream { 2 } else { 1 };
+        peer.needs_stream = is_datagram && self.options.early_peer != Some(index);
         let response: Response = decode(message)?;
         if !matches!(response, Response::Segment { is_last: false, .. }) {
             peer.answered_at = self.clock.now();
@@ -62,7 +72,11 @@ impl SyncMachine {
             return Err(WrongReply::HeaderCount { header_count, header_limit });
         }
         let tip = match (request.job, response, peer.claim) {
-            (Job::Claim, Response::Claim(claim), _) => return self.accept_claim(index, &request, claim),
+            (Job::Claim, Response::Claim(claim), _) => {
+                self.accept_claim(index, claim)?;
+                self.clock.record_claim(self.clock.now().saturating_sub(request.sent_at) * latency_factor);
+                return Ok(());
+            }
             (Job::Proof | Job::Suffix, Response::Segment { segment, is_last }, Some((tip, _))) => {
                 self.accept_segment(index, tip, request, &segment, is_last)?;
                 tip
@@ -87,12 +101,7 @@ impl SyncMachine {
     }
 
     /// A new claim replaces the peer's earlier one without blame: its tip may have changed.
-    fn accept_claim(
-        &mut self,
-        index: usize,
-        request: &PendingRequest,
-        claim: Claim,
-    ) -> Result<(), WrongReply> {
+    fn accept_claim(&mut self, index: usize, claim: Claim) -> Result<(), WrongReply> {
         let hash = claim.tip.compute_hash();
         let tip = match self.tips.iter().position(|tip| tip.hash == hash) {
             Some(tip) => tip,
@@ -102,7 +111,6 @@ impl SyncMachine {
             }
         };
         let now = self.clock.now();
-        self.clock.record_claim(now.saturating_sub(request.sent_at));
         self.claim_count += 1;
         let peer = &mut self.peers[index];
         if peer.claim.is_none_or(|(earlier_tip, _)| earlier_tip != tip) {

@@ -1,25 +1,45 @@
 //! One connection to a peer, polled in place so that a sync needs no task per connection.
+//!
+//! A connection whose claim came in a datagram has no stream until its next request. The stream's
+//! handshake then names the claimed tip, so the peer answers for it as if it had stayed connected.
 
 use std::{
     pin::pin,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
-use superblock_chain::Hash;
 use superblock_wire::{
-    PeerAddress,
-    transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
+    PeerAddress, Response, decode,
+    message::{ShortHash, encode_resumption, shorten_hash},
+    transport::{ByteCounter, Connection, MessageReader, MessageWriter},
 };
 
-use super::dial::dial_tcp;
-use crate::{Environment, Stream, decision::ConnectionId};
+use super::connector::{BoxedStream, Connector, PendingStream, TransportResult};
+use crate::{DatagramExchange, decision::ConnectionId};
 
-pub(super) type TransportResult<T> = Result<T, TransportError>;
-type BoxedStream = Box<dyn Stream>;
+/// An authenticated message.
+pub(super) struct Message {
+    pub(super) bytes: Vec<u8>,
+    pub(super) is_datagram: bool,
+}
+
+/// How a connection asks for its claim by datagram.
+#[derive(Clone)]
+pub(super) struct DatagramRoute {
+    pub(super) exchange: DatagramExchange,
+    pub(super) fallback_delay: Duration,
+}
 
 enum Phase {
-    Connecting(BoxFuture<'static, TransportResult<(Connection<BoxedStream>, Vec<u8>)>>),
+    /// Resolves to the next phase and the first response.
+    Connecting(BoxFuture<'static, TransportResult<(Phase, Vec<u8>)>>),
+    Claimed {
+        tip: ShortHash,
+        /// A stream that was started in advance.
+        stream: Option<PendingStream>,
+    },
     Established {
         reader: MessageReader<BoxedStream>,
         /// `None` while `write` owns it.
@@ -28,62 +48,101 @@ enum Phase {
     },
 }
 
-/// A connection from its first request on. Dropping it closes the socket.
+/// Returns the tip of a claim. The sync closes a connection whose first response is none.
+fn find_claimed_tip(message: &[u8]) -> ShortHash {
+    match decode(message) {
+        Ok(Response::Claim(claim)) => shorten_hash(&claim.tip.compute_hash()),
+        _ => ShortHash::default(),
+    }
+}
+
+/// What the futures of one connection own.
+#[derive(Clone)]
+struct Endpoint {
+    connector: Connector,
+    address: PeerAddress,
+    counter: ByteCounter,
+}
+
+impl Endpoint {
+    /// `early_stream` is kept for later requests if a datagram brings the response.
+    fn connect(
+        &self,
+        request: Vec<u8>,
+        read_limit: usize,
+        early_stream: Option<PendingStream>,
+        route: Option<DatagramRoute>,
+    ) -> Phase {
+        let Self { connector, address, counter } = self.clone();
+        Phase::Connecting(Box::pin(async move {
+            let is_early = early_stream.is_some();
+            let mut stream = early_stream.unwrap_or_else(|| connector.prepare_stream(&address));
+            if let Some(DatagramRoute { exchange, fallback_delay }) = route {
+                let delay = if is_early { Duration::ZERO } else { fallback_delay };
+                if let Some(claim) =
+                    connector.request_claim(&exchange, &address, &mut stream, delay, &counter).await
+                {
+                    let stream = is_early.then_some(stream);
+                    return Ok((Phase::Claimed { tip: find_claimed_tip(&claim), stream }, claim));
+                }
+            }
+            let handshake =
+                Box::pin(connector.run_handshake(stream, &address, &request, read_limit, counter));
+            let (Connection { reader, writer }, response) = handshake.await?;
+            Ok((Phase::Established { reader, writer: Some(writer), write: None }, response))
+        }))
+    }
+}
+
+/// A connection from its first request on. Dropping it closes its sockets.
 pub(super) struct PeerConnection {
     pub(super) id: ConnectionId,
+    endpoint: Endpoint,
     phase: Phase,
     queued_requests: Vec<Vec<u8>>,
-    counter: ByteCounter,
     /// The received bytes that [`Self::take_new_byte_count`] has returned.
     reported_byte_count: u64,
 }
 
-/// What every connection of one sync shares.
-#[derive(Clone)]
-pub(super) struct Connector {
-    pub(super) environment: Environment,
-    pub(super) genesis_hash: Hash,
-}
-
-impl Connector {
-    /// Starts a connection whose handshake carries `request` and accepts a response of at most
-    /// `read_limit` bytes.
-    pub(super) fn connect_peer(
-        &self,
+impl PeerConnection {
+    /// Starts a connection whose first response has at most `read_limit` bytes. With a `route`,
+    /// `request` must be for the claim.
+    pub(super) fn open(
         id: ConnectionId,
+        connector: &Connector,
         address: &PeerAddress,
         request: Vec<u8>,
         read_limit: usize,
-    ) -> PeerConnection {
-        let counter = ByteCounter::default();
-        let (Self { environment, genesis_hash }, address, shared_counter) =
-            (self.clone(), address.clone(), counter.clone());
-        let phase = Phase::Connecting(Box::pin(async move {
-            let stream: BoxedStream = match &environment.dialer {
-                Some(dialer) => dialer(&address).await?,
-                None => Box::new(dial_tcp(&environment, &address).await?),
-            };
-            transport::connect(stream, &genesis_hash, &address.key, &request, read_limit, shared_counter)
-                .await
-        }));
-        PeerConnection { id, phase, queued_requests: Vec::new(), counter, reported_byte_count: 0 }
+        early_stream: Option<PendingStream>,
+        route: Option<DatagramRoute>,
+    ) -> Self {
+        let endpoint = Endpoint {
+            connector: connector.clone(),
+            address: address.clone(),
+            counter: ByteCounter::default(),
+        };
+        let phase = endpoint.connect(request, read_limit, early_stream, route);
+        Self { id, endpoint, phase, queued_requests: Vec::new(), reported_byte_count: 0 }
     }
-}
 
-impl PeerConnection {
     /// Queues `request`. The next poll sends all queued requests in one write.
     pub(super) fn queue_request(&mut self, request: Vec<u8>) {
         self.queued_requests.push(request);
     }
 
+    /// Returns whether a request would be sent after the handshake, and so with forward secrecy.
+    pub(super) fn is_established(&self) -> bool {
+        matches!(self.phase, Phase::Established { .. })
+    }
+
     /// Returns the bytes sent and received, the handshake included.
     pub(super) fn count_bytes(&self) -> u64 {
-        self.counter.sent_byte_count() + self.counter.received_byte_count()
+        self.endpoint.counter.count_bytes()
     }
 
     /// Returns the bytes received since the last call, parts of a message included.
     pub(super) fn take_new_byte_count(&mut self) -> usize {
-        let byte_count = self.counter.received_byte_count();
+        let byte_count = self.endpoint.counter.received_byte_count();
         (byte_count - std::mem::replace(&mut self.reported_byte_count, byte_count)) as usize
     }
 
@@ -93,12 +152,21 @@ impl PeerConnection {
         &mut self,
         context: &mut Context<'_>,
         read_limit: usize,
-    ) -> Poll<TransportResult<Vec<u8>>> {
+    ) -> Poll<TransportResult<Message>> {
         match &mut self.phase {
-            Phase::Connecting(handshake) => {
-                let (Connection { reader, writer }, message) = ready!(handshake.poll_unpin(context))?;
-                self.phase = Phase::Established { reader, writer: Some(writer), write: None };
-                Poll::Ready(Ok(message))
+            Phase::Connecting(first_response) => {
+                let (phase, bytes) = ready!(first_response.poll_unpin(context))?;
+                self.phase = phase;
+                Poll::Ready(Ok(Message { bytes, is_datagram: !self.is_established() }))
+            }
+            Phase::Claimed { stream, .. } if self.queued_requests.is_empty() => {
+                stream.iter_mut().for_each(|stream| stream.poll_progress(context));
+                Poll::Pending
+            }
+            Phase::Claimed { tip, stream } => {
+                let request = encode_resumption(*tip, &mut self.queued_requests);
+                self.phase = self.endpoint.connect(request, read_limit, stream.take(), None);
+                self.poll_message(context, read_limit)
             }
             Phase::Established { reader, writer, write } => {
                 loop {
@@ -116,7 +184,9 @@ impl PeerConnection {
                     (*writer, *write) = (Some(result?), None);
                 }
                 // `read_message` is cancel safe, and the socket keeps the waker after the future is dropped.
-                pin!(reader.read_message(read_limit)).poll(context)
+                pin!(reader.read_message(read_limit))
+                    .poll(context)
+                    .map_ok(|bytes| Message { bytes, is_datagram: false })
             }
         }
     }

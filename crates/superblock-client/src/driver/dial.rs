@@ -36,7 +36,7 @@ async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
 }
 
 /// Returns the first result of staggered attempts. See `journal/transport.md`.
-async fn hedge_attempts<F: Future>(start_attempt: impl Fn() -> F) -> F::Output {
+pub(super) async fn hedge_attempts<F: Future>(start_attempt: impl Fn() -> F) -> F::Output {
     let start_attempt = &start_attempt;
     let attempts = (0..CONNECT_ATTEMPT_COUNT).map(|index| {
         Box::pin(async move {

@@ -3,7 +3,10 @@
 //! A [`Session`] spawns no task and touches no file, so thousands can run concurrently. Dropping it
 //! closes its connections.
 
+mod admission;
 mod connection;
+mod connector;
+mod datagram;
 mod dial;
 mod query;
 mod reply;
@@ -17,19 +20,28 @@ use std::{
     time::Duration,
 };
 
+pub use datagram::exchange_udp;
 pub use dial::dial_tcp;
 pub(crate) use query::QueryCounts;
 pub use reply::Reply;
 use superblock_chain::Consensus;
-use superblock_wire::{PeerAddress, transport::TransportError};
+use superblock_wire::{
+    PeerAddress, Request, encode,
+    transport::{ByteCounter, TransportError},
+};
 
 use self::{
-    connection::{Connector, PeerConnection, TransportResult},
+    admission::{Admitted, wait_for_admission},
+    connection::{DatagramRoute, Message, PeerConnection},
+    connector::{Connector, FALLBACK_DELAY, PendingStream, TransportResult},
     stall::StallFilter,
 };
 use crate::{
     Environment,
-    decision::{Action, ConnectionId, PeerOutcome, StoredChain, SyncMachine, SyncOptions, SyncOutcome},
+    decision::{
+        Action, ConnectionId, PeerOutcome, SUSPENSION_THRESHOLD, StoredChain, SyncMachine, SyncOptions,
+        SyncOutcome, UndecidedReason,
+    },
 };
 
 /// The runtime's timers stop while a phone is suspended, so the clock is read at least this often.
@@ -40,14 +52,19 @@ pub struct Session<'a> {
     consensus: &'a Consensus,
     candidates: &'a [PeerAddress],
     connector: Connector,
+    /// `None` if every claim comes over TCP.
+    datagram_route: Option<DatagramRoute>,
+    /// A stream that opens before its peer is asked anything, with the index of that peer.
+    early_stream: Option<(usize, PendingStream)>,
     connections: Vec<PeerConnection>,
     closed_byte_count: u64,
+    probe_counter: ByteCounter,
 }
 
 /// What the connections delivered in one wait.
 struct Input {
     byte_count: usize,
-    message: Option<(ConnectionId, TransportResult<Vec<u8>>)>,
+    message: Option<(ConnectionId, TransportResult<Message>)>,
 }
 
 /// Adds each silent peer's last transport error, which the state machine does not see, to its cause.
@@ -62,8 +79,25 @@ fn append_errors(outcome: &mut SyncOutcome, last_errors: &BTreeMap<usize, Transp
 impl<'a> Session<'a> {
     /// Prepares a sync that contacts `candidates` in order. The caller has shuffled them.
     pub fn new(consensus: &'a Consensus, candidates: &'a [PeerAddress], environment: Environment) -> Self {
+        let datagram_route = environment
+            .find_datagram_exchange()
+            .map(|exchange| DatagramRoute { exchange, fallback_delay: FALLBACK_DELAY });
         let connector = Connector { environment, genesis_hash: consensus.genesis().hash };
-        Self { consensus, candidates, connector, connections: Vec::new(), closed_byte_count: 0 }
+        Self {
+            consensus,
+            candidates,
+            connector,
+            datagram_route,
+            early_stream: None,
+            connections: Vec::new(),
+            closed_byte_count: 0,
+            probe_counter: ByteCounter::default(),
+        }
+    }
+
+    /// Makes every claim come over TCP, and skips the admission.
+    pub fn disable_datagrams(&mut self) {
+        self.datagram_route = None;
     }
 
     /// Runs one sync and calls `on_reply` with each authenticated message, before it is verified.
@@ -72,9 +106,62 @@ impl<'a> Session<'a> {
         &mut self,
         options: SyncOptions,
         stored: Option<StoredChain>,
-        mut on_reply: impl FnMut(Reply<'_>),
+        on_reply: impl FnMut(Reply<'_>),
     ) -> SyncOutcome {
         self.close_connections(|_| true);
+        let clock = self.connector.environment.clock.clone();
+        let (start, mut round_trip_count) = (clock.get_elapsed_time(), 0);
+        let preparation = self.prepare_early_stream(&options, stored.is_some(), &mut round_trip_count);
+        let is_admitted = tokio::time::timeout(options.deadline, preparation).await.is_ok();
+        let elapsed = clock.get_elapsed_time().saturating_sub(start);
+        let was_suspended = elapsed > options.deadline.saturating_add(SUSPENSION_THRESHOLD);
+        if was_suspended || !is_admitted {
+            let reason = if was_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
+            return SyncOutcome { result: Err(reason), peers: Vec::new(), header_count: 0, round_trip_count };
+        }
+        let options = SyncOptions {
+            deadline: options.deadline.saturating_sub(elapsed),
+            early_peer: self.early_stream.as_ref().map(|(peer, _)| *peer),
+            ..options
+        };
+        let mut outcome = self.run_machine(options, stored, on_reply).await;
+        outcome.round_trip_count += round_trip_count;
+        outcome
+    }
+
+    /// Chooses the peer that will probably send the headers. A returning phone's claims take one
+    /// round trip less than its update, and it spends that one on the admission.
+    async fn prepare_early_stream(
+        &mut self,
+        options: &SyncOptions,
+        is_returning: bool,
+        round_trip_count: &mut usize,
+    ) {
+        let peers = &self.candidates[..self.candidates.len().min(options.peer_count)];
+        let Some(route) = self.datagram_route.as_mut().filter(|_| !peers.is_empty()) else { return };
+        if !is_returning {
+            self.early_stream = Some((0, self.connector.prepare_stream(&peers[0])));
+            return;
+        }
+        let (connector, counter) = (&self.connector, &self.probe_counter);
+        let Admitted { peer, stream, fallback_delay } = wait_for_admission(
+            connector,
+            &route.exchange,
+            peers,
+            options.deadline,
+            counter,
+            round_trip_count,
+        )
+        .await;
+        (self.early_stream, route.fallback_delay) = (Some((peer, stream)), fallback_delay);
+    }
+
+    async fn run_machine(
+        &mut self,
+        options: SyncOptions,
+        stored: Option<StoredChain>,
+        mut on_reply: impl FnMut(Reply<'_>),
+    ) -> SyncOutcome {
         let clock = self.connector.environment.clock.clone();
         let start = clock.get_elapsed_time();
         let mut stall_filter = StallFilter::new(options.deadline);
@@ -104,9 +191,13 @@ impl<'a> Session<'a> {
                 machine.handle_bytes(now, input.byte_count);
             }
             match input.message {
-                Some((connection, Ok(message))) => {
-                    on_reply(Reply { connection, message: &message });
-                    machine.handle_message(now, connection, &message);
+                Some((connection, Ok(Message { bytes, is_datagram }))) => {
+                    on_reply(Reply { connection, message: &bytes });
+                    if is_datagram {
+                        machine.handle_datagram(now, connection, &bytes);
+                    } else {
+                        machine.handle_message(now, connection, &bytes);
+                    }
                 }
                 Some((id, Err(TransportError::MessageTooLong { .. }))) => {
                     machine.handle_oversized_message(now, id)
@@ -123,7 +214,9 @@ impl<'a> Session<'a> {
 
     /// Returns the bytes sent and received on all connections so far, handshakes included.
     pub fn count_bytes(&self) -> u64 {
-        self.closed_byte_count + self.connections.iter().map(PeerConnection::count_bytes).sum::<u64>()
+        self.closed_byte_count
+            + self.probe_counter.count_bytes()
+            + self.connections.iter().map(PeerConnection::count_bytes).sum::<u64>()
     }
 
     fn perform_action(&mut self, action: Action, machine: &SyncMachine) {
@@ -136,12 +229,20 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Only a peer's first claim is asked for by datagram: a reconnect is for further requests.
     fn open_connection(&mut self, id: ConnectionId, request: Vec<u8>, read_limit: usize) {
-        self.connections.push(self.connector.connect_peer(
+        let is_first_claim = id.generation == 1 && request == encode(&Request::Claim);
+        let route = self.datagram_route.clone().filter(|_| is_first_claim);
+        let stream = self.early_stream.take_if(|(peer, _)| *peer == id.peer).map(|(_, stream)| stream);
+        let address = &self.candidates[id.peer];
+        self.connections.push(PeerConnection::open(
             id,
-            &self.candidates[id.peer],
+            &self.connector,
+            address,
             request,
             read_limit,
+            stream,
+            route,
         ));
     }
 
@@ -152,7 +253,11 @@ impl<'a> Session<'a> {
     }
 
     fn close_connections(&mut self, is_selected: impl Fn(ConnectionId) -> bool) {
-        let closed = self.connections.extract_if(.., |connection| is_selected(connection.id));
+        self.close_connections_where(|connection| is_selected(connection.id));
+    }
+
+    fn close_connections_where(&mut self, is_selected: impl Fn(&PeerConnection) -> bool) {
+        let closed = self.connections.extract_if(.., |connection| is_selected(connection));
         self.closed_byte_count += closed.map(|connection| connection.count_bytes()).sum::<u64>();
     }
 

@@ -64,7 +64,7 @@ impl Session<'_> {
                 }
                 result => {
                     pending.remove(&id.peer);
-                    let response = result.ok().and_then(|message| decode(&message).ok());
+                    let response = result.ok().and_then(|message| decode(&message.bytes).ok());
                     counts.answered_count += usize::from(response.is_some());
                     if response.is_some_and(|response| on_response(id.peer, response).is_break()) {
                         break;
@@ -76,9 +76,10 @@ impl Session<'_> {
         counts
     }
 
-    /// Prefers the sync's connection, which answers for the tip that the peer claimed. A new one
+    /// Prefers the sync's stream, which answers for the tip that the peer claimed. A new one
     /// starts with a claim, because the first request has no forward secrecy.
     fn send_query(&mut self, peer: usize, state: &mut PendingPeer) {
+        self.close_connections_where(|connection| connection.id.peer == peer && !connection.is_established());
         let open_id = self.connections.iter().map(|connection| connection.id).find(|id| id.peer == peer);
         let id = open_id.unwrap_or(ConnectionId { peer, generation: 0 });
         if open_id.is_none() {

@@ -1,11 +1,14 @@
 //! One client connection, from the handshake to the close.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use rand::seq::IteratorRandom;
 use superblock_wire::{
     RespondError,
-    message::{DecodeError, MAXIMUM_ADDRESS_COUNT, MAXIMUM_REQUEST_BYTES, Request, Response, decode, encode},
+    message::{
+        DecodeError, FirstRequests, MAXIMUM_ADDRESS_COUNT, MAXIMUM_REQUEST_BYTES, Request, Response, decode,
+        encode,
+    },
     respond,
     transport::{ByteCounter, Connection, EncryptedRequest, TransportError},
 };
@@ -39,6 +42,8 @@ enum CloseReason {
     Overload,
     #[error("the connection reached its limit of requests or response bytes")]
     Quota,
+    #[error("the client resumed a tip that the node has not claimed recently")]
+    UnknownTip,
 }
 
 impl CloseReason {
@@ -50,7 +55,7 @@ impl CloseReason {
                 Refusal::ReadError
             }
             Self::Transport(_) | Self::Decode(_) | Self::Respond(_) => Refusal::Invalid,
-            Self::Timeout(_) => Refusal::Timeout,
+            Self::Timeout(_) | Self::UnknownTip => Refusal::Timeout,
             Self::Overload => Refusal::Overload,
             Self::Quota => Refusal::Quota,
         })
@@ -87,23 +92,28 @@ async fn serve_connection(
         return Err(CloseReason::Overload);
     }
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair)?;
-    let request = decode(&message)?;
-    if request == Request::JoinPeerNetwork {
+    let FirstRequests { resumed_tip, first: request, rest: queued_requests } =
+        FirstRequests::decode(&message)?;
+    if request == Request::JoinPeerNetwork && resumed_tip.is_none() {
         drop(permit);
         let connection = timeout(limits.write_timeout, incoming.respond(&[[]])).await??;
         server.node.accept_peer(connection, slot.remote_address());
         return Ok(());
     }
 
-    let snapshot = server.node.load_snapshot();
+    let snapshot = match resumed_tip {
+        Some(tip) => server.announced_snapshots.find_snapshot(&tip).ok_or(CloseReason::UnknownTip)?,
+        None => server.node.load_snapshot(),
+    };
     let permit = (!can_wait_for_disk(&snapshot, &request)).then_some(permit);
     let (connection, frames) =
         incoming.encrypt_responses(&build_responses(server, &snapshot, &request).await?)?;
     drop(permit);
+    server.admission.record_connection();
     server.metrics.record_served_connection();
     server.metrics.record_request(&request, start_time.elapsed(), frames.len());
 
-    let mut session = Session { server, snapshot, connection, slot, response_byte_count: 0 };
+    let mut session = Session { server, snapshot, connection, queued_requests, slot, response_byte_count: 0 };
     session.write_frames(frames).await?;
     for _ in 1..limits.request_count {
         if session.response_byte_count >= limits.response_byte_count
@@ -122,14 +132,25 @@ struct Session<'a> {
     /// Every response comes from this snapshot, whatever the node publishes later.
     snapshot: Arc<Snapshot>,
     connection: Connection,
+    /// The unanswered requests of the handshake.
+    queued_requests: VecDeque<Request>,
     slot: &'a mut ConnectionSlot,
     response_byte_count: usize,
 }
 
 impl Session<'_> {
-    async fn serve_request(&mut self) -> Result<(), CloseReason> {
+    async fn receive_request(&mut self) -> Result<Request, CloseReason> {
+        if let Some(request) = self.queued_requests.pop_front() {
+            // Like a read, this lets other tasks run between the requests of one handshake.
+            tokio::task::yield_now().await;
+            return Ok(request);
+        }
         let reception = self.connection.reader.read_message(MAXIMUM_REQUEST_BYTES);
-        let request = decode(&timeout(self.server.limits.idle_timeout, reception).await??)?;
+        Ok(decode(&timeout(self.server.limits.idle_timeout, reception).await??)?)
+    }
+
+    async fn serve_request(&mut self) -> Result<(), CloseReason> {
+        let request = self.receive_request().await?;
         let start_time = Instant::now();
         let responses = build_responses(self.server, &self.snapshot, &request).await?;
         let frames = self.connection.writer.encrypt_messages(&responses)?;
@@ -157,7 +178,8 @@ fn can_wait_for_disk(snapshot: &Snapshot, request: &Request) -> bool {
         | Request::Proof { .. }
         | Request::Argument { .. }
         | Request::Addresses
-        | Request::JoinPeerNetwork => false,
+        | Request::JoinPeerNetwork
+        | Request::Resume { .. } => false,
     }
 }
 

@@ -1,4 +1,4 @@
-//! Orders the key exchanges, which are most of a prover's CPU time.
+//! Orders the key exchanges of connections.
 //!
 //! At most one runs per thread, so the runtime's own queues stay short and block relay never waits
 //! behind a backlog of clients. The order is first in, first out, except that a flooding source
@@ -30,7 +30,8 @@ struct Priority {
 
 struct State {
     free_permit_count: usize,
-    waiters: BTreeMap<Priority, oneshot::Sender<()>>,
+    /// Each with the time of its arrival.
+    waiters: BTreeMap<Priority, (Instant, oneshot::Sender<()>)>,
     next_sequence: u64,
     source_period_start: Instant,
     source_hasher: RandomState,
@@ -80,6 +81,13 @@ impl HandshakeQueue {
         permit
     }
 
+    /// Returns how long the next key exchange has waited, unless its source is flooding.
+    pub(super) fn get_delay(&self, now: Instant) -> Duration {
+        let state = self.0.lock();
+        let next = state.waiters.first_key_value().filter(|(priority, _)| !priority.is_above_source_limit);
+        next.map_or(Duration::ZERO, |(_, (arrival_time, _))| now - *arrival_time)
+    }
+
     fn enqueue(&self, source: IpAddr, now: Instant) -> (Permit<'_>, Option<oneshot::Receiver<()>>) {
         let mut state = self.0.lock();
         let priority = state.assign_priority(source, now);
@@ -89,7 +97,7 @@ impl HandshakeQueue {
             return (permit, None);
         }
         let (sender, grant) = oneshot::channel();
-        state.waiters.insert(priority, sender);
+        state.waiters.insert(priority, (now, sender));
         (permit, Some(grant))
     }
 }
@@ -108,7 +116,7 @@ impl Drop for Permit<'_> {
         }
         match state.waiters.pop_first() {
             // If that waiter is being cancelled, its own permit passes the grant on.
-            Some((_, sender)) => drop(sender.send(())),
+            Some((_, (_, sender))) => drop(sender.send(())),
             None => state.free_permit_count += 1,
         }
     }

@@ -1,16 +1,48 @@
-//! The listening socket and the accept loop, which the HTTP API uses too.
+//! The listening sockets and the accept loop, which the HTTP API uses too.
 
 use std::{io, net::SocketAddr, time::Duration};
 
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use super::connection_table::{ConnectionSlot, ConnectionTable};
+use super::{
+    connection_table::{ConnectionSlot, ConnectionTable},
+    datagrams::DatagramSocket,
+};
 
 /// The operating system lowers this to its own maximum (`net.core.somaxconn` on Linux).
 const BACKLOG_LENGTH: u32 = 16_384;
 /// The pause after the process runs out of descriptors or memory.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The TCP ports that are tried for port 0, because the same UDP port can be in use.
+const FREE_PORT_ATTEMPT_COUNT: usize = 64;
+
+/// The TCP and UDP sockets of a proof server, which share an address.
+pub struct ServerSockets {
+    pub(super) listener: TcpListener,
+    pub(super) datagram_socket: DatagramSocket,
+    address: SocketAddr,
+}
+
+impl ServerSockets {
+    /// Binds both sockets. Port 0 selects a port that is free for both.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let bind_once = || {
+            let listener = bind_listener(address)?;
+            let address = listener.local_addr()?;
+            let datagram_socket = DatagramSocket::bind(address)
+                .map_err(|cause| io::Error::new(cause.kind(), format!("UDP: {cause}")))?;
+            Ok(Self { listener, datagram_socket, address })
+        };
+        let retry_count = if address.port() == 0 { FREE_PORT_ATTEMPT_COUNT - 1 } else { 0 };
+        (0..retry_count).find_map(|_| bind_once().ok()).map_or_else(bind_once, Ok)
+    }
+
+    /// Returns the bound address.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
 
 /// Listens on `address` with the socket options that accepted connections inherit.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {

@@ -6,7 +6,7 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, histogram::Histogram},
     registry::Registry,
 };
-use superblock_wire::message::Request;
+use superblock_wire::{message::Request, transport::datagram::Admission};
 
 use super::connection_table::TableMetrics;
 use crate::metrics::create_duration_histogram;
@@ -26,6 +26,25 @@ pub(super) enum Refusal {
 /// In the order of the variants of [`Refusal`].
 const REFUSAL_LABELS: [&str; 5] = ["overload", "timeout", "quota", "invalid", "read_error"];
 
+/// What became of a received datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DatagramOutcome {
+    Claim,
+    Admitted,
+    Busy,
+    Dropped,
+    Invalid,
+}
+
+/// In the order of the variants of [`DatagramOutcome`].
+const DATAGRAM_LABELS: [&str; 5] = ["claim", "admitted", "busy", "dropped", "invalid"];
+
+impl From<Admission> for DatagramOutcome {
+    fn from(admission: Admission) -> Self {
+        if admission == Admission::Admitted { Self::Admitted } else { Self::Busy }
+    }
+}
+
 fn get_request_label(request: &Request) -> &'static str {
     match request {
         Request::Claim => "claim",
@@ -37,6 +56,7 @@ fn get_request_label(request: &Request) -> &'static str {
         Request::Inclusion { .. } => "inclusion",
         Request::Addresses => "addresses",
         Request::JoinPeerNetwork => "join_peer_network",
+        Request::Resume { .. } => "resume",
     }
 }
 
@@ -50,6 +70,9 @@ struct Metrics {
     refused_counts: Family<Label, Counter>,
     request_seconds: Family<Label, Histogram, fn() -> Histogram>,
     response_byte_count: Counter,
+    datagram_counts: Family<Label, Counter>,
+    /// The members of `datagram_counts`, by outcome.
+    datagram_counters: [Counter; 5],
 }
 
 impl Default for ServerMetrics {
@@ -60,7 +83,11 @@ impl Default for ServerMetrics {
             .into_iter()
             .for_each(|reason| drop(refused_counts.get_or_create(&[("reason", reason)])));
         table.evicted_count = refused_counts.get_or_create_owned(&[("reason", "evicted")]);
+        let datagram_counts = Family::<Label, Counter>::default();
         Self(Arc::new(Metrics {
+            datagram_counters: DATAGRAM_LABELS
+                .map(|outcome| datagram_counts.get_or_create_owned(&[("outcome", outcome)])),
+            datagram_counts,
             table,
             served_count: Counter::default(),
             refused_counts,
@@ -73,7 +100,16 @@ impl Default for ServerMetrics {
 impl ServerMetrics {
     /// Adds every metric to `registry`.
     pub fn register(&self, registry: &mut Registry) {
-        let Metrics { table, served_count, refused_counts, request_seconds, response_byte_count } = &*self.0;
+        let Metrics {
+            table,
+            served_count,
+            refused_counts,
+            request_seconds,
+            response_byte_count,
+            datagram_counts,
+            ..
+        } = &*self.0;
+        registry.register("datagrams", "Received datagrams", datagram_counts.clone());
         registry.register("open_connections", "Open client connections", table.open_count.clone());
         registry.register("accepted_connections", "Accepted TCP connections", table.accepted_count.clone());
         registry.register(
@@ -114,6 +150,10 @@ impl ServerMetrics {
 
     pub(super) fn record_served_connection(&self) {
         self.0.served_count.inc();
+    }
+
+    pub(super) fn record_datagram(&self, outcome: DatagramOutcome) {
+        self.0.datagram_counters[outcome as usize].inc();
     }
 
     pub(super) fn record_refusal(&self, refusal: Refusal) {

@@ -1,27 +1,41 @@
 //! The proof server: accepts light clients and answers each from one snapshot.
 //!
-//! Three mechanisms keep it available under overload:
+//! Four mechanisms keep it available under overload:
 //!
+//! - Admission control tells new syncs to wait while requests queue.
 //! - The connection table bounds connections and unsent bytes, and evicts the least recently active.
 //! - The handshake queue orders key exchanges, and drops those that wait too long.
 //! - The read pool runs requests that can wait for the disk on threads of lower priority.
 
+mod admission;
+mod announced_snapshots;
 mod connection;
 pub(crate) mod connection_table;
+mod datagrams;
 mod handshake_queue;
 mod limits;
 pub(crate) mod listener;
 mod metrics;
 mod read_pool;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use superblock_chain::{ChainView, Hash};
 use superblock_wire::KeyPair;
-use tokio::net::TcpListener;
+use tokio::time::sleep;
 
-use self::{connection_table::ConnectionTable, handshake_queue::HandshakeQueue, read_pool::ReadPool};
-pub use self::{limits::ServerLimits, listener::bind_listener, metrics::ServerMetrics};
+use self::{
+    admission::AdmissionControl,
+    announced_snapshots::{AnnouncedSnapshots, RETENTION},
+    connection_table::ConnectionTable,
+    handshake_queue::HandshakeQueue,
+    read_pool::ReadPool,
+};
+pub use self::{
+    limits::ServerLimits,
+    listener::{ServerSockets, bind_listener},
+    metrics::ServerMetrics,
+};
 use crate::NodeHandle;
 
 /// What all connections of one server share.
@@ -33,14 +47,16 @@ struct Server {
     limits: ServerLimits,
     handshake_queue: HandshakeQueue,
     read_pool: ReadPool,
+    admission: AdmissionControl,
+    announced_snapshots: AnnouncedSnapshots,
 }
 
-/// Serves the clients of `listener`, and passes peers to `node`. Dropping the future closes the
-/// listener and every client connection.
+/// Serves the clients of `sockets`, and passes peers to `node`. Dropping the future closes the
+/// sockets and every client connection.
 ///
 /// Raises the process's descriptor limit as far as the operating system permits.
 pub async fn run(
-    listener: TcpListener,
+    sockets: ServerSockets,
     key_pair: KeyPair,
     node: NodeHandle,
     metrics: ServerMetrics,
@@ -57,9 +73,21 @@ pub async fn run(
         limits,
         handshake_queue: HandshakeQueue::new(thread_count),
         read_pool: ReadPool::new(thread_count),
+        admission: AdmissionControl::default(),
+        announced_snapshots: AnnouncedSnapshots::default(),
     });
-    listener::accept_connections(listener, table, |stream, slot| {
-        connection::serve(server.clone(), stream, slot)
-    })
-    .await
+    tokio::join!(
+        datagrams::serve_datagrams(server.clone(), sockets.datagram_socket, thread_count),
+        listener::accept_connections(sockets.listener, table, |stream, slot| {
+            connection::serve(server.clone(), stream, slot)
+        }),
+        release_snapshots(&server),
+    );
+}
+
+async fn release_snapshots(server: &Server) {
+    loop {
+        sleep(RETENTION / 4).await;
+        server.announced_snapshots.remove_expired(Instant::now());
+    }
 }

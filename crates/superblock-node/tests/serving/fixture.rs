@@ -8,7 +8,7 @@ use std::{
 use superblock_chain::{ChainState, ChainView, Consensus, Parameters, Transaction, payload};
 use superblock_node::{
     NodeHandle, NodeInbox, Snapshot, http,
-    server::{self, ServerLimits, ServerMetrics, bind_listener},
+    server::{self, ServerLimits, ServerMetrics, ServerSockets, bind_listener},
 };
 use superblock_store::{Block, Limits, Store};
 use superblock_wire::{
@@ -61,13 +61,14 @@ impl Fixture {
         let store_limits = Limits { tail_byte_count: 64 << 10, ..Limits::default() };
         let store = Store::open_with_limits(&data_directory, &consensus, store_limits).unwrap();
         let (node, inbox) = NodeHandle::new(commit_branch(&store, 0, 0, BLOCK_COUNT));
-        let [listener, http_listener] =
-            [0; 2].map(|port| bind_listener(([127, 0, 0, 1], port).into()).unwrap());
+        let free_address = ([127, 0, 0, 1], 0).into();
+        let (sockets, http_listener) =
+            (ServerSockets::bind(free_address).unwrap(), bind_listener(free_address).unwrap());
         let (key_pair, metrics) = (KeyPair::generate(), ServerMetrics::default());
-        let address = PeerAddress::new(key_pair.public_key(), listener.local_addr().unwrap());
+        let address = PeerAddress::new(key_pair.public_key(), sockets.address());
         let http_address = http_listener.local_addr().unwrap();
         let mut tasks = JoinSet::new();
-        tasks.spawn(server::run(listener, key_pair, node.clone(), metrics.clone(), limits));
+        tasks.spawn(server::run(sockets, key_pair, node.clone(), metrics.clone(), limits));
         tasks.spawn(http::run(http_listener, node.clone(), metrics.clone()));
         Self { consensus, node, inbox, metrics, address, http_address, data_directory, store, _tasks: tasks }
     }

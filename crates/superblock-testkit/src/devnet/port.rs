@@ -2,10 +2,14 @@
 
 use std::{
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
 };
 
 use socket2::{Domain, Socket, Type};
+
+const ATTEMPT_COUNT: usize = 64;
+/// A UDP socket on this address keeps clients' sockets off its port, but not a node on 127.0.0.1.
+const UDP_RESERVATION_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 /// A free loopback port for a listener that sets `SO_REUSEADDR`, as `std` and `tokio` do.
 ///
@@ -15,17 +19,25 @@ use socket2::{Domain, Socket, Type};
 #[derive(Debug)]
 pub struct ReservedPort {
     address: SocketAddr,
-    _socket: Option<Socket>,
+    _sockets: Option<(Socket, UdpSocket)>,
 }
 
 impl ReservedPort {
-    /// Reserves a port that the kernel chooses.
+    /// Reserves a port that is free for TCP and UDP.
     pub fn reserve() -> io::Result<Self> {
+        (1..ATTEMPT_COUNT)
+            .fold(Self::reserve_tcp_first(), |result, _| result.or_else(|_| Self::reserve_tcp_first()))
+    }
+
+    fn reserve_tcp_first() -> io::Result<Self> {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
         let address = socket.local_addr()?.as_socket().expect("an IPv4 socket has an IP address");
-        Ok(Self { address, _socket: cfg!(target_os = "linux").then_some(socket) })
+        let _free_udp_port = UdpSocket::bind(address)?;
+        let reserve_udp_port =
+            || UdpSocket::bind((UDP_RESERVATION_IP, address.port())).map(|udp_socket| (socket, udp_socket));
+        Ok(Self { address, _sockets: cfg!(target_os = "linux").then(reserve_udp_port).transpose()? })
     }
 
     /// Returns the address to listen on.

@@ -1,4 +1,4 @@
-//! Slow and unreliable links, emulated in user space on top of real TCP connections.
+//! Slow and unreliable links, emulated in user space on top of real sockets.
 //!
 //! A [`Link`] is one client's access link. It shapes connections of this process, and a
 //! [`LinkProxy`] applies it to those of another process. Only received data is shaped, by a whole
@@ -7,7 +7,7 @@
 mod proxy;
 mod stream;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{future::pending, io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 pub use proxy::LinkProxy;
@@ -15,9 +15,14 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::Deserialize;
 pub use stream::ShapedStream;
+use superblock_client::{
+    DatagramExchange, Dialer, Environment, Stream,
+    driver::{dial_tcp, exchange_udp},
+};
+use superblock_wire::PeerAddress;
 use tokio::{
-    net::TcpStream,
-    time::{Instant, sleep},
+    net::{TcpSocket, TcpStream},
+    time::{Instant, sleep, sleep_until},
 };
 
 /// The TCP payload of an Ethernet frame.
@@ -43,10 +48,12 @@ pub struct LinkProfile {
     pub jitter: Duration,
     /// The download rate that all connections of the link share; unlimited if `None`.
     pub kilobits_per_second: Option<std::num::NonZeroU64>,
-    /// The probability that a packet is lost and arrives after a retransmission timeout.
+    /// The probability that a packet is lost. One of a stream arrives after a retransmission timeout.
     pub loss: f64,
     /// The probability that a connection is reset within its first 16 KiB.
     pub reset_probability: f64,
+    /// Whether the link drops every datagram.
+    pub blocks_udp: bool,
 }
 
 #[derive(Debug)]
@@ -83,6 +90,62 @@ impl Link {
         Ok(ShapedStream::new(dial.await?, self.clone(), extra_delay))
     }
 
+    /// Runs the datagram `exchange` with a peer whose round trip is `extra_delay` longer than the
+    /// link's. It never ends if either datagram is lost.
+    pub async fn exchange_datagram(
+        &self,
+        exchange: impl Future<Output = io::Result<Vec<u8>>>,
+        extra_delay: Duration,
+    ) -> io::Result<Vec<u8>> {
+        if self.draw_loss() {
+            return pending().await;
+        }
+        let reply = exchange.await;
+        if self.draw_loss() {
+            return pending().await;
+        }
+        let delay = self.draw_delay(0, Duration::ZERO) + extra_delay;
+        if !delay.is_zero() || self.profile.kilobits_per_second.is_some() {
+            sleep_until(self.occupy_link(reply.as_ref().map_or(0, Vec::len)) + delay).await;
+        }
+        reply
+    }
+
+    /// Returns an environment whose streams and datagrams cross this link. `get_extra_delay` gives
+    /// each peer's addition to the round trip, and `source` is the local address of the streams.
+    pub fn create_environment(
+        &self,
+        direct: &Environment,
+        source: Option<Ipv4Addr>,
+        get_extra_delay: impl Fn(&PeerAddress) -> Duration + Send + Sync + 'static,
+    ) -> Environment {
+        let stream_context = Arc::new((self.clone(), direct.clone(), get_extra_delay));
+        let datagram_context = stream_context.clone();
+        let dialer: Dialer = Arc::new(move |peer| {
+            let (context, peer) = (stream_context.clone(), peer.clone());
+            Box::pin(async move {
+                let (link, direct, get_extra_delay) = &*context;
+                let stream = link.connect(dial_from(source, direct, &peer), get_extra_delay(&peer)).await?;
+                Ok(Box::new(stream) as Box<dyn Stream>)
+            })
+        });
+        let exchange: DatagramExchange = Arc::new(move |peer, request| {
+            let (context, peer, request) = (datagram_context.clone(), peer.clone(), request.to_vec());
+            Box::pin(async move {
+                let (link, direct, get_extra_delay) = &*context;
+                if link.profile.blocks_udp {
+                    return pending().await;
+                }
+                link.exchange_datagram(exchange_udp(direct, &peer, &request), get_extra_delay(&peer)).await
+            })
+        });
+        Environment { dialer: Some(dialer), datagram_exchange: Some(exchange), ..direct.clone() }
+    }
+
+    fn draw_loss(&self) -> bool {
+        self.state.lock().random.random::<f64>() < self.profile.loss
+    }
+
     /// Returns a round trip with its jitter and the retransmissions of `packet_count` packets.
     fn draw_delay(&self, packet_count: usize, timeout: Duration) -> Duration {
         let random = &mut self.state.lock().random;
@@ -106,11 +169,17 @@ impl Link {
     fn schedule_transmission(&self, byte_count: usize) -> (Instant, Instant) {
         let timeout = MINIMUM_RETRANSMISSION_TIMEOUT + self.profile.round_trip;
         let delay = self.draw_delay(byte_count.div_ceil(PACKET_BYTES), timeout);
+        let end_time = self.occupy_link(byte_count);
+        (end_time, end_time + delay)
+    }
+
+    /// Queues `byte_count` bytes and returns the end of their transmission.
+    fn occupy_link(&self, byte_count: usize) -> Instant {
         let rate = self.profile.kilobits_per_second;
         let duration = Duration::from_nanos(rate.map_or(0, |rate| byte_count as u64 * 8_000_000 / rate));
         let mut state = self.state.lock();
         state.busy_until = state.busy_until.max(Instant::now()) + duration;
-        (state.busy_until, state.busy_until + delay)
+        state.busy_until
     }
 
     /// Returns how many bytes a connection transmits before the next one has its turn: a packet,
@@ -118,4 +187,19 @@ impl Link {
     fn get_quantum(&self) -> usize {
         self.profile.kilobits_per_second.map_or(usize::MAX, |rate| PACKET_BYTES.max(rate.get() as usize / 4))
     }
+}
+
+async fn dial_from(
+    source: Option<Ipv4Addr>,
+    environment: &Environment,
+    peer: &PeerAddress,
+) -> io::Result<TcpStream> {
+    let Some((source, address)) = source.zip(peer.to_socket_address()) else {
+        return dial_tcp(environment, peer).await;
+    };
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    socket.set_zero_linger()?;
+    socket.bind((source, 0).into())?;
+    socket.connect(address).await
 }

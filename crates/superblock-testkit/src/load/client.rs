@@ -1,16 +1,15 @@
 //! One client: the real driver and state machine, with its stored chain, link and retries.
 
-use std::{collections::HashMap, io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{collections::HashMap, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use superblock_client::{
-    Environment, PeerOutcome, Stream,
+    Environment, PeerOutcome,
     decision::{StoredChain, StoredTipRelation, SyncOptions},
-    driver::{Session, dial_tcp},
+    driver::Session,
 };
 use superblock_wire::{NetworkFile, PeerAddress, PublicKey};
-use tokio::net::{TcpSocket, TcpStream};
 
 use super::{
     ClientGroup, LoadPeer,
@@ -147,41 +146,16 @@ impl GroupContext {
 
     /// Returns an environment whose connections share one new link, unless nothing is shaped.
     fn create_environment(&self, seed: u64) -> Environment {
-        let mut environment = self.environment.clone();
         let source = self
             .settings
             .distinct_sources
             .then(|| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (seed % (1 << 23)) as u32));
-        if self.settings.link != LinkProfile::default()
-            || !self.load.extra_delays.is_empty()
-            || source.is_some()
-        {
-            let link = Link::new(self.settings.link, seed);
-            let (direct, extra_delays) = (self.environment.clone(), self.load.extra_delays.clone());
-            environment.dialer = Some(Arc::new(move |peer: &PeerAddress| {
-                let extra_delay = extra_delays.get(&peer.key).copied().unwrap_or_default();
-                let (link, direct, peer) = (link.clone(), direct.clone(), peer.clone());
-                Box::pin(async move {
-                    let stream = link.connect(dial_from(source, &direct, &peer), extra_delay).await?;
-                    Ok(Box::new(stream) as Box<dyn Stream>)
-                })
-            }));
+        let extra_delays = self.load.extra_delays.clone();
+        if self.settings.link == LinkProfile::default() && extra_delays.is_empty() && source.is_none() {
+            return self.environment.clone();
         }
-        environment
+        let get_extra_delay =
+            move |peer: &PeerAddress| extra_delays.get(&peer.key).copied().unwrap_or_default();
+        Link::new(self.settings.link, seed).create_environment(&self.environment, source, get_extra_delay)
     }
-}
-
-async fn dial_from(
-    source: Option<Ipv4Addr>,
-    environment: &Environment,
-    peer: &PeerAddress,
-) -> io::Result<TcpStream> {
-    let Some((source, address)) = source.zip(peer.to_socket_address()) else {
-        return dial_tcp(environment, peer).await;
-    };
-    let socket = TcpSocket::new_v4()?;
-    socket.set_nodelay(true)?;
-    socket.set_zero_linger()?;
-    socket.bind((source, 0).into())?;
-    socket.connect(address).await
 }

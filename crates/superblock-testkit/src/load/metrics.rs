@@ -76,7 +76,9 @@ pub fn fetch_metrics(url: &str) -> anyhow::Result<MetricsRecord> {
         // Only Linux has this metric.
         private_memory_bytes: find_value("process_private_memory_bytes").unwrap_or(0.0) as u64,
         open_connection_count: find_value("superblock_open_connections")? as u64,
-        served_connection_count: find_value("superblock_served_connections_total")? as u64,
+        served_connection_count: (find_value("superblock_served_connections_total")?
+            + find_value(r#"superblock_datagrams_total{outcome="claim"}"#).unwrap_or(0.0))
+            as u64,
         tip_change_count: find_value("superblock_tip_changes_total")? as u64,
         proof_build_count: find_value("superblock_proof_builds_total")? as u64,
     })

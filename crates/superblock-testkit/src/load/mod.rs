@@ -39,9 +39,7 @@ use crate::{
     recording::{LoadRecord, Record, Recorder},
 };
 
-/// Eight connections, and some replacements on average.
-const DESCRIPTORS_PER_CLIENT: u64 = 9;
-const MAXIMUM_RUNNING_CLIENTS: u64 = 100_000;
+const MAXIMUM_RUNNING_CLIENTS: usize = 100_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Describes a load.
@@ -64,7 +62,6 @@ pub struct Load {
     commands: Sender<(Instant, Command)>,
     scheduler: JoinHandle<()>,
     permits: Arc<Semaphore>,
-    permit_count: usize,
 }
 
 impl Load {
@@ -72,7 +69,6 @@ impl Load {
     pub fn start(options: LoadOptions, recorder: &Recorder, runtime: &Handle) -> anyhow::Result<Self> {
         let descriptor_limit =
             rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the descriptor limit")?;
-        let permit_count = (descriptor_limit / DESCRIPTORS_PER_CLIENT).min(MAXIMUM_RUNNING_CLIENTS) as usize;
         let mut random = Pcg64Mcg::seed_from_u64(options.seed);
         let contexts = build_group_contexts(options, recorder, &mut random)?;
         let start = Instant::now();
@@ -82,16 +78,15 @@ impl Load {
             arrivals.schedule_after(start);
             arrivals
         });
-        let permits = Arc::new(Semaphore::new(permit_count));
-        let scheduler =
-            Scheduler { groups: groups.collect(), runtime: runtime.clone(), permits: permits.clone() };
+        let permits = Arc::new(Semaphore::new(MAXIMUM_RUNNING_CLIENTS));
+        let scheduler = Scheduler {
+            groups: groups.collect(),
+            runtime: runtime.clone(),
+            permits: permits.clone(),
+            descriptor_limit,
+        };
         let (commands, receiver) = mpsc::channel();
-        Ok(Self {
-            commands,
-            scheduler: thread::spawn(move || scheduler.run(&receiver)),
-            permits,
-            permit_count,
-        })
+        Ok(Self { commands, scheduler: thread::spawn(move || scheduler.run(&receiver)), permits })
     }
 
     /// Changes the syncs per second of the group with index `group`.
@@ -113,7 +108,7 @@ impl Load {
     pub fn finish(self, interrupt: &Interrupt) -> anyhow::Result<()> {
         self.send_command(Command::Stop);
         self.scheduler.join().map_err(|_| anyhow!("the load's scheduler panicked"))?;
-        while self.permits.available_permits() < self.permit_count {
+        while self.permits.available_permits() < MAXIMUM_RUNNING_CLIENTS {
             interrupt.check()?;
             thread::sleep(POLL_INTERVAL);
         }

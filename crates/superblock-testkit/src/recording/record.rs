@@ -231,6 +231,7 @@ pub struct MetricsRecord {
     /// Open client connections.
     pub open_connection_count: u64,
     /// Client connections whose first request was answered.
+    /// A claim that was served by datagram counts as one.
     pub served_connection_count: u64,
     /// Flushed tip changes.
     pub tip_change_count: u64,

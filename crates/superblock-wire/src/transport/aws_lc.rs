@@ -34,7 +34,7 @@ impl ImportedKey {
     }
 }
 
-/// Resolves the primitives of the one protocol that this crate uses.
+/// Resolves the primitives that both Noise protocols of this crate use.
 pub(super) struct Resolver {
     static_key: Option<Arc<ImportedKey>>,
 }

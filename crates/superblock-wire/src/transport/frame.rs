@@ -41,7 +41,18 @@ impl ByteCounter {
         self.0.received.load(Ordering::Relaxed)
     }
 
-    fn record_received(&self, byte_count: usize) {
+    /// Returns the number of bytes written and read.
+    pub fn count_bytes(&self) -> u64 {
+        self.sent_byte_count() + self.received_byte_count()
+    }
+
+    /// Adds `byte_count` written bytes.
+    pub fn record_sent(&self, byte_count: usize) {
+        self.0.sent.fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
+    /// Adds `byte_count` read bytes.
+    pub fn record_received(&self, byte_count: usize) {
         self.0.received.fetch_add(byte_count as u64, Ordering::Relaxed);
         if let Some(listener) = &self.0.receive_listener {
             listener(byte_count);
@@ -148,7 +159,7 @@ pub(super) struct FrameWriter<S> {
 impl<S: AsyncWrite> FrameWriter<S> {
     pub(super) async fn write_bytes(&mut self, bytes: &[u8]) -> Result<(), TransportError> {
         self.stream.write_all(bytes).await?;
-        self.counter.0.sent.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.counter.record_sent(bytes.len());
         Ok(self.stream.flush().await?)
     }
 }
