@@ -3,8 +3,8 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use superblock_testkit::adversary::{
-    AdversaryOptions, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, Fault, HostileNodeOptions, Strategy,
-    run_hostile_node,
+    AdversaryOptions, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, DatagramFault, Fault, HostileNodeOptions,
+    Strategy, run_hostile_node,
 };
 use superblock_wire::{KeyPair, NetworkFile};
 
@@ -51,15 +51,23 @@ pub struct Arguments {
     /// What replaces the responses that the node does not send properly [default: chosen by the seed].
     #[arg(long, value_name = "NAME")]
     fault: Option<Fault>,
+    /// What happens to datagrams and resumed streams [default: chosen by the seed, or none with --fault].
+    #[arg(long, value_name = "NAME")]
+    datagram_fault: Option<DatagramFault>,
+    /// Answer "busy" to every admission probe.
+    #[arg(long)]
+    busy: bool,
 }
 
 pub fn run(arguments: Arguments, _: Output) -> anyhow::Result<ExitStatus> {
-    let Arguments { strategy, seed, fork_depth, hash_share, fault, .. } = arguments;
+    let Arguments { strategy, seed, fork_depth, hash_share, fault, datagram_fault, .. } = arguments;
     let options = HostileNodeOptions {
         adversary: AdversaryOptions {
             fork_depth,
             hash_share,
             fault,
+            datagram_fault,
+            is_busy: arguments.busy,
             ..AdversaryOptions::new(strategy, seed)
         },
         consensus: NetworkFile::load(&arguments.network)?.consensus,

@@ -25,8 +25,9 @@ pub struct Arguments {
     /// A strategy to measure; may be repeated [default: all].
     #[arg(long = "strategy", value_name = "NAME")]
     strategies: Vec<Strategy>,
-    /// The devnets per strategy. Each has 7 new forks, which in turn answer, go silent or drip, and serves 140 syncs.
-    #[arg(long = "batches", value_name = "COUNT", default_value_t = 3, value_parser = value_parser!(u64).range(1..=1000))]
+    /// The devnets per strategy. Each serves 140 syncs and has 7 new forks, which in turn answer, go
+    /// silent, drip, have datagram faults, or answer "busy".
+    #[arg(long = "batches", value_name = "COUNT", default_value_t = 5, value_parser = value_parser!(u64).range(1..=1000))]
     batch_count: u64,
     /// The devnets that run at once, each with 62 processes.
     #[arg(long = "jobs", value_name = "COUNT", default_value_t = 2, value_parser = value_parser!(u8).range(1..=32))]

@@ -9,7 +9,7 @@ use superblock_client::{
     driver::Session,
 };
 use superblock_testkit::{
-    adversary::{AdversaryOptions, Fault, Strategy},
+    adversary::{AdversaryOptions, DatagramFault, Fault, Strategy},
     devnet::{Devnet, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
@@ -95,6 +95,34 @@ fn each_kind_of_fault_reaches_the_client_through_the_socket() {
     for ((fault, expected_outcome), outcome) in cases.into_iter().zip(outcomes) {
         assert_eq!(outcome.result.map(|adopted| adopted.tip), Ok(honest_tip), "{fault}");
         assert_eq!(outcome.peers[0].outcome, expected_outcome, "{fault}");
+    }
+}
+
+#[test]
+fn each_datagram_fault_reaches_the_client_through_the_socket() {
+    let cases = [
+        (DatagramFault::Ignore, PeerOutcome::WrongReply),
+        (DatagramFault::LateFallback, PeerOutcome::WrongReply),
+        (DatagramFault::Garbage, PeerOutcome::WrongReply),
+        (DatagramFault::Oversized, PeerOutcome::WrongReply),
+        (DatagramFault::Repeat, PeerOutcome::WrongReply),
+        (DatagramFault::RefuseStream, PeerOutcome::Silent),
+        // A reconnect asks for a new claim, so it resumes nothing.
+        (DatagramFault::ResetStream, PeerOutcome::WrongReply),
+        (DatagramFault::SilentStream, PeerOutcome::Silent),
+        (DatagramFault::LateStream, PeerOutcome::WrongReply),
+        (DatagramFault::OtherTip, PeerOutcome::WrongReply),
+    ];
+    let (honest_tip, outcomes) = sync_against_each(&cases.map(|(fault, _)| AdversaryOptions {
+        datagram_fault: Some(fault),
+        ..build_options(Strategy::InflatedWork, Fault::None)
+    }));
+    for ((fault, expected_outcome), outcome) in cases.into_iter().zip(outcomes) {
+        assert_eq!(outcome.result.map(|adopted| adopted.tip), Ok(honest_tip), "{fault}");
+        let has_expected_report = outcome.peers[..7]
+            .iter()
+            .any(|report| report.tip.is_some() && report.outcome == expected_outcome);
+        assert!(has_expected_report, "{fault}: {:?}", outcome.peers);
     }
 }
 

@@ -6,6 +6,7 @@
 //! [`run_hostile_node`] serves an adversary on loopback sockets.
 
 mod context;
+mod datagram_fault;
 mod difficulty_forks;
 mod fault;
 pub mod measurement;
@@ -25,7 +26,7 @@ use std::{sync::Arc, time::Duration};
 use rand::Rng;
 use superblock_chain::{BlockReference, ChainView, MemoryChain, ReadError};
 use superblock_client::decision::SyncOptions;
-use superblock_proof::{Proof, Prover};
+use superblock_proof::Prover;
 
 use self::{
     context::{BuildContext, Fork},
@@ -33,6 +34,7 @@ use self::{
     session::{HostileTip, Trigger},
 };
 pub use self::{
+    datagram_fault::DatagramFault,
     fault::{Fault, Responsiveness},
     miner::HashMeter,
     node::{HostileNodeOptions, run_hostile_node},
@@ -70,6 +72,10 @@ pub struct AdversaryOptions {
     pub client_timeout: Duration,
     /// Replaces the fault that the seed selects.
     pub fault: Option<Fault>,
+    /// Replaces the datagram fault that the seed selects. The seed selects none if `fault` is set.
+    pub datagram_fault: Option<DatagramFault>,
+    /// Whether every probe is answered "busy". Without `fault`, half of the seeds of `stall` do that too.
+    pub is_busy: bool,
 }
 
 impl AdversaryOptions {
@@ -84,6 +90,8 @@ impl AdversaryOptions {
             minimum_lead_blocks: 1,
             client_timeout: SyncOptions::default().request_timeout,
             fault: None,
+            datagram_fault: None,
+            is_busy: false,
         }
     }
 
@@ -108,7 +116,10 @@ impl AdversaryOptions {
             ("--hash-share", self.hash_share.to_string()),
         ];
         let fault = self.fault.map(|fault| ("--fault", fault.to_string()));
-        values.into_iter().chain(fault).flat_map(|(flag, value)| [flag.to_owned(), value]).collect()
+        let datagram_fault = self.datagram_fault.map(|fault| ("--datagram-fault", fault.to_string()));
+        let values = values.into_iter().chain(fault).chain(datagram_fault);
+        let arguments = values.flat_map(|(flag, value)| [flag.to_owned(), value]);
+        arguments.chain(self.is_busy.then(|| "--busy".to_owned())).collect()
     }
 }
 
@@ -130,10 +141,13 @@ pub struct Adversary {
     honest: Arc<dyn ChainView>,
     fork_height: u64,
     tips: Vec<HostileTip>,
-    decoy: Option<Proof>,
+    /// A fork that is never claimed.
+    decoy: Option<HostileTip>,
     meter: HashMeter,
     trigger: Trigger,
     fault: Fault,
+    datagram_fault: DatagramFault,
+    is_busy: bool,
     /// Whether claims name the honest chain's blocks as their ancestors.
     has_honest_ancestors: bool,
     variant: String,
@@ -153,16 +167,18 @@ impl Adversary {
         let is_honest_chain = matches!(options.strategy, Strategy::Impostor | Strategy::Stale);
         let has_honest_ancestors =
             !is_honest_chain && context.choose_variant("forged_ancestors", &[false, true]);
+        let (datagram_fault, is_busy) = choose_datagram_behaviour(&mut context);
+        let resumes_other_tip = datagram_fault == DatagramFault::OtherTip;
         let fork_height = context.fork_point.height;
         let mut tips = vec![HostileTip::new(Prover::new(fork.chain.clone())?, fork.history.clone())];
-        if options.strategy == Strategy::Stall && fault == Fault::Reset {
+        if options.strategy == Strategy::Stall && (fault == Fault::Reset || resumes_other_tip) {
             for _ in 1..SIBLING_TIP_COUNT {
                 tips.push(HostileTip::new(Prover::new(mine_sibling_tip(&mut context, &mut fork)?)?, None));
             }
         }
-        let decoy = if fault == Fault::Mix {
+        let decoy = if fault == Fault::Mix || (resumes_other_tip && tips.len() == 1) {
             context.set_fork_depth(DECOY_DEPTH)?;
-            Some(Prover::new(valid_forks::build_private_fork(&mut context)?.chain)?.proof().clone())
+            Some(HostileTip::new(Prover::new(valid_forks::build_private_fork(&mut context)?.chain)?, None))
         } else {
             None
         };
@@ -176,6 +192,8 @@ impl Adversary {
             meter,
             trigger,
             fault,
+            datagram_fault,
+            is_busy,
             has_honest_ancestors,
             variant,
         }))
@@ -233,6 +251,16 @@ impl Adversary {
         self.fault
     }
 
+    /// Returns what this adversary does with datagrams and resumed streams.
+    pub fn datagram_fault(&self) -> DatagramFault {
+        self.datagram_fault
+    }
+
+    /// Returns the latency class of the slower of its two faults.
+    pub(crate) fn get_responsiveness(&self) -> Responsiveness {
+        self.fault.get_responsiveness().max(self.datagram_fault.get_responsiveness())
+    }
+
     /// Returns the seeded choices, as `name=value` pairs.
     pub fn variant(&self) -> &str {
         &self.variant
@@ -260,6 +288,18 @@ fn choose_behaviour(context: &mut BuildContext) -> (Trigger, Fault) {
         _ => &[Refutation],
     };
     (context.choose_variant("trigger", triggers), fault)
+}
+
+/// Returns the datagram fault, and whether probes are answered "busy".
+fn choose_datagram_behaviour(context: &mut BuildContext) -> (DatagramFault, bool) {
+    let AdversaryOptions { strategy, fault, datagram_fault, is_busy, .. } = context.options;
+    let forced_fault = datagram_fault.or(fault.map(|_| DatagramFault::None));
+    let faults = forced_fault.as_ref().map_or(strategy.list_datagram_faults(), std::slice::from_ref);
+    let may_be_busy = is_busy || (strategy == Strategy::Stall && fault.is_none());
+    (
+        context.choose_variant("datagram_fault", faults),
+        context.choose_variant("busy", &[is_busy, may_be_busy]),
+    )
 }
 
 fn build_fork(context: &mut BuildContext) -> Result<Fork, ReadError> {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use strum::{Display, VariantArray};
 
-use super::Fault;
+use super::{DatagramFault, Fault};
 
 /// What a hostile node does. `docs/adversaries.md` lists the seeded variants of each strategy.
 #[derive(
@@ -97,6 +97,30 @@ impl Strategy {
             Self::Garbage => &[None, None, Fragment, RandomMessage, RandomFrame, HugeCount, Flood, Repeat],
             _ if self.has_valid_chain() => &[None],
             _ => &[None, None, Silence, Reset],
+        }
+    }
+
+    /// Returns the datagram faults among which the seed chooses. A repeated fault is likelier.
+    pub(super) fn list_datagram_faults(self) -> &'static [DatagramFault] {
+        use DatagramFault::*;
+        match self {
+            Self::Impostor => {
+                &[None, None, None, OtherTip, RefuseStream, ResetStream, SilentStream, LateStream]
+            }
+            Self::Stall => &[
+                None,
+                None,
+                None,
+                Ignore,
+                OtherTip,
+                RefuseStream,
+                ResetStream,
+                SilentStream,
+                LateFallback,
+                LateStream,
+            ],
+            Self::Garbage => &[None, None, Garbage, Oversized, Repeat],
+            _ => &[None],
         }
     }
 

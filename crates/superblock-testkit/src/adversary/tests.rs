@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::LazyLock};
 
 use clap::ValueEnum;
 use superblock_chain::{ChainState, Level, Work};
-use superblock_proof::{Comparison, KnownHeaders, compare_proofs};
+use superblock_proof::{Comparison, KnownHeaders, Proof, compare_proofs};
 use superblock_wire::{Request, respond};
 
 use super::*;

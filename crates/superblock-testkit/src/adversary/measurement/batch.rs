@@ -30,8 +30,8 @@ const START_INTERVAL: Duration = Duration::from_millis(15);
 pub(super) struct BatchResult {
     pub strategy: Strategy,
     pub trials: Vec<TrialResult>,
-    /// For each client process, the number of forks that it met and its peak resident bytes.
-    pub peak_memory: Vec<(usize, u64)>,
+    /// For each client process, its hostile peers and its peak resident bytes.
+    pub peak_memory: Vec<(Arc<HostileSet>, u64)>,
 }
 
 #[derive(Deserialize)]
@@ -53,7 +53,7 @@ pub(super) fn run_batch(options: &DevnetOptions, interrupt: &Interrupt) -> anyho
                 let (peers, network_path) =
                     (set.peers.iter().chain([honest_peer]), devnet.get_network_path());
                 scope.spawn(move || {
-                    Ok((set.fork_count, measure_client_memory(&options.executable, &network_path, peers)?))
+                    Ok((set.clone(), measure_client_memory(&options.executable, &network_path, peers)?))
                 })
             })
             .collect();
@@ -78,16 +78,25 @@ fn list_hostile_sets(devnet: &Devnet, options: &DevnetOptions) -> anyhow::Result
             fork_count: 1,
             responsiveness: status.responsiveness,
             has_close_race,
+            datagram_behaviour: adversary
+                .datagram_fault
+                .map(|fault| fault.to_string())
+                .or(adversary.is_busy.then(|| "busy".to_owned())),
             description: format!("{} with seed {} ({})", status.strategy, adversary.seed, status.variant),
         }));
     }
     let responsiveness = sets.iter().map(|set| set.responsiveness).max().expect("a batch has forks");
+    let mut datagram_behaviour = sets[0].datagram_behaviour.clone();
+    if sets.iter().any(|set| set.datagram_behaviour != datagram_behaviour) {
+        datagram_behaviour = Some("seven faults".to_owned());
+    }
     sets.extend((0..HOSTILE_COUNT).map(|index| {
         Arc::new(HostileSet {
             peers: forks.iter().map(|nodes| nodes[index].peer_address().clone()).collect(),
             fork_count: HOSTILE_COUNT,
             responsiveness,
             has_close_race,
+            datagram_behaviour: datagram_behaviour.clone(),
             description: format!("{HOSTILE_COUNT} forks from seed {}", options.adversaries[0].seed),
         })
     }));

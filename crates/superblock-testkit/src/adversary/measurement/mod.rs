@@ -7,11 +7,15 @@ mod trial;
 
 use std::path::{Path, PathBuf};
 
+use clap::ValueEnum;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
 pub use self::report::MeasurementReport;
-use super::{AdversaryOptions, DEFAULT_FORK_DEPTH, Fault, Strategy, build_suppression_filter};
+use super::{
+    AdversaryOptions, DEFAULT_FORK_DEPTH, DatagramFault, Fault, Responsiveness, Strategy,
+    build_suppression_filter,
+};
 use crate::{
     devnet::DevnetOptions,
     generator::{HistoryOptions, HistoryPlan, write_history},
@@ -22,6 +26,8 @@ use crate::{
 const HOSTILE_COUNT: usize = 7;
 /// The honest peers in a client's address book.
 const HONEST_COUNT: usize = 13;
+/// One fault of each latency class.
+const CLASS_FAULTS: [Fault; 3] = [Fault::None, Fault::Silence, Fault::Delay];
 
 /// Describes a measurement.
 #[derive(Clone, Debug)]
@@ -32,16 +38,34 @@ pub struct MeasurementOptions {
     pub history: HistoryOptions,
     /// The strategies to measure.
     pub strategies: Vec<Strategy>,
-    /// The batches per strategy. Each has seven new forks, which in turn answer, go silent or drip.
+    /// The batches per strategy. Each has seven new forks, which in turn answer, go silent, drip,
+    /// have datagram faults, or answer "busy".
     pub batch_count: u64,
     /// The batches that run at once.
     pub job_count: usize,
 }
 
-/// Returns an adversary whose fault is in the latency class of the batch with `batch_index`.
-/// Consecutive seeds take the strategy's faults of that class in turn.
+/// Returns an adversary of the kind of the batch with `batch_index`.
 fn choose_fork(strategy: Strategy, seed: u64, batch_index: u64) -> AdversaryOptions {
-    let default_fault = [Fault::None, Fault::Silence, Fault::Delay][(batch_index % 3) as usize];
+    match (batch_index % 5) as usize {
+        3 => {
+            let faults = &DatagramFault::value_variants()[1..];
+            let fault = faults[(seed as u32 as usize + 3 * strategy as usize) % faults.len()];
+            let is_late = fault.get_responsiveness() == Responsiveness::Dripping;
+            let options = choose_fault(strategy, seed, if is_late { Fault::Delay } else { Fault::None });
+            AdversaryOptions { datagram_fault: Some(fault), ..options }
+        }
+        4 => AdversaryOptions {
+            is_busy: true,
+            ..choose_fault(strategy, seed, CLASS_FAULTS[(seed % 3) as usize])
+        },
+        class_index => choose_fault(strategy, seed, CLASS_FAULTS[class_index]),
+    }
+}
+
+/// Returns an adversary whose fault is in the latency class of `default_fault`. Consecutive seeds
+/// take the strategy's faults of that class in turn.
+fn choose_fault(strategy: Strategy, seed: u64, default_fault: Fault) -> AdversaryOptions {
     let faults = strategy.resolve(seed as u32 as usize).list_faults().iter().copied();
     let faults: Vec<_> =
         faults.filter(|fault| fault.get_responsiveness() == default_fault.get_responsiveness()).collect();

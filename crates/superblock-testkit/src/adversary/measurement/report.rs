@@ -7,7 +7,7 @@ use superblock_client::{UndecidedReason, decision::HEADER_BUDGET};
 
 use super::{
     batch::BatchResult,
-    trial::{Condition, TrialResult, Verdict},
+    trial::{Condition, HostileSet, TrialResult, Verdict},
 };
 use crate::{
     adversary::{Responsiveness, Strategy},
@@ -75,6 +75,8 @@ pub struct MeasurementReport {
     sync_count: usize,
     maximum_header_count: usize,
     strategies: BTreeMap<Strategy, StrategyReport>,
+    /// The costs of all strategies under each datagram fault, which the strategies' rows omit.
+    datagram_behaviours: BTreeMap<String, BTreeMap<usize, CostRow>>,
     /// One description per result that misses a target.
     pub misses: Vec<String>,
 }
@@ -83,9 +85,11 @@ impl MeasurementReport {
     pub(super) fn new(batches: &[BatchResult]) -> Self {
         let mut report = Self::default();
         for BatchResult { strategy, trials, peak_memory } in batches {
-            let strategy_report = report.strategies.entry(*strategy).or_default();
             for trial in trials {
-                strategy_report.record_trial(trial);
+                report.strategies.entry(*strategy).or_default().record_trial(trial);
+                if trial.condition.has_replacements() {
+                    report.get_cost_row(*strategy, &trial.hostile).record_trial(trial);
+                }
                 report.sync_count += 1;
                 report.maximum_header_count = report.maximum_header_count.max(trial.header_count);
                 report.misses.extend(find_miss(trial).map(|miss| {
@@ -96,8 +100,8 @@ impl MeasurementReport {
                     )
                 }));
             }
-            for &(fork_count, byte_count) in peak_memory {
-                let row = strategy_report.by_fork_count.entry(fork_count).or_default();
+            for &(ref hostile, byte_count) in peak_memory {
+                let row = report.get_cost_row(*strategy, hostile);
                 row.maximum_memory_bytes = row.maximum_memory_bytes.max(byte_count);
                 if byte_count >= MEMORY_BYTE_TARGET {
                     report.misses.push(format!("{strategy}: a client held {byte_count} bytes of memory"));
@@ -106,6 +110,14 @@ impl MeasurementReport {
         }
         report
     }
+
+    fn get_cost_row(&mut self, strategy: Strategy, hostile: &HostileSet) -> &mut CostRow {
+        let rows = match &hostile.datagram_behaviour {
+            Some(behaviour) => self.datagram_behaviours.entry(behaviour.clone()).or_default(),
+            None => &mut self.strategies.entry(strategy).or_default().by_fork_count,
+        };
+        rows.entry(hostile.fork_count).or_default()
+    }
 }
 
 impl StrategyReport {
@@ -113,14 +125,7 @@ impl StrategyReport {
         let is_honest_tip = trial.verdict == Verdict::HonestTip;
         let is_protected = is_honest_tip || matches!(trial.verdict, Verdict::Refused(_));
         match trial.condition {
-            Condition::RandomPeers | Condition::OneHonestPeer => {
-                let row = self.by_fork_count.entry(trial.hostile.fork_count).or_default();
-                row.honest_tip.record_sync(is_honest_tip);
-                row.maximum_header_count = row.maximum_header_count.max(trial.header_count);
-                row.maximum_byte_count = row.maximum_byte_count.max(trial.byte_count);
-                let seconds = row.maximum_seconds.entry(trial.hostile.responsiveness).or_default();
-                *seconds = seconds.max(trial.elapsed.as_secs_f64());
-            }
+            Condition::RandomPeers | Condition::OneHonestPeer => {}
             Condition::SlowLink => self.heard_on_slow_link.record_sync(!trial.has_lost_honest_peer),
             Condition::LateReply => self.heard_when_late.record_sync(!trial.has_lost_honest_peer),
             Condition::NoHonestPeer if trial.is_returning => {
@@ -138,7 +143,7 @@ impl StrategyReport {
 
 /// Returns the most serious target that `trial` misses.
 fn find_miss(trial: &TrialResult) -> Option<String> {
-    let has_replacements = matches!(trial.condition, Condition::RandomPeers | Condition::OneHonestPeer);
+    let has_replacements = trial.condition.has_replacements();
     let has_honest_peer = trial.condition != Condition::NoHonestPeer;
     let is_verdict_allowed = match &trial.verdict {
         Verdict::HonestTip => true,
@@ -171,12 +176,20 @@ fn find_miss(trial: &TrialResult) -> Option<String> {
 }
 
 impl CostRow {
-    fn format_cells(&self, strategy: Strategy, fork_count: usize) -> [String; 9] {
+    fn record_trial(&mut self, trial: &TrialResult) {
+        self.honest_tip.record_sync(trial.verdict == Verdict::HonestTip);
+        self.maximum_header_count = self.maximum_header_count.max(trial.header_count);
+        self.maximum_byte_count = self.maximum_byte_count.max(trial.byte_count);
+        let seconds = self.maximum_seconds.entry(trial.hostile.responsiveness).or_default();
+        *seconds = seconds.max(trial.elapsed.as_secs_f64());
+    }
+
+    fn format_cells(&self, name: String, fork_count: usize) -> [String; 9] {
         let format_seconds = |class| {
             self.maximum_seconds.get(&class).map(|seconds| format!("{seconds:.2}")).unwrap_or_default()
         };
         [
-            strategy.to_string(),
+            name,
             fork_count.to_string(),
             self.honest_tip.to_string(),
             self.maximum_header_count.to_string(),
@@ -189,24 +202,35 @@ impl CostRow {
     }
 }
 
+fn format_cost_table<'a>(
+    first_heading: &str,
+    groups: impl Iterator<Item = (impl fmt::Display, &'a BTreeMap<usize, CostRow>)>,
+) -> String {
+    format_markdown_table(
+        [
+            first_heading,
+            "forks",
+            "honest tip",
+            "headers",
+            "KB",
+            "s, answering",
+            "s, silent",
+            "s, dripping",
+            "MB",
+        ],
+        groups.flat_map(|(name, rows)| {
+            rows.iter().map(move |(fork_count, row)| row.format_cells(name.to_string(), *fork_count))
+        }),
+    )
+}
+
 impl fmt::Display for MeasurementReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let costs = format_markdown_table(
-            [
-                "strategy",
-                "forks",
-                "honest tip",
-                "headers",
-                "KB",
-                "s, answering",
-                "s, silent",
-                "s, dripping",
-                "MB",
-            ],
-            self.strategies.iter().flat_map(|(strategy, report)| {
-                report.by_fork_count.iter().map(|(fork_count, row)| row.format_cells(*strategy, *fork_count))
-            }),
+        let costs = format_cost_table(
+            "strategy",
+            self.strategies.iter().map(|(name, report)| (name, &report.by_fork_count)),
         );
+        let datagram_costs = format_cost_table("datagram fault", self.datagram_behaviours.iter());
         let decisions = format_markdown_table(
             [
                 "strategy",
@@ -227,7 +251,7 @@ impl fmt::Display for MeasurementReport {
                 ]
             }),
         );
-        writeln!(formatter, "{costs}\n\n{decisions}\n")?;
+        writeln!(formatter, "{costs}\n\n{datagram_costs}\n\n{decisions}\n")?;
         writeln!(
             formatter,
             "{} syncs, at most {} headers, {} missed targets",
@@ -244,7 +268,6 @@ mod tests {
     use std::{sync::Arc, time::Duration};
 
     use super::*;
-    use crate::adversary::measurement::trial::HostileSet;
 
     fn build_trial() -> TrialResult {
         let hostile = HostileSet {
@@ -252,6 +275,7 @@ mod tests {
             fork_count: 1,
             responsiveness: Responsiveness::Answering,
             has_close_race: false,
+            datagram_behaviour: None,
             description: String::new(),
         };
         TrialResult {

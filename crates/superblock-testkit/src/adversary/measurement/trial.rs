@@ -9,7 +9,7 @@ use std::{
 use rand::{Rng, seq::SliceRandom};
 use superblock_chain::Work;
 use superblock_client::{
-    Dialer, Environment, PeerOutcome, Stream, UndecidedReason,
+    DatagramExchange, Dialer, Environment, PeerOutcome, UndecidedReason,
     decision::{StoredChain, SyncOptions},
     driver::Session,
 };
@@ -33,13 +33,17 @@ pub(super) enum Condition {
     OneHonestPeer,
     /// Only 8 peers, one of them honest, on a link with 400 ms, 400 kbit/s and 2% loss.
     SlowLink,
-    /// Only 8 peers; the honest one's first reply on each connection is 2 s late.
+    /// Only 8 peers; the honest one's datagrams and each stream's first reply are 2 s late.
     LateReply,
     /// Only the hostile peers. A returning client has stored the honest tip.
     NoHonestPeer,
 }
 
 impl Condition {
+    pub fn has_replacements(self) -> bool {
+        matches!(self, Self::RandomPeers | Self::OneHonestPeer)
+    }
+
     pub fn draw_candidates(
         self,
         hostile: &[PeerAddress],
@@ -76,6 +80,8 @@ pub(super) struct HostileSet {
     /// That of the slowest peer.
     pub responsiveness: Responsiveness,
     pub has_close_race: bool,
+    /// Its datagram fault or "busy", if it has either.
+    pub datagram_behaviour: Option<String>,
     pub description: String,
 }
 
@@ -143,18 +149,23 @@ impl Trial {
 
     fn create_environment(&self) -> Environment {
         let link = Link::new(self.condition.get_link_profile(), self.seed);
-        let (condition, hostile) = (self.condition, self.hostile.clone());
-        let dialer: Dialer = Arc::new(move |peer: &PeerAddress| {
-            let is_late = condition == Condition::LateReply && !hostile.peers.contains(peer);
-            let (link, peer) = (link.clone(), peer.clone());
-            Box::pin(async move {
-                if is_late {
-                    sleep(LATE_REPLY_DELAY).await;
-                }
-                let stream = link.connect(peer.connect_tcp(), Duration::ZERO).await?;
-                Ok(Box::new(stream) as Box<dyn Stream>)
-            })
+        let shaped = link.create_environment(&Environment::default(), None, |_| Duration::ZERO);
+        if self.condition != Condition::LateReply {
+            return shaped;
+        }
+        let hostile = self.hostile.clone();
+        let get_delay = move |peer: &PeerAddress| LATE_REPLY_DELAY * u32::from(!hostile.peers.contains(peer));
+        let dialer = shaped.dialer.clone().zip(Some(get_delay.clone())).map(|(dial, get_delay)| -> Dialer {
+            Arc::new(move |peer| Box::pin(run_after(get_delay(peer), dial(peer))))
         });
-        Environment { dialer: Some(dialer), ..Environment::default() }
+        let datagram_exchange = shaped.datagram_exchange.clone().map(|exchange| -> DatagramExchange {
+            Arc::new(move |peer, request| Box::pin(run_after(get_delay(peer), exchange(peer, request))))
+        });
+        Environment { dialer, datagram_exchange, ..shaped }
     }
+}
+
+async fn run_after<T>(delay: Duration, future: impl Future<Output = T>) -> T {
+    sleep(delay).await;
+    future.await
 }

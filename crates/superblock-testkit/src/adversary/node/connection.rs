@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use anyhow::Context;
 use superblock_wire::{
     KeyPair, decode,
-    message::MAXIMUM_REQUEST_BYTES,
+    message::{FirstRequests, MAXIMUM_REQUEST_BYTES},
     transport::{self, ByteCounter, Connection},
 };
 use tokio::{
@@ -12,31 +13,48 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
+use super::RecentAdversaries;
 use crate::adversary::{Action, Session};
 
 /// Ends floods and silences that a client never closes. It exceeds a client's deadline.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub(super) async fn serve_connection(stream: TcpStream, key_pair: Arc<KeyPair>, session: Session) {
-    if let Ok(Err(error)) = timeout(CONNECTION_TIMEOUT, run_session(stream, &key_pair, session)).await {
+pub(super) async fn serve_connection(
+    stream: TcpStream,
+    key_pair: Arc<KeyPair>,
+    recent: RecentAdversaries,
+    seed: u64,
+) {
+    if let Ok(Err(error)) = timeout(CONNECTION_TIMEOUT, run_session(stream, &key_pair, recent, seed)).await {
         tracing::debug!("a connection ended: {error:#}");
     }
 }
 
-async fn run_session(stream: TcpStream, key_pair: &KeyPair, mut session: Session) -> anyhow::Result<()> {
+async fn run_session(
+    stream: TcpStream,
+    key_pair: &KeyPair,
+    recent: RecentAdversaries,
+    seed: u64,
+) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
-    let genesis_hash = session.adversary().honest_chain().consensus().genesis().hash;
+    let genesis_hash = recent.borrow()[0].honest_chain().consensus().genesis().hash;
     let (incoming, request) =
         transport::accept(stream, &genesis_hash, key_pair, MAXIMUM_REQUEST_BYTES, ByteCounter::default())
             .await?;
-    let mut actions = session.respond(&decode(&request)?);
+    let FirstRequests { resumed_tip, first, mut rest } = FirstRequests::decode(&request)?;
+    let session = recent.borrow().iter().find_map(|adversary| Session::accept(adversary, resumed_tip, seed));
+    let mut session = session.context("the resumed tip is unknown")?;
+    let mut actions = session.respond(&first);
     // The first message is the handshake's payload, so it is encrypted before the connection exists.
     let first_message = actions.iter().find_map(Action::get_message);
     let (connection, first_frame) = incoming.encrypt_responses(first_message.as_slice())?;
     let mut sender = ActionSender { connection, first_frame: Some(first_frame) };
     while sender.perform_actions(actions).await? {
-        let request = sender.connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await?;
-        actions = session.respond(&decode(&request)?);
+        let request = match rest.pop_front() {
+            Some(request) => request,
+            None => decode(&sender.connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await?)?,
+        };
+        actions = session.respond(&request);
     }
     Ok(())
 }

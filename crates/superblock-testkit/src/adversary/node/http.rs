@@ -1,33 +1,28 @@
 //! The part of a node's HTTP API that a devnet needs.
 
-use std::sync::Arc;
-
 use axum::{Json, Router, extract::State, routing::get};
 use serde_json::{Value, json};
-use tokio::sync::watch;
 
-use crate::adversary::Adversary;
+use super::RecentAdversaries;
 
-type CurrentAdversary = watch::Receiver<Arc<Adversary>>;
-
-pub(super) fn build_router(current: CurrentAdversary) -> Router {
-    Router::new().route("/v1/status", get(get_status)).route("/v1/proof", get(get_proof)).with_state(current)
+pub(super) fn build_router(recent: RecentAdversaries) -> Router {
+    Router::new().route("/v1/status", get(get_status)).route("/v1/proof", get(get_proof)).with_state(recent)
 }
 
-async fn get_status(State(current): State<CurrentAdversary>) -> Json<Value> {
-    let adversary = current.borrow();
+async fn get_status(State(recent): State<RecentAdversaries>) -> Json<Value> {
+    let adversary = &recent.borrow()[0];
     Json(json!({
         "ready": true,
         "tip": adversary.tip(),
         "peer_count": 0,
         "strategy": adversary.options().strategy,
         "variant": adversary.variant(),
-        "responsiveness": adversary.fault().get_responsiveness(),
+        "responsiveness": adversary.get_responsiveness(),
         "fork_height": adversary.fork_height(),
         "hashes": adversary.meter(),
     }))
 }
 
-async fn get_proof(State(current): State<CurrentAdversary>) -> Vec<u8> {
-    current.borrow().prover().proof().encode_file()
+async fn get_proof(State(recent): State<RecentAdversaries>) -> Vec<u8> {
+    recent.borrow()[0].prover().proof().encode_file()
 }

@@ -1,9 +1,12 @@
 //! An [`Adversary`] as a node on real sockets.
 
 mod connection;
+mod datagrams;
 mod http;
 
 use std::{
+    collections::VecDeque,
+    future::pending,
     net::SocketAddr,
     path::PathBuf,
     sync::Arc,
@@ -14,9 +17,14 @@ use anyhow::{Context, ensure};
 use superblock_chain::{ChainView, Consensus};
 use superblock_store::StoreView;
 use superblock_wire::KeyPair;
-use tokio::{net::TcpListener, sync::watch, task::spawn_blocking, time::sleep};
+use tokio::{
+    net::{TcpListener, UdpSocket},
+    sync::watch,
+    task::spawn_blocking,
+    time::sleep,
+};
 
-use super::{Adversary, AdversaryOptions, Session};
+use super::{Adversary, AdversaryOptions, DatagramFault};
 
 /// The least time between two reads of the live honest chain.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -24,6 +32,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PAUSE_FACTOR: u32 = 4;
 /// The lead of a higher claim over a live chain, which covers the time to mine the next fork.
 const LIVE_LEAD_BLOCKS: u64 = 8;
+/// The number of adversaries whose tips a stream can resume.
+const RECENT_ADVERSARY_LIMIT: usize = 16;
+
+/// The current adversary, followed by those that it replaced.
+type RecentAdversaries = watch::Receiver<VecDeque<Arc<Adversary>>>;
 
 /// Describes a hostile node.
 pub struct HostileNodeOptions {
@@ -63,15 +76,23 @@ pub async fn run_hostile_node(mut options: HostileNodeOptions) -> anyhow::Result
         adversary.fork_height(),
         adversary.variant()
     );
-    let (sender, receiver) = watch::channel(adversary);
-    let listener = bind_listener(options.listen_address).await?;
+    let address = options.listen_address;
+    let listener = match adversary.datagram_fault() {
+        DatagramFault::RefuseStream => None,
+        _ => Some(bind_listener(address).await?),
+    };
+    let address = listener.as_ref().map_or(Ok(address), TcpListener::local_addr)?;
+    let socket = UdpSocket::bind(address).await.with_context(|| format!("cannot listen on UDP {address}"))?;
+    let (sender, receiver) = watch::channel(VecDeque::from([adversary]));
+    let key_pair = Arc::new(options.key_pair);
     let http_listener = bind_listener(options.http_address).await?;
     if let Some(directory) = options.honest_directory {
         tokio::spawn(follow_honest_chain(directory, sender));
     }
     tokio::select! {
         result = axum::serve(http_listener, http::build_router(receiver.clone())) => Ok(result?),
-        () = accept_connections(listener, Arc::new(options.key_pair), receiver) => Ok(()),
+        () = accept_connections(listener, key_pair.clone(), receiver.clone()) => Ok(()),
+        () = datagrams::serve_datagrams(socket, key_pair, receiver) => Ok(()),
     }
 }
 
@@ -80,15 +101,20 @@ async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
 }
 
 async fn accept_connections(
-    listener: TcpListener,
+    listener: Option<TcpListener>,
     key_pair: Arc<KeyPair>,
-    current: watch::Receiver<Arc<Adversary>>,
+    recent: RecentAdversaries,
 ) {
+    let Some(listener) = listener else { return pending().await };
     for connection_seed in 0.. {
         match listener.accept().await {
             Ok((stream, _)) => {
-                let session = Session::new(current.borrow().clone(), connection_seed);
-                tokio::spawn(connection::serve_connection(stream, key_pair.clone(), session));
+                tokio::spawn(connection::serve_connection(
+                    stream,
+                    key_pair.clone(),
+                    recent.clone(),
+                    connection_seed,
+                ));
             }
             Err(error) => {
                 tracing::warn!("cannot accept a connection: {error}");
@@ -99,15 +125,18 @@ async fn accept_connections(
 }
 
 /// Replaces the adversary whenever the chain in `directory` outdates it.
-async fn follow_honest_chain(directory: PathBuf, current: watch::Sender<Arc<Adversary>>) {
-    while !current.is_closed() {
-        let (start, adversary, directory) = (Instant::now(), current.borrow().clone(), directory.clone());
+async fn follow_honest_chain(directory: PathBuf, recent: watch::Sender<VecDeque<Arc<Adversary>>>) {
+    while !recent.is_closed() {
+        let (start, adversary, directory) = (Instant::now(), recent.borrow()[0].clone(), directory.clone());
         let rebuild = spawn_blocking(move || {
             let honest = StoreView::open_for_network(&directory, adversary.honest_chain().consensus())?;
             anyhow::Ok(adversary.rebuild_if_outdated(honest)?)
         });
         match rebuild.await.expect("building an adversary does not panic") {
-            Ok(Some(adversary)) => drop(current.send_replace(adversary)),
+            Ok(Some(adversary)) => recent.send_modify(|adversaries| {
+                adversaries.push_front(adversary);
+                adversaries.truncate(RECENT_ADVERSARY_LIMIT);
+            }),
             Ok(None) => {}
             // A fault test may erase or replace the honest node's disk.
             Err(error) => tracing::debug!("cannot follow the honest chain: {error:#}"),
