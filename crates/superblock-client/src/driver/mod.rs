@@ -111,11 +111,14 @@ impl<'a> Session<'a> {
         self.close_connections(|_| true);
         let clock = self.connector.environment.clock.clone();
         let (start, mut round_trip_count) = (clock.get_elapsed_time(), 0);
+        let runtime_start = tokio::time::Instant::now();
         let preparation = self.prepare_early_stream(&options, stored.is_some(), &mut round_trip_count);
         let is_admitted = tokio::time::timeout(options.deadline, preparation).await.is_ok();
         let elapsed = clock.get_elapsed_time().saturating_sub(start);
-        let was_suspended = elapsed > options.deadline.saturating_add(SUSPENSION_THRESHOLD);
-        if was_suspended || !is_admitted {
+        // The runtime's clock stops while the phone is suspended, but not while only the process is.
+        let awake_time = runtime_start.elapsed().min(options.deadline);
+        let was_suspended = elapsed > awake_time + SUSPENSION_THRESHOLD;
+        if was_suspended || !is_admitted || elapsed >= options.deadline {
             let reason = if was_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
             return SyncOutcome { result: Err(reason), peers: Vec::new(), header_count: 0, round_trip_count };
         }
