@@ -1,6 +1,9 @@
 //! Tests of the wallet API against mock peers that speak the real protocol.
 
+mod admission;
+mod datagrams;
 mod follow;
+mod mock_peer;
 mod payment;
 mod phone;
 mod sockets;

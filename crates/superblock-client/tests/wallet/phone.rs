@@ -16,10 +16,12 @@ use crate::support::*;
 /// Shipped fault: a slow link made honest peers look faulty.
 #[tokio::test(start_paused = true)]
 async fn slow_link_blames_no_peer() {
-    let network = TestNetwork::new(8);
-    network.set_behavior(|_| Reaction::AnswerAfter(Duration::from_secs(3)));
-    let report = network.open_client().sync(TIMEOUT).await.unwrap();
-    assert!(report.peers.iter().all(|peer| peer.outcome == PeerOutcome::Agreed), "{report:?}");
+    for build_options in TRANSPORTS {
+        let network = TestNetwork::new(8);
+        network.set_behavior(|_| Reaction::AnswerAfter(Duration::from_secs(3)));
+        let report = network.open_with_options(build_options(&network)).sync(TIMEOUT).await.unwrap();
+        assert!(report.peers.iter().all(|peer| peer.outcome == PeerOutcome::Agreed), "{report:?}");
+    }
 }
 
 /// Shipped fault: a wrong clock made honest peers look faulty.
@@ -43,10 +45,10 @@ async fn wrong_clock_blames_no_peer_and_adopts_no_fork() {
 /// Shipped fault: after a phone resumed, the client waited on dead sockets.
 #[tokio::test(start_paused = true)]
 async fn dead_sockets_are_replaced_after_a_suspension_or_a_network_change() {
-    for suspended_seconds in [0, 3600] {
+    for (suspended_seconds, build_options) in [0, 0, 3600, 3600].into_iter().zip(TRANSPORTS.iter().cycle()) {
         let network = TestNetwork::new(8);
         network.set_behavior(|_| Reaction::Ignore);
-        let client = network.open_client();
+        let client = network.open_with_options(build_options(&network));
         let (report, ()) = tokio::join!(client.sync(TIMEOUT), async {
             sleep(Duration::from_millis(100)).await;
             network.set_behavior(|_| Reaction::Answer);
@@ -96,14 +98,16 @@ async fn repeated_suspensions_end_undecided() {
 
 #[tokio::test(start_paused = true)]
 async fn short_stall_expires_no_peer_whose_reply_is_waiting() {
-    let network = TestNetwork::new(8);
-    let (clock, has_stalled) = (network.clock.clone(), AtomicBool::new(false));
-    let on_progress = Some(Arc::new(move |progress: Progress| {
-        if progress.phase == Phase::Verifying && !has_stalled.swap(true, Ordering::Relaxed) {
-            clock.suspend_for(5);
-        }
-    }) as _);
-    expect_verified(&network.open_with_options(ClientOptions { on_progress, ..network.build_options() }))
-        .await;
-    assert!(network.peers.iter().all(|peer| peer.connection_count.load(Ordering::Relaxed) == 1));
+    for (build_options, expected_connection_count) in TRANSPORTS.into_iter().zip([1, 8]) {
+        let network = TestNetwork::new(8);
+        let (clock, has_stalled) = (network.clock.clone(), AtomicBool::new(false));
+        let on_progress = Some(Arc::new(move |progress: Progress| {
+            if progress.phase == Phase::Verifying && !has_stalled.swap(true, Ordering::Relaxed) {
+                clock.suspend_for(5);
+            }
+        }) as _);
+        expect_verified(&network.open_with_options(ClientOptions { on_progress, ..build_options(&network) }))
+            .await;
+        assert_eq!(network.count_connections(), expected_connection_count);
+    }
 }

@@ -1,9 +1,9 @@
-//! Mock peers behind in-memory streams, on the runtime's virtual clock.
+//! A network of mock peers behind in-memory streams and datagrams, on the runtime's virtual clock.
 
 use std::{
     path::PathBuf,
     sync::{
-        Arc, LazyLock, Mutex,
+        Arc, LazyLock,
         atomic::{AtomicI64, AtomicU64, Ordering},
     },
     time::Duration,
@@ -11,18 +11,20 @@ use std::{
 
 use superblock_chain::{ChainView, Consensus, MemoryChain, Parameters, Transaction};
 use superblock_client::{
-    Client, ClientOptions, Clock, Environment, NetworkFile, PeerAddress, Stream, VerifiedTip,
+    Client, ClientOptions, Clock, Dialer, Environment, NetworkFile, PeerAddress, Stream, VerifiedTip,
 };
 use superblock_proof::Prover;
-use superblock_wire::{
-    KeyPair, Request, Response, build_responses, decode, encode,
-    transport::{self, ByteCounter},
-};
-use tokio::time::{Instant, sleep};
+use superblock_wire::{Request, transport::datagram::DatagramRequest};
+use tokio::time::Instant;
+
+pub use crate::mock_peer::*;
 
 pub const TIMEOUT: Duration = Duration::from_secs(45);
 pub const TIP_HEIGHT: u64 = 3000;
 pub const SUFFIX_LENGTH: u64 = 24;
+/// Builds the options with datagrams, which are the default, and those without.
+pub const TRANSPORTS: [fn(&TestNetwork) -> ClientOptions; 2] =
+    [TestNetwork::build_options, TestNetwork::build_tcp_options];
 const GENESIS_TIMESTAMP: u64 = 1_500_000_000;
 
 /// Every parameter is explicit, because the state fixture belongs to this network.
@@ -71,72 +73,6 @@ pub fn build_main_prover(tip_height: u64) -> Arc<Prover> {
     build_prover(build_branch("main", tip_height, tip_height))
 }
 
-pub enum Reaction {
-    Answer,
-    AnswerAfter(Duration),
-    Replace(Box<Response>),
-    Ignore,
-    Disconnect,
-}
-
-type Behavior = Arc<dyn Fn(&Request) -> Reaction + Send + Sync>;
-
-pub struct MockPeer {
-    key_pair: KeyPair,
-    prover: Mutex<Arc<Prover>>,
-    behavior: Mutex<Behavior>,
-    pub connection_count: AtomicU64,
-    pub open_connection_count: AtomicU64,
-}
-
-impl MockPeer {
-    pub fn set_prover(&self, prover: &Arc<Prover>) {
-        *self.prover.lock().unwrap() = prover.clone();
-    }
-
-    /// Affects only later connections.
-    pub fn set_behavior(&self, behavior: impl Fn(&Request) -> Reaction + Send + Sync + 'static) {
-        *self.behavior.lock().unwrap() = Arc::new(behavior);
-    }
-
-    pub async fn serve_stream(self: Arc<Self>, stream: impl Stream) {
-        self.connection_count.fetch_add(1, Ordering::Relaxed);
-        self.open_connection_count.fetch_add(1, Ordering::Relaxed);
-        self.answer_requests(stream).await;
-        self.open_connection_count.fetch_sub(1, Ordering::Relaxed);
-    }
-
-    async fn answer_requests(&self, mut stream: impl Stream) -> Option<()> {
-        let (prover, behavior) = (self.prover.lock().unwrap().clone(), self.behavior.lock().unwrap().clone());
-        let build_messages = async |request: Vec<u8>| -> Option<Vec<Vec<u8>>> {
-            let request = decode(&request).unwrap();
-            match behavior(&request) {
-                Reaction::Answer => {}
-                Reaction::AnswerAfter(delay) => sleep(delay).await,
-                Reaction::Replace(response) => return Some(vec![encode(&response)]),
-                Reaction::Ignore => return Some(Vec::new()),
-                Reaction::Disconnect => return None,
-            }
-            Some(build_responses(&prover, true, &request).unwrap().iter().map(encode).collect())
-        };
-        let genesis_hash = prover.view().consensus().genesis().hash;
-        let (incoming, request) =
-            transport::accept(&mut stream, &genesis_hash, &self.key_pair, 4096, ByteCounter::default())
-                .await
-                .ok()?;
-        let messages = build_messages(request).await?;
-        if messages.is_empty() {
-            drop(incoming);
-            return tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok().map(drop);
-        }
-        let mut connection = incoming.respond(&messages).await.ok()?;
-        loop {
-            let messages = build_messages(connection.reader.read_message(4096).await.ok()?).await?;
-            connection.writer.write_messages(&messages).await.ok()?;
-        }
-    }
-}
-
 pub struct TestClock {
     start: Instant,
     /// Time that the runtime's timers do not see, as on a suspended phone.
@@ -172,14 +108,7 @@ impl TestNetwork {
     /// Returns honest peers whose tip is the main chain's block at [`TIP_HEIGHT`].
     pub fn new(peer_count: u8) -> Self {
         let prover = build_main_prover(TIP_HEIGHT);
-        let build_peer = |index| MockPeer {
-            key_pair: KeyPair::from_private_key([index; 32]),
-            prover: Mutex::new(prover.clone()),
-            behavior: Mutex::new(Arc::new(|_| Reaction::Answer)),
-            connection_count: AtomicU64::new(0),
-            open_connection_count: AtomicU64::new(0),
-        };
-        let peers: Vec<_> = (0..peer_count).map(build_peer).map(Arc::new).collect();
+        let peers: Vec<_> = (0..peer_count).map(|index| Arc::new(MockPeer::new(index, &prover))).collect();
         let build_address = |(peer, port): (&Arc<MockPeer>, u16)| {
             PeerAddress::new(peer.key_pair.public_key(), ([127, 0, 0, 1], port).into())
         };
@@ -202,6 +131,14 @@ impl TestNetwork {
         self.peers.iter().for_each(|peer| peer.set_behavior(behavior.clone()));
     }
 
+    pub fn list_datagrams(&self) -> Vec<DatagramRequest> {
+        self.peers.iter().flat_map(|peer| peer.datagrams.lock().unwrap().clone()).collect()
+    }
+
+    pub fn count_connections(&self) -> u64 {
+        self.peers.iter().map(|peer| peer.connection_count.load(Ordering::Relaxed)).sum()
+    }
+
     pub fn count_open_connections(&self) -> u64 {
         self.peers.iter().map(|peer| peer.open_connection_count.load(Ordering::Relaxed)).sum()
     }
@@ -210,13 +147,27 @@ impl TestNetwork {
         self.directory.path().join("wallet.state")
     }
 
-    /// Returns options whose dialer opens no socket: port `n` is the peer at index `n - 1`.
+    /// Returns options whose streams and datagrams reach the peers without a socket.
     pub fn build_options(&self) -> ClientOptions {
         let peers = self.peers.clone();
-        let dialer: superblock_client::Dialer = Arc::new(move |address| {
-            let (stream, peer_stream) = tokio::io::duplex(1 << 16);
-            tokio::spawn(peers[usize::from(address.port) - 1].clone().serve_stream(peer_stream));
-            Box::pin(async { Ok(Box::new(stream) as Box<dyn Stream>) })
+        let mut options = self.build_tcp_options();
+        options.environment.datagram_exchange = Some(Arc::new(move |address, request| {
+            let (peer, request) = (find_peer(&peers, address), request.to_vec());
+            Box::pin(async move { peer.answer_datagram(&request).await })
+        }));
+        options
+    }
+
+    /// Returns options with only a dialer, so that the client sends no datagram.
+    pub fn build_tcp_options(&self) -> ClientOptions {
+        let peers = self.peers.clone();
+        let dialer: Dialer = Arc::new(move |address| {
+            let (peer, (stream, peer_stream)) = (find_peer(&peers, address), tokio::io::duplex(1 << 16));
+            Box::pin(async move {
+                peer.wait_for_round_trip().await;
+                tokio::spawn(peer.serve_stream(peer_stream));
+                Ok(Box::new(stream) as Box<dyn Stream>)
+            })
         });
         let environment =
             Environment { clock: self.clock.clone(), dialer: Some(dialer), ..Environment::default() };
@@ -230,6 +181,10 @@ impl TestNetwork {
     pub fn open_client(&self) -> Client {
         self.open_with_options(self.build_options())
     }
+}
+
+fn find_peer(peers: &[Arc<MockPeer>], address: &PeerAddress) -> Arc<MockPeer> {
+    peers.iter().find(|peer| peer.key_pair.public_key() == address.key).unwrap().clone()
 }
 
 pub async fn expect_verified(client: &Client) -> VerifiedTip {

@@ -1,7 +1,10 @@
 //! Results, reorg notices, deadlines, cancellation and the choice of peers.
 
 use std::{
-    sync::{Arc, Mutex, atomic::Ordering},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -146,15 +149,19 @@ async fn progress_passes_through_every_phase() {
 
 #[tokio::test(start_paused = true)]
 async fn peer_with_a_wrong_reply_is_avoided_after_a_restart() {
-    let network = TestNetwork::new(9);
-    network.peers[0].set_behavior(|_| Reaction::Replace(Response::Inclusion(None).into()));
+    let (network, request_count) = (TestNetwork::new(9), Arc::new(AtomicUsize::new(0)));
+    let shared_count = request_count.clone();
+    network.peers[0].set_behavior(move |_| {
+        shared_count.fetch_add(1, Ordering::Relaxed);
+        Reaction::Replace(Response::Inclusion(None).into())
+    });
     let mut outcomes = Vec::new();
     for _ in 0..20 {
         let report = network.open_client().sync(TIMEOUT).await.unwrap();
         outcomes.extend(report.peers.iter().map(|peer| peer.outcome));
     }
     assert_eq!(outcomes.iter().filter(|outcome| **outcome == PeerOutcome::WrongReply).count(), 1);
-    assert_eq!(network.peers[0].connection_count.load(Ordering::Relaxed), 1);
+    assert_eq!(request_count.load(Ordering::Relaxed), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,7 @@
 //! A proof server and an HTTP API on a stored chain, without a peer network.
 
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     time::{Duration, Instant},
 };
 
@@ -24,7 +24,8 @@ pub const BLOCK_COUNT: u64 = 3000;
 pub const NETWORK_NAME: &str = "<b>test</b> & co";
 pub const FULL_PROOF_REQUEST: Request =
     Request::Proof { after_height: 0, before_height: u64::MAX, header_limit: u16::MAX };
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const FREE_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Fixture {
     pub consensus: Consensus,
@@ -55,15 +56,17 @@ fn commit_branch(store: &Store, branch_id: u8, fork_height: u64, tip_height: u64
 
 impl Fixture {
     pub fn start(limits: ServerLimits) -> Self {
+        Self::start_with_sockets(limits, ServerSockets::bind(FREE_ADDRESS).unwrap())
+    }
+
+    pub fn start_with_sockets(limits: ServerLimits, sockets: ServerSockets) -> Self {
         let consensus =
             Consensus::new(Parameters { name: NETWORK_NAME.into(), ..Parameters::default() }).unwrap();
         let data_directory = tempfile::tempdir().unwrap();
         let store_limits = Limits { tail_byte_count: 64 << 10, ..Limits::default() };
         let store = Store::open_with_limits(&data_directory, &consensus, store_limits).unwrap();
         let (node, inbox) = NodeHandle::new(commit_branch(&store, 0, 0, BLOCK_COUNT));
-        let free_address = ([127, 0, 0, 1], 0).into();
-        let (sockets, http_listener) =
-            (ServerSockets::bind(free_address).unwrap(), bind_listener(free_address).unwrap());
+        let http_listener = bind_listener(FREE_ADDRESS).unwrap();
         let (key_pair, metrics) = (KeyPair::generate(), ServerMetrics::default());
         let address = PeerAddress::new(key_pair.public_key(), sockets.address());
         let http_address = http_listener.local_addr().unwrap();

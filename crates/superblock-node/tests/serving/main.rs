@@ -2,6 +2,7 @@
 
 mod browser;
 mod concurrent_reorgs;
+mod datagrams;
 mod fixture;
 mod http;
 mod limits;

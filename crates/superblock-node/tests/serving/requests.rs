@@ -16,7 +16,7 @@ fn create_opening_request(heights: impl IntoIterator<Item = u64>) -> Request {
     Request::Opening(OpeningRequest { heights: heights.into_iter().collect(), ..OpeningRequest::default() })
 }
 
-fn list_requests() -> Vec<Request> {
+pub fn list_requests() -> Vec<Request> {
     vec![
         Request::Claim,
         Request::Update { stored_height: BLOCK_COUNT - 100 },

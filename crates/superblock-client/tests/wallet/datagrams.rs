@@ -1,0 +1,171 @@
+//! Claims by datagram, resumed connections and the fallback to TCP.
+
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use superblock_client::PeerOutcome;
+use superblock_wire::{
+    Request,
+    transport::datagram::{ClaimRequest, DatagramRequest},
+};
+
+use crate::support::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+fn create_network() -> TestNetwork {
+    let network = TestNetwork::new(8);
+    network.peers.iter().for_each(|peer| *peer.round_trip.lock().unwrap() = ROUND_TRIP);
+    network
+}
+
+/// Syncs a new phone, and then the same phone 40 blocks later. Every peer must agree.
+/// Returns the round trips and the milliseconds of each sync.
+async fn sync_new_and_returning(network: &TestNetwork) -> [(usize, u128); 2] {
+    let sync_to_height = async |height| {
+        let prover = build_main_prover(height);
+        network.set_prover(&prover);
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert_eq!(report.result.as_ref().unwrap().tip, prover.tip());
+        assert!(report.peers.iter().all(|peer| peer.outcome == PeerOutcome::Agreed), "{report:?}");
+        (report.round_trip_count, report.elapsed.as_millis())
+    };
+    [sync_to_height(TIP_HEIGHT).await, sync_to_height(TIP_HEIGHT + 40).await]
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_and_returning_phones_need_two_round_trips_and_one_stream() {
+    let network = create_network();
+    assert_eq!(sync_new_and_returning(&network).await, [(2, 2 * ROUND_TRIP.as_millis()); 2]);
+    // The new phone sends 8 claim requests, and the returning one a probe and 7.
+    assert_eq!((network.count_connections(), network.list_datagrams().len()), (2, 16));
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocked_udp_falls_back_to_tcp_after_a_bounded_delay() {
+    let network = create_network();
+    network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
+    let [(_, new_ms), (_, returning_ms)] = sync_new_and_returning(&network).await;
+    assert!(new_ms <= 850 && returning_ms <= 400, "{new_ms} ms and {returning_ms} ms");
+    assert_eq!(network.count_connections(), 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_honest_peer_wins_without_udp() {
+    for stored_height in [None, Some(TIP_HEIGHT - 700)].into_iter().cycle().take(16) {
+        let network = create_network();
+        if let Some(height) = stored_height {
+            network.set_prover(&build_main_prover(height));
+            expect_verified(&network.open_client()).await;
+        }
+        let honest_prover = build_main_prover(TIP_HEIGHT);
+        network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 600, TIP_HEIGHT - 500)));
+        network.peers[0].set_prover(&honest_prover);
+        network.peers[0].set_datagram_filter(|_, _| None);
+        assert_eq!(expect_verified(&network.open_client()).await.tip, honest_prover.tip());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_datagram_is_repeated_without_another_stream() {
+    let network = create_network();
+    let first_requests = Arc::new(Mutex::new(Vec::new()));
+    for peer in &network.peers {
+        let first_requests = first_requests.clone();
+        peer.set_datagram_filter(move |request, reply| {
+            let mut first_requests = first_requests.lock().unwrap();
+            let is_lost = matches!(request, DatagramRequest::Claim(_)) && !first_requests.contains(request);
+            first_requests.push(*request);
+            (!is_lost).then_some(reply)
+        });
+    }
+    sync_new_and_returning(&network).await;
+    assert_eq!(network.count_connections(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forged_replayed_and_malformed_replies_fall_back_to_tcp_and_blame_no_peer() {
+    let recorded_network = TestNetwork::new(1);
+    let (genesis_hash, peer) = (build_consensus("test").genesis().hash, &recorded_network.peers[0]);
+    let (request, _) = ClaimRequest::create(&genesis_hash, &peer.key_pair.public_key()).unwrap();
+    let recorded_reply = peer.answer_datagram(&request.encode()).await.unwrap();
+    let mutations: [fn(Vec<u8>, &[u8]) -> Vec<u8>; 4] = [
+        |_, _| Vec::new(),
+        |_, _| vec![0x83; 2000],
+        |reply, _| [&reply[..reply.len() - 1], &[!reply[reply.len() - 1]]].concat(),
+        |_, recorded_reply| recorded_reply.to_vec(),
+    ];
+    for mutate in mutations {
+        let network = create_network();
+        for peer in &network.peers {
+            let recorded_reply = recorded_reply.clone();
+            peer.set_datagram_filter(move |_, reply| Some(mutate(reply, &recorded_reply)));
+        }
+        sync_new_and_returning(&network).await;
+        assert_eq!(network.count_connections(), 16);
+    }
+}
+
+/// Returns a network in which every peer reorganizes its chain right after its first claim.
+fn create_reorganizing_network(loses_claimed_tip: bool) -> TestNetwork {
+    let network = create_network();
+    let fork_prover = build_prover(build_branch("fork", TIP_HEIGHT - 3, TIP_HEIGHT + 1));
+    for peer in &network.peers {
+        let (shared_peer, fork_prover, has_claimed) =
+            (peer.clone(), fork_prover.clone(), AtomicBool::new(false));
+        peer.set_datagram_filter(move |_, reply| {
+            shared_peer.set_prover(&fork_prover);
+            if loses_claimed_tip && !has_claimed.swap(true, Ordering::Relaxed) {
+                shared_peer.claimed_provers.lock().unwrap().clear();
+            }
+            Some(reply)
+        });
+    }
+    network
+}
+
+#[tokio::test(start_paused = true)]
+async fn reorg_after_the_claims_changes_the_result_only_if_the_peers_lost_the_tip() {
+    for (loses_claimed_tip, expected_height) in [(false, TIP_HEIGHT), (true, TIP_HEIGHT + 1)] {
+        let report =
+            create_reorganizing_network(loses_claimed_tip).open_client().sync(TIMEOUT).await.unwrap();
+        assert!(report.peers.iter().all(|peer| peer.outcome != PeerOutcome::WrongReply), "{report:?}");
+        assert_eq!(
+            report.result.as_ref().map(|verified| verified.tip.height),
+            Ok(expected_height),
+            "{report:?}"
+        );
+    }
+}
+
+/// The first message of a handshake has no forward secrecy.
+#[tokio::test(start_paused = true)]
+async fn transaction_id_is_never_in_the_first_message_of_a_handshake() {
+    let network = create_network();
+    let client = network.open_client();
+    for peer in &network.peers {
+        // The disconnect makes the client send the id on a second connection too.
+        let should_disconnect = AtomicBool::new(true);
+        peer.set_behavior(move |request| match request {
+            Request::Inclusion { .. } if should_disconnect.fetch_not(Ordering::Relaxed) => {
+                Reaction::Disconnect
+            }
+            _ => Reaction::Answer,
+        });
+    }
+    for _ in 0..2 {
+        let report = client.confirm(build_transaction("absent", 7).compute_id(), TIMEOUT).await.unwrap();
+        assert_eq!(report.answered_peer_count, 8);
+    }
+    assert_eq!((network.count_connections(), network.list_datagrams().len()), (32, 0));
+    for handshake in network.peers.iter().flat_map(|peer| peer.handshakes.lock().unwrap().clone()) {
+        assert!(
+            matches!(handshake.first, Request::Claim | Request::Update { .. }) && handshake.rest.is_empty()
+        );
+    }
+}
