@@ -94,7 +94,9 @@ async fn forged_replayed_and_malformed_replies_fall_back_to_tcp_and_blame_no_pee
     let (genesis_hash, peer) = (build_consensus("test").genesis().hash, &recorded_network.peers[0]);
     let (request, _) = ClaimRequest::create(&genesis_hash, &peer.key_pair.public_key()).unwrap();
     let recorded_reply = peer.answer_datagram(&request.encode()).await.unwrap();
-    let mutations: [fn(Vec<u8>, &[u8]) -> Vec<u8>; 4] = [
+    /// Maps the honest reply and a recorded one to the delivered reply.
+    type Mutation = fn(Vec<u8>, &[u8]) -> Vec<u8>;
+    let mutations: [Mutation; 4] = [
         |_, _| Vec::new(),
         |_, _| vec![0x83; 2000],
         |reply, _| [&reply[..reply.len() - 1], &[!reply[reply.len() - 1]]].concat(),
