@@ -16,7 +16,7 @@ use superblock_testkit::{
     adversary::{Action, Adversary, AdversaryOptions, Strategy},
     percentile::compute_percentiles,
     simulator::{
-        SimulatedPeer, SyncRecord, SyncSetup, build_branch, build_history, build_honest_actions,
+        SimulatedPeer, SyncRecord, SyncSetup, Transport, build_branch, build_history, build_honest_actions,
         build_stored_chain,
     },
 };
@@ -99,8 +99,13 @@ fn main() -> anyhow::Result<()> {
         let mut peers = vec![other_peer; other_count];
         peers.resize(PEER_COUNT, honest_peer.clone());
         let stored = Some(stored.clone());
-        let mut setup =
-            SyncSetup { stored, link_bits_per_second, loss_probability, ..SyncSetup::new(&honest, peers) };
+        let mut setup = SyncSetup {
+            stored,
+            transport: Transport::Tcp,
+            link_bits_per_second,
+            loss_probability,
+            ..SyncSetup::new(&honest, peers)
+        };
         let default_delay_ms = SyncOptions::default().hedge_delay.as_millis() as u64;
         let variants = HEDGE_DELAYS_MS.map(|delay_ms| (true, delay_ms));
         for (requests_update_first, delay_ms) in [(false, default_delay_ms)].into_iter().chain(variants) {

@@ -12,9 +12,9 @@ use super::{Action, Adversary, Responsiveness};
 const REPEAT_COUNT: usize = 16;
 const OVERSIZED_DATAGRAM_BYTES: usize = 9000;
 /// The time after which a client also tries TCP for a claim.
-const CLIENT_FALLBACK_DELAY: Duration = Duration::from_millis(500);
+pub(crate) const CLIENT_FALLBACK_DELAY: Duration = Duration::from_millis(500);
 /// A reply to a repeated probe that is this late still meets the client's timeout on a 100 ms link.
-const BUSY_DELAY: Duration = Duration::from_millis(400);
+const BUSY_DELAY: Duration = Duration::from_millis(350);
 
 /// What happens to datagrams and resumed streams, in addition to the adversary's [`super::Fault`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum)]

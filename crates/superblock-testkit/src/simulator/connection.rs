@@ -1,183 +1,174 @@
-//! The peer's side of one simulated connection, and the packets that it sends.
+//! One simulated connection as the client's driver runs it: a claim datagram that races TCP, and a
+//! stream that opens for the next request.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use rand::Rng;
 use superblock_wire::{
-    Request,
-    transport::{HANDSHAKE_OVERHEAD, MESSAGE_OVERHEAD},
+    Request, Response, decode,
+    message::{MAXIMUM_CLAIM_BYTES, shorten_hash},
+    transport::datagram::MAXIMUM_REPLY_SIZE,
 };
 
-use super::{ConnectionContext, Responder, SimulatedPeer};
-use crate::adversary::Action;
+use super::{
+    ConnectionContext, DatagramService, Responder, SimulatedPeer,
+    stream::{Content, Dial, Packet, Stream},
+};
+use crate::adversary::{Action, CLIENT_FALLBACK_DELAY, Session};
 
-/// The payload of one full TCP segment.
-const PACKET_BYTES: usize = 1400;
-/// TCP's least retransmission timeout, which a lost packet costs in addition to a round trip.
-const RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
-/// TCP's retransmission timeout for a lost connection request.
-const CONNECT_RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);
+/// The client sends a datagram this often, at this interval.
+const ATTEMPT_COUNT: u32 = 3;
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(300);
+/// The least time that the client waits for a datagram after TCP has connected.
+const MINIMUM_DATAGRAM_ALLOWANCE: Duration = Duration::from_millis(50);
+const DATAGRAM_OVERHEAD: usize = MAXIMUM_REPLY_SIZE - MAXIMUM_CLAIM_BYTES;
 
-/// What the last byte of a frame delivers.
-#[derive(Clone)]
-pub(super) enum Content {
-    Message(Vec<u8>),
-    /// The end of the stream, or bytes that fail authentication.
-    Failure,
+/// A claim whose datagram wins the race.
+struct DatagramClaim {
+    message: Vec<u8>,
+    served_time: Duration,
+    /// The time at which it reaches the client's link; `None` once the client has read it.
+    ready_time: Option<Duration>,
+    /// The responder that made the claim, until the stream takes it.
+    responder: Option<Responder>,
 }
 
-/// One frame on its way to the client.
-#[derive(Clone)]
-struct Frame {
-    content: Content,
-    remaining_bytes: usize,
-    packet_bytes: usize,
-    packet_interval: Duration,
-    /// The time at which the next packet reaches the client's link.
-    ready_time: Duration,
-    is_started: bool,
-    is_repeated: bool,
-}
-
-/// One packet that the client reads.
-pub(super) struct Packet {
-    pub byte_count: usize,
-    /// The length of the message whose frame this packet starts.
-    pub announced_length: Option<usize>,
-    /// The content of the frame that this packet completes.
-    pub content: Option<Content>,
-}
-
-pub(super) struct Connection {
+pub(super) struct Connection<'a> {
     pub generation: u32,
-    responder: Responder,
-    round_trip: Duration,
-    jitter: Duration,
+    peer: &'a SimulatedPeer,
+    context: ConnectionContext,
     loss_probability: f64,
-    frames: VecDeque<Frame>,
-    /// The earliest time of the first response.
-    handshake_time: Duration,
-    /// The time at which the output of the current step reaches the client's link. It restarts with
-    /// each request, so the delays of pipelined requests overlap.
-    script_time: Duration,
-    /// The time at which an outage's reset reaches the client.
-    reset_time: Option<Duration>,
-    /// The time at which the link last served this connection.
-    read_time: Duration,
-    frame_overhead: usize,
-    has_ended: bool,
+    /// A TCP connection that has started and has no request yet.
+    dial: Option<Dial>,
+    claim: Option<DatagramClaim>,
+    stream: Option<Stream>,
 }
 
-impl Connection {
-    /// Starts to connect at `context.now`. The first response can arrive two round trips later.
-    pub fn open(
-        peer: &SimulatedPeer,
+impl<'a> Connection<'a> {
+    /// Prepares a connection at `context.now`. `early_dial` is a TCP connection that has started.
+    pub fn new(
+        peer: &'a SimulatedPeer,
         generation: u32,
-        mut context: ConnectionContext,
+        context: ConnectionContext,
         loss_probability: f64,
-        random: &mut impl Rng,
+        early_dial: Option<Dial>,
     ) -> Self {
-        let one_way_delay = peer.round_trip / 2;
-        let is_lost = random.random_bool(loss_probability) | random.random_bool(loss_probability);
-        let start_time = context.now + CONNECT_RETRANSMISSION_DELAY * u32::from(is_lost);
-        let arrival_time = start_time + one_way_delay;
-        let outages = peer.outages.iter().filter(|outage| outage.end >= arrival_time);
-        let reset_time = outages.map(|outage| outage.start.max(arrival_time) + one_way_delay).min();
-        context.now = arrival_time + peer.round_trip;
-        Self {
-            generation,
-            responder: (peer.accept_connection)(context),
-            round_trip: peer.round_trip,
-            jitter: peer.jitter,
-            loss_probability,
-            frames: VecDeque::new(),
-            handshake_time: context.now + one_way_delay + peer.first_response_delay,
-            script_time: Duration::ZERO,
-            reset_time,
-            read_time: start_time,
-            frame_overhead: HANDSHAKE_OVERHEAD,
-            has_ended: false,
+        Self { generation, peer, context, loss_probability, dial: early_dial, claim: None, stream: None }
+    }
+
+    pub fn has_stream(&self) -> bool {
+        self.stream.is_some()
+    }
+
+    /// Asks for the claim by datagram, and by TCP if no authentic reply comes in time.
+    pub fn request_claim_by_datagram(&mut self, random: &mut impl Rng) {
+        let (now, is_early) = (self.context.now, self.dial.is_some());
+        let dial_time = if is_early { now } else { now + CLIENT_FALLBACK_DELAY };
+        let dial = self.dial.unwrap_or_else(|| self.start_dial(dial_time, random));
+        let fallback_time = dial.open_time + MINIMUM_DATAGRAM_ALLOWANCE.max((dial.open_time - dial_time) / 2);
+        let reply = self.exchange_datagram(random).filter(|(time, _)| *time <= fallback_time);
+        let request_time = match reply {
+            Some((_, Some(claim))) => return self.claim = Some(claim),
+            Some((time, None)) => time,
+            None => fallback_time,
+        };
+        self.dial = (is_early || request_time >= dial_time).then_some(dial);
+        self.send_request(request_time, &Request::Claim, random);
+    }
+
+    /// Returns the arrival time of the first reply or error, with its claim if it is authentic.
+    fn exchange_datagram(&self, random: &mut impl Rng) -> Option<(Duration, Option<DatagramClaim>)> {
+        let (peer, loss) = (self.peer, self.loss_probability);
+        let attempt = (0..ATTEMPT_COUNT).find(|_| !random.random_bool(loss) && !random.random_bool(loss))?;
+        let served_time = self.context.now + ATTEMPT_INTERVAL * attempt + peer.round_trip / 2;
+        let mut time = served_time + peer.round_trip / 2;
+        let (actions, responder) = match &peer.datagrams {
+            DatagramService::Dropped => return None,
+            _ if peer.is_down(served_time) => return Some((time, None)),
+            DatagramService::Refused => return Some((time, None)),
+            DatagramService::Hostile(adversary) => {
+                (Session::new(adversary.clone(), self.context.seed).respond_to_claim_datagram(), None)
+            }
+            DatagramService::Answered | DatagramService::NotResumed => {
+                let mut responder =
+                    (peer.accept_connection)(ConnectionContext { now: served_time, ..self.context });
+                (responder(&Request::Claim), Some(responder))
+            }
+        };
+        time += peer.first_response_delay + peer.jitter.mul_f64(random.random());
+        for action in actions {
+            match action {
+                Action::Delay(delay) => time += delay,
+                Action::Send(message) if message.len() <= MAXIMUM_CLAIM_BYTES => {
+                    let claim = DatagramClaim { message, served_time, ready_time: Some(time), responder };
+                    return Some((time, Some(claim)));
+                }
+                Action::Send(_) | Action::SendRaw(_) => return Some((time, None)),
+                _ => break,
+            }
         }
+        None
     }
 
-    fn draw_loss_delay(&self, random: &mut impl Rng) -> Duration {
-        (self.round_trip + RETRANSMISSION_DELAY) * u32::from(random.random_bool(self.loss_probability))
+    fn start_dial(&self, now: Duration, random: &mut impl Rng) -> Dial {
+        Dial::start(self.peer, now, self.loss_probability, random)
     }
 
-    /// Queues the answer to a request that the client sends at `now`.
+    /// Queues the answer to a request that the client sends at `now`. The first one opens the stream.
     pub fn send_request(&mut self, now: Duration, request: &Request, random: &mut impl Rng) {
-        let delay = self.jitter.mul_f64(random.random()) + self.draw_loss_delay(random);
-        self.script_time = self.script_time.max(self.handshake_time.max(now + self.round_trip) + delay);
-        for action in (self.responder)(request) {
-            if !self.has_ended {
-                self.has_ended = action.is_final();
-                self.queue_action(action);
-            }
+        if self.stream.is_none() {
+            let dial = self.dial.unwrap_or_else(|| self.start_dial(now, random));
+            let responder = self.create_responder(now.max(dial.open_time) + self.peer.round_trip / 2);
+            self.stream = Some(Stream::open(self.peer, dial, now, responder, self.loss_probability));
         }
+        self.stream.as_mut().expect("the stream is open").send_request(now, request, random);
     }
 
-    fn queue_action(&mut self, action: Action) {
-        let is_repeated = matches!(action, Action::Flood(_));
-        let (packet_bytes, packet_interval) = match action {
-            Action::Drip { chunk_length, interval, .. } => (chunk_length.max(1), interval),
-            _ => (PACKET_BYTES, Duration::ZERO),
+    /// Returns the responder of a stream whose handshake reaches the peer at `now`.
+    fn create_responder(&mut self, now: Duration) -> Responder {
+        let Some(claim) = &mut self.claim else {
+            return (self.peer.accept_connection)(ConnectionContext { now, ..self.context });
         };
-        let (remaining_bytes, content) = match action {
-            Action::Send(message) | Action::Flood(message) | Action::Drip { message, .. } => {
-                (message.len() + self.frame_overhead, Content::Message(message))
+        let has_restarted = self
+            .peer
+            .outages
+            .iter()
+            .any(|outage| !outage.is_empty() && (claim.served_time..now).contains(&outage.start));
+        let responder = match (&self.peer.datagrams, decode(&claim.message)) {
+            (DatagramService::Hostile(adversary), Ok(Response::Claim(claim))) => {
+                let tip = shorten_hash(&claim.tip.compute_hash());
+                Session::accept(adversary, Some(tip), self.context.seed).map(|mut session| {
+                    Box::new(move |request: &Request| session.respond(request)) as Responder
+                })
             }
-            Action::SendRaw(bytes) => (bytes.len(), Content::Failure),
-            Action::Close => (0, Content::Failure),
-            Action::Delay(delay) => return self.script_time += delay,
-            Action::StaySilent => return,
+            (DatagramService::Answered, _) if !has_restarted => claim.responder.take(),
+            _ => None,
         };
-        self.frame_overhead = MESSAGE_OVERHEAD;
-        self.frames.push_back(Frame {
-            content,
-            remaining_bytes,
-            packet_bytes,
-            packet_interval,
-            ready_time: self.script_time + packet_interval,
-            is_started: false,
-            is_repeated,
-        });
-        self.script_time += packet_interval * remaining_bytes.div_ceil(packet_bytes) as u32;
+        responder.unwrap_or_else(|| Box::new(|_| vec![Action::Close]))
     }
 
-    /// Returns the next frame, unless a reset precedes its next packet.
-    fn get_next_frame(&self) -> Option<&Frame> {
-        self.frames.front().filter(|frame| self.reset_time.is_none_or(|time| frame.ready_time < time))
-    }
-
-    /// Returns the time from which the next packet waits for the link, and its size. Serving the
-    /// lowest time first shares the link equally.
+    /// Returns the time from which the next packet waits for the link, and its size.
     pub fn peek_packet(&self) -> Option<(Duration, usize)> {
-        let packet = self
-            .get_next_frame()
-            .map(|frame| (frame.ready_time, frame.remaining_bytes.min(frame.packet_bytes)));
-        let (ready_time, byte_count) = packet.or(self.reset_time.map(|time| (time, 0)))?;
-        Some((ready_time.max(self.read_time), byte_count))
+        match &self.stream {
+            Some(stream) => stream.peek_packet(),
+            None => self
+                .claim
+                .as_ref()
+                .and_then(|claim| Some((claim.ready_time?, claim.message.len() + DATAGRAM_OVERHEAD))),
+        }
     }
 
     /// Removes the packet that [`Self::peek_packet`] described.
     pub fn read_packet(&mut self, now: Duration, random: &mut impl Rng) -> Packet {
-        self.read_time = now + self.draw_loss_delay(random);
-        if self.get_next_frame().is_none() {
-            return Packet { byte_count: 0, announced_length: None, content: Some(Content::Failure) };
+        if let Some(stream) = &mut self.stream {
+            return stream.read_packet(now, random);
         }
-        if self.frames[0].is_repeated && !self.frames[0].is_started {
-            self.frames.push_back(self.frames[0].clone());
+        let claim = self.claim.as_mut().expect("a connection without a stream has a datagram");
+        claim.ready_time = None;
+        Packet {
+            byte_count: claim.message.len() + DATAGRAM_OVERHEAD,
+            announced_length: None,
+            content: Some(Content::Message(claim.message.clone())),
         }
-        let frame = &mut self.frames[0];
-        let announced_length = match &frame.content {
-            Content::Message(message) if !frame.is_started => Some(message.len()),
-            _ => None,
-        };
-        let byte_count = frame.remaining_bytes.min(frame.packet_bytes);
-        frame.is_started = true;
-        frame.remaining_bytes -= byte_count;
-        frame.ready_time += frame.packet_interval;
-        let content = self.frames.pop_front_if(|frame| frame.remaining_bytes == 0).map(|frame| frame.content);
-        Packet { byte_count, announced_length, content }
     }
 }

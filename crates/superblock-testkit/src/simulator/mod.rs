@@ -15,18 +15,20 @@
 //! assert_eq!(record.outcome.result.unwrap().tip, honest.tip());
 //! ```
 
+mod admission;
 mod chains;
 mod connection;
 pub mod experiments;
 mod judgement;
 mod oracle;
 mod peer;
+mod stream;
 mod sync;
 mod trial;
 
 pub use chains::{HISTORY_END_TIME, build_branch, build_history, build_stored_chain};
 pub use judgement::Judgement;
 pub use oracle::{ChainFacts, Oracle};
-pub use peer::{ConnectionContext, Responder, SimulatedPeer, build_honest_actions};
-pub use sync::{PeerRecord, SyncRecord, SyncSetup};
+pub use peer::{ConnectionContext, DatagramService, Responder, SimulatedPeer, build_honest_actions};
+pub use sync::{PeerRecord, SyncRecord, SyncSetup, Transport};
 pub use trial::{MeasuredAdversary, MeasuredChain, PeerRole, Trial, TrialSync};

@@ -21,16 +21,33 @@ pub struct ConnectionContext {
     pub seed: u64,
 }
 
+/// What a peer does with datagrams.
+#[derive(Clone)]
+pub enum DatagramService {
+    /// A responder answers the claim and then the resumed stream, unless the peer restarts in between.
+    Answered,
+    /// The claim is answered, but its snapshot is evicted, so the resumed stream is closed.
+    NotResumed,
+    /// The UDP port is closed.
+    Refused,
+    /// A firewall drops them.
+    Dropped,
+    /// The adversary answers probes, claims and resumed streams.
+    Hostile(Arc<Adversary>),
+}
+
 /// One candidate of a sync. Change its fields with struct update syntax.
 #[derive(Clone)]
 pub struct SimulatedPeer {
     /// Returns the responder of a new connection.
     pub accept_connection: Arc<dyn Fn(ConnectionContext) -> Responder + Send + Sync>,
+    /// What it does with datagrams; they are answered by default.
+    pub datagrams: DatagramService,
     /// The round-trip time to the client; 100 ms by default.
     pub round_trip: Duration,
     /// The upper bound of a uniform extra delay for each request.
     pub jitter: Duration,
-    /// An extra delay for the first response of each connection.
+    /// An extra delay for a claim datagram, and for the first response of each stream.
     pub first_response_delay: Duration,
     /// The times at which the peer is down. Each range resets the connections that are open at its
     /// start, so an empty range is a reset and any other is a restart.
@@ -50,6 +67,7 @@ impl SimulatedPeer {
     pub fn new(accept_connection: impl Fn(ConnectionContext) -> Responder + Send + Sync + 'static) -> Self {
         Self {
             accept_connection: Arc::new(accept_connection),
+            datagrams: DatagramService::Answered,
             round_trip: Duration::from_millis(100),
             jitter: Duration::ZERO,
             first_response_delay: Duration::ZERO,
@@ -90,11 +108,12 @@ impl SimulatedPeer {
 
     /// Returns a peer that runs the strategy of `adversary`.
     pub fn from_adversary(adversary: &Arc<Adversary>) -> Self {
-        let adversary = adversary.clone();
-        Self::new(move |context| {
+        let (adversary, datagrams) = (adversary.clone(), DatagramService::Hostile(adversary.clone()));
+        let peer = Self::new(move |context| {
             let mut session = Session::new(adversary.clone(), context.seed);
             Box::new(move |request| session.respond(request))
-        })
+        });
+        Self { datagrams, ..peer }
     }
 
     /// Returns a peer that accepts connections and never sends.
@@ -105,5 +124,9 @@ impl SimulatedPeer {
     /// Returns a peer that refuses every connection.
     pub fn new_unreachable() -> Self {
         Self { outages: vec![Duration::ZERO..Duration::MAX], ..Self::new_silent() }
+    }
+
+    pub(super) fn is_down(&self, time: Duration) -> bool {
+        self.outages.iter().any(|outage| outage.contains(&time))
     }
 }

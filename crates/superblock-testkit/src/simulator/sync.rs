@@ -11,11 +11,22 @@ use superblock_wire::{Request, Response, decode};
 
 use super::{
     ConnectionContext, SimulatedPeer,
-    connection::{Connection, Content},
+    admission::{SyncStart, simulate_admission},
+    connection::Connection,
+    stream::Content,
 };
 
 /// Far above the events of any sync, so that reaching it shows a livelock.
 const EVENT_LIMIT: usize = 1_000_000;
+
+/// How a client asks for claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// By datagram, with TCP as the fallback. A returning client first asks for admission.
+    Datagrams,
+    /// By TCP only, as through a proxy.
+    Tcp,
+}
 
 /// Describes one sync. Change its fields with struct update syntax.
 #[derive(Clone)]
@@ -26,6 +37,8 @@ pub struct SyncSetup {
     pub peers: Vec<SimulatedPeer>,
     /// The client's settings.
     pub options: SyncOptions,
+    /// How the client asks for claims; by datagram by default.
+    pub transport: Transport,
     /// The state of a returning client.
     pub stored: Option<StoredChain>,
     /// The true Unix time at the start.
@@ -47,6 +60,8 @@ pub struct SyncSetup {
 pub struct PeerRecord {
     /// The connections that the client started.
     pub connection_count: usize,
+    /// Those of them that opened a stream.
+    pub stream_count: usize,
     /// The requests, in order.
     pub requests: Vec<Request>,
     /// The tip of the last claim that reached the client.
@@ -80,6 +95,7 @@ impl SyncSetup {
             consensus: honest.view().consensus().clone(),
             peers,
             options: SyncOptions::default(),
+            transport: Transport::Datagrams,
             stored: None,
             unix_time: honest.proof().tip().header.timestamp,
             clock_offset_seconds: 0,
@@ -97,19 +113,27 @@ impl SyncSetup {
     /// Panics if the state machine never finishes or emits an action that breaks its contract.
     pub fn run_sync(&self) -> SyncRecord {
         let mut random = Pcg64Mcg::seed_from_u64(self.seed);
+        let machine_seed = random.random();
+        let start = simulate_admission(self, &mut random);
+        let options = SyncOptions {
+            deadline: self.options.deadline.saturating_sub(start.time),
+            early_peer: start.early_dial.map(|(peer, _)| peer),
+            ..self.options.clone()
+        };
         let machine = SyncMachine::new(
             self.consensus.clone(),
-            self.options.clone(),
+            options,
             self.peers.len(),
             self.stored.clone(),
             self.unix_time.saturating_add_signed(self.clock_offset_seconds),
-            random.random(),
+            machine_seed,
         );
         let mut simulation = Simulation {
             setup: self,
             machine,
             random,
-            now: Duration::ZERO,
+            now: start.time,
+            start,
             link_free_time: Duration::ZERO,
             connections: BTreeMap::new(),
             records: vec![PeerRecord::default(); self.peers.len()],
@@ -118,7 +142,8 @@ impl SyncSetup {
             while let Some(action) = simulation.machine.poll_action() {
                 simulation.perform_action(action);
             }
-            if let Some(outcome) = simulation.machine.poll_outcome() {
+            if let Some(mut outcome) = simulation.machine.poll_outcome() {
+                outcome.round_trip_count += simulation.start.round_trip_count;
                 return SyncRecord { outcome, elapsed: simulation.now, peers: simulation.records };
             }
             simulation.deliver_event();
@@ -127,14 +152,19 @@ impl SyncSetup {
     }
 }
 
+fn decode_request(request: &[u8]) -> Request {
+    decode(request).expect("the client encodes valid requests")
+}
+
 struct Simulation<'a> {
     setup: &'a SyncSetup,
     machine: SyncMachine,
     random: Pcg64Mcg,
+    start: SyncStart,
     now: Duration,
     link_free_time: Duration,
     /// The open connections, by peer index.
-    connections: BTreeMap<usize, Connection>,
+    connections: BTreeMap<usize, Connection<'a>>,
     records: Vec<PeerRecord>,
 }
 
@@ -144,26 +174,35 @@ impl Simulation<'_> {
             Action::Connect { connection: id, peer, request } => {
                 let connection_index = self.records[peer].connection_count;
                 self.records[peer].connection_count += 1;
-                let connection = Connection::open(
+                let early_dial =
+                    self.start.early_dial.filter(|(early_peer, _)| *early_peer == peer && id.generation == 1);
+                let mut connection = Connection::new(
                     &self.setup.peers[peer],
                     id.generation,
                     ConnectionContext { now: self.now, connection_index, seed: self.random.random() },
                     self.setup.loss_probability,
-                    &mut self.random,
+                    early_dial.map(|(_, dial)| dial),
                 );
+                let request = decode_request(&request);
+                if self.start.early_dial.is_some() && id.generation == 1 && request == Request::Claim {
+                    connection.request_claim_by_datagram(&mut self.random);
+                } else {
+                    connection.send_request(self.now, &request, &mut self.random);
+                }
+                self.records[peer].stream_count += usize::from(connection.has_stream());
+                self.records[peer].requests.push(request);
                 let replaced = self.connections.insert(peer, connection);
                 assert!(replaced.is_none(), "the client opened a second connection to peer {peer}");
-                self.send_request(id, &request);
             }
-            Action::Send { connection, request } => self.send_request(connection, &request),
+            Action::Send { connection, request } => self.send_request(connection, decode_request(&request)),
             Action::Close { connection } => drop(self.connections.remove(&connection.peer)),
         }
     }
 
-    fn send_request(&mut self, id: ConnectionId, request: &[u8]) {
-        let request: Request = decode(request).expect("the client encodes valid requests");
+    fn send_request(&mut self, id: ConnectionId, request: Request) {
         let connection = self.connections.get_mut(&id.peer).filter(|open| open.generation == id.generation);
         let connection = connection.expect("the client sends only on open connections");
+        self.records[id.peer].stream_count += usize::from(!connection.has_stream());
         connection.send_request(self.now, &request, &mut self.random);
         self.records[id.peer].requests.push(request);
     }
@@ -183,7 +222,7 @@ impl Simulation<'_> {
                 let transfer_nanoseconds = bytes as u64 * 8_000_000_000 / self.setup.link_bits_per_second;
                 (ready_time.max(self.link_free_time) + Duration::from_nanos(transfer_nanoseconds), peer)
             });
-        let timeout = self.machine.poll_timeout();
+        let timeout = self.start.time + self.machine.poll_timeout();
         match arrival.filter(|(arrival_time, _)| *arrival_time <= timeout) {
             Some((arrival_time, peer)) => {
                 self.advance_clock(arrival_time);
@@ -192,7 +231,7 @@ impl Simulation<'_> {
             }
             None => {
                 self.advance_clock(timeout);
-                self.machine.handle_timeout(self.now);
+                self.machine.handle_timeout(self.now - self.start.time);
             }
         }
     }
@@ -200,23 +239,28 @@ impl Simulation<'_> {
     fn deliver_packet(&mut self, peer: usize) {
         let connection = self.connections.get_mut(&peer).expect("the packet is from an open connection");
         let id = ConnectionId { peer, generation: connection.generation };
+        let (now, is_datagram) = (self.now - self.start.time, !connection.has_stream());
         let packet = connection.read_packet(self.now, &mut self.random);
         self.records[peer].byte_count += packet.byte_count;
-        self.machine.handle_bytes(self.now, packet.byte_count);
+        self.machine.handle_bytes(now, packet.byte_count);
         if packet.announced_length.is_some_and(|length| length > self.machine.get_read_limit(id)) {
             self.connections.remove(&peer);
-            return self.machine.handle_oversized_message(self.now, id);
+            return self.machine.handle_oversized_message(now, id);
         }
         match packet.content {
             Some(Content::Message(message)) => {
                 if let Ok(Response::Claim(claim)) = decode(&message) {
                     self.records[peer].claimed_tip = Some(claim.tip.compute_hash());
                 }
-                self.machine.handle_message(self.now, id, &message);
+                if is_datagram {
+                    self.machine.handle_datagram(now, id, &message);
+                } else {
+                    self.machine.handle_message(now, id, &message);
+                }
             }
             Some(Content::Failure) => {
                 self.connections.remove(&peer);
-                self.machine.handle_disconnect(self.now, id);
+                self.machine.handle_disconnect(now, id);
             }
             None => {}
         }

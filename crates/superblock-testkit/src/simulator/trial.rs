@@ -2,6 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
+use clap::ValueEnum;
 use rand::{Rng, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 use superblock_chain::Work;
@@ -9,11 +10,12 @@ use superblock_client::decision::SyncOptions;
 use superblock_proof::Prover;
 
 use super::{
-    ChainFacts, Oracle, SimulatedPeer, SyncSetup, build_branch, build_stored_chain,
+    ChainFacts, DatagramService, Oracle, SimulatedPeer, SyncSetup, Transport, build_branch,
+    build_stored_chain,
     chains::{build_history_options, build_prover},
 };
 use crate::{
-    adversary::{Adversary, AdversaryOptions, Strategy, build_suppression_filter},
+    adversary::{Adversary, AdversaryOptions, DatagramFault, Strategy, build_suppression_filter},
     generator::{HashRateSchedule, HistoryOptions, HistoryPlan},
 };
 
@@ -58,7 +60,7 @@ pub struct Trial {
 /// What a candidate of a sync is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PeerRole {
-    /// An honest node with at most one reset. The promise covers its work.
+    /// An honest node with at most one reset or lost snapshot. The promise covers its work.
     Dependable {
         /// The real work of its first tip.
         initial_work: Work,
@@ -110,6 +112,35 @@ fn draw_schedule(random: &mut impl Rng) -> HashRateSchedule {
     )
 }
 
+/// Gives some adversaries of every strategy a datagram fault or "busy" replies.
+fn draw_datagram_behaviour(options: AdversaryOptions) -> AdversaryOptions {
+    let random = &mut derive_random(options.seed, 0);
+    let datagram_fault = DatagramFault::value_variants().choose(random).copied();
+    AdversaryOptions {
+        datagram_fault: datagram_fault.filter(|_| random.random_bool(0.25)),
+        is_busy: random.random_bool(0.1),
+        ..options
+    }
+}
+
+/// Makes some clients use a proxy or a network that blocks UDP, and some honest nodes TCP-only or
+/// unable to resume a claim. A dependable peer still has at most one failure.
+fn draw_transport(setup: &mut SyncSetup, random: &mut impl Rng) {
+    let blocks_udp = random.random_bool(0.05);
+    if random.random_bool(0.2) {
+        setup.transport = Transport::Tcp;
+    }
+    for peer in &mut setup.peers {
+        peer.datagrams = match (&peer.datagrams, random.random_range(0..20)) {
+            _ if blocks_udp => DatagramService::Dropped,
+            (DatagramService::Answered, 0..2) => DatagramService::Dropped,
+            (DatagramService::Answered, 2) => DatagramService::Refused,
+            (DatagramService::Answered, 3) if peer.outages.is_empty() => DatagramService::NotResumed,
+            (service, _) => service.clone(),
+        };
+    }
+}
+
 impl Trial {
     /// Mines trial number `index`. Strategies take turns, and fork depths are log-uniform from 2 to
     /// `maximum_depth`, as is the history before the fork.
@@ -144,8 +175,8 @@ impl Trial {
                 client_timeout: SyncOptions::default().request_timeout,
                 ..AdversaryOptions::new(strategy, random.random())
             };
-            let adversary =
-                Adversary::build(options, prover.view().clone()).expect("the drawn options are in range");
+            let adversary = Adversary::build(draw_datagram_behaviour(options), prover.view().clone())
+                .expect("the drawn options are in range");
             let facts: Vec<ChainFacts> =
                 adversary.provers().map(|prover| oracle.measure_chain(&**prover.view())).collect();
             MeasuredAdversary { facts, adversary }
@@ -234,7 +265,7 @@ impl Trial {
         let is_returning = random.random_bool(0.6);
         let stored = self.stored_chains.choose(random).filter(|_| is_returning);
         let (peers, roles) = candidates.into_iter().unzip();
-        let setup = SyncSetup {
+        let mut setup = SyncSetup {
             stored: stored.map(|stored| build_stored_chain(&stored.prover)),
             clock_offset_seconds: random.random_range(-3600..=3600),
             link_bits_per_second: if is_slow_link {
@@ -246,6 +277,7 @@ impl Trial {
             seed: random.random(),
             ..SyncSetup::new(&self.honest.prover, peers)
         };
+        draw_transport(&mut setup, random);
         TrialSync { setup, roles, stored: stored.map(|stored| stored.facts), is_eclipsed }
     }
 }

@@ -6,6 +6,7 @@ use superblock_chain::Work;
 use superblock_proof::Prover;
 use superblock_testkit::simulator::{SimulatedPeer, SyncSetup, build_branch, build_stored_chain};
 
+use super::setup::*;
 use crate::{
     fixture::{HONEST, assert_adopts_honest_tip},
     forgery::ForgedChain,
@@ -30,7 +31,7 @@ fn assert_refuted(forged: &Arc<Prover>) {
     let earlier = build_branch(&HONEST, HONEST.tip().height - 1000, 0, 0);
     for stored in [None, Some(build_stored_chain(&earlier))] {
         for seed in 0..20 {
-            let setup = SyncSetup { stored: stored.clone(), seed, ..SyncSetup::new(&HONEST, peers.clone()) };
+            let setup = SyncSetup { stored: stored.clone(), seed, ..set_up_sync(&HONEST, peers.clone()) };
             assert_adopts_honest_tip(&setup.run_sync());
         }
     }

@@ -9,6 +9,7 @@ use superblock_testkit::{
 };
 use superblock_wire::Request;
 
+use super::setup::*;
 use crate::fixture::*;
 
 fn list_points(peer: &PeerRecord) -> Vec<u128> {

@@ -5,10 +5,11 @@ use std::time::Duration;
 use superblock_client::decision::{PeerOutcome, UndecidedReason};
 use superblock_testkit::{
     adversary::{Action, Fault, Strategy},
-    simulator::{SimulatedPeer, SyncSetup, build_branch, build_history},
+    simulator::{SimulatedPeer, build_branch, build_history},
 };
 use superblock_wire::Request;
 
+use super::setup::*;
 use crate::fixture::*;
 
 #[test]
@@ -17,7 +18,7 @@ fn agreeing_peers_cost_one_proof() {
     assert_adopts(&record, &HONEST);
     assert_eq!(list_outcomes(&record), [PeerOutcome::Agreed; 8]);
     assert_eq!(record.outcome.header_count, 8 + HONEST.proof().headers().len() - 1);
-    assert_eq!(record.outcome.round_trip_count, 3);
+    assert_eq!(record.outcome.round_trip_count, CLAIM_ROUND_TRIP_COUNT + 1);
 }
 
 #[test]
@@ -27,7 +28,7 @@ fn chains_around_the_suffix_length_are_adopted() {
     for height in [0, 1, k - 1, k, k + 1] {
         let chain = build_branch(&base, height, 0, 0);
         let peers = [list_peers(&build_branch(&base, height / 2, 0, 0), 4), list_peers(&chain, 4)].concat();
-        let record = SyncSetup::new(&chain, peers).run_sync();
+        let record = set_up_sync(&chain, peers).run_sync();
         assert_eq!(assert_adopts(&record, &chain).stable_tip.height, height.saturating_sub(k));
     }
 }
@@ -83,7 +84,7 @@ fn a_tip_falls_with_its_last_peer() {
 
 #[test]
 fn a_tip_that_changes_across_a_restart_is_no_wrong_reply() {
-    let restart = Duration::from_millis(250)..Duration::from_millis(300);
+    let restart = DOWNLOAD_TIME..DOWNLOAD_TIME + Duration::from_millis(50);
     let changing = SimulatedPeer::from_tip_change(&build_fork(6, 5), restart.start, &HONEST);
     let record = set_up_new_client(vec![SimulatedPeer { outages: vec![restart], ..changing }]).run_sync();
     assert_adopts(&record, &HONEST);

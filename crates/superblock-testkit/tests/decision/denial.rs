@@ -9,6 +9,7 @@ use superblock_testkit::{
 };
 use superblock_wire::Request;
 
+use super::setup::*;
 use crate::{
     fixture::{HONEST, assert_adopts_honest_tip},
     forgery::ForgedChain,
@@ -52,7 +53,7 @@ fn build_reconnecting_peer(chains: Vec<Arc<Prover>>) -> SimulatedPeer {
 fn sync_with_honest_peers(hostile_peers: Vec<SimulatedPeer>, honest_count: usize) {
     let peers = [hostile_peers, vec![SimulatedPeer::from_prover(&HONEST); honest_count]].concat();
     for seed in 0..3 {
-        assert_adopts_honest_tip(&SyncSetup { seed, ..SyncSetup::new(&HONEST, peers.clone()) }.run_sync());
+        assert_adopts_honest_tip(&SyncSetup { seed, ..set_up_sync(&HONEST, peers.clone()) }.run_sync());
     }
 }
 

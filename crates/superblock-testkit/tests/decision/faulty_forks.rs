@@ -6,6 +6,7 @@ use superblock_testkit::{
     simulator::{Oracle, SimulatedPeer},
 };
 
+use super::setup::*;
 use crate::fixture::*;
 
 /// Runs new and returning clients whose first eight peers are seven hostile ones and an honest one.

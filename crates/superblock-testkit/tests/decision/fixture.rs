@@ -9,10 +9,7 @@ use superblock_client::decision::{AdoptedChain, PeerOutcome, UndecidedReason};
 use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::{Action, Adversary, AdversaryOptions, Fault, Strategy},
-    simulator::{
-        SimulatedPeer, SyncRecord, SyncSetup, build_branch, build_history, build_honest_actions,
-        build_stored_chain,
-    },
+    simulator::{SimulatedPeer, SyncRecord, build_branch, build_history, build_honest_actions},
 };
 use superblock_wire::Request;
 
@@ -62,14 +59,6 @@ pub fn delay_responses(prover: &Arc<Prover>, delay: Duration) -> SimulatedPeer {
     SimulatedPeer::from_function(move |_, request| {
         [vec![Action::Delay(delay)], build_honest_actions(&prover, true, request)].concat()
     })
-}
-
-pub fn set_up_new_client(peers: Vec<SimulatedPeer>) -> SyncSetup {
-    SyncSetup::new(&HONEST, peers)
-}
-
-pub fn set_up_returning_client(stored: &Prover, peers: Vec<SimulatedPeer>) -> SyncSetup {
-    SyncSetup { stored: Some(build_stored_chain(stored)), ..set_up_new_client(peers) }
 }
 
 #[track_caller]

@@ -8,6 +8,7 @@ use superblock_testkit::{
     simulator::{SimulatedPeer, SyncSetup},
 };
 
+use super::setup::*;
 use crate::fixture::*;
 
 const DAY_SECONDS: i64 = 24 * 60 * 60;

@@ -10,6 +10,7 @@ use superblock_testkit::{
 };
 use superblock_wire::Request;
 
+use super::setup::*;
 use crate::fixture::*;
 
 fn stop_after_claim(prover: &Arc<Prover>) -> SimulatedPeer {
@@ -128,7 +129,7 @@ fn a_higher_claimant_within_its_timeout_prevents_a_decision_at_the_deadline() {
 
 #[test]
 fn claims_expire_during_a_suspension() {
-    let suspension = Some((Duration::from_millis(250), Duration::from_secs(3600)));
+    let suspension = Some((DOWNLOAD_TIME, Duration::from_secs(3600)));
     let record = SyncSetup { suspension, ..set_up_new_client(list_peers(&HONEST, 8)) }.run_sync();
     assert_eq!(get_reason(&record), &UndecidedReason::Suspended);
 }

@@ -7,6 +7,7 @@ use superblock_testkit::{
 };
 use superblock_wire::Request;
 
+use super::setup::*;
 use crate::fixture::*;
 
 #[test]
@@ -88,7 +89,7 @@ fn a_deep_reorg_with_a_small_lead_is_adopted() {
     assert!(longer.tip().work > stored.tip().work);
     let setup = SyncSetup {
         stored: set_up_returning_client(&stored, Vec::new()).stored,
-        ..SyncSetup::new(&longer, list_peers(&longer, 8))
+        ..set_up_sync(&longer, list_peers(&longer, 8))
     };
     assert_adopts(&setup.run_sync(), &longer);
 }
