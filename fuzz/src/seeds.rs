@@ -8,7 +8,7 @@ use superblock_node::peer::{
     respond_from_chain,
 };
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Proof, ProofHeader};
-use superblock_wire::{NetworkFile, PublicKey, Request, encode, respond};
+use superblock_wire::{NetworkFile, PublicKey, Request, encode, message::encode_resumption, respond};
 
 use crate::{
     files::save_wallet_state,
@@ -50,11 +50,18 @@ fn add_message_seeds(add_seed: AddSeed) {
             Request::Inclusion { id, stable_height },
         ]);
     }
+    for chunk in requests.chunks(3) {
+        add_seed("request", &encode_resumption(Default::default(), &mut chunk.iter().map(encode).collect()));
+    }
     for request in requests {
         add_seed("request", &encode(&request));
         respond(&HONEST, true, &request).unwrap().iter().for_each(|response| add_seed("response", response));
     }
     add_seed("transport", &[&[0, 64], &[9; 64][..]].concat());
+    for first_byte in [0x01, 0x03, 0x81, 0x83] {
+        add_seed("datagram", &[first_byte]);
+        add_seed("datagram", &[&[first_byte], &[9; 80][..]].concat());
+    }
 }
 
 fn add_peer_seeds(add_seed: AddSeed) {
@@ -99,7 +106,10 @@ fn add_proof_seeds(add_seed: AddSeed) {
             add_seed("ancestry", &encode(&(index, ancestry)));
         }
         for stored_index in 0..6 {
-            add_seed("sync", &[&[3, stored_index], &[index as u8; 4][..], &[0; 32]].concat());
+            // Peer 3 is honest, without an early peer and with peer 0 as that.
+            for first_byte in [3, 7] {
+                add_seed("sync", &[&[first_byte, stored_index], &[index as u8; 4][..], &[0; 32]].concat());
+            }
         }
     }
 }

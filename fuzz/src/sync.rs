@@ -1,9 +1,12 @@
 //! The client's state machine with one honest peer, and three peers that the input controls.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use superblock_client::decision::{Action, StoredChain, SyncMachine, SyncOptions};
-use superblock_wire::{decode, respond};
+use superblock_wire::{Request, decode, respond};
 
 use crate::fixture::{CONSENSUS, HONEST, RIVALS};
 
@@ -12,12 +15,15 @@ const STEP_LIMIT: usize = 100_000;
 
 /// Every sync ends, and none adopts less work than the honest peer's.
 ///
-/// The first bytes select the honest peer, the stored chain and each other peer's chain. The rest
-/// are consumed as each hostile response is due, and alter, replace, delay or drop it.
+/// The first bytes select the honest peer, the early peer, the stored chain and each other peer's chain. The rest
+/// are consumed as each response is due. They make a first claim a datagram, and alter, replace, delay
+/// or drop a hostile response.
 pub fn check_sync(bytes: &[u8]) {
     let mut input = bytes.iter().copied();
     let mut take_byte = || input.next().unwrap_or(0);
-    let honest_index = usize::from(take_byte()) % PEER_COUNT;
+    let first_byte = usize::from(take_byte());
+    let honest_index = first_byte % PEER_COUNT;
+    let early_peer = (first_byte / PEER_COUNT).checked_sub(1).map(|index| index % PEER_COUNT);
     let stored = RIVALS
         .get(usize::from(take_byte() % 8))
         .map(|rival| StoredChain { proof: rival.proof().clone(), shown_work: rival.tip().work });
@@ -25,14 +31,21 @@ pub fn check_sync(bytes: &[u8]) {
     let mut provers = [(); PEER_COUNT].map(|()| select_prover(take_byte()));
     provers[honest_index] = &HONEST;
 
-    let (options, unix_time) = (SyncOptions::default(), HONEST.proof().tip().header.timestamp);
+    let options = SyncOptions { early_peer, ..SyncOptions::default() };
+    let unix_time = HONEST.proof().tip().header.timestamp;
+    // The connections whose next message can be a datagram.
+    let mut datagram_connections = BTreeSet::new();
     let mut machine = SyncMachine::new(CONSENSUS.clone(), options, PEER_COUNT, stored, unix_time, [0; 32]);
     let (mut now, mut responses, mut delayed_responses) = (Duration::ZERO, VecDeque::new(), VecDeque::new());
     for _ in 0..STEP_LIMIT {
         while let Some(action) = machine.poll_action() {
             if let Action::Connect { connection, request, .. } | Action::Send { connection, request } = action
             {
-                let messages = respond(provers[connection.peer], true, &decode(&request).unwrap());
+                let request = decode(&request).unwrap();
+                if early_peer.is_some() && connection.generation == 1 && request == Request::Claim {
+                    datagram_connections.insert(connection);
+                }
+                let messages = respond(provers[connection.peer], true, &request);
                 assert!(messages.is_ok() || connection.peer != honest_index, "{messages:?}");
                 responses.extend(messages.into_iter().flatten().map(|message| (connection, message)));
             }
@@ -65,7 +78,9 @@ pub fn check_sync(bytes: &[u8]) {
             _ => {}
         }
         machine.handle_bytes(now, message.len());
-        if message.len() > machine.get_read_limit(connection) {
+        if datagram_connections.remove(&connection) && take_byte() % 4 < 3 {
+            machine.handle_datagram(now, connection, &message);
+        } else if message.len() > machine.get_read_limit(connection) {
             machine.handle_oversized_message(now, connection);
         } else {
             machine.handle_message(now, connection, &message);
