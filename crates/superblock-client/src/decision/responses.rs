@@ -59,6 +59,7 @@ impl SyncMachine {
         // The clock's scale is a connect and a request.
         let latency_factor = if is_datagram || !peer.needs_stream { 2 } else { 1 };
         peer.needs_stream = is_datagram && self.options.early_peer != Some(index);
+        peer.datagram_exchange = is_datagram.then_some(request.sent_at..self.clock.now());
         let response: Response = decode(message)?;
         if !matches!(response, Response::Segment { is_last: false, .. }) {
             peer.answered_at = self.clock.now();
