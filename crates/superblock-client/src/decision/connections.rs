@@ -57,6 +57,23 @@ impl SyncMachine {
         }
     }
 
+    /// After a wrong reply, the tip's other claimants may fail in turn. Their streams open together,
+    /// so that each costs one round trip. Honest peers never cause this.
+    pub(super) fn prepare_streams(&mut self) {
+        for index in 0..self.peers.len() {
+            let peer = &mut self.peers[index];
+            let has_wrong_reply = peer.claim.is_some_and(|(tip, _)| self.tips[tip].has_wrong_reply);
+            if has_wrong_reply
+                && peer.needs_stream
+                && peer.state == PeerState::Connected
+                && peer.pending.is_empty()
+            {
+                peer.needs_stream = false;
+                self.actions.push_back(Action::PrepareStream { connection: self.get_connection(index) });
+            }
+        }
+    }
+
     /// Closes the peer's connection, if it has one, and puts the peer in `state`.
     pub(super) fn disconnect_peer(&mut self, index: usize, state: PeerState) {
         if self.peers[index].state == PeerState::Connected {

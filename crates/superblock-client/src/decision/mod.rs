@@ -74,6 +74,12 @@ pub enum Action {
         /// The encoded request.
         request: Vec<u8>,
     },
+    /// Start the TCP handshake of a connection whose claim came in a datagram, because a request is
+    /// likely. It is only a hint.
+    PrepareStream {
+        /// The connection.
+        connection: ConnectionId,
+    },
     /// Close a connection and read nothing more from it.
     Close {
         /// The connection.
@@ -251,6 +257,7 @@ impl SyncMachine {
             Poll::Pending => {
                 self.dispatch_disputes();
                 self.reconnect_required_peers();
+                self.prepare_streams();
                 if self.count_headers() + self.find_largest_header_limit() > HEADER_BUDGET {
                     self.finish(Err(UndecidedReason::HeaderBudget));
                 }

@@ -125,6 +125,13 @@ impl PeerConnection {
         Self { id, endpoint, phase, queued_requests: Vec::new(), reported_byte_count: 0 }
     }
 
+    /// Starts the TCP handshake of a connection that has no stream yet.
+    pub(super) fn prepare_stream(&mut self) {
+        if let Phase::Claimed { stream: stream @ None, .. } = &mut self.phase {
+            *stream = Some(self.endpoint.connector.prepare_stream(&self.endpoint.address));
+        }
+    }
+
     /// Queues `request`. The next poll sends all queued requests in one write.
     pub(super) fn queue_request(&mut self, request: Vec<u8>) {
         self.queued_requests.push(request);

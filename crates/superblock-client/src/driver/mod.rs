@@ -228,6 +228,11 @@ impl<'a> Session<'a> {
                 self.open_connection(connection, request, machine.get_read_limit(connection));
             }
             Action::Send { connection, request } => self.send_request(connection, request),
+            Action::PrepareStream { connection } => self
+                .connections
+                .iter_mut()
+                .filter(|open| open.id == connection)
+                .for_each(PeerConnection::prepare_stream),
             Action::Close { connection } => self.close_connections(|id| id == connection),
         }
     }

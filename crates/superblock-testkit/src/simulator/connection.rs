@@ -38,7 +38,7 @@ pub(super) struct Connection<'a> {
     peer: &'a SimulatedPeer,
     context: ConnectionContext,
     loss_probability: f64,
-    /// A TCP connection that has started and has no request yet.
+    /// The TCP handshake, once it has started.
     dial: Option<Dial>,
     claim: Option<DatagramClaim>,
     stream: Option<Stream>,
@@ -64,16 +64,15 @@ impl<'a> Connection<'a> {
     pub fn request_claim_by_datagram(&mut self, random: &mut impl Rng) {
         let (now, is_early) = (self.context.now, self.dial.is_some());
         let dial_time = if is_early { now } else { now + CLIENT_FALLBACK_DELAY };
-        let dial = self.dial.unwrap_or_else(|| self.start_dial(dial_time, random));
+        let dial = self.prepare_stream(dial_time, random);
         let fallback_time = dial.open_time + MINIMUM_DATAGRAM_ALLOWANCE.max((dial.open_time - dial_time) / 2);
         let reply = self.exchange_datagram(random).filter(|(time, _)| *time <= fallback_time);
-        let request_time = match reply {
-            Some((_, Some(claim))) => return self.claim = Some(claim),
-            Some((time, None)) => time,
-            None => fallback_time,
-        };
-        self.dial = (is_early || request_time >= dial_time).then_some(dial);
-        self.send_request(request_time, &Request::Claim, random);
+        let (time, claim) = reply.unwrap_or((fallback_time, None));
+        self.dial = (is_early || (claim.is_none() && time >= dial_time)).then_some(dial);
+        self.claim = claim;
+        if self.claim.is_none() {
+            self.send_request(time, &Request::Claim, random);
+        }
     }
 
     /// Returns the arrival time of the first reply or error, with its claim if it is authentic.
@@ -110,14 +109,16 @@ impl<'a> Connection<'a> {
         None
     }
 
-    fn start_dial(&self, now: Duration, random: &mut impl Rng) -> Dial {
-        Dial::start(self.peer, now, self.loss_probability, random)
+    /// Starts the TCP handshake, unless it has started.
+    pub fn prepare_stream(&mut self, now: Duration, random: &mut impl Rng) -> Dial {
+        let dial = self.dial.unwrap_or_else(|| Dial::start(self.peer, now, self.loss_probability, random));
+        *self.dial.insert(dial)
     }
 
     /// Queues the answer to a request that the client sends at `now`. The first one opens the stream.
     pub fn send_request(&mut self, now: Duration, request: &Request, random: &mut impl Rng) {
         if self.stream.is_none() {
-            let dial = self.dial.unwrap_or_else(|| self.start_dial(now, random));
+            let dial = self.prepare_stream(now, random);
             let responder = self.create_responder(now.max(dial.open_time) + self.peer.round_trip / 2);
             self.stream = Some(Stream::open(self.peer, dial, now, responder, self.loss_probability));
         }

@@ -195,6 +195,12 @@ impl Simulation<'_> {
                 assert!(replaced.is_none(), "the client opened a second connection to peer {peer}");
             }
             Action::Send { connection, request } => self.send_request(connection, decode_request(&request)),
+            Action::PrepareStream { connection } => {
+                let connection = self.connections.get_mut(&connection.peer);
+                connection
+                    .expect("the client prepares only open connections")
+                    .prepare_stream(self.now, &mut self.random);
+            }
             Action::Close { connection } => drop(self.connections.remove(&connection.peer)),
         }
     }

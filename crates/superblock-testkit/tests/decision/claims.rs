@@ -74,6 +74,15 @@ fn a_wrong_reply_eliminates_the_peer_and_not_its_tip() {
 }
 
 #[test]
+fn impostors_that_fail_in_turn_cost_one_round_trip_each() {
+    let impostor =
+        replace_responses(&HONEST, |request| *request != Request::Claim, vec![Action::Send(vec![0xff; 9])]);
+    let record = set_up_new_client(outnumber_honest_peer(impostor)).run_sync();
+    assert_adopts(&record, &HONEST);
+    assert!(record.elapsed < Duration::from_millis(1050), "{:?}", record.elapsed);
+}
+
+#[test]
 fn a_tip_falls_with_its_last_peer() {
     for fault in [Fault::Thin, Fault::Truncate, Fault::Mix] {
         let peer = SimulatedPeer::from_adversary(&build_adversary(Strategy::Impostor, fault, 0));
