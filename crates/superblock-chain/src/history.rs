@@ -21,6 +21,11 @@ pub struct NodePosition {
 }
 
 impl NodePosition {
+    /// Returns the leaf of the block at `height`.
+    pub fn from_height(height: u64) -> Self {
+        Self { depth: 0, index: height }
+    }
+
     /// Returns the height of the block that completes this subtree.
     pub fn get_last_height(self) -> u64 {
         ((self.index + 1) << self.depth) - 1

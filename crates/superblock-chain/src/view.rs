@@ -73,6 +73,10 @@ pub trait ChainView: Send + Sync {
     /// Returns the height of the oldest block that contains the transaction with `id`.
     fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError>;
 
+    /// Announces reads of the nodes at `positions`, so that their cache misses can overlap. A leaf
+    /// stands for its block's record. It has no effect on any result.
+    fn preload_nodes(&self, _positions: &mut dyn Iterator<Item = NodePosition>) {}
+
     /// Returns the tip.
     fn read_tip(&self) -> Result<BlockRecord, ReadError> {
         self.read_record(self.tip_height())
@@ -109,6 +113,11 @@ pub trait ChainView: Send + Sync {
             header: record.header,
             interlink_root: Witness::new(record.content_hash).absorb(entries).hash,
         })
+    }
+
+    /// Returns [`Self::find_height_by_work`] for each of `works`.
+    fn find_heights_by_work(&self, works: &[Work]) -> Result<Vec<u64>, ReadError> {
+        works.iter().map(|work| self.find_height_by_work(*work)).collect()
     }
 
     /// Returns the lowest height whose cumulative work reaches `work`, or else the tip's height.

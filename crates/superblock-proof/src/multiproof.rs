@@ -38,7 +38,9 @@ impl Cuts {
     }
 
     pub(crate) fn read_nodes(&self, view: &dyn ChainView) -> Result<Vec<Hash>, ReadError> {
-        self.list_positions().map(|position| view.read_history_node(position)).collect()
+        let positions: Vec<_> = self.list_positions().collect();
+        view.preload_nodes(&mut positions.iter().copied());
+        positions.into_iter().map(|position| view.read_history_node(position)).collect()
     }
 
     /// Rebuilds the tree from `nodes`. `visit_cut` receives the prefix at each cut, the whole tree

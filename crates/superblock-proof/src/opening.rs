@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use superblock_chain::{
     BlockRecord, ChainView, Consensus, Hash, Header, ReadError, Work,
-    history::Accumulator,
+    history::{Accumulator, NodePosition},
     interlink::{InterlinkEntry, Witness, compute_content_hash},
 };
 
@@ -99,6 +99,33 @@ impl OpenedBlock {
         let record = view.read_record(height)?;
         Ok(Self { header: record.header, content: BlockContent::read(view, &record, preceding_height)? })
     }
+
+    /// Like [`Self::read`] for each of the ascending `records`. An interlink is a chain of dependent
+    /// reads, so all advance by one entry per round, and the cache misses of a round overlap.
+    fn read_all(view: &dyn ChainView, records: &[BlockRecord]) -> Result<Vec<Self>, ReadError> {
+        let open_block = |record: &BlockRecord| Self {
+            header: record.header,
+            content: BlockContent { payload_root: record.payload_root, interlink: Vec::with_capacity(16) },
+        };
+        let mut blocks: Vec<_> = records.iter().map(open_block).collect();
+        let preceding_heights = [0].into_iter().chain(records.iter().map(|record| record.header.height));
+        // Each walk holds its next height, the preceding opened height and the entries so far.
+        let mut walks: Vec<_> = (blocks.iter_mut().zip(preceding_heights))
+            .map(|(block, preceding_height)| {
+                (block.header.height.saturating_sub(1), preceding_height, &mut block.content.interlink)
+            })
+            .collect();
+        while !walks.is_empty() {
+            walks.retain(|(height, preceding_height, _)| height > preceding_height);
+            view.preload_nodes(&mut walks.iter().map(|(height, ..)| NodePosition::from_height(*height)));
+            for (height, _, interlink) in &mut walks {
+                let record = view.read_record(*height)?;
+                interlink.push(record.hash);
+                *height = record.higher_level_height.min(*height - 1);
+            }
+        }
+        Ok(blocks)
+    }
 }
 
 /// The answer to an [`OpeningRequest`].
@@ -131,17 +158,14 @@ impl Opening {
         let tip = view.read_tip()?;
         let tip_height = tip.header.height;
         let mut heights: BTreeSet<u64> = request.heights.iter().copied().collect();
-        for point in &request.work_points {
-            heights.insert(view.find_height_by_work(*point)?);
-        }
+        heights.extend(view.find_heights_by_work(&request.work_points)?);
         heights.retain(|height| (1..tip_height).contains(height));
+        view.preload_nodes(&mut heights.iter().copied().map(NodePosition::from_height));
+        let records = heights.iter().map(|height| view.read_record(*height)).chain([Ok(tip)]);
+        let mut blocks = OpenedBlock::read_all(view, &records.collect::<Result<Vec<_>, _>>()?)?;
         Ok(Self {
-            tip: BlockContent::read(view, &tip, heights.last().copied().unwrap_or(0))?,
-            blocks: heights
-                .iter()
-                .zip([&0].into_iter().chain(&heights))
-                .map(|(height, preceding_height)| OpenedBlock::read(view, *height, *preceding_height))
-                .collect::<Result<_, _>>()?,
+            tip: blocks.pop().expect("the last record is the tip's").content,
+            blocks,
             nodes: Cuts::new(tip_height, &request.prefix_sizes, heights).read_nodes(view)?,
         })
     }

@@ -1,6 +1,6 @@
 //! An immutable chain: sealed segments followed by the tail.
 
-use std::{fmt, ops::Range, path::Path, sync::Arc};
+use std::{fmt, hint::black_box, ops::Range, path::Path, sync::Arc};
 
 use superblock_chain::{
     BlockRecord, ChainState, ChainView, Consensus, Hash, ReadError, Transaction, Work, history::NodePosition,
@@ -13,7 +13,7 @@ use crate::{
     log::{Commit, LOG_FILE_NAME, replay_log},
     segment::{Segment, find_segment},
     tail::Tail,
-    work_search::search_work,
+    work_search::search_works,
 };
 
 /// How often a reader loads a directory whose writer removes segments at the same time.
@@ -236,6 +236,20 @@ impl ChainView for StoreView {
     }
 
     fn find_height_by_work(&self, work: Work) -> Result<u64, ReadError> {
-        search_work(self, work)
+        Ok(search_works(self, &[work])?[0])
+    }
+
+    fn find_heights_by_work(&self, works: &[Work]) -> Result<Vec<u64>, ReadError> {
+        search_works(self, works)
+    }
+
+    fn preload_nodes(&self, positions: &mut dyn Iterator<Item = NodePosition>) {
+        let locate_node =
+            |position: NodePosition| self.find_segment(position.get_last_height())?.locate_node(position);
+        let mut entries = Vec::with_capacity(positions.size_hint().0);
+        entries.extend(positions.filter_map(locate_node));
+        // A loop of nothing but independent loads lets the CPU keep many misses in flight.
+        let load_entry = |entry: &[u8]| entry[0] ^ entry[entry.len() / 2] ^ entry[entry.len() - 1];
+        black_box(entries.into_iter().fold(0, |sum, entry| sum ^ load_entry(entry)));
     }
 }

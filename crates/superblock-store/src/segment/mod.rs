@@ -12,7 +12,7 @@ mod writer;
 use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use superblock_chain::{BlockRecord, ConnectedBlock, Hash, ReadError, Transaction};
+use superblock_chain::{BlockRecord, ConnectedBlock, Hash, ReadError, Transaction, history::NodePosition};
 
 pub(crate) use self::{
     index::MAXIMUM_BLOCK_COUNT,
@@ -108,6 +108,16 @@ impl Segment {
     pub(crate) fn read_inner_node(&self, height: u64, node_index: u32) -> Result<Hash, ReadError> {
         let offset = self.descriptor.get_node_offset(height, node_index);
         Ok(layout::decode_hash(&mut self.read_entry(height, offset, NODE_LENGTH)?))
+    }
+
+    /// Returns the unverified bytes of the node at `position`, or of the record for a leaf.
+    pub(crate) fn locate_node(&self, position: NodePosition) -> Option<&[u8]> {
+        let height = position.get_last_height();
+        let (offset, length) = match position.depth.checked_sub(1) {
+            Some(node_index) => (self.descriptor.get_node_offset(height, node_index), NODE_LENGTH),
+            None => (self.descriptor.get_record_offset(height), RECORD_LENGTH),
+        };
+        self.bytes().get(offset as usize..)?.get(..entry::get_stride(length) as usize)
     }
 
     fn read_payload(&self, stored: &StoredRecord) -> Result<Vec<Transaction>, ReadError> {
