@@ -7,7 +7,10 @@ use superblock_chain::{BlockRecord, ChainView, Hash, ReadError};
 use superblock_store::{Block, Branch, Store, StoreError, StoreView};
 use tokio::{sync::mpsc, time::Instant};
 
-use crate::{NodeEvent, NodeHandle, NodeInbox, Reorg, Snapshot, SubmitError, TipState, pool::Origin};
+use crate::{
+    NodeEvent, NodeHandle, NodeInbox, Reorg, Snapshot, SubmitError, TipState, pool::Origin,
+    proof_cache::ProofCache,
+};
 
 /// Returns the Unix time.
 pub(crate) fn read_clock() -> std::time::Duration {
@@ -38,6 +41,7 @@ pub(crate) fn run_blocking<T: Send + 'static>(
 pub(crate) struct ChainService {
     pub store: Store,
     pub handle: NodeHandle,
+    proof_cache: ProofCache,
     /// Makes the fork choice, the flush and the publication one step.
     commit_lock: Mutex<()>,
     /// Orders readiness changes and new snapshots without waiting for the disk.
@@ -146,15 +150,34 @@ fn requeue_transactions(
 impl ChainService {
     /// Publishes the chain of `store`. If corruption prevents its proof, only the genesis block is
     /// served until the repair. `failures` receives the error that must stop the node.
-    pub fn start(store: Store, failures: mpsc::Sender<String>) -> (Arc<Self>, NodeInbox) {
+    pub fn start(
+        store: Store,
+        proof_cache: ProofCache,
+        failures: mpsc::Sender<String>,
+    ) -> (Arc<Self>, NodeInbox) {
         let view = store.view();
         let genesis_view = Arc::new(StoreView::from_genesis(view.consensus()));
         let (handle, inbox) =
             NodeHandle::new(Snapshot::new(genesis_view, false).expect("the view is in memory"));
-        let service =
-            Self { store, handle, commit_lock: Mutex::new(()), publish_lock: Mutex::new(()), failures };
-        service.republish_chain();
+        let service = Self {
+            store,
+            handle,
+            proof_cache,
+            commit_lock: Mutex::new(()),
+            publish_lock: Mutex::new(()),
+            failures,
+        };
+        match service.proof_cache.load_proof(view.consensus()) {
+            Some(proof) => service.publish_result(Snapshot::with_known_proof(view, &proof), None, true),
+            None => service.republish_chain(),
+        }
+        service.save_proof();
         (Arc::new(service), inbox)
+    }
+
+    /// Saves the published proof for the next start.
+    pub fn save_proof(&self) {
+        self.proof_cache.save_proof(self.handle.load_snapshot().prover().proof());
     }
 
     /// Returns an empty branch on the block with `hash` at `height`.
@@ -178,7 +201,16 @@ impl ChainService {
 
     /// `fork_height` is set for a new tip. The node stays ready only if `can_stay_ready`.
     fn publish_view(&self, view: Arc<StoreView>, fork_height: Option<u64>, can_stay_ready: bool) {
-        let result = Snapshot::new(view, false);
+        let result = Snapshot::with_known_proof(view, self.handle.load_snapshot().prover().proof());
+        self.publish_result(result, fork_height, can_stay_ready);
+    }
+
+    fn publish_result(
+        &self,
+        result: Result<Snapshot, ReadError>,
+        fork_height: Option<u64>,
+        can_stay_ready: bool,
+    ) {
         self.handle.metrics().proof_build_count.inc();
         let _guard = self.publish_lock.lock();
         let old_snapshot = self.handle.load_snapshot();

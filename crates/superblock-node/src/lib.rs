@@ -14,6 +14,7 @@ mod miner;
 mod node;
 pub mod peer;
 mod pool;
+mod proof_cache;
 mod readiness;
 pub mod server;
 mod snapshot;

@@ -13,6 +13,7 @@ use crate::{
     http,
     miner::run_miner,
     peer::PeerNetwork,
+    proof_cache::ProofCache,
     server::{self, ServerMetrics, ServerSockets},
     sync::{SyncContext, maintain_store},
 };
@@ -63,7 +64,8 @@ impl Node {
         NodeEvent::Started { key, state: TipState { tip, is_ready: false } }.log();
 
         let (failure_sender, failures) = mpsc::channel(1);
-        let (chain, inbox) = ChainService::start(store, failure_sender);
+        let (chain, inbox) =
+            ChainService::start(store, ProofCache::new(&config.data_directory), failure_sender);
         let context = Arc::new(SyncContext::new(chain.clone(), &config));
         let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
         tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));

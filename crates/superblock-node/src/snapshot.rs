@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use superblock_chain::{BlockReference, ChainView, ReadError};
-use superblock_proof::Prover;
+use superblock_chain::{BlockReference, ReadError};
+use superblock_proof::{Proof, Prover};
 use superblock_store::StoreView;
 
 /// One flushed chain with its proof and the node's readiness. A reader that holds a snapshot
@@ -20,14 +20,16 @@ pub struct Snapshot {
 impl Snapshot {
     /// Builds the proof for the tip of `view`.
     pub fn new(view: Arc<StoreView>, is_ready: bool) -> Result<Self, ReadError> {
-        let tip = view.read_tip()?.to_reference();
-        Ok(Self {
-            prover: Arc::new(Prover::new(view.clone())?),
-            view,
-            tip,
-            is_ready,
-            is_awaiting_repair: false,
-        })
+        Ok(Self::from_prover(Prover::new(view.clone())?, view, is_ready))
+    }
+
+    /// Like [`Self::new`] for a node that is not ready, but reuses the headers of `known_proof`.
+    pub(crate) fn with_known_proof(view: Arc<StoreView>, known_proof: &Proof) -> Result<Self, ReadError> {
+        Ok(Self::from_prover(Prover::with_known_proof(view.clone(), known_proof)?, view, false))
+    }
+
+    fn from_prover(prover: Prover, view: Arc<StoreView>, is_ready: bool) -> Self {
+        Self { tip: prover.tip(), prover: Arc::new(prover), view, is_ready, is_awaiting_repair: false }
     }
 
     /// Returns the same chain and proof with another readiness.

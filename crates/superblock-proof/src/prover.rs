@@ -2,14 +2,16 @@
 
 use std::{ops::Range, sync::Arc};
 
-use superblock_chain::{BlockReference, ChainView, ReadError, SealedHeader, interlink::Witness};
+use superblock_chain::{
+    BlockRecord, BlockReference, ChainView, Hash, Header, Level, ReadError, SealedHeader, interlink::Witness,
+};
 
 use crate::{Proof, ProofHeader, Segment, compute_score, segment::encode_header, windows::Windows};
 
 /// The limit on the headers of a best argument.
 pub const MAXIMUM_ARGUMENT_HEADERS: usize = 64;
 
-/// One chain with its tip's encoded proof. Building it reads O(m log n) blocks.
+/// One chain with its tip's encoded proof.
 pub struct Prover {
     view: Arc<dyn ChainView>,
     sealed_tip: SealedHeader,
@@ -20,23 +22,58 @@ pub struct Prover {
     end_offsets: Vec<usize>,
 }
 
+/// Returns the witness of the block at `height` for the entries below `minimum_level`, and the
+/// latest older block of at least that level.
+fn read_step(
+    view: &dyn ChainView,
+    height: u64,
+    minimum_level: Level,
+) -> Result<(Witness, Header, Hash), ReadError> {
+    let consensus = view.consensus();
+    let mut witness = Witness::new(view.read_record(height)?.content_hash);
+    let mut older = view.read_record(height - 1)?;
+    while consensus.compute_level(&older.hash) < minimum_level {
+        witness = witness.absorb([older.to_interlink_entry(consensus)]);
+        older = view.read_record(older.higher_level_height)?;
+    }
+    Ok((witness, older.header, older.hash))
+}
+
+/// Like [`read_step`] without a read, if the last of `known_headers` is the block with `hash` and
+/// shows its interlink from `minimum_level` on.
+fn reuse_step(
+    known_headers: &[ProofHeader],
+    hash: Hash,
+    minimum_level: Level,
+) -> Option<(Witness, Header, Hash)> {
+    let (known, older_headers) = known_headers.split_last()?;
+    if known.hash != hash || known.witness.tag > minimum_level {
+        return None;
+    }
+    let older = older_headers.iter().rfind(|older| older.level >= minimum_level)?;
+    Some((known.skip_below(minimum_level).witness, older.header, older.hash))
+}
+
 /// Follows the interlink from the tip, each time at the lowest level whose window is open.
-fn build_proof(view: &dyn ChainView) -> Result<Proof, ReadError> {
+/// `known_headers` are those of any proof, or none.
+fn build_proof(view: &dyn ChainView, mut known_headers: &[ProofHeader]) -> Result<Proof, ReadError> {
     let consensus = view.consensus();
     let mut windows = Windows::new(consensus.parameters());
-    let mut selected = Vec::new();
-    let mut record = view.read_tip()?;
-    while record.header.height > 0 {
-        let level = consensus.compute_level(&record.hash);
+    let mut selected = Vec::with_capacity(known_headers.len());
+    let BlockRecord { mut header, mut hash, .. } = view.read_tip()?;
+    while header.height > 0 {
+        let level = consensus.compute_level(&hash);
         let minimum_level = windows.count_header(level);
-        let mut witness = Witness::new(record.content_hash);
-        let mut older = view.read_record(record.header.height - 1)?;
-        while consensus.compute_level(&older.hash) < minimum_level {
-            witness = witness.absorb([older.to_interlink_entry(consensus)]);
-            older = view.read_record(older.higher_level_height)?;
-        }
-        selected.push((record.header, record.hash, level, witness));
-        record = older;
+        known_headers = &known_headers[..known_headers
+            .iter()
+            .rposition(|known| known.header.height <= header.height)
+            .map_or(0, |index| index + 1)];
+        let (witness, older_header, older_hash) = match reuse_step(known_headers, hash, minimum_level) {
+            Some(step) => step,
+            None => read_step(view, header.height, minimum_level)?,
+        };
+        selected.push((header, hash, level, witness));
+        (header, hash) = (older_header, older_hash);
     }
     let mut headers = vec![ProofHeader::from_genesis(consensus)];
     for (header, hash, level, witness) in selected.into_iter().rev() {
@@ -47,9 +84,18 @@ fn build_proof(view: &dyn ChainView) -> Result<Proof, ReadError> {
 }
 
 impl Prover {
-    /// Builds the proof of the tip of `view`.
+    /// Builds the proof of the tip of `view`. It has O(m log n) headers, and each takes O(log n) reads.
     pub fn new(view: Arc<dyn ChainView>) -> Result<Self, ReadError> {
-        let proof = build_proof(&*view)?;
+        Ok(Self::from_proof(build_proof(&*view, &[])?, view))
+    }
+
+    /// Returns the same as [`Self::new`], but reads only for the headers that `known_proof` lacks.
+    /// That may be the proof of any tip of the network, also on another fork.
+    pub fn with_known_proof(view: Arc<dyn ChainView>, known_proof: &Proof) -> Result<Self, ReadError> {
+        Ok(Self::from_proof(build_proof(&*view, known_proof.headers())?, view))
+    }
+
+    fn from_proof(proof: Proof, view: Arc<dyn ChainView>) -> Self {
         let (mut body, mut end_offsets) = (Vec::new(), vec![0]);
         for pair in proof.headers().windows(2) {
             encode_header(&pair[0].header, &pair[1], &mut body);
@@ -60,7 +106,7 @@ impl Prover {
             header: tip.header,
             interlink_root: tip.witness.absorb(tip.interlink.iter()).hash,
         };
-        Ok(Self { view, sealed_tip, proof, body, end_offsets })
+        Self { view, sealed_tip, proof, body, end_offsets }
     }
 
     /// Returns the chain.

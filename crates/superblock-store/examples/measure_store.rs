@@ -11,13 +11,14 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     process::Command,
+    sync::Arc,
     time::Instant,
 };
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use superblock_chain::{ChainState, ChainView, Hash, Work};
-use superblock_proof::{MAXIMUM_OPENED_BLOCKS, OpeningRequest, Prover};
+use superblock_chain::{ChainState, ChainView, Hash, MemoryChain, Work};
+use superblock_proof::{MAXIMUM_OPENED_BLOCKS, OpeningRequest, Proof, Prover};
 use superblock_store::{Block, Store, StoreView, share_history};
 use superblock_wire::{Request, respond};
 
@@ -113,6 +114,18 @@ fn measure_commits(store: &Store, depth: u64, random: &mut StdRng) -> Result<f64
     Ok(compute_median(&mut (0..REPEAT_COUNT).map(mine_branch).collect::<Result<Vec<_>>>()?))
 }
 
+/// Returns the proof of the tip's parent, as a node caches it.
+fn build_proof_file(history: &Path) -> Result<Vec<u8>> {
+    let view = StoreView::open(history)?;
+    let parent_height = view.tip_height() - 1;
+    Ok(Prover::new(Arc::new(MemoryChain::fork(view, parent_height)?))?.proof().encode_file())
+}
+
+fn restore_prover(view: Arc<StoreView>, proof_file: &[u8]) -> Result<Prover> {
+    let known_proof = Proof::verify_file(view.consensus(), proof_file)?;
+    Ok(Prover::with_known_proof(view, &known_proof)?)
+}
+
 fn measure_warm_round(history: &Path, seed: u64) -> Result<Timings> {
     let mut random = StdRng::seed_from_u64(seed);
     let consensus = StoreView::open(history)?.consensus().clone();
@@ -121,28 +134,46 @@ fn measure_warm_round(history: &Path, seed: u64) -> Result<Timings> {
     let directory = tempfile::tempdir_in(parent)?;
     share_history(history, &directory)?;
 
-    let read_duration = measure_median(0..REPEAT_COUNT, |_| Ok(Prover::new(StoreView::open(&directory)?)?))?;
+    let proof_file = build_proof_file(history)?;
     let open_duration = measure_median(0..REPEAT_COUNT, |_| {
         let store = Store::open(&directory, &consensus)?;
         Ok((Prover::new(store.view())?, store))
     })?;
-    let mut timings =
-        vec![("open and first proof", open_duration), ("the same read-only, without flushes", read_duration)];
+    let restart_duration = measure_median(0..REPEAT_COUNT, |_| {
+        let store = Store::open(&directory, &consensus)?;
+        Ok((restore_prover(store.view(), &proof_file)?, store))
+    })?;
+    let mut timings = vec![
+        ("open and first proof", open_duration),
+        ("open and first proof, cached proof", restart_duration),
+    ];
     let store = Store::open(&directory, &consensus)?;
     timings.push(("proof build", measure_median(0..REPEAT_COUNT, |_| Ok(Prover::new(store.view())?))?));
+    let parent_proof = Proof::verify_file(&consensus, &proof_file)?;
+    let build_prover = |_| Ok(Prover::with_known_proof(store.view(), &parent_proof)?);
+    timings.push(("proof build from the parent's proof", measure_median(0..REPEAT_COUNT, build_prover)?));
     timings.extend(measure_requests(&store, &mut random)?);
     timings.push(("append and flush", measure_commits(&store, 0, &mut random)?));
     timings.push(("6-block reorg and flush", measure_commits(&store, 6, &mut random)?));
     Ok(timings)
 }
 
-/// Times the first proof and the first audit after GNU `dd` has evicted the files from the page cache.
-fn measure_cold_round(history: &Path, seed: u64) -> Result<Timings> {
+/// Evicts the files of `history` from the page cache, with GNU `dd`.
+fn evict_files(history: &Path) -> Result<()> {
     for entry in fs::read_dir(history)? {
         let mut command = Command::new("dd");
         command.args(["iflag=nocache", "count=0", "status=none"]).stdin(fs::File::open(entry?.path())?);
         ensure!(command.status()?.success(), "{command:?} failed");
     }
+    Ok(())
+}
+
+/// Times the first proof and the first audit with a cold page cache.
+fn measure_cold_round(history: &Path, seed: u64) -> Result<Timings> {
+    let proof_file = build_proof_file(history)?;
+    evict_files(history)?;
+    let restart_duration = measure_median([()], |()| restore_prover(StoreView::open(history)?, &proof_file))?;
+    evict_files(history)?;
     let start = Instant::now();
     let prover = Prover::new(StoreView::open(history)?)?;
     let open_duration = start.elapsed().as_secs_f64() * 1e6;
@@ -150,6 +181,7 @@ fn measure_cold_round(history: &Path, seed: u64) -> Result<Timings> {
     let audit_duration = measure_median([request], |request| Ok(respond(&prover, true, &request)?))?;
     Ok(vec![
         ("cold open and first proof", open_duration),
+        ("cold open and first proof, cached proof", restart_duration),
         ("cold audit request, whole chain", audit_duration),
     ])
 }
@@ -157,6 +189,10 @@ fn measure_cold_round(history: &Path, seed: u64) -> Result<Timings> {
 fn main() -> Result<()> {
     let histories: Vec<PathBuf> = std::env::args_os().skip(1).map(PathBuf::from).collect();
     ensure!(!histories.is_empty(), "usage: measure_store HISTORY_DIRECTORY...");
+    // An earlier run leaves the page cache cold.
+    for entry in histories.iter().map(fs::read_dir).collect::<Result<Vec<_>, _>>()?.into_iter().flatten() {
+        std::io::copy(&mut fs::File::open(entry?.path())?, &mut std::io::sink())?;
+    }
     let mut results = vec![vec![Timings::new(); ROUND_COUNT]; histories.len()];
     for measure_round in [measure_warm_round, measure_cold_round] {
         for round_index in 0..ROUND_COUNT {

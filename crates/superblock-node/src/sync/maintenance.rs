@@ -5,6 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use futures_util::{TryStreamExt, future::join};
 use rand::seq::IteratorRandom;
 use superblock_chain::{ChainState, ChainView, ReadError};
+use superblock_proof::Prover;
 use superblock_store::{Block, StoreError, StoreView};
 use tokio::{
     sync::mpsc,
@@ -23,17 +24,26 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const INITIAL_REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) async fn maintain_store(context: Arc<SyncContext>, mut corrupt_heights: mpsc::Receiver<u64>) {
+    // A start from the cached proof reads almost no history. Reading the proof's blocks now finds
+    // missing and damaged segments before a client does.
+    let view = context.chain.store.view();
+    if let Err(error) = run_blocking(move || Prover::new(view)).await {
+        context.chain.handle.report_read_error(&error);
+    }
     loop {
         let chain = context.chain.clone();
         tokio::select! {
-            Some(height) = corrupt_heights.recv() => {
-                repair_height(&context, height).await;
-                // Reports from before the repair are obsolete. Other damage is reported again.
-                while corrupt_heights.try_recv().is_ok() {}
-                run_blocking(move || chain.republish_chain()).await;
-            }
-            () = sleep(MERGE_INTERVAL) => run_blocking(move || merge_and_index_segments(&chain)).await,
-        }
+                    Some(height) = corrupt_heights.recv() => {
+                        repair_height(&context, height).await;
+                        // Reports from before the repair are obsolete. Other damage is reported again.
+                        while corrupt_heights.try_recv().is_ok() {}
+                        run_blocking(move || chain.republish_chain()).await;
+                    }
+                    () = sleep(MERGE_INTERVAL) => run_blocking(move || {
+         merge_and_index_segments(&chain);
+         chain.save_proof();
+        }).await,
+                }
     }
 }
 

@@ -1,10 +1,10 @@
 //! The prover against the definition of a proof, and merged proofs against fresh ones.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{ChainView, MemoryChain};
-use superblock_proof::{HeaderPool, MAXIMUM_ARGUMENT_HEADERS, Proof, ProofWalk, compute_score};
+use superblock_proof::{HeaderPool, MAXIMUM_ARGUMENT_HEADERS, Proof, ProofWalk, Prover, compute_score};
 
 use crate::fixture::{append_levels, build_proof, build_prover, create_chain, extend_chain, fork_chain};
 
@@ -187,6 +187,30 @@ fn an_argument_has_the_score_of_the_proof() {
         let expected_score = compute_score(consensus, prover.proof().get_headers_after(after_height), 0);
         if expected_score.count <= MAXIMUM_ARGUMENT_HEADERS {
             assert_eq!(compute_score(consensus, &argument, 0), expected_score);
+        }
+    }
+}
+
+#[test]
+fn known_proof_of_an_ancestor_a_descendant_or_a_fork_does_not_change_the_result() {
+    for (seed, (m, k)) in (0..).zip([(1, 1), (2, 6), (3, 3), (15, 32)]) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let trunk = extend_chain(create_chain(m, k), 2000, seed);
+        let mut chains = vec![fork_chain(&trunk, 0), trunk.clone()];
+        for depth in [0, 1, 2, 6, 40, 300, 1999] {
+            chains.push(fork_chain(&trunk, 2000 - depth));
+            chains.push(extend_chain(
+                fork_chain(&trunk, 2000 - depth),
+                rng.random_range(1..=2 * depth + 1),
+                99,
+            ));
+        }
+        let proofs: Vec<_> = chains.iter().map(build_proof).collect();
+        for (chain, expected_proof) in chains.into_iter().map(Arc::new).zip(&proofs) {
+            for known_proof in &proofs {
+                let prover = Prover::with_known_proof(chain.clone(), known_proof).unwrap();
+                assert_eq!(prover.proof().headers(), expected_proof.headers());
+            }
         }
     }
 }

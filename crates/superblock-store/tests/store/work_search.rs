@@ -30,6 +30,10 @@ fn every_work_boundary_is_found_when_difficulty_swings() {
             assert_eq!(view.find_height_by_work(work), Ok(height));
             assert_eq!(view.find_height_by_work(work + 1), Ok(tip_height.min(height + 1)));
         }
+        let heights: Vec<_> = (0..=tip_height).rev().collect();
+        let works: Vec<_> =
+            heights.iter().map(|height| view.read_record(*height).unwrap().header.work).collect();
+        assert_eq!(view.find_heights_by_work(&works), Ok(heights));
         assert_eq!(view.find_height_by_work(Work::MAX), Ok(tip_height));
     }
 }

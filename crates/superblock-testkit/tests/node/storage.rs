@@ -1,9 +1,10 @@
 //! A node whose disk fails or holds corrupt history.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
-use superblock_chain::ChainView;
+use superblock_chain::{ChainView, MemoryChain};
 use superblock_node::{NodeError, peer::submit_chain};
+use superblock_proof::Prover;
 use superblock_store::StoreView;
 use tokio::time::timeout;
 
@@ -63,4 +64,34 @@ async fn failed_write_stops_the_node_and_publishes_nothing() {
     assert!(matches!(outcome, Ok(Err(NodeError::Save(_)))), "{outcome:?}");
     assert!(submission.is_err());
     assert!(handle.load_snapshot().tip().work < get_tip(&longer_chain).work);
+}
+
+#[tokio::test]
+async fn proof_cache_of_any_content_yields_the_stored_chain_proof() {
+    let chain = create_chain(2 * SEGMENT_BLOCK_COUNT, 0);
+    let encode_proof = |chain: MemoryChain| Prover::new(Arc::new(chain)).unwrap().proof().encode_file();
+    let expected_file = encode_proof(chain.clone());
+    let longer_fork_file = encode_proof(mine_branch(&chain, 1500, 900, 1, "fork"));
+    let mut damaged_file = expected_file.clone();
+    damaged_file[expected_file.len() / 2] ^= 1;
+    for file in [Vec::new(), damaged_file, longer_fork_file, expected_file.clone()] {
+        let setup = NodeSetup::new(&chain, &[]);
+        let path = setup.config.data_directory.join("proof.cache");
+        fs::write(&path, file).unwrap();
+        let node = setup.start().await;
+        assert_eq!(node.node.handle().load_snapshot().prover().proof().encode_file(), expected_file);
+        assert_eq!(fs::read(path).unwrap(), expected_file);
+    }
+}
+
+#[tokio::test]
+async fn start_from_the_proof_cache_still_repairs_corrupt_history() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 0);
+    let seed = TestNode::start(&chain, &[]).await;
+    let TestNode { node, setup } = TestNode::start(&chain, &[seed.address()]).await;
+    node.shut_down().await.unwrap();
+    corrupt_segment(&setup, SEGMENT_BLOCK_COUNT + 1);
+    let node = setup.start().await;
+    assert_eq!(node.node.handle().load_snapshot().tip(), get_tip(&chain));
+    wait_until("the segment is repaired", || node.node.handle().metrics().repair_count.get() == 1).await;
 }

@@ -1,0 +1,45 @@
+//! A recent proof in the data directory, from which a start builds its first proof in few reads.
+//!
+//! The file needs no flush and no atomic replacement: a proof authenticates itself, only headers
+//! whose hashes are on the stored chain are reused, and without it the proof is built from the store.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use parking_lot::Mutex;
+use superblock_chain::{Consensus, Hash};
+use superblock_proof::Proof;
+
+const FILE_NAME: &str = "proof.cache";
+
+pub(crate) struct ProofCache {
+    path: PathBuf,
+    /// The tip of the proof in the file, if known.
+    tip_hash: Mutex<Option<Hash>>,
+}
+
+impl ProofCache {
+    pub(crate) fn new(data_directory: &Path) -> Self {
+        Self { path: data_directory.join(FILE_NAME), tip_hash: Mutex::new(None) }
+    }
+
+    /// Returns `None` if the file is missing, damaged or of another network.
+    pub(crate) fn load_proof(&self, consensus: &Consensus) -> Option<Proof> {
+        let proof = Proof::verify_file(consensus, &fs::read(&self.path).ok()?).ok()?;
+        *self.tip_hash.lock() = Some(proof.tip().hash);
+        Some(proof)
+    }
+
+    /// Writes `proof` unless the file holds it.
+    pub(crate) fn save_proof(&self, proof: &Proof) {
+        let mut tip_hash = self.tip_hash.lock();
+        if *tip_hash != Some(proof.tip().hash) {
+            let result = fs::write(&self.path, proof.encode_file());
+            let log_error =
+                |error: &_| tracing::warn!(path = %self.path.display(), %error, "cannot cache the proof");
+            *tip_hash = result.inspect_err(log_error).ok().map(|()| proof.tip().hash);
+        }
+    }
+}
