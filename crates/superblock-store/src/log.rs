@@ -101,7 +101,7 @@ impl Log {
     }
 }
 
-/// Returns the chain that the log `bytes` describe, with the segments of `directory` mapped.
+/// Returns the chain that the log `bytes` of `directory` describe, without its files.
 pub(crate) fn replay_log(directory: &dyn Directory, bytes: &[u8]) -> Result<StoreView, StoreError> {
     let path = directory.path().join(LOG_FILE_NAME);
     let make_error = |cause: String| StoreError::CorruptLog { path: path.clone(), cause };
@@ -135,8 +135,8 @@ pub(crate) fn replay_log(directory: &dyn Directory, bytes: &[u8]) -> Result<Stor
         }
         end_height = descriptor.end_height;
     }
-    let segments = checkpoint.segments.into_iter().map(|descriptor| Segment::open(directory, descriptor));
-    let mut view = StoreView::from_segments(Arc::new(consensus), segments.collect::<Result<_, _>>()?);
+    let segments = checkpoint.segments.into_iter().map(Segment::without_file);
+    let mut view = StoreView::from_segments(Arc::new(consensus), segments.collect());
     for body in commit_bodies {
         let commit: Commit = postcard::from_bytes(body).map_err(make_decode_error)?;
         if !commit.is_well_formed(view.tail.end_height()) {

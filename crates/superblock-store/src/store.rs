@@ -3,8 +3,10 @@
 use std::{
     collections::HashSet,
     fmt,
+    panic::resume_unwind,
     path::Path,
     sync::{Arc, Mutex, OnceLock, PoisonError, RwLock},
+    thread,
 };
 
 use superblock_chain::{ChainView, Consensus};
@@ -105,7 +107,7 @@ impl Store {
     ) -> Result<Self, StoreError> {
         let file_names = directory.list_files()?;
         let segment_count = file_names.iter().filter(|name| is_segment_file(name)).count();
-        let mut view = match StoreView::load(&*directory) {
+        let view = match StoreView::read_log(&*directory) {
             Err(StoreError::NotFound { .. }) if segment_count == 0 => StoreView::from_genesis(consensus),
             Err(StoreError::NotFound { directory }) => {
                 let cause = format!("the file is missing beside {segment_count} segment files");
@@ -118,8 +120,12 @@ impl Store {
         // The log that was read may exist only in the page cache, even if a flush now succeeds.
         // Writing a new one makes it durable, drops a torn frame and restores damaged frame copies.
         directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
-        let log = Log::create(&*directory, &view)?;
-        view.load_index(&*directory, &file_names)?;
+        // Mapping takes time for each segment, so it runs while the log waits for its flushes.
+        let (log, view) = thread::scope(|scope| {
+            let mapper = scope.spawn(|| view.map_files(&*directory, &file_names));
+            (Log::create(&*directory, &view), mapper.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        });
+        let (log, view) = (log?, view?);
         let used_names: HashSet<_> = view.list_file_names().collect();
         file_names
             .iter()

@@ -40,25 +40,27 @@ impl StoreView {
     /// the view may then include a commit whose flush is still in progress.
     pub fn open(directory: impl AsRef<Path>) -> Result<Arc<Self>, StoreError> {
         let directory = SystemDirectory::open_unlocked(directory.as_ref());
-        let mut view = Self::load(&directory)?;
+        let load_view = || Self::read_log(&directory)?.map_files(&directory, &directory.list_files()?);
+        let mut view = load_view()?;
         for _ in 1..MAXIMUM_LOAD_ATTEMPT_COUNT {
             if view.segments.iter().any(Segment::is_missing) {
-                view = Self::load(&directory)?;
+                view = load_view()?;
             }
         }
-        view.load_index(&directory, &directory.list_files()?)?;
         Ok(Arc::new(view))
     }
 
-    /// Opens the index files among `file_names`.
-    pub(crate) fn load_index(
-        &mut self,
+    /// Returns this chain with its segments and the index files among `file_names` mapped.
+    pub(crate) fn map_files(
+        &self,
         directory: &dyn Directory,
         file_names: &[String],
-    ) -> Result<(), StoreError> {
+    ) -> Result<Self, StoreError> {
+        let segments = self.segments.iter().map(|segment| Segment::open(directory, segment.descriptor));
+        let segments = Arc::new(segments.collect::<Result<Vec<_>, _>>()?);
         let files = file_names.iter().filter_map(|name| IndexFile::open(directory, name).transpose());
-        self.index = Arc::new(ChainIndex::new(files.collect::<Result<_, _>>()?, &self.segments));
-        Ok(())
+        let index = Arc::new(ChainIndex::new(files.collect::<Result<_, _>>()?, &segments));
+        Ok(Self { segments, index, ..self.clone() })
     }
 
     /// Returns the names of the segments and index files.
@@ -67,7 +69,8 @@ impl StoreView {
         segment_names.chain(self.index.files.iter().map(|file| file.format_file_name()))
     }
 
-    pub(crate) fn load(directory: &dyn Directory) -> Result<Self, StoreError> {
+    /// Returns the chain of `directory`. Its sealed blocks are readable only after [`Self::map_files`].
+    pub(crate) fn read_log(directory: &dyn Directory) -> Result<Self, StoreError> {
         let bytes = directory.read_file(LOG_FILE_NAME)?;
         replay_log(
             directory,

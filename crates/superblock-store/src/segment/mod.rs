@@ -45,9 +45,14 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
+    /// Returns a segment that reads as if its file were missing.
+    pub(crate) fn without_file(descriptor: Descriptor) -> Self {
+        Self { descriptor, file: Arc::new(Vec::new()) }
+    }
+
     pub(crate) fn open(directory: &dyn Directory, descriptor: Descriptor) -> Result<Self, StoreError> {
         let file = directory.map_file(&descriptor.format_file_name())?;
-        Ok(Self { descriptor, file: file.unwrap_or_else(|| Arc::new(Vec::new())) })
+        Ok(file.map_or_else(|| Self::without_file(descriptor), |file| Self { descriptor, file }))
     }
 
     pub(crate) fn to_key(&self) -> SegmentKey {
