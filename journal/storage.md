@@ -86,6 +86,8 @@ at 40 µs, and an unknown one at 4 million rose to 1.8 µs.
 35 µs, less than the connection's handshake. Mapping segments on first use would save at most 3 ms of a start,
 and would turn a lack of file descriptors under load into a failed read.
 
+Both were reconsidered in [chain-length.md](chain-length.md), which has the later figures.
+
 ## Verifying a directory
 
 `verify-store` splits the chain into tasks of 16,384 blocks. Each starts from the stored state before its first
