@@ -81,7 +81,20 @@ Both sizes gain over a third, and the ratio still misses. Its floor is the ratio
 probably TLB misses, which we did not count. We expected payment proofs to gain too: they did not (25 to 32 µs
 before and 25 to 26 after, without the index). An update request, whose entries are cached, pays about 1 µs for nothing.
 
-MAPPING
+## Mapping during the log's flushes (kept)
+
+Opening rewrites the log and waits for three flushes. A second thread now maps the segments meanwhile, and errors
+still fail the start. Open and first proof from the cache, three alternating runs at a load average of 18 to 30:
+
+| | 4 million | 40 million |
+|---|---|---|
+| in sequence | 2.6–3.2 ms | 5.6–6.5 ms |
+| overlapped | 2.4–4.1 ms | 3.8–6.7 ms |
+
+The idle machine showed no clear gain in the row without a cached proof, the only one that both versions have. The
+store's open still misses, at 1.55 to 1.85: about 10 µs per segment remain. Mapping on first use would remove that
+millisecond. It was not built, for the reason in [storage.md](storage.md), and because a view must outlive the removal
+of its files.
 
 ## A real node
 

@@ -3,24 +3,43 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use bytes::BufMut;
-use superblock_chain::ChainView;
+use superblock_chain::{ChainView, MemoryChain};
 use superblock_store::{FORMAT_VERSION, Store, StoreView};
 
-use crate::model::{open_store, populate_store};
+use crate::model::{Model, SMALL_LIMITS, open_store, populate_store};
 
 fn get_fixture_path(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{version}"))
 }
 
-#[test]
-fn version_1_opens_and_accepts_a_commit() {
+fn copy_fixture(version: u32) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
-    for entry in fs::read_dir(get_fixture_path(1)).unwrap().map(Result::unwrap) {
+    for entry in fs::read_dir(get_fixture_path(version)).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
     }
+    directory
+}
+
+#[test]
+fn version_1_without_index_files_is_indexed_with_the_same_answers() {
+    let directory = copy_fixture(1);
+    let chain = Arc::new(MemoryChain::fork(StoreView::open(get_fixture_path(1)).unwrap(), 38).unwrap());
+    let model = Model { chain, fork_height: 38, blocks: Vec::new() }.mine_blocks(16, 1);
+    let store = Store::open_with_limits(&directory, model.chain.consensus(), SMALL_LIMITS).unwrap();
+    model.commit_to(&store).unwrap();
+    assert!(store.index_segments().unwrap());
+    let view = StoreView::open(&directory).unwrap();
+    model.assert_matches(&view);
+    assert_eq!(view.verify_chain(|_| {}).defects, []);
+}
+
+#[test]
+fn version_1_opens_and_accepts_a_commit() {
+    let directory = copy_fixture(1);
     let store = Store::open(&directory, StoreView::open(&directory).unwrap().consensus()).unwrap();
     let view = store.view();
     let verification = view.verify_chain(|_| {});
