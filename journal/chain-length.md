@@ -91,7 +91,8 @@ still fail the start. Open and first proof from the cache, three alternating run
 | in sequence | 2.6–3.2 ms | 5.6–6.5 ms |
 | overlapped | 2.4–4.1 ms | 3.8–6.7 ms |
 
-The idle machine showed no clear gain in the row without a cached proof, the only one that both versions have. The
+At 40 million blocks two pairs of runs gained about 2 ms, and the third, the noisiest, lost 1 ms. The idle machine
+showed no clear gain in the row without a cached proof, the only one that both versions have there. The
 store's open still misses, at 1.55 to 1.85: about 10 µs per segment remain. Mapping on first use would remove that
 millisecond. It was not built, for the reason in [storage.md](storage.md), and because a view must outlive the removal
 of its files.
