@@ -16,20 +16,13 @@ use superblock_wire::{
     transport::{ByteCounter, Connection, MessageReader, MessageWriter},
 };
 
-use super::connector::{BoxedStream, Connector, PendingStream, TransportResult};
+use super::connector::{BoxedStream, Connector, FALLBACK_DELAY, PendingStream, TransportResult};
 use crate::{DatagramExchange, decision::ConnectionId};
 
 /// An authenticated message.
 pub(super) struct Message {
     pub(super) bytes: Vec<u8>,
     pub(super) is_datagram: bool,
-}
-
-/// How a connection asks for its claim by datagram.
-#[derive(Clone)]
-pub(super) struct DatagramRoute {
-    pub(super) exchange: DatagramExchange,
-    pub(super) fallback_delay: Duration,
 }
 
 enum Phase {
@@ -71,14 +64,14 @@ impl Endpoint {
         request: Vec<u8>,
         read_limit: usize,
         early_stream: Option<PendingStream>,
-        route: Option<DatagramRoute>,
+        exchange: Option<DatagramExchange>,
     ) -> Phase {
         let Self { connector, address, counter } = self.clone();
         Phase::Connecting(Box::pin(async move {
             let is_early = early_stream.is_some();
             let mut stream = early_stream.unwrap_or_else(|| connector.prepare_stream(&address));
-            if let Some(DatagramRoute { exchange, fallback_delay }) = route {
-                let delay = if is_early { Duration::ZERO } else { fallback_delay };
+            if let Some(exchange) = exchange {
+                let delay = if is_early { Duration::ZERO } else { FALLBACK_DELAY };
                 if let Some(claim) =
                     connector.request_claim(&exchange, &address, &mut stream, delay, &counter).await
                 {
@@ -105,7 +98,7 @@ pub(super) struct PeerConnection {
 }
 
 impl PeerConnection {
-    /// Starts a connection whose first response has at most `read_limit` bytes. With a `route`,
+    /// Starts a connection whose first response has at most `read_limit` bytes. With an `exchange`,
     /// `request` must be for the claim.
     pub(super) fn open(
         id: ConnectionId,
@@ -114,14 +107,14 @@ impl PeerConnection {
         request: Vec<u8>,
         read_limit: usize,
         early_stream: Option<PendingStream>,
-        route: Option<DatagramRoute>,
+        exchange: Option<DatagramExchange>,
     ) -> Self {
         let endpoint = Endpoint {
             connector: connector.clone(),
             address: address.clone(),
             counter: ByteCounter::default(),
         };
-        let phase = endpoint.connect(request, read_limit, early_stream, route);
+        let phase = endpoint.connect(request, read_limit, early_stream, exchange);
         Self { id, endpoint, phase, queued_requests: Vec::new(), reported_byte_count: 0 }
     }
 

@@ -36,10 +36,6 @@ impl PendingStream {
         (&mut self.0).await
     }
 
-    pub(super) fn is_open(&self) -> bool {
-        matches!(self.0, MaybeDone::Done(Ok(_)))
-    }
-
     async fn into_stream(mut self) -> io::Result<BoxedStream> {
         self.wait_until_done().await;
         Pin::new(&mut self.0).take_output().expect("the future is done")

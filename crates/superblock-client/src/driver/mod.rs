@@ -31,13 +31,13 @@ use superblock_wire::{
 };
 
 use self::{
-    admission::{Admitted, wait_for_admission},
-    connection::{DatagramRoute, Message, PeerConnection},
-    connector::{Connector, FALLBACK_DELAY, PendingStream, TransportResult},
+    admission::wait_for_admission,
+    connection::{Message, PeerConnection},
+    connector::{Connector, PendingStream, TransportResult},
     stall::StallFilter,
 };
 use crate::{
-    Environment,
+    DatagramExchange, Environment,
     decision::{
         Action, ConnectionId, PeerOutcome, SUSPENSION_THRESHOLD, StoredChain, SyncMachine, SyncOptions,
         SyncOutcome, UndecidedReason,
@@ -53,7 +53,7 @@ pub struct Session<'a> {
     candidates: &'a [PeerAddress],
     connector: Connector,
     /// `None` if every claim comes over TCP.
-    datagram_route: Option<DatagramRoute>,
+    datagram_exchange: Option<DatagramExchange>,
     /// A stream that opens before its peer is asked anything, with the index of that peer.
     early_stream: Option<(usize, PendingStream)>,
     connections: Vec<PeerConnection>,
@@ -79,15 +79,13 @@ fn append_errors(outcome: &mut SyncOutcome, last_errors: &BTreeMap<usize, Transp
 impl<'a> Session<'a> {
     /// Prepares a sync that contacts `candidates` in order. The caller has shuffled them.
     pub fn new(consensus: &'a Consensus, candidates: &'a [PeerAddress], environment: Environment) -> Self {
-        let datagram_route = environment
-            .find_datagram_exchange()
-            .map(|exchange| DatagramRoute { exchange, fallback_delay: FALLBACK_DELAY });
+        let datagram_exchange = environment.find_datagram_exchange();
         let connector = Connector { environment, genesis_hash: consensus.genesis().hash };
         Self {
             consensus,
             candidates,
             connector,
-            datagram_route,
+            datagram_exchange,
             early_stream: None,
             connections: Vec::new(),
             closed_byte_count: 0,
@@ -97,7 +95,7 @@ impl<'a> Session<'a> {
 
     /// Makes every claim come over TCP, and skips the admission.
     pub fn disable_datagrams(&mut self) {
-        self.datagram_route = None;
+        self.datagram_exchange = None;
     }
 
     /// Runs one sync and calls `on_reply` with each authenticated message, before it is verified.
@@ -141,22 +139,17 @@ impl<'a> Session<'a> {
         round_trip_count: &mut usize,
     ) {
         let peers = &self.candidates[..self.candidates.len().min(options.peer_count)];
-        let Some(route) = self.datagram_route.as_mut().filter(|_| !peers.is_empty()) else { return };
+        let Some(exchange) = self.datagram_exchange.as_ref().filter(|_| !peers.is_empty()) else { return };
         if !is_returning {
             self.early_stream = Some((0, self.connector.prepare_stream(&peers[0])));
             return;
         }
         let (connector, counter) = (&self.connector, &self.probe_counter);
-        let Admitted { peer, stream, fallback_delay } = wait_for_admission(
-            connector,
-            &route.exchange,
-            peers,
-            options.deadline,
-            counter,
-            round_trip_count,
-        )
-        .await;
-        (self.early_stream, route.fallback_delay) = (Some((peer, stream)), fallback_delay);
+        self.early_stream =
+            wait_for_admission(connector, exchange, peers, options.deadline, counter, round_trip_count).await;
+        if self.early_stream.is_none() {
+            self.disable_datagrams();
+        }
     }
 
     async fn run_machine(
@@ -240,7 +233,7 @@ impl<'a> Session<'a> {
     /// Only a peer's first claim is asked for by datagram: a reconnect is for further requests.
     fn open_connection(&mut self, id: ConnectionId, request: Vec<u8>, read_limit: usize) {
         let is_first_claim = id.generation == 1 && request == encode(&Request::Claim);
-        let route = self.datagram_route.clone().filter(|_| is_first_claim);
+        let exchange = self.datagram_exchange.clone().filter(|_| is_first_claim);
         let stream = self.early_stream.take_if(|(peer, _)| *peer == id.peer).map(|(_, stream)| stream);
         let address = &self.candidates[id.peer];
         self.connections.push(PeerConnection::open(
@@ -250,7 +243,7 @@ impl<'a> Session<'a> {
             request,
             read_limit,
             stream,
-            route,
+            exchange,
         ));
     }
 

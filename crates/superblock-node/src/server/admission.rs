@@ -13,9 +13,9 @@ use std::{
 use superblock_wire::transport::datagram::{Admission, Probe};
 
 /// Over this range of queue delays, the share of admitted first probes falls from all to none.
-const FIRST_PROBE_DELAYS: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(140);
+const FIRST_PROBE_DELAYS: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(80);
 /// Repeated probes get only spare capacity, so that their backlog does not delay new syncs.
-const REPEATED_PROBE_DELAYS: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(60);
+const REPEATED_PROBE_DELAYS: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(25);
 /// Real syncs send 7 datagrams per connection. More than this many are taken for a flood.
 const FLOOD_DATAGRAMS_PER_CONNECTION: i32 = 32;
 /// Bounds the history that the comparison of datagrams and connections remembers.
@@ -83,10 +83,10 @@ mod tests {
     #[test]
     fn admissions_fall_with_the_longer_delay_and_repeated_probes_first() {
         let control = AdmissionControl::default();
-        assert_eq!(count_admitted(&control, 10, 0), [100, 100]);
-        assert_eq!(count_admitted(&control, 35, 0), [100, 50]);
-        assert_eq!(count_admitted(&control, 20, 90), [50, 0]);
-        assert_eq!(count_admitted(&control, 140, 0), [0, 0]);
+        assert_eq!(count_admitted(&control, 5, 0), [100, 100]);
+        assert_eq!(count_admitted(&control, 15, 0), [100, 50]);
+        assert_eq!(count_admitted(&control, 20, 50), [50, 0]);
+        assert_eq!(count_admitted(&control, 80, 0), [0, 0]);
     }
 
     #[test]
@@ -100,7 +100,7 @@ mod tests {
         };
         serve_syncs(100);
         assert_eq!(count_admitted(&control, 250, 0), [100, 100]);
-        assert_eq!(count_admitted(&control, 250, 140), [0, 0]);
+        assert_eq!(count_admitted(&control, 250, 80), [0, 0]);
         serve_syncs(7);
         assert_eq!(count_admitted(&control, 250, 0), [0, 0]);
     }

@@ -32,7 +32,7 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 const QUEUE_LENGTH_LIMIT: usize = 32_768;
 /// The key exchanges of a task before it yields to connections and block relay.
-const CLAIMS_PER_TURN: usize = 4;
+const CLAIMS_PER_TURN: usize = 8;
 /// The reads of a task before it turns to the queue.
 const BATCHES_PER_TURN: usize = 4;
 

@@ -73,11 +73,12 @@ impl HandshakeQueue {
     /// Waits for the right to run one key exchange. Cancel safe.
     pub(super) async fn acquire_permit(&self, source: IpAddr, now: Instant) -> Permit<'_> {
         let (permit, grant) = self.enqueue(source, now);
-        match grant {
-            Some(grant) => grant.await.expect("only the permit removes its waiter without a grant"),
-            // The runtime polls the sockets first, so that any backlog forms in this queue.
-            None => tokio::task::yield_now().await,
+        if let Some(grant) = grant {
+            grant.await.expect("only the permit removes its waiter without a grant");
         }
+        // The runtime polls the sockets and runs the datagrams' turn first, so that any backlog
+        // forms in this queue and probes are answered promptly.
+        tokio::task::yield_now().await;
         permit
     }
 
