@@ -16,7 +16,8 @@ use crate::{
 
 /// Allows a reconnect on a slow link that the other peers' responses share.
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
-const DISCOVERY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Allows a connect and a request on a 400 ms link.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Queries<'a, 'session> {
     pub(super) client: &'a Client,
@@ -77,7 +78,7 @@ impl Queries<'_, '_> {
         (!is_extended).then_some(Reorg { orphaned_tip: previous_tip, common_block })
     }
 
-    /// Asks one peer for addresses, at most once a day. That takes a round trip, so a sync that the
+    /// Asks one peer for addresses, at most once a day. That takes up to two round trips, so a sync that the
     /// wallet waits for does it only if the address book has a silent peer.
     pub(super) async fn discover_peers(
         &mut self,

@@ -41,7 +41,7 @@ impl SyncMachine {
         let peer = &mut self.peers[index];
         peer.state = PeerState::Connected;
         peer.generation += 1;
-        peer.datagram_exchange = None;
+        peer.has_handshake = false;
         // A returning phone's early stream has opened during its admission.
         peer.needs_stream = stored_height.is_none() || self.options.early_peer.is_none();
         let request = stored_height.map_or(Request::Claim, |stored_height| Request::Update { stored_height });
@@ -131,22 +131,12 @@ impl SyncMachine {
     /// Returns the time at which the oldest request to `peer` times out.
     fn find_expiry(&self, peer: &Peer) -> Option<Duration> {
         let request = peer.pending.front()?;
-        let start = request.sent_at.max(peer.answered_at);
-        let [claim_timeout, request_timeout] = [self.options.claim_timeout, self.options.request_timeout]
-            .map(|timeout| self.clock.scale_timeout(timeout));
-        let Some(exchange) = &peer.datagram_exchange else {
-            return Some(start.saturating_add(if request.job == Job::Claim {
-                claim_timeout
-            } else {
-                request_timeout
-            }));
-        };
-        // The TCP handshake gets the datagram's round trip, and the stream never gets less time
-        // after the first contact than it would without datagrams.
-        let connect_time =
-            exchange.end.saturating_sub(exchange.start).min(claim_timeout.saturating_sub(request_timeout));
-        let expiry = start.saturating_add(request_timeout).saturating_add(connect_time);
-        Some(expiry.max(exchange.start.saturating_add(claim_timeout)))
+        let timeout =
+            if peer.has_handshake { self.options.request_timeout } else { self.options.claim_timeout };
+        let earliest_start =
+            if request.job == Job::Claim { self.options.datagram_allowance } else { Duration::ZERO };
+        let start = request.sent_at.max(peer.answered_at).max(earliest_start);
+        Some(start.saturating_add(self.clock.scale_timeout(timeout)))
     }
 
     pub(super) fn get_hedge_time(&self, request: &PendingRequest) -> Duration {

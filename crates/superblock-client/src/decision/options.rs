@@ -41,6 +41,9 @@ pub struct SyncOptions {
     /// The one of the first `peer_count` candidates to which the caller has begun to open a stream.
     /// It is preferred for the update or the proof. A [`crate::driver::Session`] sets it.
     pub early_peer: Option<usize>,
+    /// The time at the start of the sync that the caller may spend on datagrams before it asks for
+    /// a claim over TCP. No claim's timeout starts earlier. A [`crate::driver::Session`] sets it.
+    pub datagram_allowance: Duration,
 }
 
 impl Default for SyncOptions {
@@ -58,6 +61,7 @@ impl Default for SyncOptions {
             clock_tolerance: Duration::from_secs(24 * 60 * 60),
             requests_update_first: true,
             early_peer: None,
+            datagram_allowance: Duration::ZERO,
         }
     }
 }

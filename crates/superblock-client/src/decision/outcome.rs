@@ -73,6 +73,8 @@ pub enum UndecidedReason {
     Deadline,
     #[error("the process was suspended during the sync, so the peers' claims expired")]
     Suspended,
+    #[error("the peers are overloaded: none admitted the sync")]
+    Overloaded,
 }
 
 impl UndecidedReason {
@@ -91,6 +93,7 @@ impl UndecidedReason {
             Self::HeaderBudget => "header_budget",
             Self::Deadline => "deadline",
             Self::Suspended => "suspended",
+            Self::Overloaded => "overloaded",
         }
     }
 

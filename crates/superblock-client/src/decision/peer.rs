@@ -1,6 +1,6 @@
 //! The state of one contacted peer.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use superblock_wire::Claim;
 
@@ -60,8 +60,8 @@ pub(super) struct Peer {
     pub(super) failure_count: u32,
     /// Whether its next response waits for a stream to open, which takes a round trip.
     pub(super) needs_stream: bool,
-    /// From the request for its claim to the datagram with the reply, until its stream first responds.
-    pub(super) datagram_exchange: Option<Range<Duration>>,
+    /// Whether its connection has answered on a stream, so that no handshake is outstanding.
+    pub(super) has_handshake: bool,
     /// The number of reconnects after which it claimed another tip.
     pub(super) tip_change_count: u32,
     /// Its last claim, with the index of the tip.
@@ -87,7 +87,7 @@ impl Peer {
             generation: 0,
             failure_count: 0,
             needs_stream: true,
-            datagram_exchange: None,
+            has_handshake: false,
             tip_change_count: 0,
             claim: None,
             claim_rank: 0,

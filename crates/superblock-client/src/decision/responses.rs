@@ -61,9 +61,11 @@ impl SyncMachine {
         peer.needs_stream = is_datagram && self.options.early_peer != Some(index);
         peer.datagram_exchange = is_datagram.then_some(request.sent_at..self.clock.now());
         let response: Response = decode(message)?;
-        if !matches!(response, Response::Segment { is_last: false, .. }) {
+        // The rest of a response gets the whole request timeout after the handshake.
+        if !peer.has_handshake || !matches!(response, Response::Segment { is_last: false, .. }) {
             peer.answered_at = self.clock.now();
         }
+        peer.has_handshake = !is_datagram;
         let (header_count, header_limit) = (count_headers(&response), request.header_limit);
         peer.header_count += header_count.min(header_limit);
         if matches!(request.job, Job::Opening(_) | Job::Suffix) {

@@ -1,12 +1,12 @@
 //! Asks one peer for admission before a returning phone's sync, while its TCP connection opens.
 //!
-//! A sync that overloaded nodes cannot complete then costs them a few probes, not 8 key exchanges.
+//! A sync that overloaded nodes cannot complete then costs them a few bytes, not 8 key exchanges.
 //! Admission changes only the time at which the sync starts and the peer that sends the update,
-//! never which peers are asked. Anything but an explicit "busy" starts the sync.
+//! never which peers are asked. `journal/overload.md` has the measurements behind the constants.
 
-use std::{mem::replace, pin::pin, time::Duration};
+use std::{future::pending, mem::replace, pin::pin, time::Duration};
 
-use futures_util::FutureExt;
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_wire::{
     PeerAddress, Request, encode,
     message::MAXIMUM_CLAIM_BYTES,
@@ -15,84 +15,133 @@ use superblock_wire::{
         datagram::{Admission, Probe},
     },
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     connector::{Connector, PendingStream},
-    datagram::{prefer_datagram, send_request},
+    datagram::{prefer_datagram, send_datagram},
 };
 use crate::DatagramExchange;
 
-/// The wait for a peer that answers neither the probe nor the TCP connection.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-/// The longest waits after the first "busy" replies. Hostile peers can send those too, so all 8
-/// peers are probed within 10 s.
-const FIRST_BACKOFFS_MS: [u64; 7] = [0, 600, 1000, 1400, 2000, 2400, 2600];
-const LAST_BACKOFF: Duration = Duration::from_secs(12);
-/// The backoffs shrink with a deadline below this, so that every peer is probed in its first half.
-const NOMINAL_DEADLINE: Duration = Duration::from_secs(20);
+/// The wait for the first peer before all others are probed.
+const FIRST_PEER_TIMEOUT: Duration = Duration::from_millis(300);
+/// The wait for any answer before the sync starts without datagrams. Congestion also looks like
+/// silence, and a sync over TCP adds to it, so this is long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The probes that follow a "busy". Hostile peers can send that too, so each of 8 peers gets two.
+const REPEATED_PROBE_COUNT: usize = 15;
+/// The mean time between repeated probes. The first follows at once, and the second after half.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A later reply to a repeated probe shows congestion.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The waits shrink with a shorter deadline, so that a third of it remains for the sync.
+const NOMINAL_DEADLINE: Duration = Duration::from_secs(45);
 
-/// Returns the wait after `busy_count` "busy" replies, for a `draw` that is uniform in 0 to 1.
-fn compute_backoff(busy_count: usize, deadline: Duration, draw: f64) -> Duration {
-    let backoff = FIRST_BACKOFFS_MS.get(busy_count - 1).map_or(LAST_BACKOFF, |ms| Duration::from_millis(*ms));
-    backoff.mul_f64(deadline.div_duration_f64(NOMINAL_DEADLINE).min(1.0) * (2.0 + draw) / 3.0)
+/// How a sync may start.
+pub(super) enum Start {
+    /// The peer with this index sends the update, on this stream.
+    Admitted(usize, PendingStream),
+    /// The phone's network seems to block UDP.
+    WithoutDatagrams,
+    /// One peer was busy, and no other admitted the sync.
+    Refused,
 }
 
-/// Returns `None` if the node answers on `stream` before it answers the probe. A node answers probes
-/// first, so only that shows that UDP is blocked: a late reply can also mean overload.
-async fn send_probe(
-    connector: &Connector,
-    exchange: &DatagramExchange,
-    address: &PeerAddress,
-    is_repeated: bool,
-    stream: &mut PendingStream,
-    counter: &ByteCounter,
-) -> Option<Admission> {
-    let probe = Probe { is_repeated }.encode();
-    let mut reply = pin!(send_request(exchange, address, &probe, counter).map(|reply| {
-        reply.ok().and_then(|reply| Admission::decode(&reply)).unwrap_or(Admission::Admitted)
-    }));
-    // A repeated probe is probably refused, so it goes without a connection.
-    if is_repeated {
-        return Some(reply.await);
-    }
-    if let Some(admission) = prefer_datagram(&mut reply, stream, Duration::ZERO).await {
-        return Some(admission);
-    }
-    let (stream, request) = (replace(stream, connector.prepare_stream(address)), encode(&Request::Claim));
-    let handshake = connector.run_handshake(stream, address, &request, MAXIMUM_CLAIM_BYTES, counter.clone());
-    tokio::select! {
-        biased;
-        admission = reply => Some(admission),
-        result = Box::pin(handshake) => result.err().map(|_| Admission::Admitted),
-    }
+/// The probes of one sync.
+pub(super) struct Prober<'a> {
+    pub(super) connector: &'a Connector,
+    pub(super) exchange: &'a DatagramExchange,
+    /// The peers that the sync asks first. There is at least one.
+    pub(super) peers: &'a [PeerAddress],
+    pub(super) deadline: Duration,
+    pub(super) counter: &'a ByteCounter,
 }
 
-/// Probes `peers` in turn until one is not busy, and adds the round trips to `round_trip_count`.
-/// Returns that peer's index and stream, or `None` if the phone's network seems to block UDP.
-pub(super) async fn wait_for_admission(
-    connector: &Connector,
-    exchange: &DatagramExchange,
-    peers: &[PeerAddress],
-    deadline: Duration,
-    counter: &ByteCounter,
-    round_trip_count: &mut usize,
-) -> Option<(usize, PendingStream)> {
-    let mut busy_count = 0;
-    loop {
-        let (peer, is_repeated) = (busy_count % peers.len(), busy_count > 0);
-        let mut stream = connector.prepare_stream(&peers[peer]);
-        let probe = send_probe(connector, exchange, &peers[peer], is_repeated, &mut stream, counter);
-        let admission = timeout(PROBE_TIMEOUT, probe).await.unwrap_or(Some(Admission::Admitted));
-        *round_trip_count += 1;
-        if admission != Some(Admission::Busy) {
-            // The connect after a repeated probe, or the claim that showed UDP to be blocked.
-            *round_trip_count += usize::from(is_repeated || admission.is_none());
-            return admission.map(|_| (peer, stream));
+/// Returns the delay of repeated probe `number`, from 1, for a `draw` that is uniform in 0 to 1.
+fn compute_probe_delay(number: usize, deadline: Duration, draw: f64) -> Duration {
+    let interval_count = if number == 1 { 0.0 } else { number as f64 - 1.5 + (draw - 0.5) / 2.0 };
+    PROBE_INTERVAL.mul_f64(interval_count * deadline.div_duration_f64(NOMINAL_DEADLINE).min(1.0))
+}
+
+impl Prober<'_> {
+    /// Returns how the sync may start, and the round trips that this took.
+    pub(super) async fn wait_for_admission(&self) -> (Start, usize) {
+        let mut stream = self.connector.prepare_stream(&self.peers[0]);
+        let other_peers = (1..self.peers.len()).map(|number| (number, FIRST_PEER_TIMEOUT));
+        let admission = tokio::select! {
+            biased;
+            admission = self.send_first_probe(&mut stream) => admission,
+            Some(number) = self.send_repeated_probes(other_peers) => return (self.admit_at(number), 2),
+            () = sleep(SILENCE_TIMEOUT.min(self.deadline / 3)) => None,
+        };
+        match admission {
+            Some(Admission::Admitted) => return (Start::Admitted(0, stream), 1),
+            Some(Admission::Busy) => drop(stream),
+            None => return (Start::WithoutDatagrams, 2),
         }
-        drop(stream);
-        busy_count += 1;
-        sleep(compute_backoff(busy_count, deadline, rand::random())).await;
+        let schedule = (1..=REPEATED_PROBE_COUNT)
+            .map(|number| (number, compute_probe_delay(number, self.deadline, rand::random())));
+        match timeout(self.deadline / 3 * 2, self.send_repeated_probes(schedule)).await {
+            // The stream's connect is one more round trip.
+            Ok(Some(number)) => (self.admit_at(number), number + 2),
+            _ => (Start::Refused, 1 + REPEATED_PROBE_COUNT),
+        }
+    }
+
+    fn admit_at(&self, probe_number: usize) -> Start {
+        let peer = probe_number % self.peers.len();
+        Start::Admitted(peer, self.connector.prepare_stream(&self.peers[peer]))
+    }
+
+    /// Returns `None` if the reply is an error or no admission.
+    async fn send_probe(&self, probe_number: usize) -> Option<Admission> {
+        let (address, probe) =
+            (&self.peers[probe_number % self.peers.len()], Probe { is_repeated: probe_number > 0 });
+        Admission::decode(&send_datagram(self.exchange, address, &probe.encode(), self.counter).await.ok()?)
+    }
+
+    /// Returns `None` if the node answers on `stream` before it answers the probe. A node answers
+    /// probes first, so only that shows that UDP is blocked: a late reply can also mean overload.
+    async fn send_first_probe(&self, stream: &mut PendingStream) -> Option<Admission> {
+        // An error comes from a node that is down or has no UDP socket, not from a busy one.
+        let mut reply = pin!(async { self.send_probe(0).await.unwrap_or(Admission::Admitted) });
+        if let Some(admission) = prefer_datagram(&mut reply, stream, Instant::now()).await {
+            return Some(admission);
+        }
+        let stream_answer = async {
+            let (address, request) = (&self.peers[0], encode(&Request::Claim));
+            let stream = replace(stream, self.connector.prepare_stream(address));
+            let handshake = self.connector.run_handshake(
+                stream,
+                address,
+                &request,
+                MAXIMUM_CLAIM_BYTES,
+                self.counter.clone(),
+            );
+            if Box::pin(handshake).await.is_err() {
+                pending::<()>().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            admission = reply => Some(admission),
+            () = stream_answer => None,
+        }
+    }
+
+    /// Sends each numbered probe after its delay, and returns the first that is admitted.
+    async fn send_repeated_probes(&self, schedule: impl Iterator<Item = (usize, Duration)>) -> Option<usize> {
+        let mut schedule = schedule.peekable();
+        // Most syncs are admitted before the first delay ends, and then allocate nothing.
+        let start_time = Instant::now();
+        sleep(schedule.peek()?.1).await;
+        let send_later = |(number, delay): (usize, Duration)| async move {
+            sleep(delay.saturating_sub(start_time.elapsed())).await;
+            let reply = timeout(REPLY_TIMEOUT, self.send_probe(number)).await;
+            (reply == Ok(Some(Admission::Admitted))).then_some(number)
+        };
+        let probes: FuturesUnordered<_> = schedule.map(send_later).collect();
+        probes.filter_map(std::future::ready).next().await
     }
 }
 
@@ -101,11 +150,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn seven_busy_peers_take_at_most_ten_seconds_and_half_of_the_deadline() {
-        for (deadline_seconds, expected_ms) in [(45, 10_000), (20, 10_000), (4, 2000)] {
+    fn eight_peers_are_probed_twice_in_two_thirds_of_the_deadline() {
+        for (deadline_seconds, expected_ms) in [(90, [0, 1500, 11_500, 27_500]), (9, [0, 300, 2300, 5500])] {
             let deadline = Duration::from_secs(deadline_seconds);
-            let total: Duration = (1..=7).map(|busy_count| compute_backoff(busy_count, deadline, 1.0)).sum();
-            assert_eq!((total.as_secs_f64() * 1e3).round() as u64, expected_ms);
+            let delays =
+                [1, 2, 7, REPEATED_PROBE_COUNT].map(|number| compute_probe_delay(number, deadline, 1.0));
+            assert_eq!(delays.map(|delay| (delay.as_secs_f64() * 1e3).round() as u64), expected_ms);
         }
     }
 }

@@ -6,7 +6,6 @@
 use std::{
     pin::pin,
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
@@ -16,7 +15,9 @@ use superblock_wire::{
     transport::{ByteCounter, Connection, MessageReader, MessageWriter},
 };
 
-use super::connector::{BoxedStream, Connector, FALLBACK_DELAY, PendingStream, TransportResult};
+use tokio::time::Instant;
+
+use super::connector::{BoxedStream, Connector, PendingStream, TransportResult};
 use crate::{DatagramExchange, decision::ConnectionId};
 
 /// An authenticated message.
@@ -64,16 +65,16 @@ impl Endpoint {
         request: Vec<u8>,
         read_limit: usize,
         early_stream: Option<PendingStream>,
-        exchange: Option<DatagramExchange>,
+        exchange: Option<(DatagramExchange, Instant)>,
     ) -> Phase {
         let Self { connector, address, counter } = self.clone();
         Phase::Connecting(Box::pin(async move {
             let is_early = early_stream.is_some();
             let mut stream = early_stream.unwrap_or_else(|| connector.prepare_stream(&address));
-            if let Some(exchange) = exchange {
-                let delay = if is_early { Duration::ZERO } else { FALLBACK_DELAY };
+            if let Some((exchange, fallback_time)) = exchange {
+                let stream_time = if is_early { Instant::now() } else { fallback_time };
                 if let Some(claim) =
-                    connector.request_claim(&exchange, &address, &mut stream, delay, &counter).await
+                    connector.request_claim(&exchange, &address, &mut stream, stream_time, &counter).await
                 {
                     let stream = is_early.then_some(stream);
                     return Ok((Phase::Claimed { tip: find_claimed_tip(&claim), stream }, claim));
@@ -99,7 +100,7 @@ pub(super) struct PeerConnection {
 
 impl PeerConnection {
     /// Starts a connection whose first response has at most `read_limit` bytes. With an `exchange`,
-    /// `request` must be for the claim.
+    /// `request` must be for the claim, and TCP is tried too from the given time on.
     pub(super) fn open(
         id: ConnectionId,
         connector: &Connector,
@@ -107,7 +108,7 @@ impl PeerConnection {
         request: Vec<u8>,
         read_limit: usize,
         early_stream: Option<PendingStream>,
-        exchange: Option<DatagramExchange>,
+        exchange: Option<(DatagramExchange, Instant)>,
     ) -> Self {
         let endpoint = Endpoint {
             connector: connector.clone(),

@@ -1,6 +1,6 @@
 //! Gets a peer's first response: by datagram if the request is for the claim, or else by TCP.
 
-use std::{io, pin::Pin, task::Context, time::Duration};
+use std::{io, pin::Pin, task::Context};
 
 use futures_util::{
     FutureExt,
@@ -12,14 +12,13 @@ use superblock_wire::{
     transport::{self, ByteCounter, Connection, TransportError, datagram::ClaimRequest},
 };
 
+use tokio::time::Instant;
+
 use super::{
-    datagram::{prefer_datagram, send_request},
-    dial::dial_tcp,
+    datagram::{prefer_datagram, send_datagram},
+    dial::{dial_tcp, hedge_attempts},
 };
 use crate::{DatagramExchange, Environment, Stream};
-
-/// The wait for a claim's datagram before TCP is tried too. It lets one lost datagram be repeated.
-pub(super) const FALLBACK_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) type TransportResult<T> = Result<T, TransportError>;
 pub(super) type BoxedStream = Box<dyn Stream>;
@@ -80,12 +79,12 @@ impl Connector {
         exchange: &DatagramExchange,
         address: &PeerAddress,
         stream: &mut PendingStream,
-        fallback_delay: Duration,
+        stream_time: Instant,
         counter: &ByteCounter,
     ) -> Option<Vec<u8>> {
         let (request, reply_key) = ClaimRequest::create(&self.genesis_hash, &address.key).ok()?;
         let datagram = request.encode();
-        let reply = send_request(exchange, address, &datagram, counter);
-        reply_key.decrypt_reply(&prefer_datagram(reply, stream, fallback_delay).await?.ok()?)
+        let reply = hedge_attempts(|| send_datagram(exchange, address, &datagram, counter));
+        reply_key.decrypt_reply(&prefer_datagram(reply, stream, stream_time).await?.ok()?)
     }
 }

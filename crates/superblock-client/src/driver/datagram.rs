@@ -13,14 +13,14 @@ use superblock_wire::{
 use tokio::{
     io::Interest,
     net::UdpSocket,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
-use super::{connector::PendingStream, dial::hedge_attempts};
+use super::connector::PendingStream;
 use crate::{DatagramExchange, Environment};
 
 /// The kernel completes a TCP handshake, while a datagram waits for the node's process.
-const MINIMUM_DATAGRAM_ALLOWANCE: Duration = Duration::from_millis(50);
+pub(super) const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(50);
 
 /// Sends `request` to the first address of `peer` from a new UDP socket and returns the first
 /// reply. It ignores the proxy and the dialers of `environment`, so a dialer can wrap it.
@@ -50,33 +50,29 @@ pub async fn exchange_udp(
     Ok(reply)
 }
 
-/// Sends `request` up to three times, and returns the first reply or error.
-pub(super) async fn send_request(
+/// Sends `request` once, and returns the reply or error.
+pub(super) async fn send_datagram(
     exchange: &DatagramExchange,
     peer: &PeerAddress,
     request: &[u8],
     counter: &ByteCounter,
 ) -> io::Result<Vec<u8>> {
-    let send_once = || {
-        counter.record_sent(request.len());
-        exchange(peer, request)
-    };
-    hedge_attempts(send_once).await.inspect(|reply| counter.record_received(reply.len()))
+    counter.record_sent(request.len());
+    exchange(peer, request).await.inspect(|reply| counter.record_received(reply.len()))
 }
 
-/// Opens `stream` after `stream_delay`, and returns `reply` unless that is clearly slower.
+/// Opens `stream` at `stream_time`, and returns `reply` unless that is clearly slower.
 pub(super) async fn prefer_datagram<T>(
     reply: impl Future<Output = T>,
     stream: &mut PendingStream,
-    stream_delay: Duration,
+    stream_time: Instant,
 ) -> Option<T> {
     let fallback = async {
-        if !stream_delay.is_zero() {
-            sleep(stream_delay).await;
+        if stream_time > Instant::now() {
+            sleep_until(stream_time).await;
         }
-        let start_time = Instant::now();
         stream.wait_until_done().await;
-        sleep(MINIMUM_DATAGRAM_ALLOWANCE.max(start_time.elapsed() / 2)).await;
+        sleep(PROCESSING_ALLOWANCE).await;
     };
     tokio::select! {
         biased;

@@ -15,6 +15,7 @@ mod stall;
 use std::{
     collections::BTreeMap,
     future::poll_fn,
+    mem::take,
     pin::pin,
     task::{Context, Poll},
     time::Duration,
@@ -30,10 +31,13 @@ use superblock_wire::{
     transport::{ByteCounter, TransportError},
 };
 
+use tokio::time::Instant;
+
 use self::{
-    admission::wait_for_admission,
+    admission::{Prober, Start},
     connection::{Message, PeerConnection},
     connector::{Connector, PendingStream, TransportResult},
+    datagram::PROCESSING_ALLOWANCE,
     stall::StallFilter,
 };
 use crate::{
@@ -47,6 +51,10 @@ use crate::{
 /// The runtime's timers stop while a phone is suspended, so the clock is read at least this often.
 pub(crate) const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The time from the start of the claims until TCP is tried for those that are still missing. It
+/// lets a lost datagram be repeated.
+const FALLBACK_DELAY: Duration = Duration::from_millis(600);
+
 /// The connections of one sync, and of the queries that follow it.
 pub struct Session<'a> {
     consensus: &'a Consensus,
@@ -54,6 +62,7 @@ pub struct Session<'a> {
     connector: Connector,
     /// `None` if every claim comes over TCP.
     datagram_exchange: Option<DatagramExchange>,
+    fallback_time: Instant,
     /// A stream that opens before its peer is asked anything, with the index of that peer.
     early_stream: Option<(usize, PendingStream)>,
     connections: Vec<PeerConnection>,
@@ -86,6 +95,7 @@ impl<'a> Session<'a> {
             candidates,
             connector,
             datagram_exchange,
+            fallback_time: Instant::now(),
             early_stream: None,
             connections: Vec::new(),
             closed_byte_count: 0,
@@ -104,60 +114,81 @@ impl<'a> Session<'a> {
         &mut self,
         options: SyncOptions,
         stored: Option<StoredChain>,
-        on_reply: impl FnMut(Reply<'_>),
+        mut on_reply: impl FnMut(Reply<'_>),
     ) -> SyncOutcome {
-        self.close_connections(|_| true);
         let clock = self.connector.environment.clock.clone();
         let (start, mut round_trip_count) = (clock.get_elapsed_time(), 0);
-        let runtime_start = tokio::time::Instant::now();
-        let preparation = self.prepare_early_stream(&options, stored.is_some(), &mut round_trip_count);
-        let is_admitted = tokio::time::timeout(options.deadline, preparation).await.is_ok();
-        let elapsed = clock.get_elapsed_time().saturating_sub(start);
-        // The runtime's clock stops while the phone is suspended, but not while only the process is.
-        let awake_time = runtime_start.elapsed().min(options.deadline);
-        let was_suspended = elapsed > awake_time + SUSPENSION_THRESHOLD;
-        if was_suspended || !is_admitted || elapsed >= options.deadline {
-            let reason = if was_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
-            return SyncOutcome { result: Err(reason), peers: Vec::new(), header_count: 0, round_trip_count };
-        }
-        let options = SyncOptions {
-            deadline: options.deadline.saturating_sub(elapsed),
-            early_peer: self.early_stream.as_ref().map(|(peer, _)| *peer),
-            ..options
+        let runtime_start = Instant::now();
+        self.close_connections(|_| true);
+        let is_admitted = self.prepare_early_stream(&options, stored.is_some(), &mut round_trip_count).await;
+        let reason = loop {
+            let elapsed = clock.get_elapsed_time().saturating_sub(start);
+            // The runtime's clock stops while the phone is suspended, but not while only the process is.
+            if elapsed > runtime_start.elapsed().min(options.deadline) + SUSPENSION_THRESHOLD {
+                break UndecidedReason::Suspended;
+            } else if !is_admitted {
+                break UndecidedReason::Overloaded;
+            } else if elapsed >= options.deadline {
+                break UndecidedReason::Deadline;
+            }
+            let options = SyncOptions {
+                deadline: options.deadline - elapsed,
+                early_peer: self.early_stream.as_ref().map(|(peer, _)| *peer),
+                datagram_allowance: self
+                    .datagram_exchange
+                    .as_ref()
+                    .map_or(Duration::ZERO, |_| FALLBACK_DELAY + PROCESSING_ALLOWANCE),
+                ..options.clone()
+            };
+            if let Some(mut outcome) = self.run_machine(options, stored.clone(), &mut on_reply).await {
+                outcome.round_trip_count += round_trip_count;
+                return outcome;
+            }
+            self.close_connections(|_| true);
+            self.disable_datagrams();
+            round_trip_count += 2;
         };
-        let mut outcome = self.run_machine(options, stored, on_reply).await;
-        outcome.round_trip_count += round_trip_count;
-        outcome
+        SyncOutcome { result: Err(reason), peers: Vec::new(), header_count: 0, round_trip_count }
     }
 
     /// Chooses the peer that will probably send the headers. A returning phone's claims take one
-    /// round trip less than its update, and it spends that one on the admission.
+    /// round trip less than its update, and it spends that one on the admission. Returns false if
+    /// the sync is not admitted.
     async fn prepare_early_stream(
         &mut self,
         options: &SyncOptions,
         is_returning: bool,
         round_trip_count: &mut usize,
-    ) {
+    ) -> bool {
         let peers = &self.candidates[..self.candidates.len().min(options.peer_count)];
-        let Some(exchange) = self.datagram_exchange.as_ref().filter(|_| !peers.is_empty()) else { return };
-        if !is_returning {
-            self.early_stream = Some((0, self.connector.prepare_stream(&peers[0])));
-            return;
+        let Some(exchange) = self.datagram_exchange.as_ref().filter(|_| !peers.is_empty()) else {
+            return true;
+        };
+        let (connector, deadline, counter) = (&self.connector, options.deadline, &self.probe_counter);
+        let start;
+        (start, *round_trip_count) = if is_returning {
+            Prober { connector, exchange, peers, deadline, counter }.wait_for_admission().await
+        } else {
+            (Start::Admitted(0, connector.prepare_stream(&peers[0])), 0)
+        };
+        match start {
+            Start::Admitted(peer, stream) => self.early_stream = Some((peer, stream)),
+            Start::WithoutDatagrams => self.disable_datagrams(),
+            Start::Refused => return false,
         }
-        let (connector, counter) = (&self.connector, &self.probe_counter);
-        self.early_stream =
-            wait_for_admission(connector, exchange, peers, options.deadline, counter, round_trip_count).await;
-        if self.early_stream.is_none() {
-            self.disable_datagrams();
-        }
+        true
     }
 
+    /// Returns `None` if a new phone, which has sent no probe, gets its first answer over TCP before
+    /// the fallback. Its network then seems to block UDP, and starting again is the fastest way on.
     async fn run_machine(
         &mut self,
         options: SyncOptions,
         stored: Option<StoredChain>,
         mut on_reply: impl FnMut(Reply<'_>),
-    ) -> SyncOutcome {
+    ) -> Option<SyncOutcome> {
+        self.fallback_time = Instant::now() + FALLBACK_DELAY;
+        let mut is_udp_untested = stored.is_none() && self.datagram_exchange.is_some();
         let clock = self.connector.environment.clock.clone();
         let start = clock.get_elapsed_time();
         let mut stall_filter = StallFilter::new(options.deadline);
@@ -178,7 +209,7 @@ impl<'a> Session<'a> {
             if let Some(mut outcome) = machine.poll_outcome() {
                 append_errors(&mut outcome, &last_errors);
                 self.close_connections(|id| machine.get_read_limit(id) > 0);
-                return outcome;
+                return Some(outcome);
             }
             let wait = machine.poll_timeout().saturating_sub(now).min(CLOCK_POLL_INTERVAL);
             let input = self.wait_for_input(wait, |id| machine.get_read_limit(id)).await;
@@ -188,6 +219,9 @@ impl<'a> Session<'a> {
             }
             match input.message {
                 Some((connection, Ok(Message { bytes, is_datagram }))) => {
+                    if take(&mut is_udp_untested) && !is_datagram && Instant::now() < self.fallback_time {
+                        return None;
+                    }
                     on_reply(Reply { connection, message: &bytes });
                     if is_datagram {
                         machine.handle_datagram(now, connection, &bytes);
@@ -233,7 +267,11 @@ impl<'a> Session<'a> {
     /// Only a peer's first claim is asked for by datagram: a reconnect is for further requests.
     fn open_connection(&mut self, id: ConnectionId, request: Vec<u8>, read_limit: usize) {
         let is_first_claim = id.generation == 1 && request == encode(&Request::Claim);
-        let exchange = self.datagram_exchange.clone().filter(|_| is_first_claim);
+        let exchange = self
+            .datagram_exchange
+            .clone()
+            .filter(|_| is_first_claim && Instant::now() < self.fallback_time)
+            .map(|exchange| (exchange, self.fallback_time));
         let stream = self.early_stream.take_if(|(peer, _)| *peer == id.peer).map(|(_, stream)| stream);
         let address = &self.candidates[id.peer];
         self.connections.push(PeerConnection::open(

@@ -20,6 +20,8 @@ pub(crate) struct QueryCounts {
 
 struct PendingPeer {
     request: Vec<u8>,
+    /// Whether the request names a transaction.
+    is_secret: bool,
     connection_count: u32,
     /// Whether the claim of a new connection precedes the response.
     expects_claim: bool,
@@ -36,8 +38,12 @@ impl Session<'_> {
     ) -> QueryCounts {
         let clock = self.connector.environment.clock.clone();
         let end = clock.get_elapsed_time().saturating_add(timeout);
-        let build_state =
-            |request| PendingPeer { request: encode(&request), connection_count: 0, expects_claim: false };
+        let build_state = |request| PendingPeer {
+            request: encode(&request),
+            is_secret: matches!(request, Request::Inclusion { .. }),
+            connection_count: 0,
+            expects_claim: false,
+        };
         let mut pending: BTreeMap<_, _> =
             requests.into_iter().map(|(peer, request)| (peer, build_state(request))).collect();
         let mut counts = QueryCounts { asked_count: pending.len(), answered_count: 0 };
@@ -76,16 +82,19 @@ impl Session<'_> {
         counts
     }
 
-    /// Prefers the sync's stream, which answers for the tip that the peer claimed. A new one
-    /// starts with a claim, because the first request has no forward secrecy.
+    /// Prefers the sync's stream, which answers for the tip that the peer claimed. On a new one a
+    /// secret request follows a claim, because the first request has no forward secrecy.
     fn send_query(&mut self, peer: usize, state: &mut PendingPeer) {
         self.close_connections_where(|connection| connection.id.peer == peer && !connection.is_established());
         let open_id = self.connections.iter().map(|connection| connection.id).find(|id| id.peer == peer);
         let id = open_id.unwrap_or(ConnectionId { peer, generation: 0 });
-        if open_id.is_none() {
+        state.connection_count += 1;
+        state.expects_claim = open_id.is_none() && state.is_secret;
+        if state.expects_claim {
             self.open_connection(id, encode(&Request::Claim), MAXIMUM_RESPONSE_BYTES);
+        } else if open_id.is_none() {
+            return self.open_connection(id, state.request.clone(), MAXIMUM_RESPONSE_BYTES);
         }
-        (state.connection_count, state.expects_claim) = (state.connection_count + 1, open_id.is_none());
         self.send_request(id, state.request.clone());
     }
 }

@@ -7,7 +7,7 @@ use superblock_wire::{
     RespondError,
     message::{
         DecodeError, FirstRequests, MAXIMUM_ADDRESS_COUNT, MAXIMUM_REQUEST_BYTES, Request, Response, decode,
-        encode,
+        encode, shorten_hash,
     },
     respond,
     transport::{ByteCounter, Connection, EncryptedRequest, TransportError},
@@ -55,7 +55,8 @@ impl CloseReason {
                 Refusal::ReadError
             }
             Self::Transport(_) | Self::Decode(_) | Self::Respond(_) => Refusal::Invalid,
-            Self::Timeout(_) | Self::UnknownTip => Refusal::Timeout,
+            Self::Timeout(_) => Refusal::Timeout,
+            Self::UnknownTip => Refusal::UnknownTip,
             Self::Overload => Refusal::Overload,
             Self::Quota => Refusal::Quota,
         })
@@ -91,6 +92,9 @@ async fn serve_connection(
     if start_time.elapsed() >= limits.handshake_queue_timeout {
         return Err(CloseReason::Overload);
     }
+    if !permit.is_above_source_limit() {
+        server.admission.record_connection();
+    }
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair)?;
     let FirstRequests { resumed_tip, first: request, rest: queued_requests } =
         FirstRequests::decode(&message)?;
@@ -101,15 +105,16 @@ async fn serve_connection(
         return Ok(());
     }
 
-    let snapshot = match resumed_tip {
-        Some(tip) => server.announced_snapshots.find_snapshot(&tip).ok_or(CloseReason::UnknownTip)?,
-        None => server.node.load_snapshot(),
+    let snapshot = match (resumed_tip, server.node.load_snapshot()) {
+        (Some(tip), current) if tip != shorten_hash(&current.tip().hash) => {
+            server.announced_snapshots.find_snapshot(&tip).ok_or(CloseReason::UnknownTip)?
+        }
+        (_, current) => current,
     };
     let permit = (!can_wait_for_disk(&snapshot, &request)).then_some(permit);
     let (connection, frames) =
         incoming.encrypt_responses(&build_responses(server, &snapshot, &request).await?)?;
     drop(permit);
-    server.admission.record_connection();
     server.metrics.record_served_connection();
     server.metrics.record_request(&request, start_time.elapsed(), frames.len());
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use superblock_wire::{
     Response, build_claim, encode,
-    transport::datagram::{ClaimRequest, DatagramRequest, MAXIMUM_REQUEST_SIZE},
+    transport::datagram::{Admission, ClaimRequest, DatagramRequest, MAXIMUM_REQUEST_SIZE},
 };
 use tokio::{
     io::Interest,
@@ -29,7 +29,7 @@ use super::{Server, metrics::DatagramOutcome};
 /// The operating system lowers this to its own maximum (`net.core.rmem_max` on Linux).
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// An older request is dropped, because its client is about to repeat it.
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(200);
 const QUEUE_LENGTH_LIMIT: usize = 32_768;
 /// The key exchanges of a task before it yields to connections and block relay.
 const CLAIMS_PER_TURN: usize = 8;
@@ -105,17 +105,15 @@ struct DatagramService {
 }
 
 impl DatagramService {
-    /// Reads the socket and answers a few claim requests. Returns the number that still wait.
+    /// Reads the socket and answers a few claim requests. Returns the number that still wait, and
+    /// at least 1 if the socket may hold more.
     fn run_turn(&self) -> usize {
-        for _ in 0..BATCHES_PER_TURN {
-            if !self.socket.receive_batch(|datagram, path| self.handle_datagram(datagram, path)) {
-                break;
-            }
-        }
+        let has_unread = (0..BATCHES_PER_TURN)
+            .all(|_| self.socket.receive_batch(|datagram, path| self.handle_datagram(datagram, path)));
         for claim in std::iter::from_fn(|| self.take_claim()).take(CLAIMS_PER_TURN) {
             self.answer_claim(&claim);
         }
-        self.queue.lock().len()
+        self.queue.lock().len().max(has_unread.into())
     }
 
     fn handle_datagram(&self, datagram: &[u8], path: ReplyPath) {
@@ -133,9 +131,12 @@ impl DatagramService {
                     rand::random(),
                 );
                 server.metrics.record_datagram(admission.into());
-                self.socket.send_reply(&admission.encode(), path);
+                if admission == Admission::Admitted || !probe.is_repeated {
+                    self.socket.send_reply(&admission.encode(), path);
+                }
             }
             Some(DatagramRequest::Claim(request)) => {
+                server.admission.record_datagram();
                 let mut queue = self.queue.lock();
                 if queue.len() < QUEUE_LENGTH_LIMIT {
                     queue.push_back(QueuedClaim { request, path, received_at: now });
@@ -161,7 +162,6 @@ impl DatagramService {
         let server = &*self.server;
         let snapshot = server.node.load_snapshot();
         let claim = encode(&Response::Claim(build_claim(snapshot.prover(), snapshot.is_ready())));
-        server.admission.record_datagram();
         let Ok(reply) = queued.request.encrypt_reply(&server.genesis_hash, &server.key_pair, &claim) else {
             return server.metrics.record_datagram(DatagramOutcome::Invalid);
         };

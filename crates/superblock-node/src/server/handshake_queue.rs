@@ -109,6 +109,12 @@ pub(super) struct Permit<'a> {
     priority: Priority,
 }
 
+impl Permit<'_> {
+    pub(super) fn is_above_source_limit(&self) -> bool {
+        self.priority.is_above_source_limit
+    }
+}
+
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let mut state = self.queue.0.lock();

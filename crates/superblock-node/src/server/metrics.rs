@@ -21,10 +21,11 @@ pub(super) enum Refusal {
     Quota,
     Invalid,
     ReadError,
+    UnknownTip,
 }
 
 /// In the order of the variants of [`Refusal`].
-const REFUSAL_LABELS: [&str; 5] = ["overload", "timeout", "quota", "invalid", "read_error"];
+const REFUSAL_LABELS: [&str; 6] = ["overload", "timeout", "quota", "invalid", "read_error", "unknown_tip"];
 
 /// What became of a received datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
