@@ -100,12 +100,13 @@ impl Prober<'_> {
         Admission::decode(&send_datagram(self.exchange, address, &probe.encode(), self.counter).await.ok()?)
     }
 
-    /// Returns `None` if the node answers on `stream` before it answers the probe. A node answers
+    /// Returns `None` if the node answers on `stream` before it answers either of two probes. A node answers
     /// probes first, so only that shows that UDP is blocked: a late reply can also mean overload.
     async fn send_first_probe(&self, stream: &mut PendingStream) -> Option<Admission> {
         // An error comes from a node that is down or has no UDP socket, not from a busy one.
-        let mut reply = pin!(async { self.send_probe(0).await.unwrap_or(Admission::Admitted) });
-        if let Some(admission) = prefer_datagram(&mut reply, stream, Instant::now()).await {
+        let send_once = async || self.send_probe(0).await.unwrap_or(Admission::Admitted);
+        let mut reply = pin!(send_once());
+        if let Some(admission) = prefer_datagram(&mut reply, stream, true, Instant::now()).await {
             return Some(admission);
         }
         let stream_answer = async {
@@ -125,6 +126,7 @@ impl Prober<'_> {
         tokio::select! {
             biased;
             admission = reply => Some(admission),
+            admission = send_once() => Some(admission),
             () = stream_answer => None,
         }
     }

@@ -72,9 +72,9 @@ impl Endpoint {
             let is_early = early_stream.is_some();
             let mut stream = early_stream.unwrap_or_else(|| connector.prepare_stream(&address));
             if let Some((exchange, fallback_time)) = exchange {
-                let stream_time = if is_early { Instant::now() } else { fallback_time };
-                if let Some(claim) =
-                    connector.request_claim(&exchange, &address, &mut stream, stream_time, &counter).await
+                if let Some(claim) = connector
+                    .request_claim(&exchange, &address, &mut stream, is_early, fallback_time, &counter)
+                    .await
                 {
                     let stream = is_early.then_some(stream);
                     return Ok((Phase::Claimed { tip: find_claimed_tip(&claim), stream }, claim));

@@ -79,12 +79,13 @@ impl Connector {
         exchange: &DatagramExchange,
         address: &PeerAddress,
         stream: &mut PendingStream,
-        stream_time: Instant,
+        is_early: bool,
+        fallback_time: Instant,
         counter: &ByteCounter,
     ) -> Option<Vec<u8>> {
         let (request, reply_key) = ClaimRequest::create(&self.genesis_hash, &address.key).ok()?;
         let datagram = request.encode();
         let reply = hedge_attempts(|| send_datagram(exchange, address, &datagram, counter));
-        reply_key.decrypt_reply(&prefer_datagram(reply, stream, stream_time).await?.ok()?)
+        reply_key.decrypt_reply(&prefer_datagram(reply, stream, is_early, fallback_time).await?.ok()?)
     }
 }

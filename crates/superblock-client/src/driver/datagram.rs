@@ -61,16 +61,19 @@ pub(super) async fn send_datagram(
     exchange(peer, request).await.inspect(|reply| counter.record_received(reply.len()))
 }
 
-/// Opens `stream` at `stream_time`, and returns `reply` unless that is clearly slower.
+/// Returns `reply`, unless `stream` is open and `fallback_time` has passed well before it. An early
+/// stream opens at once, and any other at `fallback_time`.
 pub(super) async fn prefer_datagram<T>(
     reply: impl Future<Output = T>,
     stream: &mut PendingStream,
-    stream_time: Instant,
+    is_early: bool,
+    fallback_time: Instant,
 ) -> Option<T> {
     let fallback = async {
-        if stream_time > Instant::now() {
-            sleep_until(stream_time).await;
+        if is_early {
+            stream.wait_until_done().await;
         }
+        sleep_until(fallback_time).await;
         stream.wait_until_done().await;
         sleep(PROCESSING_ALLOWANCE).await;
     };

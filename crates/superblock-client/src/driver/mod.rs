@@ -15,7 +15,6 @@ mod stall;
 use std::{
     collections::BTreeMap,
     future::poll_fn,
-    mem::take,
     pin::pin,
     task::{Context, Poll},
     time::Duration,
@@ -114,23 +113,22 @@ impl<'a> Session<'a> {
         &mut self,
         options: SyncOptions,
         stored: Option<StoredChain>,
-        mut on_reply: impl FnMut(Reply<'_>),
+        on_reply: impl FnMut(Reply<'_>),
     ) -> SyncOutcome {
         let clock = self.connector.environment.clock.clone();
         let (start, mut round_trip_count) = (clock.get_elapsed_time(), 0);
         let runtime_start = Instant::now();
         self.close_connections(|_| true);
         let is_admitted = self.prepare_early_stream(&options, stored.is_some(), &mut round_trip_count).await;
-        let reason = loop {
-            let elapsed = clock.get_elapsed_time().saturating_sub(start);
-            // The runtime's clock stops while the phone is suspended, but not while only the process is.
-            if elapsed > runtime_start.elapsed().min(options.deadline) + SUSPENSION_THRESHOLD {
-                break UndecidedReason::Suspended;
-            } else if !is_admitted {
-                break UndecidedReason::Overloaded;
-            } else if elapsed >= options.deadline {
-                break UndecidedReason::Deadline;
-            }
+        let elapsed = clock.get_elapsed_time().saturating_sub(start);
+        // The runtime's clock stops while the phone is suspended, but not while only the process is.
+        let reason = if elapsed > runtime_start.elapsed().min(options.deadline) + SUSPENSION_THRESHOLD {
+            UndecidedReason::Suspended
+        } else if !is_admitted {
+            UndecidedReason::Overloaded
+        } else if elapsed >= options.deadline {
+            UndecidedReason::Deadline
+        } else {
             let options = SyncOptions {
                 deadline: options.deadline - elapsed,
                 early_peer: self.early_stream.as_ref().map(|(peer, _)| *peer),
@@ -138,15 +136,10 @@ impl<'a> Session<'a> {
                     .datagram_exchange
                     .as_ref()
                     .map_or(Duration::ZERO, |_| FALLBACK_DELAY + PROCESSING_ALLOWANCE),
-                ..options.clone()
+                ..options
             };
-            if let Some(mut outcome) = self.run_machine(options, stored.clone(), &mut on_reply).await {
-                outcome.round_trip_count += round_trip_count;
-                return outcome;
-            }
-            self.close_connections(|_| true);
-            self.disable_datagrams();
-            round_trip_count += 2;
+            let outcome = self.run_machine(options, stored, on_reply).await;
+            return SyncOutcome { round_trip_count: round_trip_count + outcome.round_trip_count, ..outcome };
         };
         SyncOutcome { result: Err(reason), peers: Vec::new(), header_count: 0, round_trip_count }
     }
@@ -179,16 +172,13 @@ impl<'a> Session<'a> {
         true
     }
 
-    /// Returns `None` if a new phone, which has sent no probe, gets its first answer over TCP before
-    /// the fallback. Its network then seems to block UDP, and starting again is the fastest way on.
     async fn run_machine(
         &mut self,
         options: SyncOptions,
         stored: Option<StoredChain>,
         mut on_reply: impl FnMut(Reply<'_>),
-    ) -> Option<SyncOutcome> {
+    ) -> SyncOutcome {
         self.fallback_time = Instant::now() + FALLBACK_DELAY;
-        let mut is_udp_untested = stored.is_none() && self.datagram_exchange.is_some();
         let clock = self.connector.environment.clock.clone();
         let start = clock.get_elapsed_time();
         let mut stall_filter = StallFilter::new(options.deadline);
@@ -209,7 +199,7 @@ impl<'a> Session<'a> {
             if let Some(mut outcome) = machine.poll_outcome() {
                 append_errors(&mut outcome, &last_errors);
                 self.close_connections(|id| machine.get_read_limit(id) > 0);
-                return Some(outcome);
+                return outcome;
             }
             let wait = machine.poll_timeout().saturating_sub(now).min(CLOCK_POLL_INTERVAL);
             let input = self.wait_for_input(wait, |id| machine.get_read_limit(id)).await;
@@ -219,9 +209,6 @@ impl<'a> Session<'a> {
             }
             match input.message {
                 Some((connection, Ok(Message { bytes, is_datagram }))) => {
-                    if take(&mut is_udp_untested) && !is_datagram && Instant::now() < self.fallback_time {
-                        return None;
-                    }
                     on_reply(Reply { connection, message: &bytes });
                     if is_datagram {
                         machine.handle_datagram(now, connection, &bytes);
