@@ -24,6 +24,7 @@ use superblock_testkit::{
     devnet::{Devnet, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
+    link::LinkProfile,
     load::{ClientGroup, Load, LoadOptions, LoadPeer, fetch_metrics},
     recording::{
         MetricsRecord, NodeChange, Record, Recorder, SyncRecords, SyncResult, get_unix_micros, read_records,
@@ -62,6 +63,9 @@ struct Arguments {
     /// The skew of node popularity; 0 is uniform.
     #[arg(long, default_value_t = 1.0)]
     zipf_exponent: f64,
+    /// The emulated round trip of each client's link.
+    #[arg(long, default_value = "0s")]
+    round_trip: humantime::Duration,
     /// Connect all clients from one address, as behind a carrier's NAT.
     #[arg(long)]
     one_source: bool,
@@ -140,7 +144,11 @@ fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Resu
     let options = LoadOptions {
         network: devnet.network.clone(),
         peers: peers.map(|(address, rank)| LoadPeer::new(address, rank, arguments.zipf_exponent)).collect(),
-        groups: vec![ClientGroup { distinct_sources: !arguments.one_source, ..ClientGroup::default() }],
+        groups: vec![ClientGroup {
+            distinct_sources: !arguments.one_source,
+            link: LinkProfile { round_trip: *arguments.round_trip, ..LinkProfile::default() },
+            ..ClientGroup::default()
+        }],
         chain: Some(StoreView::open(devnet.history_directory())?),
         seed: rand::random(),
     };

@@ -59,7 +59,6 @@ impl SyncMachine {
         // The clock's scale is a connect and a request.
         let latency_factor = if is_datagram || !peer.needs_stream { 2 } else { 1 };
         peer.needs_stream = is_datagram && self.options.early_peer != Some(index);
-        peer.datagram_exchange = is_datagram.then_some(request.sent_at..self.clock.now());
         let response: Response = decode(message)?;
         // The rest of a response gets the whole request timeout after the handshake.
         if !peer.has_handshake || !matches!(response, Response::Segment { is_last: false, .. }) {

@@ -7,15 +7,20 @@
 use std::{
     ops::Range,
     sync::atomic::{AtomicI32, Ordering},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use superblock_wire::transport::datagram::{Admission, Probe};
 
 /// Over this range of queue delays, the share of admitted first probes falls from all to none.
-const FIRST_PROBE_DELAYS: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(80);
-/// Repeated probes get only spare capacity, so that their backlog does not delay new syncs.
-const REPEATED_PROBE_DELAYS: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(25);
+const FIRST_PROBE_DELAYS: Range<Duration> = Duration::from_millis(30)..Duration::from_millis(90);
+/// Repeated probes get only spare capacity, so that their backlog does not delay new syncs: a
+/// longer queue delay than this stops their admission.
+const REPEATED_PROBE_DELAY: Duration = Duration::from_millis(15);
+/// After that, their admitted share is the square of the elapsed part of this time. It rises slowly,
+/// because the load of an admitted sync arrives only a round trip later.
+const REPEATED_PROBE_RAMP: Duration = Duration::from_secs(1);
 /// Real syncs send 7 datagrams per connection. More than this many are taken for a flood.
 const FLOOD_DATAGRAMS_PER_CONNECTION: i32 = 32;
 /// Bounds the history that the comparison of datagrams and connections remembers.
@@ -25,6 +30,8 @@ const BALANCE_LIMIT: i32 = 4096;
 pub(super) struct AdmissionControl {
     /// Positive during a flood of datagrams.
     flood_balance: AtomicI32,
+    /// When a probe last found a delay above [`REPEATED_PROBE_DELAY`].
+    congested_at: Mutex<Option<Instant>>,
 }
 
 impl AdmissionControl {
@@ -50,12 +57,22 @@ impl AdmissionControl {
         probe: Probe,
         datagram_delay: Duration,
         connection_delay: Duration,
+        now: Instant,
         draw: f64,
     ) -> Admission {
         let is_flooded = self.flood_balance.load(Ordering::Relaxed) > 0;
         let delay = if is_flooded { connection_delay } else { connection_delay.max(datagram_delay) };
-        let Range { start, end } = if probe.is_repeated { REPEATED_PROBE_DELAYS } else { FIRST_PROBE_DELAYS };
-        if delay <= start + (end - start).mul_f64(draw) { Admission::Admitted } else { Admission::Busy }
+        let mut congested_at = self.congested_at.lock();
+        if delay > REPEATED_PROBE_DELAY {
+            *congested_at = Some(now);
+        }
+        let admitted_share = if probe.is_repeated {
+            congested_at.map_or(1.0, |time| (now - time).div_duration_f64(REPEATED_PROBE_RAMP).powi(2))
+        } else {
+            let Range { start, end } = FIRST_PROBE_DELAYS;
+            end.saturating_sub(delay).div_duration_f64(end - start)
+        };
+        if draw < admitted_share { Admission::Admitted } else { Admission::Busy }
     }
 }
 
@@ -63,35 +80,33 @@ impl AdmissionControl {
 mod tests {
     use super::*;
 
-    /// Returns the percentages of admitted first and repeated probes.
-    fn count_admitted(
-        control: &AdmissionControl,
-        datagram_delay_ms: u64,
-        connection_delay_ms: u64,
-    ) -> [usize; 2] {
-        let [datagram_delay, connection_delay] =
-            [datagram_delay_ms, connection_delay_ms].map(Duration::from_millis);
+    /// Returns the percentages of admitted first and repeated probes, for the datagrams' and the
+    /// connections' delays.
+    fn count_admitted(control: &AdmissionControl, delays_ms: [u64; 2], now: Instant) -> [usize; 2] {
+        let [datagram_delay, connection_delay] = delays_ms.map(Duration::from_millis);
         [false, true].map(|is_repeated| {
             let decide = |percent| {
                 let draw = (f64::from(percent) + 0.5) / 100.0;
-                control.decide_admission(Probe { is_repeated }, datagram_delay, connection_delay, draw)
+                control.decide_admission(Probe { is_repeated }, datagram_delay, connection_delay, now, draw)
             };
             (0..100).map(decide).filter(|admission| *admission == Admission::Admitted).count()
         })
     }
 
     #[test]
-    fn admissions_fall_with_the_longer_delay_and_repeated_probes_first() {
-        let control = AdmissionControl::default();
-        assert_eq!(count_admitted(&control, 5, 0), [100, 100]);
-        assert_eq!(count_admitted(&control, 15, 0), [100, 50]);
-        assert_eq!(count_admitted(&control, 20, 50), [50, 0]);
-        assert_eq!(count_admitted(&control, 80, 0), [0, 0]);
+    fn admissions_fall_with_the_longer_delay_and_repeated_probes_return_last() {
+        let (control, now) = (AdmissionControl::default(), Instant::now());
+        assert_eq!(count_admitted(&control, [15, 0], now), [100, 100]);
+        assert_eq!(count_admitted(&control, [30, 0], now), [100, 0]);
+        assert_eq!(count_admitted(&control, [20, 60], now), [50, 0]);
+        assert_eq!(count_admitted(&control, [90, 0], now), [0, 0]);
+        assert_eq!(count_admitted(&control, [0, 0], now + REPEATED_PROBE_RAMP / 2), [100, 25]);
+        assert_eq!(count_admitted(&control, [0, 0], now + REPEATED_PROBE_RAMP), [100, 100]);
     }
 
     #[test]
     fn a_flood_of_datagrams_refuses_no_sync() {
-        let control = AdmissionControl::default();
+        let (control, now) = (AdmissionControl::default(), Instant::now());
         let serve_syncs = |datagram_count| {
             for _ in 0..1000 {
                 control.record_connection();
@@ -99,9 +114,9 @@ mod tests {
             }
         };
         serve_syncs(100);
-        assert_eq!(count_admitted(&control, 250, 0), [100, 100]);
-        assert_eq!(count_admitted(&control, 250, 80), [0, 0]);
+        assert_eq!(count_admitted(&control, [200, 0], now), [100, 100]);
+        assert_eq!(count_admitted(&control, [200, 90], now), [0, 0]);
         serve_syncs(7);
-        assert_eq!(count_admitted(&control, 250, 0), [0, 0]);
+        assert_eq!(count_admitted(&control, [200, 0], now + REPEATED_PROBE_RAMP), [0, 0]);
     }
 }

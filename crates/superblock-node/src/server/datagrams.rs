@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use superblock_wire::{
     Response, build_claim, encode,
-    transport::datagram::{Admission, ClaimRequest, DatagramRequest, MAXIMUM_REQUEST_SIZE},
+    transport::datagram::{ClaimRequest, DatagramRequest, MAXIMUM_REQUEST_SIZE},
 };
 use tokio::{
     io::Interest,
@@ -128,12 +128,11 @@ impl DatagramService {
                     probe,
                     datagram_delay,
                     connection_delay,
+                    now,
                     rand::random(),
                 );
                 server.metrics.record_datagram(admission.into());
-                if admission == Admission::Admitted || !probe.is_repeated {
-                    self.socket.send_reply(&admission.encode(), path);
-                }
+                self.socket.send_reply(&admission.encode(), path);
             }
             Some(DatagramRequest::Claim(request)) => {
                 server.admission.record_datagram();

@@ -5,10 +5,8 @@ use std::time::Duration;
 use clap::ValueEnum;
 use superblock_client::decision::PeerOutcome;
 use superblock_testkit::{
-    adversary::{Action, Adversary, AdversaryOptions, DatagramFault, Fault, Strategy},
-    simulator::{
-        DatagramService, SimulatedPeer, SyncRecord, SyncSetup, build_honest_actions, build_stored_chain,
-    },
+    adversary::{Adversary, AdversaryOptions, DatagramFault, Fault, Strategy},
+    simulator::{DatagramService, SimulatedPeer, SyncRecord, SyncSetup, build_stored_chain},
 };
 use superblock_wire::Request;
 
@@ -59,21 +57,6 @@ fn a_restart_between_the_claim_and_the_stream_is_no_wrong_reply() {
     let record = SyncSetup::new(&HONEST, peers).run_sync();
     assert_adopts(&record, &HONEST);
     assert_eq!((record.outcome.peers[7].outcome, record.peers[7].connection_count), (PeerOutcome::Agreed, 2));
-}
-
-#[test]
-fn a_stream_has_the_claim_timeout_after_the_first_contact() {
-    for honest_index in [0, 7] {
-        let mut peers = list_peers(&build_fork(500, 150), 20);
-        peers[honest_index] = SimulatedPeer::new(|_| {
-            let mut delays = [0, 3100].into_iter().map(Duration::from_millis);
-            Box::new(move |request| {
-                let delay = Action::Delay(delays.next().unwrap_or_default());
-                [vec![delay], build_honest_actions(&HONEST, true, request)].concat()
-            })
-        });
-        assert_adopts(&SyncSetup::new(&HONEST, peers).run_sync(), &HONEST);
-    }
 }
 
 #[test]

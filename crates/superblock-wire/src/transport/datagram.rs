@@ -43,7 +43,7 @@ fn draw_random_bytes<const SIZE: usize>() -> [u8; SIZE] {
 /// Asks a node whether it has the capacity for one more sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Probe {
-    /// Whether the sync has already probed another node. A busy node does not answer such a probe.
+    /// Whether the sync has already probed a node without being admitted.
     pub is_repeated: bool,
 }
 
