@@ -9,7 +9,7 @@ use std::{
 };
 
 use superblock_client::{Client, PeerOutcome, UndecidedReason};
-use superblock_wire::transport::datagram::{Admission, DatagramRequest};
+use superblock_wire::transport::datagram::{Admission, DatagramRequest, Probe};
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
@@ -47,30 +47,36 @@ fn count_handshakes(network: &TestNetwork) -> usize {
 #[tokio::test(start_paused = true)]
 async fn seven_busy_peers_are_still_asked_after_the_eighth_admits() {
     let (network, client) = create_returning_phone().await;
-    refuse_probes(&network, 7);
+    refuse_probes(&network, 8);
     let report = client.sync(TIMEOUT).await.unwrap();
     assert_eq!(report.result.unwrap().tip.height, TIP_HEIGHT + 40);
     assert_eq!(report.peers.iter().filter(|peer| peer.outcome == PeerOutcome::Agreed).count(), 8);
-    assert!((Duration::from_secs(1)..TIMEOUT / 2).contains(&report.elapsed), "{:?}", report.elapsed);
-    assert_eq!((report.round_trip_count, count_handshakes(&network)), (7 + 3, 1));
-    let mut repeated_count = 0;
-    for peer in &network.peers {
-        let datagrams = peer.datagrams.lock().unwrap();
-        let [DatagramRequest::Probe(probe), claims @ ..] = &datagrams[..] else { panic!("{datagrams:?}") };
-        assert_eq!(claims.len() + peer.handshakes.lock().unwrap().len(), 1);
-        repeated_count += usize::from(probe.is_repeated);
-    }
-    assert_eq!(repeated_count, 7);
+    // The first probe, one round of probes, the connect and the update, with no wait.
+    assert_eq!((report.elapsed, report.round_trip_count, count_handshakes(&network)), (Duration::ZERO, 4, 1));
+    let count_probes = |is_repeated| {
+        let probe = DatagramRequest::Probe(Probe { is_repeated });
+        network.list_datagrams().iter().filter(|datagram| **datagram == probe).count()
+    };
+    assert_eq!([false, true].map(count_probes), [1, 8]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn busy_peers_get_only_a_few_probes_until_the_deadline() {
+async fn busy_peers_cause_no_refusal_while_another_answers_no_probe() {
+    let (network, client) = create_returning_phone().await;
+    refuse_probes(&network, usize::MAX);
+    network.peers[3].set_datagram_filter(|_, _| None);
+    assert_eq!(expect_verified(&client).await.tip.height, TIP_HEIGHT + 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_peers_get_only_a_few_probes_before_the_refusal() {
     let (network, client) = create_returning_phone().await;
     refuse_probes(&network, usize::MAX);
     let report = client.sync(TIMEOUT).await.unwrap();
-    assert_eq!((report.result, report.elapsed), (Err(UndecidedReason::Deadline), TIMEOUT));
+    assert_eq!(report.result, Err(UndecidedReason::Overloaded));
+    assert!((TIMEOUT / 3..TIMEOUT / 3 * 2).contains(&report.elapsed), "{:?}", report.elapsed);
     let datagrams = network.list_datagrams();
-    assert!((8..32).contains(&datagrams.len()), "{}", datagrams.len());
+    assert_eq!(datagrams.len(), 1 + 4 * 8);
     assert!(datagrams.iter().all(|datagram| matches!(datagram, DatagramRequest::Probe(_))));
     assert_eq!((count_handshakes(&network), network.count_open_connections()), (0, 0));
     refuse_probes(&network, 0);
@@ -81,7 +87,7 @@ async fn busy_peers_get_only_a_few_probes_until_the_deadline() {
 async fn suspension_during_the_admission_does_not_use_up_the_deadline() {
     for suspended_seconds in [TIMEOUT.as_secs() - 1, TIMEOUT.as_secs() + 1, 3600] {
         let (network, client) = create_returning_phone().await;
-        refuse_probes(&network, 5);
+        refuse_probes(&network, 9);
         let (verified, ()) = tokio::join!(expect_verified(&client), async {
             sleep(Duration::from_millis(1)).await;
             assert_eq!(count_handshakes(&network), 0);

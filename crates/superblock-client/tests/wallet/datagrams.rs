@@ -51,8 +51,9 @@ async fn blocked_udp_falls_back_to_tcp_after_a_bounded_delay() {
     let network = create_network();
     network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
     let [(_, new_ms), (_, returning_ms)] = sync_new_and_returning(&network).await;
-    assert!(new_ms <= 850 && returning_ms <= 400, "{new_ms} ms and {returning_ms} ms");
-    assert_eq!(network.count_connections(), 16);
+    assert!(new_ms <= 950 && returning_ms <= 450, "{new_ms} ms and {returning_ms} ms");
+    // One connection of the returning phone only shows that UDP is blocked.
+    assert_eq!(network.count_connections(), 17);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,51 +4,63 @@
 //! Overload is therefore refused before the sync starts, and requests are not dropped after that.
 //! `journal/overload.md` has the measurements.
 
-use std::{
-    ops::Range,
-    sync::atomic::{AtomicI32, Ordering},
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use superblock_wire::transport::datagram::{Admission, Probe};
 
-/// Over this range of queue delays, the share of admitted first probes falls from all to none.
-const FIRST_PROBE_DELAYS: Range<Duration> = Duration::from_millis(30)..Duration::from_millis(90);
-/// Repeated probes get only spare capacity, so that their backlog does not delay new syncs: a
-/// longer queue delay than this stops their admission.
-const REPEATED_PROBE_DELAY: Duration = Duration::from_millis(15);
-/// After that, their admitted share is the square of the elapsed part of this time. It rises slowly,
-/// because the load of an admitted sync arrives only a round trip later.
-const REPEATED_PROBE_RAMP: Duration = Duration::from_secs(1);
+/// A queue delay above this starts the limit on admissions.
+const LIMIT_START_DELAY: Duration = Duration::from_millis(30);
+/// The limit ends when no probe has found a delay above this for [`LIMIT_DURATION`].
+const LIMIT_RENEWAL_DELAY: Duration = Duration::from_millis(10);
+const LIMIT_DURATION: Duration = Duration::from_millis(600);
+/// The syncs admitted per sync served, with empty queues. The load of an admitted sync arrives a
+/// round trip later, so a higher value overfills the queues.
+const MAXIMUM_GAIN: f64 = 1.25;
+/// The gain falls by 1 with this much queue delay.
+const GAIN_DELAY: Duration = Duration::from_millis(100);
+const KEY_EXCHANGES_PER_SYNC: f64 = 8.0;
+const TOKEN_LIMIT: f64 = 16.0;
+/// Repeated probes leave this many tokens, so that their backlog does not delay new syncs.
+const FIRST_PROBE_RESERVE: f64 = 12.0;
 /// Real syncs send 7 datagrams per connection. More than this many are taken for a flood.
 const FLOOD_DATAGRAMS_PER_CONNECTION: i32 = 32;
 /// Bounds the history that the comparison of datagrams and connections remembers.
 const BALANCE_LIMIT: i32 = 4096;
 
 #[derive(Default)]
-pub(super) struct AdmissionControl {
+struct State {
     /// Positive during a flood of datagrams.
-    flood_balance: AtomicI32,
-    /// When a probe last found a delay above [`REPEATED_PROBE_DELAY`].
-    congested_at: Mutex<Option<Instant>>,
+    flood_balance: i32,
+    /// The key exchanges since the last probe.
+    key_exchange_count: u32,
+    /// The syncs that may be admitted while the limit holds.
+    token_count: f64,
+    limited_until: Option<Instant>,
 }
 
+/// Admits every sync while the queues are short, and otherwise about as many as the node serves.
+#[derive(Default)]
+pub(super) struct AdmissionControl(Mutex<State>);
+
 impl AdmissionControl {
-    pub(super) fn record_datagram(&self) {
-        self.add_to_balance(1);
+    pub(super) fn record_received_datagram(&self) {
+        let balance = &mut self.0.lock().flood_balance;
+        *balance = BALANCE_LIMIT.min(*balance + 1);
+    }
+
+    pub(super) fn record_answered_datagram(&self) {
+        let count = &mut self.0.lock().key_exchange_count;
+        *count = count.saturating_add(1);
     }
 
     pub(super) fn record_connection(&self) {
-        self.add_to_balance(-FLOOD_DATAGRAMS_PER_CONNECTION);
+        let mut state = self.0.lock();
+        state.flood_balance = (state.flood_balance - FLOOD_DATAGRAMS_PER_CONNECTION).max(-BALANCE_LIMIT);
+        state.key_exchange_count = state.key_exchange_count.saturating_add(1);
     }
 
-    fn add_to_balance(&self, amount: i32) {
-        let add_amount = |balance: i32| (balance + amount).clamp(-BALANCE_LIMIT, BALANCE_LIMIT);
-        self.flood_balance.update(Ordering::Relaxed, Ordering::Relaxed, add_amount);
-    }
-
-    /// The delays are the ages of the oldest waiting requests, and `draw` is uniform in 0 to 1.
+    /// The delays are the ages of the oldest waiting requests.
     ///
     /// Datagrams can have forged sources, so a flood of them must not refuse the clients that TCP
     /// can still serve.
@@ -58,21 +70,24 @@ impl AdmissionControl {
         datagram_delay: Duration,
         connection_delay: Duration,
         now: Instant,
-        draw: f64,
     ) -> Admission {
-        let is_flooded = self.flood_balance.load(Ordering::Relaxed) > 0;
-        let delay = if is_flooded { connection_delay } else { connection_delay.max(datagram_delay) };
-        let mut congested_at = self.congested_at.lock();
-        if delay > REPEATED_PROBE_DELAY {
-            *congested_at = Some(now);
+        let mut state = self.0.lock();
+        let delay =
+            if state.flood_balance > 0 { connection_delay } else { connection_delay.max(datagram_delay) };
+        let gain = (MAXIMUM_GAIN - delay.div_duration_f64(GAIN_DELAY)).max(0.0);
+        let served_count = f64::from(std::mem::take(&mut state.key_exchange_count)) / KEY_EXCHANGES_PER_SYNC;
+        state.token_count = TOKEN_LIMIT.min(state.token_count + gain * served_count);
+        let is_limited = state.limited_until.is_some_and(|time| now < time);
+        if delay > if is_limited { LIMIT_RENEWAL_DELAY } else { LIMIT_START_DELAY } {
+            state.limited_until = Some(now + LIMIT_DURATION);
+        } else if !is_limited {
+            return Admission::Admitted;
         }
-        let admitted_share = if probe.is_repeated {
-            congested_at.map_or(1.0, |time| (now - time).div_duration_f64(REPEATED_PROBE_RAMP).powi(2))
-        } else {
-            let Range { start, end } = FIRST_PROBE_DELAYS;
-            end.saturating_sub(delay).div_duration_f64(end - start)
-        };
-        if draw < admitted_share { Admission::Admitted } else { Admission::Busy }
+        if state.token_count < 1.0 + if probe.is_repeated { FIRST_PROBE_RESERVE } else { 0.0 } {
+            return Admission::Busy;
+        }
+        state.token_count -= 1.0;
+        Admission::Admitted
     }
 }
 
@@ -80,43 +95,45 @@ impl AdmissionControl {
 mod tests {
     use super::*;
 
-    /// Returns the percentages of admitted first and repeated probes, for the datagrams' and the
-    /// connections' delays.
-    fn count_admitted(control: &AdmissionControl, delays_ms: [u64; 2], now: Instant) -> [usize; 2] {
+    /// Serves 1,000 syncs with `datagram_count` datagrams each, between which two probes arrive.
+    /// Returns the number of admitted probes, for the datagrams' and the connections' delays.
+    fn count_admitted(
+        control: &AdmissionControl,
+        datagram_count: usize,
+        delays_ms: [u64; 2],
+        now: Instant,
+    ) -> [usize; 2] {
         let [datagram_delay, connection_delay] = delays_ms.map(Duration::from_millis);
-        [false, true].map(|is_repeated| {
-            let decide = |percent| {
-                let draw = (f64::from(percent) + 0.5) / 100.0;
-                control.decide_admission(Probe { is_repeated }, datagram_delay, connection_delay, now, draw)
-            };
-            (0..100).map(decide).filter(|admission| *admission == Admission::Admitted).count()
-        })
+        let mut counts = [0; 2];
+        for _ in 0..1000 {
+            control.record_connection();
+            for _ in 0..datagram_count {
+                control.record_received_datagram();
+                control.record_answered_datagram();
+            }
+            for is_repeated in [true, false] {
+                let admission =
+                    control.decide_admission(Probe { is_repeated }, datagram_delay, connection_delay, now);
+                counts[usize::from(is_repeated)] += usize::from(admission == Admission::Admitted);
+            }
+        }
+        counts
     }
 
     #[test]
-    fn admissions_fall_with_the_longer_delay_and_repeated_probes_return_last() {
+    fn a_backlog_ties_admissions_to_served_syncs_and_first_probes_have_priority() {
         let (control, now) = (AdmissionControl::default(), Instant::now());
-        assert_eq!(count_admitted(&control, [15, 0], now), [100, 100]);
-        assert_eq!(count_admitted(&control, [30, 0], now), [100, 0]);
-        assert_eq!(count_admitted(&control, [20, 60], now), [50, 0]);
-        assert_eq!(count_admitted(&control, [90, 0], now), [0, 0]);
-        assert_eq!(count_admitted(&control, [0, 0], now + REPEATED_PROBE_RAMP / 2), [100, 25]);
-        assert_eq!(count_admitted(&control, [0, 0], now + REPEATED_PROBE_RAMP), [100, 100]);
+        assert_eq!(count_admitted(&control, 7, [0, 125], now), [0, 0]);
+        assert_eq!(count_admitted(&control, 7, [75, 20], now), [500, 0]);
+        assert_eq!(count_admitted(&control, 7, [0, 0], now), [1000, 239]);
+        assert_eq!(count_admitted(&control, 7, [30, 0], now + LIMIT_DURATION), [1000, 1000]);
     }
 
     #[test]
     fn a_flood_of_datagrams_refuses_no_sync() {
         let (control, now) = (AdmissionControl::default(), Instant::now());
-        let serve_syncs = |datagram_count| {
-            for _ in 0..1000 {
-                control.record_connection();
-                (0..datagram_count).for_each(|_| control.record_datagram());
-            }
-        };
-        serve_syncs(100);
-        assert_eq!(count_admitted(&control, [200, 0], now), [100, 100]);
-        assert_eq!(count_admitted(&control, [200, 90], now), [0, 0]);
-        serve_syncs(7);
-        assert_eq!(count_admitted(&control, [200, 0], now + REPEATED_PROBE_RAMP), [0, 0]);
+        assert_eq!(count_admitted(&control, 100, [200, 0], now), [1000, 1000]);
+        let admitted_count: usize = count_admitted(&control, 100, [200, 125], now).iter().sum();
+        assert!(admitted_count as f64 <= TOKEN_LIMIT, "{admitted_count}");
     }
 }

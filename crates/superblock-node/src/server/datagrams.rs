@@ -124,18 +124,13 @@ impl DatagramService {
                 let datagram_delay =
                     self.queue.lock().front().map_or(Duration::ZERO, |claim| now - claim.received_at);
                 let connection_delay = server.handshake_queue.get_delay(now);
-                let admission = server.admission.decide_admission(
-                    probe,
-                    datagram_delay,
-                    connection_delay,
-                    now,
-                    rand::random(),
-                );
+                let admission =
+                    server.admission.decide_admission(probe, datagram_delay, connection_delay, now);
                 server.metrics.record_datagram(admission.into());
                 self.socket.send_reply(&admission.encode(), path);
             }
             Some(DatagramRequest::Claim(request)) => {
-                server.admission.record_datagram();
+                server.admission.record_received_datagram();
                 let mut queue = self.queue.lock();
                 if queue.len() < QUEUE_LENGTH_LIMIT {
                     queue.push_back(QueuedClaim { request, path, received_at: now });
@@ -161,6 +156,7 @@ impl DatagramService {
         let server = &*self.server;
         let snapshot = server.node.load_snapshot();
         let claim = encode(&Response::Claim(build_claim(snapshot.prover(), snapshot.is_ready())));
+        server.admission.record_answered_datagram();
         let Ok(reply) = queued.request.encrypt_reply(&server.genesis_hash, &server.key_pair, &claim) else {
             return server.metrics.record_datagram(DatagramOutcome::Invalid);
         };

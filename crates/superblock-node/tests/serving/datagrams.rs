@@ -151,7 +151,7 @@ async fn a_resumption_of_an_unknown_tip_is_refused() {
     let mut claim = request_claim(&fixture).await;
     claim.tip.header.nonce += 1;
     assert!(fixture.connect(&build_resumption(&claim, &[Request::Claim])).await.is_err());
-    fixture.wait_for_refusals("timeout", 1).await;
+    fixture.wait_for_refusals("unknown_tip", 1).await;
 }
 
 #[tokio::test]
