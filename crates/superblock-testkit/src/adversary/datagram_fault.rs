@@ -4,17 +4,13 @@ use std::time::Duration;
 
 use rand::RngCore;
 use superblock_client::decision::SyncOptions;
-use superblock_wire::transport::datagram::{Admission, MAXIMUM_REPLY_SIZE, Probe};
+use superblock_wire::transport::datagram::{Admission, MAXIMUM_REPLY_SIZE};
 
 use super::{Action, Adversary, Responsiveness};
 
 /// The copies of a repeated datagram.
 const REPEAT_COUNT: usize = 16;
 const OVERSIZED_DATAGRAM_BYTES: usize = 9000;
-/// The time after which a client also tries TCP for a claim.
-pub(crate) const CLIENT_FALLBACK_DELAY: Duration = Duration::from_millis(500);
-/// A reply to a repeated probe that is this late still meets the client's timeout on a 100 ms link.
-const BUSY_DELAY: Duration = Duration::from_millis(350);
 
 /// What happens to datagrams and resumed streams, in addition to the adversary's [`super::Fault`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum)]
@@ -45,9 +41,8 @@ pub enum DatagramFault {
 }
 
 /// Returns the longest safe wait for the first response of a stream.
-pub(super) fn compute_stream_delay(is_resumed: bool) -> Duration {
-    let elapsed = if is_resumed { Duration::ZERO } else { CLIENT_FALLBACK_DELAY };
-    SyncOptions::default().claim_timeout.mul_f64(0.85) - elapsed
+pub(super) fn compute_stream_delay() -> Duration {
+    SyncOptions::default().claim_timeout.mul_f64(0.85)
 }
 
 impl DatagramFault {
@@ -84,12 +79,11 @@ impl DatagramFault {
 }
 
 impl Adversary {
-    /// Returns the script for `probe`, of `SendRaw` and `Delay`.
-    pub fn respond_to_probe(&self, probe: Probe, random: &mut impl RngCore) -> Vec<Action> {
+    /// Returns the script for an admission probe, of `SendRaw`.
+    pub fn respond_to_probe(&self, random: &mut impl RngCore) -> Vec<Action> {
         let send_admission = |admission: Admission| Action::SendRaw(admission.encode().to_vec());
         if self.is_busy {
-            // A first probe races the client's TCP connection, so its reply cannot wait.
-            vec![Action::Delay(BUSY_DELAY * u32::from(probe.is_repeated)), send_admission(Admission::Busy)]
+            vec![send_admission(Admission::Busy)]
         } else {
             self.datagram_fault.convert_actions(vec![send_admission(Admission::Admitted)], random)
         }

@@ -28,7 +28,6 @@ use superblock_chain::{BlockReference, ChainView, MemoryChain, ReadError};
 use superblock_client::decision::SyncOptions;
 use superblock_proof::Prover;
 
-pub(crate) use self::datagram_fault::CLIENT_FALLBACK_DELAY;
 use self::{
     context::{BuildContext, Fork},
     miner::Miner,

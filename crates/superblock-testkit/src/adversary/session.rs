@@ -93,7 +93,7 @@ impl Session {
         };
         let tip_index = Some(random.random_range(0..adversary.tips.len()));
         let first_action = match adversary.datagram_fault {
-            DatagramFault::LateFallback => Some(Action::Delay(compute_stream_delay(false))),
+            DatagramFault::LateFallback => Some(Action::Delay(compute_stream_delay())),
             DatagramFault::RefuseStream => Some(Action::Close),
             _ => None,
         };
@@ -117,7 +117,7 @@ impl Session {
         let first_action = match adversary.datagram_fault {
             DatagramFault::RefuseStream | DatagramFault::ResetStream => Some(Action::Close),
             DatagramFault::SilentStream => Some(Action::StaySilent),
-            DatagramFault::LateStream => Some(Action::Delay(compute_stream_delay(true))),
+            DatagramFault::LateStream => Some(Action::Delay(compute_stream_delay())),
             _ => None,
         };
         let tip_index = match (adversary.datagram_fault, adversary.tips.len()) {

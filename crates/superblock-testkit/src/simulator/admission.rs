@@ -4,13 +4,13 @@
 use std::time::Duration;
 
 use rand::Rng;
-use superblock_wire::transport::datagram::{Admission, Probe};
+use superblock_wire::transport::datagram::Admission;
 
-use super::{DatagramService, SyncSetup, Transport, stream::Dial};
+use super::{DatagramService, SimulatedPeer, SyncSetup, Transport, stream::Dial};
 use crate::adversary::Action;
 
-/// Seven "busy" replies with their backoffs take a real client at most seven times this.
-const BUSY_DURATION: Duration = Duration::from_secs(2);
+/// The wait for an admission when fewer than half of the peers are busy.
+const FIRST_ROUND_DURATION: Duration = Duration::from_secs(3);
 
 /// The state in which the state machine starts.
 #[derive(Default)]
@@ -21,38 +21,46 @@ pub(super) struct SyncStart {
     pub early_dial: Option<(usize, Dial)>,
 }
 
+/// Returns the reply of `peer` to a probe, or `None` if it sends none. An error is `Some(None)`.
+fn send_probe(peer: &SimulatedPeer, random: &mut impl Rng) -> Option<Option<Admission>> {
+    match &peer.datagrams {
+        DatagramService::Hostile(adversary) => {
+            adversary.respond_to_probe(random).iter().find_map(|action| match action {
+                Action::SendRaw(bytes) => Some(Admission::decode(bytes)),
+                _ => None,
+            })
+        }
+        DatagramService::Dropped => None,
+        DatagramService::Refused => Some(None),
+        DatagramService::Answered | DatagramService::NotResumed => Some(Some(Admission::Admitted)),
+    }
+}
+
 pub(super) fn simulate_admission(setup: &SyncSetup, random: &mut impl Rng) -> SyncStart {
-    let mut start = SyncStart::default();
     let peers = &setup.peers[..setup.peers.len().min(setup.options.peer_count)];
-    if setup.transport == Transport::Tcp {
-        return start;
-    }
-    for (index, peer) in peers.iter().enumerate().cycle() {
-        let probe = Probe { is_repeated: start.round_trip_count > 0 };
-        // The connection starts with a first probe, and after a repeated one.
-        let dial_time = start.time + peer.round_trip * u32::from(probe.is_repeated);
-        start.early_dial = Some((index, Dial::start(peer, dial_time, setup.loss_probability, random)));
-        if setup.stored.is_none() {
-            break;
-        }
-        let replies = match &peer.datagrams {
-            DatagramService::Hostile(adversary) => adversary.respond_to_probe(probe, random),
-            DatagramService::Dropped => Vec::new(),
-            _ => vec![Action::SendRaw(Admission::Admitted.encode().to_vec())],
-        };
-        start.round_trip_count += 1;
-        if replies.contains(&Action::SendRaw(Admission::Busy.encode().to_vec())) {
-            start.time += BUSY_DURATION;
-            if start.time < setup.options.deadline {
-                continue;
+    let Some(first) = peers.first().filter(|_| setup.transport == Transport::Datagrams) else {
+        return SyncStart::default();
+    };
+    let (time, round_trip_count, early_dial) = match setup.stored.as_ref().map(|_| send_probe(first, random))
+    {
+        None => (Duration::ZERO, 0, Some((0, Duration::ZERO))),
+        // A claim over TCP overtakes the probe, so the client concludes that UDP is blocked.
+        Some(None) => (first.round_trip.mul_f64(2.5), 2, None),
+        Some(Some(Some(Admission::Busy))) => {
+            let replies: Vec<_> = peers.iter().map(|peer| send_probe(peer, random).flatten()).collect();
+            let admitting = (0..peers.len()).filter(|index| replies[*index] == Some(Admission::Admitted));
+            match admitting.min_by_key(|index| peers[*index].round_trip) {
+                Some(index) => {
+                    let time = first.round_trip + peers[index].round_trip;
+                    (time, 3, Some((index, time)))
+                }
+                None if 2 * replies.iter().flatten().count() < peers.len() => (FIRST_ROUND_DURATION, 2, None),
+                None => (setup.options.deadline / 3 * 2, 5, None),
             }
-        } else if replies.is_empty() && !probe.is_repeated {
-            // A claim over TCP overtakes the probe, so the client concludes that UDP is blocked.
-            return SyncStart { time: peer.round_trip.mul_f64(2.5), round_trip_count: 2, early_dial: None };
         }
-        start.time += peer.round_trip;
-        start.round_trip_count += usize::from(probe.is_repeated);
-        break;
-    }
-    start
+        Some(Some(_)) => (first.round_trip, 1, Some((0, Duration::ZERO))),
+    };
+    let early_dial = early_dial
+        .map(|(index, time)| (index, Dial::start(&peers[index], time, setup.loss_probability, random)));
+    SyncStart { time, round_trip_count, early_dial }
 }

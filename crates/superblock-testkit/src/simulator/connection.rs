@@ -14,13 +14,15 @@ use super::{
     ConnectionContext, DatagramService, Responder, SimulatedPeer,
     stream::{Content, Dial, Packet, Stream},
 };
-use crate::adversary::{Action, CLIENT_FALLBACK_DELAY, Session};
+use crate::adversary::{Action, Session};
 
 /// The client sends a datagram this often, at this interval.
 const ATTEMPT_COUNT: u32 = 3;
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(300);
-/// The least time that the client waits for a datagram after TCP has connected.
-const MINIMUM_DATAGRAM_ALLOWANCE: Duration = Duration::from_millis(50);
+/// The time from the start of the state machine until TCP is tried for the missing claims.
+pub(super) const FALLBACK_DELAY: Duration = Duration::from_millis(600);
+/// The time that the client still waits for a datagram after that, once TCP has connected.
+pub(super) const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(50);
 const DATAGRAM_OVERHEAD: usize = MAXIMUM_REPLY_SIZE - MAXIMUM_CLAIM_BYTES;
 
 /// A claim whose datagram wins the race.
@@ -60,12 +62,12 @@ impl<'a> Connection<'a> {
         self.stream.is_some()
     }
 
-    /// Asks for the claim by datagram, and by TCP if no authentic reply comes in time.
-    pub fn request_claim_by_datagram(&mut self, random: &mut impl Rng) {
+    /// Asks for the claim by datagram, and by TCP from `fallback_time` on if no authentic reply has come.
+    pub fn request_claim_by_datagram(&mut self, fallback_time: Duration, random: &mut impl Rng) {
         let (now, is_early) = (self.context.now, self.dial.is_some());
-        let dial_time = if is_early { now } else { now + CLIENT_FALLBACK_DELAY };
+        let dial_time = if is_early { now } else { fallback_time };
         let dial = self.prepare_stream(dial_time, random);
-        let fallback_time = dial.open_time + MINIMUM_DATAGRAM_ALLOWANCE.max((dial.open_time - dial_time) / 2);
+        let fallback_time = dial.open_time.max(fallback_time) + PROCESSING_ALLOWANCE;
         let reply = self.exchange_datagram(random).filter(|(time, _)| *time <= fallback_time);
         let (time, claim) = reply.unwrap_or((fallback_time, None));
         self.dial = (is_early || (claim.is_none() && time >= dial_time)).then_some(dial);

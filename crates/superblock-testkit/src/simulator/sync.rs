@@ -12,7 +12,7 @@ use superblock_wire::{Request, Response, decode};
 use super::{
     ConnectionContext, SimulatedPeer,
     admission::{SyncStart, simulate_admission},
-    connection::Connection,
+    connection::{Connection, FALLBACK_DELAY, PROCESSING_ALLOWANCE},
     stream::Content,
 };
 
@@ -118,6 +118,9 @@ impl SyncSetup {
         let options = SyncOptions {
             deadline: self.options.deadline.saturating_sub(start.time),
             early_peer: start.early_dial.map(|(peer, _)| peer),
+            datagram_allowance: start
+                .early_dial
+                .map_or(Duration::ZERO, |_| FALLBACK_DELAY + PROCESSING_ALLOWANCE),
             ..self.options.clone()
         };
         let machine = SyncMachine::new(
@@ -184,8 +187,10 @@ impl Simulation<'_> {
                     early_dial.map(|(_, dial)| dial),
                 );
                 let request = decode_request(&request);
-                if self.start.early_dial.is_some() && id.generation == 1 && request == Request::Claim {
-                    connection.request_claim_by_datagram(&mut self.random);
+                let fallback_time = self.start.time + FALLBACK_DELAY;
+                let uses_datagrams = self.start.early_dial.is_some() && self.now < fallback_time;
+                if uses_datagrams && id.generation == 1 && request == Request::Claim {
+                    connection.request_claim_by_datagram(fallback_time, &mut self.random);
                 } else {
                     connection.send_request(self.now, &request, &mut self.random);
                 }

@@ -5,8 +5,10 @@ use std::time::Duration;
 use clap::ValueEnum;
 use superblock_client::decision::PeerOutcome;
 use superblock_testkit::{
-    adversary::{Adversary, AdversaryOptions, DatagramFault, Fault, Strategy},
-    simulator::{DatagramService, SimulatedPeer, SyncRecord, SyncSetup, build_stored_chain},
+    adversary::{Action, Adversary, AdversaryOptions, DatagramFault, Fault, Strategy},
+    simulator::{
+        DatagramService, SimulatedPeer, SyncRecord, SyncSetup, build_honest_actions, build_stored_chain,
+    },
 };
 use superblock_wire::Request;
 
@@ -57,6 +59,46 @@ fn a_restart_between_the_claim_and_the_stream_is_no_wrong_reply() {
     let record = SyncSetup::new(&HONEST, peers).run_sync();
     assert_adopts(&record, &HONEST);
     assert_eq!((record.outcome.peers[7].outcome, record.peers[7].connection_count), (PeerOutcome::Agreed, 2));
+}
+
+#[test]
+fn a_stream_has_the_claim_timeout_after_the_first_contact() {
+    for honest_index in [0, 7] {
+        let mut peers = list_peers(&build_fork(500, 150), 20);
+        peers[honest_index] = SimulatedPeer::new(|_| {
+            let mut delays = [0, 3100].into_iter().map(Duration::from_millis);
+            Box::new(move |request| {
+                let delay = Action::Delay(delays.next().unwrap_or_default());
+                [vec![delay], build_honest_actions(&HONEST, true, request)].concat()
+            })
+        });
+        assert_adopts(&SyncSetup::new(&HONEST, peers).run_sync(), &HONEST);
+    }
+}
+
+#[test]
+fn a_late_stream_has_time_for_the_rest_of_its_first_response() {
+    let mut peers = list_peers(&build_fork(1, 0), 20);
+    peers[7] = SimulatedPeer::from_function(|_, request| {
+        let mut actions = build_honest_actions(&HONEST, true, request);
+        if matches!(request, Request::Proof { .. }) {
+            actions.insert(1, Action::Delay(Duration::from_millis(600)));
+            actions.insert(0, Action::Delay(Duration::from_secs(2)));
+        }
+        actions
+    });
+    assert_adopts(&SyncSetup::new(&HONEST, peers).run_sync(), &HONEST);
+}
+
+#[test]
+fn a_peer_that_drops_datagrams_has_the_whole_claim_timeout_over_tcp() {
+    let mut peers = list_peers(&build_fork(500, 150), 20);
+    peers[7] = SimulatedPeer {
+        datagrams: DatagramService::Dropped,
+        first_response_delay: Duration::from_millis(3200),
+        ..SimulatedPeer::from_prover(&HONEST)
+    };
+    run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
 }
 
 #[test]

@@ -37,9 +37,7 @@ async fn answer_request(
 ) -> anyhow::Result<()> {
     let genesis_hash = adversary.honest_chain().consensus().genesis().hash;
     let actions = match request {
-        DatagramRequest::Probe(probe) => {
-            adversary.respond_to_probe(probe, &mut Pcg64Mcg::seed_from_u64(seed))
-        }
+        DatagramRequest::Probe(_) => adversary.respond_to_probe(&mut Pcg64Mcg::seed_from_u64(seed)),
         DatagramRequest::Claim(_) => Session::new(adversary, seed).respond_to_claim_datagram(),
     };
     for action in actions {
