@@ -70,3 +70,29 @@ entries) made 422 mutants: 331 failed a test, 9 looped until the timeout, 49 did
 survived. Two new tests, of the opening's byte limit and of an exact pair bound, kill 21 of those. Of the other
 12, six change the margin of that byte limit, three shift the sparse-span test, which only triggers an
 audit, and three change a comparison at a boundary that makes no difference or that no chain reaches.
+
+## Modelling datagram claims
+
+The simulator cannot run the client's driver, which needs a runtime and real handshakes. It models what the
+state machine can observe: the claim that wins the race between a datagram and TCP, the early peer, the
+round trip of a stream that opens late, and the time that admission takes. Admission is deliberately coarse,
+because only its duration and its choice of peer reach the state machine. The new choices of a trial come from
+the end of its random sequence or from a generator of their own, so every trial keeps the chains of 0.1.0 and the
+plain rule's table is unchanged.
+
+The decision tests are compiled twice, once per transport. Three of them needed the transport's own round trip
+count or event time, since a sync by datagram ends before an event at 250 ms.
+
+**The first full run had 2 wrong tips in 1,008,000 syncs**, after 201,600 had shown none. In both the client
+timed out the one dependable peer, whose first reply was 2 s late, and adopted an honest tip 1 or 3 blocks older.
+
+| trial and sync | cause | change |
+|---|---|---|
+| 6177, 33 | the wait for the datagram used up 0.5 s of the claim timeout, and TCP then had too little | a claim's timeout starts after `datagram_allowance` |
+| 8407, 15 | a lazily opened stream lost its longer timeout with its first segment, so the rest of the response was overdue | the request timeout restarts at the handshake |
+
+Neither shows in a run of real processes: 2 s of lateness alone leaves a margin, and another delay has to
+coincide with it. Each now has a test in `tests/decision/transport.rs`.
+
+One attempted fix subtracted two readings of the link clock and panicked in 37 of 2,560 syncs. That clock can go
+backwards, when a read marks time as busy that an earlier event has already seen.

@@ -19,7 +19,7 @@ use crate::{
     adversary::{Action, check_hash_share},
     generator::{HashRateSchedule, HistoryOptions, HistoryPlan},
     simulator::{
-        SimulatedPeer, SyncSetup, build_branch, build_honest_actions, build_stored_chain,
+        SimulatedPeer, SyncSetup, Transport, build_branch, build_honest_actions, build_stored_chain,
         chains::{build_history_options, build_prover},
         trial::derive_random,
     },
@@ -145,6 +145,7 @@ impl Race {
         let setup = SyncSetup {
             options: SyncOptions { close_race_ratio: self.close_race_ratio, ..SyncOptions::default() },
             stored: Some(build_stored_chain(stored)),
+            transport: Transport::Tcp,
             seed: random.random(),
             ..SyncSetup::new(&honest, peers)
         };
