@@ -1,6 +1,6 @@
 //! What only the datagram path has: lazily opened streams, the early peer and datagram faults.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use clap::ValueEnum;
 use superblock_client::decision::PeerOutcome;
@@ -62,21 +62,6 @@ fn a_restart_between_the_claim_and_the_stream_is_no_wrong_reply() {
 }
 
 #[test]
-fn a_stream_has_the_claim_timeout_after_the_first_contact() {
-    for honest_index in [0, 7] {
-        let mut peers = list_peers(&build_fork(500, 150), 20);
-        peers[honest_index] = SimulatedPeer::new(|_| {
-            let mut delays = [0, 3100].into_iter().map(Duration::from_millis);
-            Box::new(move |request| {
-                let delay = Action::Delay(delays.next().unwrap_or_default());
-                [vec![delay], build_honest_actions(&HONEST, true, request)].concat()
-            })
-        });
-        assert_adopts(&SyncSetup::new(&HONEST, peers).run_sync(), &HONEST);
-    }
-}
-
-#[test]
 fn a_late_stream_has_time_for_the_rest_of_its_first_response() {
     let mut peers = list_peers(&build_fork(1, 0), 20);
     peers[7] = SimulatedPeer::from_function(|_, request| {
@@ -99,6 +84,27 @@ fn a_peer_that_drops_datagrams_has_the_whole_claim_timeout_over_tcp() {
         ..SimulatedPeer::from_prover(&HONEST)
     };
     run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
+}
+
+#[test]
+fn hostile_peers_cannot_shorten_a_handshake_by_delaying_their_claims() {
+    let build_peer = |prover, claim_ms, stream_ms| {
+        SimulatedPeer::new(move |_| {
+            let (prover, mut delays) = (Arc::clone(&prover), [claim_ms, stream_ms].into_iter());
+            Box::new(move |request| {
+                let delay = Action::Delay(Duration::from_millis(delays.next().unwrap_or(0)));
+                [vec![delay], build_honest_actions(&prover, true, request)].concat()
+            })
+        })
+    };
+    let lighter = build_fork(500, 150);
+    for hostile_delay_ms in [0, 1000, 3000] {
+        for honest_index in [0, 7] {
+            let mut peers = vec![build_peer(lighter.clone(), hostile_delay_ms, 0); 32];
+            peers[honest_index] = build_peer(HONEST.clone(), 0, 3100);
+            assert_adopts(&SyncSetup::new(&HONEST, peers).run_sync(), &HONEST);
+        }
+    }
 }
 
 #[test]
