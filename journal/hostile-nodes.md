@@ -67,3 +67,32 @@ series, and that is the next thing to try.
 
 The peak memory that `wait4` reports for a child includes what its parent held before `exec`, and the parent
 maps the history. The measurement starts `sync --follow` and reads `VmHWM` after the first result instead.
+
+## Datagrams
+
+Nodes that spoke only TCP would have met the client's fallback and never its default path. The datagram
+faults are a second choice beside the stream faults, drawn after the fork is mined, so each seed keeps its
+fork. `measure-adversaries` gives them and "busy" their own devnets and table, which keeps the strategies' rows
+comparable with 0.1.0.
+
+The worst sync of real processes, `close-race` aside, on a 100 ms link at a load average of 15 to 30:
+
+| hostile peers | 0.1.0 | first datagram client | cause | change | after it |
+|---|---|---|---|---|---|
+| answer | 1.05 s | 1.65 s | claimants that failed in turn each opened a stream: 2 round trips each | a wrong reply starts the TCP handshakes of the tip's other claimants | 1.16 s |
+| go silent | 5.03 s | 6.01 s | a lazily opened stream has the claim timeout, 1 s more than a request, in every wave of replacements | peers contacted after 600 ms are asked by TCP | 5.44 s |
+| say "busy", then answer | | 7.60 s | peers were probed in turn, with a backoff | all 8 are probed at once | 1.13 s |
+| say "busy", then drip | | 22.87 s, with `close-race` | the same | the same | 17.95 s |
+| ignore datagrams | | 2.01 s | the fallback is later than the hedge, so their replacements waited for it again | one fallback time for the whole sync | 1.83 s |
+
+The changes landed together, so each is credited by its row only. A typical fork that answers now takes
+1.04 s at worst where it took 0.75 s, because each further peer that is asked opens a stream first.
+
+We first fixed the silent case by giving a lazy stream the request timeout plus its datagram's round trip,
+and at least 3.5 s from the first contact. That was unsafe. Hostile peers choose when the honest peer's stream
+opens, by delaying their own claims, and its handshake then had 2.6 s where a node may queue it for 3 s. Every
+handshake keeps the whole claim timeout.
+
+Two runs of one binary differ more than we expected: `hidden-fork-point` cost 41 KB in one and 69 KB in the
+next. The generated history ends at the current time, so each run has other hashes. That is the likely cause, and
+we did not confirm it.

@@ -92,7 +92,7 @@ timed out the one dependable peer, whose first reply was 2 s late, and adopted a
 | 8407, 15 | a lazily opened stream lost its longer timeout with its first segment, so the rest of the response was overdue | the request timeout restarts at the handshake |
 
 Neither shows in a run of real processes: 2 s of lateness alone leaves a margin, and another delay has to
-coincide with it. Each now has a test in `tests/decision/transport.rs`.
+coincide with it. Each now has a test in `tests/decision/transport.rs`, and the next full run had no wrong tip.
 
 One attempted fix subtracted two readings of the link clock and panicked in 37 of 2,560 syncs. That clock can go
 backwards, when a read marks time as busy that an earlier event has already seen.
