@@ -4,7 +4,13 @@
 //! Admission changes only the time at which the sync starts and the peer that sends the update,
 //! never which peers are asked. `journal/overload.md` has the measurements behind the constants.
 
-use std::{future::pending, mem::replace, pin::pin, time::Duration};
+use std::{
+    future::pending,
+    mem::replace,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_wire::{
@@ -28,9 +34,15 @@ use crate::DatagramExchange;
 
 /// The wait for the first peer before all peers are probed.
 const FIRST_PEER_TIMEOUT: Duration = Duration::from_millis(300);
-/// The longest times from one round of probes to the next. The first is also the wait before a sync
+/// The probes of each round, and its longest duration in seconds. The first is also the wait before a sync
 /// starts without any reply: congestion looks the same, and a sync over TCP adds to it.
-const ROUND_SECONDS: [u64; 4] = [3, 4, 8, 14];
+const ROUNDS: [(Probe, u64); 5] = [
+    (Probe::Repeated, 3),
+    (Probe::Repeated, 5),
+    (Probe::Repeated, 8),
+    (Probe::Repeated, 10),
+    (Probe::Last, 3),
+];
 /// The rounds shrink with a shorter deadline, so that a third of it remains for the sync.
 const NOMINAL_DEADLINE: Duration = Duration::from_secs(45);
 
@@ -64,19 +76,20 @@ impl Prober<'_> {
     /// Returns how the sync may start, and the round trips that this took.
     pub(super) async fn wait_for_admission(&self) -> (Start, usize) {
         let mut stream = self.connector.prepare_stream(&self.peers[0]);
-        let (is_first_busy, mut round_trip_count) = (Notify::new(), 1);
+        let (busy_notice, has_heard_busy, mut round_trip_count) = (Notify::new(), AtomicBool::new(false), 1);
         let first_admission = async {
             match self.send_first_probe(&mut stream).await {
                 Some(Admission::Admitted) => return Start::Admitted(0, stream),
                 Some(Admission::Busy) => drop(stream),
                 None => return Start::WithoutDatagrams,
             }
-            is_first_busy.notify_one();
+            has_heard_busy.store(true, Ordering::Relaxed);
+            busy_notice.notify_one();
             pending().await
         };
         let later_admission = async {
-            let _ = timeout(FIRST_PEER_TIMEOUT, is_first_busy.notified()).await;
-            Box::pin(self.run_rounds(&mut round_trip_count)).await
+            let _ = timeout(FIRST_PEER_TIMEOUT, busy_notice.notified()).await;
+            Box::pin(self.run_rounds(&has_heard_busy, &mut round_trip_count)).await
         };
         let start = tokio::select! {
             biased;
@@ -89,41 +102,50 @@ impl Prober<'_> {
     }
 
     /// Probes all peers at once, so that hostile peers cannot delay an honest peer's admission, and
-    /// refuses only if all were busy, so that they cannot cause a refusal.
-    async fn run_rounds(&self, round_trip_count: &mut usize) -> Start {
-        let mut was_busy = vec![false; self.peers.len()];
-        for seconds in ROUND_SECONDS {
+    /// refuses only if all say "busy", so that they cannot cause a refusal.
+    async fn run_rounds(&self, has_heard_busy: &AtomicBool, round_trip_count: &mut usize) -> Start {
+        for (probe, seconds) in ROUNDS {
             let end_time = Instant::now() + compute_round_duration(seconds, self.deadline, rand::random());
             *round_trip_count += 1;
-            let send_probe = async |peer| (peer, self.send_probe(peer, true).await);
+            let send_probe = async |peer| (peer, self.send_probe(peer, probe).await);
             let mut replies: FuturesUnordered<_> = (0..self.peers.len()).map(send_probe).collect();
+            let (mut busy_count, mut error_count) = (0, 0);
             while let Ok(Some((peer, admission))) = timeout_at(end_time, replies.next()).await {
-                if admission == Some(Admission::Admitted) {
-                    // The stream's connect is one more round trip.
-                    *round_trip_count += 1;
-                    return Start::Admitted(peer, self.connector.prepare_stream(&self.peers[peer]));
+                match admission {
+                    Some(Admission::Admitted) => {
+                        // The stream's connect is one more round trip.
+                        *round_trip_count += 1;
+                        return Start::Admitted(peer, self.connector.prepare_stream(&self.peers[peer]));
+                    }
+                    Some(Admission::Busy) => busy_count += 1,
+                    None => error_count += 1,
                 }
-                was_busy[peer] |= admission.is_some();
+                if 2 * error_count > self.peers.len() {
+                    return Start::WithoutDatagrams;
+                }
             }
-            if 2 * was_busy.iter().filter(|was_busy| **was_busy).count() < self.peers.len() {
+            if probe == Probe::Last && busy_count == self.peers.len() {
+                return Start::Refused;
+            } else if probe == Probe::Last || !has_heard_busy.load(Ordering::Relaxed) {
                 break;
             }
             sleep_until(end_time).await;
         }
-        if was_busy.contains(&false) { Start::WithoutDatagrams } else { Start::Refused }
+        Start::WithoutDatagrams
     }
 
     /// Returns `None` if the reply is an error or no admission.
-    async fn send_probe(&self, peer: usize, is_repeated: bool) -> Option<Admission> {
-        let probe = Probe { is_repeated }.encode();
-        Admission::decode(&send_datagram(self.exchange, &self.peers[peer], &probe, self.counter).await.ok()?)
+    async fn send_probe(&self, peer: usize, probe: Probe) -> Option<Admission> {
+        Admission::decode(
+            &send_datagram(self.exchange, &self.peers[peer], &probe.encode(), self.counter).await.ok()?,
+        )
     }
 
     /// Returns `None` if the node answers on `stream` before it answers either of two probes. A node answers
     /// probes first, so only that shows that UDP is blocked: a late reply can also mean overload.
     async fn send_first_probe(&self, stream: &mut PendingStream) -> Option<Admission> {
         // An error comes from a node that is down or has no UDP socket, not from a busy one.
-        let send_once = async || self.send_probe(0, false).await.unwrap_or(Admission::Admitted);
+        let send_once = async || self.send_probe(0, Probe::First).await.unwrap_or(Admission::Admitted);
         let mut reply = pin!(send_once());
         if let Some(admission) = prefer_datagram(&mut reply, stream, true, Instant::now()).await {
             return Some(admission);
@@ -160,7 +182,7 @@ mod tests {
         for (deadline_seconds, expected_ms) in [(90, 29_000), (45, 29_000), (9, 5800)] {
             let deadline = Duration::from_secs(deadline_seconds);
             let total: Duration =
-                ROUND_SECONDS.map(|seconds| compute_round_duration(seconds, deadline, 1.0)).iter().sum();
+                ROUNDS.map(|(_, seconds)| compute_round_duration(seconds, deadline, 1.0)).iter().sum();
             assert_eq!((total.as_secs_f64() * 1e3).round() as u64, expected_ms);
         }
     }

@@ -53,11 +53,11 @@ async fn seven_busy_peers_are_still_asked_after_the_eighth_admits() {
     assert_eq!(report.peers.iter().filter(|peer| peer.outcome == PeerOutcome::Agreed).count(), 8);
     // The first probe, one round of probes, the connect and the update, with no wait.
     assert_eq!((report.elapsed, report.round_trip_count, count_handshakes(&network)), (Duration::ZERO, 4, 1));
-    let count_probes = |is_repeated| {
-        let probe = DatagramRequest::Probe(Probe { is_repeated });
+    let count_probes = |probe| {
+        let probe = DatagramRequest::Probe(probe);
         network.list_datagrams().iter().filter(|datagram| **datagram == probe).count()
     };
-    assert_eq!([false, true].map(count_probes), [1, 8]);
+    assert_eq!([Probe::First, Probe::Repeated].map(count_probes), [1, 8]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -76,7 +76,7 @@ async fn busy_peers_get_only_a_few_probes_before_the_refusal() {
     assert_eq!(report.result, Err(UndecidedReason::Overloaded));
     assert!((TIMEOUT / 3..TIMEOUT / 3 * 2).contains(&report.elapsed), "{:?}", report.elapsed);
     let datagrams = network.list_datagrams();
-    assert_eq!(datagrams.len(), 1 + 4 * 8);
+    assert_eq!(datagrams.len(), 1 + 5 * 8);
     assert!(datagrams.iter().all(|datagram| matches!(datagram, DatagramRequest::Probe(_))));
     assert_eq!((count_handshakes(&network), network.count_open_connections()), (0, 0));
     refuse_probes(&network, 0);

@@ -105,8 +105,7 @@ async fn host_name_and_ipv6_peers_answer() {
 
     let environment = build_socket_options(&network, None).0.environment;
     for address in &network.network_file.peers {
-        let reply =
-            exchange_udp(&environment, address, &Probe { is_repeated: false }.encode()).await.unwrap();
+        let reply = exchange_udp(&environment, address, &Probe::First.encode()).await.unwrap();
         assert_eq!(Admission::decode(&reply), Some(Admission::Admitted));
     }
     assert!(network.list_datagrams().iter().any(|datagram| matches!(datagram, DatagramRequest::Claim(_))));

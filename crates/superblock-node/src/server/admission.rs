@@ -4,7 +4,10 @@
 //! Overload is therefore refused before the sync starts, and requests are not dropped after that.
 //! `journal/overload.md` has the measurements.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem::take,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use superblock_wire::transport::datagram::{Admission, Probe};
@@ -24,16 +27,19 @@ const TOKEN_LIMIT: f64 = 16.0;
 /// Repeated probes leave this many tokens, so that their backlog does not delay new syncs.
 const FIRST_PROBE_RESERVE: f64 = 12.0;
 /// Real syncs send 7 datagrams per connection. More than this many are taken for a flood.
-const FLOOD_DATAGRAMS_PER_CONNECTION: i32 = 32;
-/// Bounds the history that the comparison of datagrams and connections remembers.
-const BALANCE_LIMIT: i32 = 4096;
+const FLOOD_DATAGRAMS_PER_CONNECTION: i64 = 32;
+/// The time over which the two are compared. It spans many round trips.
+const FLOOD_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct State {
-    /// Positive during a flood of datagrams.
-    flood_balance: i32,
+    /// Positive if this period's datagrams exceed their share.
+    flood_balance: i64,
+    flood_period_start: Option<Instant>,
+    /// Whether the last period had a flood of datagrams.
+    is_flooded: bool,
     /// The key exchanges since the last probe.
-    key_exchange_count: u32,
+    key_exchange_count: u64,
     /// The syncs that may be admitted while the limit holds.
     token_count: f64,
     limited_until: Option<Instant>,
@@ -44,20 +50,18 @@ struct State {
 pub(super) struct AdmissionControl(Mutex<State>);
 
 impl AdmissionControl {
-    pub(super) fn record_received_datagram(&self) {
-        let balance = &mut self.0.lock().flood_balance;
-        *balance = BALANCE_LIMIT.min(*balance + 1);
-    }
-
-    pub(super) fn record_answered_datagram(&self) {
-        let count = &mut self.0.lock().key_exchange_count;
-        *count = count.saturating_add(1);
+    pub(super) fn record_datagram(&self) {
+        self.record_key_exchange(1);
     }
 
     pub(super) fn record_connection(&self) {
+        self.record_key_exchange(-FLOOD_DATAGRAMS_PER_CONNECTION);
+    }
+
+    fn record_key_exchange(&self, flood_weight: i64) {
         let mut state = self.0.lock();
-        state.flood_balance = (state.flood_balance - FLOOD_DATAGRAMS_PER_CONNECTION).max(-BALANCE_LIMIT);
-        state.key_exchange_count = state.key_exchange_count.saturating_add(1);
+        state.flood_balance += flood_weight;
+        state.key_exchange_count += 1;
     }
 
     /// The delays are the ages of the oldest waiting requests.
@@ -72,10 +76,12 @@ impl AdmissionControl {
         now: Instant,
     ) -> Admission {
         let mut state = self.0.lock();
-        let delay =
-            if state.flood_balance > 0 { connection_delay } else { connection_delay.max(datagram_delay) };
+        if now >= *state.flood_period_start.get_or_insert(now) + FLOOD_PERIOD {
+            (state.is_flooded, state.flood_period_start) = (take(&mut state.flood_balance) > 0, Some(now));
+        }
+        let delay = if state.is_flooded { connection_delay } else { connection_delay.max(datagram_delay) };
         let gain = (MAXIMUM_GAIN - delay.div_duration_f64(GAIN_DELAY)).max(0.0);
-        let served_count = f64::from(std::mem::take(&mut state.key_exchange_count)) / KEY_EXCHANGES_PER_SYNC;
+        let served_count = take(&mut state.key_exchange_count) as f64 / KEY_EXCHANGES_PER_SYNC;
         state.token_count = TOKEN_LIMIT.min(state.token_count + gain * served_count);
         let is_limited = state.limited_until.is_some_and(|time| now < time);
         if delay > if is_limited { LIMIT_RENEWAL_DELAY } else { LIMIT_START_DELAY } {
@@ -83,7 +89,7 @@ impl AdmissionControl {
         } else if !is_limited {
             return Admission::Admitted;
         }
-        if state.token_count < 1.0 + if probe.is_repeated { FIRST_PROBE_RESERVE } else { 0.0 } {
+        if state.token_count < 1.0 + if probe == Probe::First { 0.0 } else { FIRST_PROBE_RESERVE } {
             return Admission::Busy;
         }
         state.token_count -= 1.0;
@@ -107,14 +113,10 @@ mod tests {
         let mut counts = [0; 2];
         for _ in 0..1000 {
             control.record_connection();
-            for _ in 0..datagram_count {
-                control.record_received_datagram();
-                control.record_answered_datagram();
-            }
-            for is_repeated in [true, false] {
-                let admission =
-                    control.decide_admission(Probe { is_repeated }, datagram_delay, connection_delay, now);
-                counts[usize::from(is_repeated)] += usize::from(admission == Admission::Admitted);
+            (0..datagram_count).for_each(|_| control.record_datagram());
+            for (index, probe) in [(1, Probe::Repeated), (0, Probe::First)] {
+                let admission = control.decide_admission(probe, datagram_delay, connection_delay, now);
+                counts[index] += usize::from(admission == Admission::Admitted);
             }
         }
         counts
@@ -130,10 +132,11 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_of_datagrams_refuses_no_sync() {
+    fn a_flood_of_datagrams_refuses_no_sync_after_one_period() {
         let (control, now) = (AdmissionControl::default(), Instant::now());
-        assert_eq!(count_admitted(&control, 100, [200, 0], now), [1000, 1000]);
-        let admitted_count: usize = count_admitted(&control, 100, [200, 125], now).iter().sum();
-        assert!(admitted_count as f64 <= TOKEN_LIMIT, "{admitted_count}");
+        assert_eq!(count_admitted(&control, 100, [150, 0], now), [0, 0]);
+        assert_eq!(count_admitted(&control, 100, [150, 0], now + FLOOD_PERIOD), [1000, 1000]);
+        assert_eq!(count_admitted(&control, 7, [150, 125], now + 2 * FLOOD_PERIOD), [0, 0]);
+        assert_eq!(count_admitted(&control, 7, [150, 0], now + 3 * FLOOD_PERIOD), [0, 0]);
     }
 }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use superblock_wire::{
     Response, build_claim, encode,
-    transport::datagram::{ClaimRequest, DatagramRequest, MAXIMUM_REQUEST_SIZE},
+    transport::datagram::{Admission, ClaimRequest, DatagramRequest, MAXIMUM_REQUEST_SIZE, Probe},
 };
 use tokio::{
     io::Interest,
@@ -28,8 +28,8 @@ use super::{Server, metrics::DatagramOutcome};
 
 /// The operating system lowers this to its own maximum (`net.core.rmem_max` on Linux).
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// An older request is dropped, because its client is about to repeat it.
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(200);
+/// An older request is dropped, because its client would repeat it before the reply arrives.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(150);
 const QUEUE_LENGTH_LIMIT: usize = 32_768;
 /// The key exchanges of a task before it yields to connections and block relay.
 const CLAIMS_PER_TURN: usize = 8;
@@ -127,10 +127,11 @@ impl DatagramService {
                 let admission =
                     server.admission.decide_admission(probe, datagram_delay, connection_delay, now);
                 server.metrics.record_datagram(admission.into());
-                self.socket.send_reply(&admission.encode(), path);
+                if admission == Admission::Admitted || probe != Probe::Repeated {
+                    self.socket.send_reply(&admission.encode(), path);
+                }
             }
             Some(DatagramRequest::Claim(request)) => {
-                server.admission.record_received_datagram();
                 let mut queue = self.queue.lock();
                 if queue.len() < QUEUE_LENGTH_LIMIT {
                     queue.push_back(QueuedClaim { request, path, received_at: now });
@@ -156,7 +157,7 @@ impl DatagramService {
         let server = &*self.server;
         let snapshot = server.node.load_snapshot();
         let claim = encode(&Response::Claim(build_claim(snapshot.prover(), snapshot.is_ready())));
-        server.admission.record_answered_datagram();
+        server.admission.record_datagram();
         let Ok(reply) = queued.request.encrypt_reply(&server.genesis_hash, &server.key_pair, &claim) else {
             return server.metrics.record_datagram(DatagramOutcome::Invalid);
         };

@@ -19,10 +19,10 @@ use superblock_client::{
     DatagramExchange, Dialer, Environment, Stream,
     driver::{dial_tcp, exchange_udp},
 };
-use superblock_wire::PeerAddress;
+use superblock_wire::{PeerAddress, transport::datagram::Probe};
 use tokio::{
     net::{TcpSocket, TcpStream},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 /// The TCP payload of an Ethernet frame.
@@ -35,6 +35,10 @@ const MINIMUM_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAXIMUM_RETRANSMISSIONS: u32 = 6;
 /// A reset connection delivers `2^x - 1` bytes first, with `x` uniform below this value.
 const RESET_OFFSET_BITS: f64 = 14.0;
+
+/// A repeated probe whose real reply takes longer is lost. Busy nodes send none, so waiting clients would
+/// exhaust the machine's ports, and the search for a free one would stall the load.
+const PROBE_SOCKET_LIFETIME: Duration = Duration::from_millis(300);
 
 /// The properties of a link. The default changes nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
@@ -136,7 +140,18 @@ impl Link {
                 if link.profile.blocks_udp {
                     return pending().await;
                 }
-                link.exchange_datagram(exchange_udp(direct, &peer, &request), get_extra_delay(&peer)).await
+                let exchange = async {
+                    let lifetime = if request == Probe::Repeated.encode() {
+                        PROBE_SOCKET_LIFETIME
+                    } else {
+                        Duration::MAX
+                    };
+                    match timeout(lifetime, exchange_udp(direct, &peer, &request)).await {
+                        Ok(reply) => reply,
+                        Err(_) => pending().await,
+                    }
+                };
+                link.exchange_datagram(exchange, get_extra_delay(&peer)).await
             })
         });
         Environment { dialer: Some(dialer), datagram_exchange: Some(exchange), ..direct.clone() }

@@ -23,6 +23,7 @@ const NOISE_MESSAGE_SIZE: usize = EPHEMERAL_KEY_SIZE + REPLY_KEY_SIZE + TAG_SIZE
 const FIRST_PROBE: u8 = 0x01;
 const REPEATED_PROBE: u8 = 0x02;
 const CLAIM_REQUEST: u8 = 0x03;
+const LAST_PROBE: u8 = 0x04;
 const ADMITTED: u8 = 0x81;
 const BUSY: u8 = 0x82;
 const CLAIM_REPLY: u8 = 0x83;
@@ -42,15 +43,20 @@ fn draw_random_bytes<const SIZE: usize>() -> [u8; SIZE] {
 
 /// Asks a node whether it has the capacity for one more sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Probe {
-    /// Whether the sync has already probed a node without being admitted.
-    pub is_repeated: bool,
+#[repr(u8)]
+pub enum Probe {
+    /// The sync's first probe, which has priority.
+    First = FIRST_PROBE,
+    /// A later probe. A busy node does not answer it, because the reply is most of a probe's cost.
+    Repeated = REPEATED_PROBE,
+    /// The probe after which the client gives up.
+    Last = LAST_PROBE,
 }
 
 impl Probe {
     /// Returns the datagram.
     pub fn encode(self) -> [u8; 1] {
-        [if self.is_repeated { REPEATED_PROBE } else { FIRST_PROBE }]
+        [self as u8]
     }
 }
 
@@ -59,7 +65,7 @@ impl Probe {
 pub enum Admission {
     /// The sync may start.
     Admitted,
-    /// The client should probe another node later.
+    /// The client should probe again later.
     Busy,
 }
 
@@ -88,8 +94,9 @@ impl DatagramRequest {
     /// Returns `None` if `datagram` is not a request. A node does not answer it.
     pub fn decode(datagram: &[u8]) -> Option<Self> {
         match datagram {
-            [FIRST_PROBE] => Some(Self::Probe(Probe { is_repeated: false })),
-            [REPEATED_PROBE] => Some(Self::Probe(Probe { is_repeated: true })),
+            [FIRST_PROBE] => Some(Self::Probe(Probe::First)),
+            [REPEATED_PROBE] => Some(Self::Probe(Probe::Repeated)),
+            [LAST_PROBE] => Some(Self::Probe(Probe::Last)),
             [CLAIM_REQUEST, message @ ..] => Some(Self::Claim(ClaimRequest(message.try_into().ok()?))),
             _ => None,
         }
