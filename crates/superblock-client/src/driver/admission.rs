@@ -34,15 +34,9 @@ use crate::DatagramExchange;
 
 /// The wait for the first peer before all peers are probed.
 const FIRST_PEER_TIMEOUT: Duration = Duration::from_millis(300);
-/// The probes of each round, and its longest duration in seconds. The first is also the wait before a sync
+/// The longest duration of each round of probes. The first is also the wait before a sync
 /// starts without any reply: congestion looks the same, and a sync over TCP adds to it.
-const ROUNDS: [(Probe, u64); 5] = [
-    (Probe::Repeated, 3),
-    (Probe::Repeated, 5),
-    (Probe::Repeated, 8),
-    (Probe::Repeated, 10),
-    (Probe::Last, 3),
-];
+const ROUND_SECONDS: [u64; 5] = [3, 5, 8, 10, 3];
 /// The rounds shrink with a shorter deadline, so that a third of it remains for the sync.
 const NOMINAL_DEADLINE: Duration = Duration::from_secs(45);
 
@@ -104,7 +98,10 @@ impl Prober<'_> {
     /// Probes all peers at once, so that hostile peers cannot delay an honest peer's admission, and
     /// refuses only if all say "busy", so that they cannot cause a refusal.
     async fn run_rounds(&self, has_heard_busy: &AtomicBool, round_trip_count: &mut usize) -> Start {
-        for (probe, seconds) in ROUNDS {
+        for (seconds, number) in ROUND_SECONDS.into_iter().zip(1..) {
+            let is_last = number == ROUND_SECONDS.len();
+            let needs_busy_replies = is_last || !has_heard_busy.load(Ordering::Relaxed);
+            let probe = if needs_busy_replies { Probe::Explicit } else { Probe::Repeated };
             let end_time = Instant::now() + compute_round_duration(seconds, self.deadline, rand::random());
             *round_trip_count += 1;
             let send_probe = async |peer| (peer, self.send_probe(peer, probe).await);
@@ -124,9 +121,10 @@ impl Prober<'_> {
                     return Start::WithoutDatagrams;
                 }
             }
-            if probe == Probe::Last && busy_count == self.peers.len() {
+            has_heard_busy.fetch_or(busy_count > 0, Ordering::Relaxed);
+            if is_last && busy_count == self.peers.len() {
                 return Start::Refused;
-            } else if probe == Probe::Last || !has_heard_busy.load(Ordering::Relaxed) {
+            } else if is_last || !has_heard_busy.load(Ordering::Relaxed) {
                 break;
             }
             sleep_until(end_time).await;
@@ -182,7 +180,7 @@ mod tests {
         for (deadline_seconds, expected_ms) in [(90, 29_000), (45, 29_000), (9, 5800)] {
             let deadline = Duration::from_secs(deadline_seconds);
             let total: Duration =
-                ROUNDS.map(|(_, seconds)| compute_round_duration(seconds, deadline, 1.0)).iter().sum();
+                ROUND_SECONDS.map(|seconds| compute_round_duration(seconds, deadline, 1.0)).iter().sum();
             assert_eq!((total.as_secs_f64() * 1e3).round() as u64, expected_ms);
         }
     }

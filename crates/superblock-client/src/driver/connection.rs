@@ -71,14 +71,13 @@ impl Endpoint {
         Phase::Connecting(Box::pin(async move {
             let is_early = early_stream.is_some();
             let mut stream = early_stream.unwrap_or_else(|| connector.prepare_stream(&address));
-            if let Some((exchange, fallback_time)) = exchange {
-                if let Some(claim) = connector
+            if let Some((exchange, fallback_time)) = exchange
+                && let Some(claim) = connector
                     .request_claim(&exchange, &address, &mut stream, is_early, fallback_time, &counter)
                     .await
-                {
-                    let stream = is_early.then_some(stream);
-                    return Ok((Phase::Claimed { tip: find_claimed_tip(&claim), stream }, claim));
-                }
+            {
+                let stream = is_early.then_some(stream);
+                return Ok((Phase::Claimed { tip: find_claimed_tip(&claim), stream }, claim));
             }
             let handshake =
                 Box::pin(connector.run_handshake(stream, &address, &request, read_limit, counter));

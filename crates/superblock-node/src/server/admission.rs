@@ -89,7 +89,9 @@ impl AdmissionControl {
         } else if !is_limited {
             return Admission::Admitted;
         }
-        if state.token_count < 1.0 + if probe == Probe::First { 0.0 } else { FIRST_PROBE_RESERVE } {
+        let has_spare_capacity =
+            delay <= LIMIT_RENEWAL_DELAY && state.token_count >= FIRST_PROBE_RESERVE + 1.0;
+        if state.token_count < 1.0 || (probe != Probe::First && !has_spare_capacity) {
             return Admission::Busy;
         }
         state.token_count -= 1.0;

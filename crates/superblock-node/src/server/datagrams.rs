@@ -28,8 +28,8 @@ use super::{Server, metrics::DatagramOutcome};
 
 /// The operating system lowers this to its own maximum (`net.core.rmem_max` on Linux).
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// An older request is dropped, because its client would repeat it before the reply arrives.
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(150);
+/// An older request is dropped, because its client has repeated it and is about to try TCP.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(450);
 const QUEUE_LENGTH_LIMIT: usize = 32_768;
 /// The key exchanges of a task before it yields to connections and block relay.
 const CLAIMS_PER_TURN: usize = 8;

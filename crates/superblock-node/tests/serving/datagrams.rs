@@ -80,7 +80,7 @@ async fn probes_and_claims_are_answered_from_the_requested_address() {
         let sockets = ServerSockets::bind(SocketAddr::new(listen_ip.parse().unwrap(), 0)).unwrap();
         let address = SocketAddr::new(requested_ip.parse().unwrap(), sockets.address().port());
         let fixture = Fixture::start_with_sockets(create_limits(), sockets);
-        for probe in [Probe::First, Probe::Repeated, Probe::Last] {
+        for probe in [Probe::First, Probe::Repeated, Probe::Explicit] {
             let reply = exchange_datagram(&connect_udp(address).await, &probe.encode()).await;
             assert_eq!(Admission::decode(&reply), Some(Admission::Admitted));
         }

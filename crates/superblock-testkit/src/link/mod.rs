@@ -38,7 +38,7 @@ const RESET_OFFSET_BITS: f64 = 14.0;
 
 /// A repeated probe whose real reply takes longer is lost. Busy nodes send none, so waiting clients would
 /// exhaust the machine's ports, and the search for a free one would stall the load.
-const PROBE_SOCKET_LIFETIME: Duration = Duration::from_millis(300);
+const PROBE_SOCKET_LIFETIME: Duration = Duration::from_millis(100);
 
 /// The properties of a link. The default changes nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]

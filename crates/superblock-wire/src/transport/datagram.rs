@@ -23,7 +23,7 @@ const NOISE_MESSAGE_SIZE: usize = EPHEMERAL_KEY_SIZE + REPLY_KEY_SIZE + TAG_SIZE
 const FIRST_PROBE: u8 = 0x01;
 const REPEATED_PROBE: u8 = 0x02;
 const CLAIM_REQUEST: u8 = 0x03;
-const LAST_PROBE: u8 = 0x04;
+const EXPLICIT_PROBE: u8 = 0x04;
 const ADMITTED: u8 = 0x81;
 const BUSY: u8 = 0x82;
 const CLAIM_REPLY: u8 = 0x83;
@@ -49,8 +49,8 @@ pub enum Probe {
     First = FIRST_PROBE,
     /// A later probe. A busy node does not answer it, because the reply is most of a probe's cost.
     Repeated = REPEATED_PROBE,
-    /// The probe after which the client gives up.
-    Last = LAST_PROBE,
+    /// A later probe that a busy node answers too.
+    Explicit = EXPLICIT_PROBE,
 }
 
 impl Probe {
@@ -96,7 +96,7 @@ impl DatagramRequest {
         match datagram {
             [FIRST_PROBE] => Some(Self::Probe(Probe::First)),
             [REPEATED_PROBE] => Some(Self::Probe(Probe::Repeated)),
-            [LAST_PROBE] => Some(Self::Probe(Probe::Last)),
+            [EXPLICIT_PROBE] => Some(Self::Probe(Probe::Explicit)),
             [CLAIM_REQUEST, message @ ..] => Some(Self::Claim(ClaimRequest(message.try_into().ok()?))),
             _ => None,
         }

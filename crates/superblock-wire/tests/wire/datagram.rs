@@ -96,7 +96,7 @@ fn no_reply_decodes_as_a_request() {
 
 #[test]
 fn probes_and_admissions_have_the_documented_bytes() {
-    for (probe, byte) in [(Probe::First, 0x01), (Probe::Repeated, 0x02), (Probe::Last, 0x04)] {
+    for (probe, byte) in [(Probe::First, 0x01), (Probe::Repeated, 0x02), (Probe::Explicit, 0x04)] {
         assert_eq!(probe.encode(), [byte]);
         assert_eq!(DatagramRequest::decode(&[byte]), Some(DatagramRequest::Probe(probe)));
         assert_eq!((DatagramRequest::decode(&[byte, 0]), Admission::decode(&[byte])), (None, None));
