@@ -138,7 +138,10 @@ mod tests {
         let (control, now) = (AdmissionControl::default(), Instant::now());
         assert_eq!(count_admitted(&control, 100, [150, 0], now), [0, 0]);
         assert_eq!(count_admitted(&control, 100, [150, 0], now + FLOOD_PERIOD), [1000, 1000]);
-        assert_eq!(count_admitted(&control, 7, [150, 125], now + 2 * FLOOD_PERIOD), [0, 0]);
+        assert_eq!(
+            count_admitted(&control, 7, [150, 125], now + 2 * FLOOD_PERIOD),
+            [TOKEN_LIMIT as usize, 0]
+        );
         assert_eq!(count_admitted(&control, 7, [150, 0], now + 3 * FLOOD_PERIOD), [0, 0]);
     }
 }

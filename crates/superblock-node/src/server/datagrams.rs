@@ -124,8 +124,13 @@ impl DatagramService {
                 let datagram_delay =
                     self.queue.lock().front().map_or(Duration::ZERO, |claim| now - claim.received_at);
                 let connection_delay = server.handshake_queue.get_delay(now);
-                let admission =
+                let mut admission =
                     server.admission.decide_admission(probe, datagram_delay, connection_delay, now);
+                if admission == Admission::Admitted
+                    && server.admission_rate.as_ref().is_some_and(|rate| !rate.try_admit(probe, now))
+                {
+                    admission = Admission::Busy;
+                }
                 server.metrics.record_datagram(admission.into());
                 if admission == Admission::Admitted || probe != Probe::Repeated {
                     self.socket.send_reply(&admission.encode(), path);

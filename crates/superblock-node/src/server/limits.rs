@@ -1,6 +1,6 @@
 //! The proof server's limits.
 
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 
 /// Descriptors kept for the store, the peer network and the HTTP API.
 const RESERVED_DESCRIPTOR_COUNT: usize = 1024;
@@ -8,6 +8,10 @@ const RESERVED_DESCRIPTOR_COUNT: usize = 1024;
 /// Bounds on what clients can cost. Every default is well above the needs of a real sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ServerLimits {
+    /// The syncs of returning phones that the node admits per second. It keeps a network from
+    /// collapsing when a link or a slower node saturates before this one. It is off by default,
+    /// because no value suits every machine; set it from a load test. See `journal/overload.md`.
+    pub admission_rate: Option<NonZeroU32>,
     /// Open client connections. One more evicts the least recently active.
     pub connection_count: usize,
     /// Response bytes, over all connections, that wait for slow readers. More evict the oldest.
@@ -31,6 +35,7 @@ pub struct ServerLimits {
 impl Default for ServerLimits {
     fn default() -> Self {
         Self {
+            admission_rate: None,
             connection_count: 16_384,
             unsent_byte_count: 32 << 20,
             handshake_queue_timeout: Duration::from_secs(3),

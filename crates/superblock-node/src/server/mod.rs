@@ -8,6 +8,7 @@
 //! - The read pool runs requests that can wait for the disk on threads of lower priority.
 
 mod admission;
+mod admission_rate;
 mod announced_snapshots;
 mod connection;
 pub(crate) mod connection_table;
@@ -26,6 +27,7 @@ use tokio::time::sleep;
 
 use self::{
     admission::AdmissionControl,
+    admission_rate::AdmissionRate,
     announced_snapshots::{AnnouncedSnapshots, RETENTION},
     connection_table::ConnectionTable,
     handshake_queue::HandshakeQueue,
@@ -48,6 +50,7 @@ struct Server {
     handshake_queue: HandshakeQueue,
     read_pool: ReadPool,
     admission: AdmissionControl,
+    admission_rate: Option<AdmissionRate>,
     announced_snapshots: AnnouncedSnapshots,
 }
 
@@ -74,6 +77,7 @@ pub async fn run(
         handshake_queue: HandshakeQueue::new(thread_count),
         read_pool: ReadPool::new(thread_count),
         admission: AdmissionControl::default(),
+        admission_rate: limits.admission_rate.map(|rate| AdmissionRate::new(rate, Instant::now())),
         announced_snapshots: AnnouncedSnapshots::default(),
     });
     tokio::join!(

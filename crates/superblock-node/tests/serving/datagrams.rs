@@ -186,3 +186,17 @@ async fn a_udp_port_in_use_is_named_in_the_error() {
     let error = (0..64).map(bind_occupied_port).find(|error| error.to_string().starts_with("UDP: "));
     assert_eq!(error.unwrap().kind(), ErrorKind::AddrInUse);
 }
+
+#[tokio::test]
+async fn probes_beyond_the_admission_rate_are_refused_and_claims_are_still_answered() {
+    let fixture = Fixture::start(ServerLimits { admission_rate: 1.try_into().ok(), ..create_limits() });
+    let socket = connect_udp(fixture.address.to_socket_address().unwrap()).await;
+    let send_probe =
+        async |probe: Probe| Admission::decode(&exchange_datagram(&socket, &probe.encode()).await);
+    wait_until(async || send_probe(Probe::First).await == Some(Admission::Busy)).await;
+    // The repeated probe gets no reply, so the explicit one's is the only datagram to read.
+    socket.send(&Probe::Repeated.encode()).await.unwrap();
+    assert_eq!(send_probe(Probe::Explicit).await, Some(Admission::Busy));
+    request_claim(&fixture).await;
+    assert!(socket.try_recv(&mut [0]).is_err());
+}
