@@ -44,6 +44,13 @@ fn count_handshakes(network: &TestNetwork) -> usize {
     network.peers.iter().map(|peer| peer.handshakes.lock().unwrap().len()).sum()
 }
 
+/// Returns the numbers of first, repeated and explicit probes.
+fn count_probes(network: &TestNetwork) -> [usize; 3] {
+    let datagrams = network.list_datagrams();
+    [Probe::First, Probe::Repeated, Probe::Explicit]
+        .map(|probe| datagrams.iter().filter(|datagram| **datagram == DatagramRequest::Probe(probe)).count())
+}
+
 #[tokio::test(start_paused = true)]
 async fn seven_busy_peers_are_still_asked_after_the_eighth_admits() {
     let (network, client) = create_returning_phone().await;
@@ -53,11 +60,14 @@ async fn seven_busy_peers_are_still_asked_after_the_eighth_admits() {
     assert_eq!(report.peers.iter().filter(|peer| peer.outcome == PeerOutcome::Agreed).count(), 8);
     // The first probe, one round of probes, the connect and the update, with no wait.
     assert_eq!((report.elapsed, report.round_trip_count, count_handshakes(&network)), (Duration::ZERO, 4, 1));
-    let count_probes = |probe| {
-        let probe = DatagramRequest::Probe(probe);
-        network.list_datagrams().iter().filter(|datagram| **datagram == probe).count()
-    };
-    assert_eq!([Probe::First, Probe::Repeated].map(count_probes), [1, 8]);
+    assert_eq!(count_probes(&network), [1, 8, 0]);
+    for peer in &network.peers {
+        let datagrams = peer.datagrams.lock().unwrap();
+        let claim_count =
+            datagrams.iter().filter(|datagram| matches!(datagram, DatagramRequest::Claim(_))).count();
+        assert!(matches!(datagrams[0], DatagramRequest::Probe(_)), "{datagrams:?}");
+        assert_eq!(claim_count + peer.handshakes.lock().unwrap().len(), 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -74,10 +84,10 @@ async fn busy_peers_get_only_a_few_probes_before_the_refusal() {
     refuse_probes(&network, usize::MAX);
     let report = client.sync(TIMEOUT).await.unwrap();
     assert_eq!(report.result, Err(UndecidedReason::Overloaded));
-    assert!((TIMEOUT / 3..TIMEOUT / 3 * 2).contains(&report.elapsed), "{:?}", report.elapsed);
-    let datagrams = network.list_datagrams();
-    assert_eq!(datagrams.len(), 1 + 5 * 8);
-    assert!(datagrams.iter().all(|datagram| matches!(datagram, DatagramRequest::Probe(_))));
+    assert!((TIMEOUT / 15 * 7..TIMEOUT / 3 * 2).contains(&report.elapsed), "{:?}", report.elapsed);
+    // A real node answers no repeated probe while it is busy, so the last round must be explicit.
+    assert_eq!(count_probes(&network), [1, 4 * 8, 8]);
+    assert_eq!(network.list_datagrams().len(), 1 + 5 * 8);
     assert_eq!((count_handshakes(&network), network.count_open_connections()), (0, 0));
     refuse_probes(&network, 0);
     assert_eq!(expect_verified(&client).await.previous_tip.unwrap().height, TIP_HEIGHT);

@@ -10,8 +10,8 @@ use crate::fixture::HONEST;
 
 /// The round trips of a first claim.
 pub const CLAIM_ROUND_TRIP_COUNT: usize = if matches!(TRANSPORT, Transport::Tcp) { 2 } else { 1 };
-/// The time before the first claims' timeouts start.
-pub const DATAGRAM_ALLOWANCE_MS: u64 = if matches!(TRANSPORT, Transport::Tcp) { 0 } else { 650 };
+/// One claim timeout and the proof. With datagrams, that timeout starts at the fallback to TCP, after 650 ms.
+pub const SILENT_CLAIM_LIMIT_MS: u64 = if matches!(TRANSPORT, Transport::Tcp) { 4000 } else { 4400 };
 /// Half a round trip after a new client has received its claims and requested the proof.
 pub const DOWNLOAD_TIME: Duration = Duration::from_millis(100 * CLAIM_ROUND_TRIP_COUNT as u64 + 50);
 

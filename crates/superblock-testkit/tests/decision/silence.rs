@@ -19,10 +19,8 @@ fn stop_after_claim(prover: &Arc<Prover>) -> SimulatedPeer {
 
 #[test]
 fn silent_and_unreachable_peers_are_replaced_in_parallel() {
-    // One claim timeout and the proof. With datagrams, that timeout starts at the fallback to TCP.
-    let silent_limit = 4000 + DATAGRAM_ALLOWANCE_MS;
     for (peer, time_limit) in
-        [(SimulatedPeer::new_silent(), silent_limit), (SimulatedPeer::new_unreachable(), 700)]
+        [(SimulatedPeer::new_silent(), SILENT_CLAIM_LIMIT_MS), (SimulatedPeer::new_unreachable(), 700)]
     {
         let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
         assert_adopts(&record, &HONEST);
