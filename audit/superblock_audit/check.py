@@ -4,7 +4,8 @@ import argparse
 import json
 import sys
 import tomllib
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from superblock_verifier.consensus import Network
@@ -20,6 +21,12 @@ def check_run(records: Iterable[Json], network_path: Path, history_url: str, clo
     check_nodes(evidence, report)
     check_clients(evidence, report, int(tomllib.loads(network_path.read_text(encoding="utf-8-sig"))["minimum_work"]))
     return report
+
+
+def read_corrected_records(path: Path, clock_offset: float) -> Iterator[Json]:
+    """Subtracts `clock_offset`, the seconds by which the writing machine's clock was ahead, from every time."""
+    for record in read_records(path):
+        yield record | {name: record[name] - clock_offset for name in ("time", "start", "end") if name in record}
 
 
 def print_report(report: Report, violations_path: Path) -> int:
@@ -40,9 +47,15 @@ def main() -> None:
     parser.add_argument("--network", type=Path, required=True, help="the network file")
     parser.add_argument("--history-url", required=True, help="the HTTP API of a node with only the generated history")
     parser.add_argument("--clock-tolerance", type=float, default=0, help="seconds between the machines' clocks")
+    parser.add_argument(
+        "--clock-offsets",
+        type=Path,
+        help="a JSON object: for each directory of FILES, by name, the seconds by which its machine's clock was ahead",
+    )
     parser.add_argument("--violations", type=Path, default=Path("violations.json"), help="the output file")
     arguments = parser.parse_args()
-    records = (record for path in arguments.files for record in read_records(path))
+    offsets = json.loads(arguments.clock_offsets.read_text()) if arguments.clock_offsets else defaultdict(float)
+    records = (record for path in arguments.files for record in read_corrected_records(path, offsets[path.parent.name]))
     report = check_run(records, arguments.network, arguments.history_url, arguments.clock_tolerance)
     sys.exit(print_report(report, arguments.violations))
 

@@ -7,11 +7,12 @@ from superblock_verifier.consensus import compute_hash
 from .block_tree import Block, compute_payload_root
 from .evidence import Evidence, Report
 from .node_checks import check_served_tip, list_proof_headers
-from .records import Json, get_key
+from .records import Json, encode_payment, get_key
 
 DEADLINE_MILLISECONDS = 45_000
 SCHEDULING_ALLOWANCE_MILLISECONDS = 1_000
 CLOSE_RACE_RATIO = 0.8
+BUSY_METRIC = 'superblock_datagrams_total{outcome="busy"}'
 VALID_STRATEGIES = {"private-fork", "superblock-fork", "suppression", "close-race", "stale"}
 
 
@@ -23,6 +24,7 @@ def check_clients(evidence: Evidence, report: Report, minimum_work: int) -> None
             report.counts["calls killed"] += 1
         elif check_result(report, call):
             check_claims(evidence, report, call)
+            check_admission(evidence, report, call)
             if call["sync"]["tip"]:
                 report.check_promise("minimum_work", int(call["sync"]["tip"]["work"]) >= minimum_work, call)
                 check_adoption(evidence, report, call)
@@ -68,6 +70,24 @@ def check_claims(evidence: Evidence, report: Report, call: Json) -> None:
         if peer["tip"]:
             is_ready = peer["outcome"] in ("agreed", "behind", "lighter")
             check_served_tip(evidence, report, node, peer["tip"], call, is_ready)
+
+
+def check_admission(evidence: Evidence, report: Report, call: Json) -> None:
+    """Admission omits no peer, and refuses only a returning wallet's `sync` whose honest peers were all busy."""
+    sync, given_peers = call["sync"], set(call["given_peers"])
+    if sync["tip"] and given_peers:
+        report.check_promise("given_peers_are_asked", given_peers <= {get_key(p["peer"]) for p in sync["peers"]}, call)
+    if sync["reason"] == "overloaded":
+        busy_nodes = {
+            metrics["node"]
+            for metrics in evidence.records["metrics"]
+            if metrics.get(BUSY_METRIC) and metrics["end"] >= call["start"]
+        }
+        were_busy = given_peers & evidence.honest_nodes <= busy_nodes if given_peers else busy_nodes
+        sends_probes = call["origin"] != "new" and not call["transaction_id"]
+        report.check_promise("overloaded_only_if_busy", sends_probes and were_busy, call)
+        time_limit = DEADLINE_MILLISECONDS * 2 / 3 + SCHEDULING_ALLOWANCE_MILLISECONDS
+        report.check_promise("admission_time", sync["elapsed_ms"] <= time_limit, call)
 
 
 def check_adoption(evidence: Evidence, report: Report, call: Json) -> None:
@@ -145,14 +165,17 @@ def check_payments(evidence: Evidence, report: Report) -> None:
     tree = evidence.tree
     for payment in evidence.records["payment"]:
         report.check_promise(
-            "transaction_id", payment["id"] == compute_hash(5, payment["body"].encode()).hex(), payment
+            "transaction_id", payment["id"] == compute_hash(5, encode_payment(payment["body"])).hex(), payment
         )
     payloads: dict[Block, list[str]] = {}
     for record in evidence.records["block"] + [block for disk in evidence.records["disk"] for block in disk["blocks"]]:
         block = tree.find_block(record)
-        if block and block.payload_root and block not in payloads:
+        if block and block not in payloads:
             payloads[block] = record["transactions"]
-            report.check_promise("block_payload", compute_payload_root(payloads[block]) == block.payload_root, record)
+            if block.payload_root:
+                report.check_promise(
+                    "block_payload", compute_payload_root(payloads[block]) == block.payload_root, record
+                )
     containing_blocks: dict[str, list[Block]] = defaultdict(list)
     for block, transaction_ids in payloads.items():
         for transaction_id in transaction_ids:
@@ -177,5 +200,6 @@ def check_payments(evidence: Evidence, report: Report) -> None:
             peers = list_honest_peers(evidence, call).items()
             if any(peer["outcome"] == "agreed" and evidence.find_reachable_tip(node, call) for node, peer in peers):
                 report.check_promise("confirmation_not_hidden", result["block"], call)
+                report.counts["confirmations expected in the generated history"] += not blocks[0].payload_root
         elif tip and not result["block"]:
             report.counts[f"unconfirmed payments, {'only on another branch' if blocks else 'in no block'}"] += 1

@@ -25,6 +25,9 @@ def check_nodes(evidence: Evidence, report: Report) -> None:
         # One build is for the recovered tip, and the two counters are not read atomically.
         excess = metrics["superblock_proof_builds_total"] - metrics["superblock_tip_changes_total"]
         report.check_promise("one_proof_build_per_tip", excess <= 2, metrics)
+        for name in metrics:
+            if name.startswith("superblock_datagrams_total"):
+                report.update_maximum(name, metrics[name])
     check_proofs(evidence, report)
     check_disks(evidence, report)
 

@@ -20,11 +20,12 @@ from functools import partial
 from pathlib import Path
 from typing import TextIO
 
-from .records import REQUEST_ERRORS, Json, fetch_bytes, fetch_json, get_key
+from .records import REQUEST_ERRORS, Json, encode_payment, fetch_bytes, fetch_json, get_key
 
 PROBE_INTERVAL_SECONDS = 0.5
 PROBE_TIMEOUT_SECONDS = 1.0
 PROCESS_TIMEOUT_SECONDS = 120
+METRIC_PREFIXES = ("superblock_proof_builds", "superblock_tip_changes", "superblock_datagrams")
 WALLET_KINDS = ("address_book", "one_honest", "three_honest", "address_book", "one_honest", "no_honest")
 
 
@@ -47,6 +48,7 @@ class Recorder:
         self._honest = [node for node in settings.nodes if node["role"] == "honest"]
         self._hostile = [node for node in settings.nodes if node["role"] == "hostile"]
         self._transaction_ids: list[str] = []
+        self._history_ids: list[str] = []
         self._recorded_ids: set[str] = set()
         self._proven_hashes: set[str] = set()
 
@@ -56,7 +58,7 @@ class Recorder:
             strategy, variant = status.get("strategy"), status.get("variant")
             self._write_record("peer", node=get_key(node["peer"]), strategy=strategy, variant=variant)
         with tempfile.TemporaryDirectory() as directory:
-            tasks: list[Callable[[], None]] = [self._send_payments]
+            tasks: list[Callable[[], None]] = [self._send_payments, self._sample_history]
             tasks += [partial(self._probe_node, node) for node in self._honest]
             tasks += [partial(self._run_wallet, index, Path(directory)) for index in range(self._settings.wallet_count)]
             with ThreadPoolExecutor(len(tasks)) as pool:
@@ -94,17 +96,31 @@ class Recorder:
             self._write_record("proof_file", digest=digest, data=data.hex())
         self._write_record("proof", node=key, start=start, end=time.time(), digest=digest)
         lines = fetch_bytes(url + "/metrics", timeout=PROBE_TIMEOUT_SECONDS).decode().splitlines()
-        metrics = dict(line.split() for line in lines if line.startswith(("superblock_proof_b", "superblock_tip_c")))
-        self._write_record("metrics", node=key, **{name: int(value) for name, value in metrics.items()})
+        metrics = dict(line.split() for line in lines if line.startswith(METRIC_PREFIXES))
+        self._write_record(
+            "metrics", node=key, end=time.time(), **{name: int(value) for name, value in metrics.items()}
+        )
 
     def _send_payments(self) -> None:
         while not self.stop_event.wait(0.25):
             body = f"payment {uuid.uuid4()}"
             with suppress(*REQUEST_ERRORS):
                 url = random.choice(self._honest)["http"] + "/v1/transactions"
-                transaction_id = fetch_json(url, body.encode(), PROBE_TIMEOUT_SECONDS)["id"]
+                transaction_id = fetch_json(url, encode_payment(body), PROBE_TIMEOUT_SECONDS)["id"]
                 self._write_record("payment", id=transaction_id, body=body)
                 self._transaction_ids.append(transaction_id)
+
+    def _sample_history(self) -> None:
+        """Records random blocks, so that wallets confirm old transactions, which nodes find in an index file."""
+        while not self.stop_event.wait(0.5):
+            with suppress(*REQUEST_ERRORS):
+                url = random.choice(self._honest)["http"]
+                tip_height = fetch_json(url + "/v1/status", timeout=PROBE_TIMEOUT_SECONDS)["tip"]["height"]
+                # Every 100th generated block has transactions.
+                height = random.randrange(0, tip_height + 1, 100)
+                block = fetch_json(f"{url}/v1/blocks/{height}", timeout=PROBE_TIMEOUT_SECONDS)
+                self._write_record("block", **block)
+                self._history_ids += block["transactions"]
 
     def _run_wallet(self, index: int, directory: Path) -> None:
         """Alternates between one long-lived wallet and single-use wallets that are new or were offline."""
@@ -127,8 +143,8 @@ class Recorder:
     def _call_client(self, state_path: Path, peers: list[str], kind: str, origin: str) -> None:
         transaction_id = None
         if self._transaction_ids and random.random() < 0.3:
-            choices = [self._transaction_ids[-20:], self._transaction_ids, [random.randbytes(32).hex()]]
-            transaction_id = random.choice(random.choices(choices, [5, 4, 1])[0])
+            choices = [self._transaction_ids[-20:], self._transaction_ids, self._history_ids, []]
+            transaction_id = random.choice(random.choices(choices, [3, 4, 2, 1])[0] or [random.randbytes(32).hex()])
         command = [str(self._settings.executable)]
         command += ["confirm", "--transaction", transaction_id] if transaction_id else ["sync"]
         command += ["--json", "--network", str(self._settings.network_path), "--state", str(state_path)]

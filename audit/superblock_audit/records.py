@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+MAXIMUM_TRANSACTION_BYTES = 16_384
 REQUEST_ERRORS = (OSError, HTTPException)
 _OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -25,6 +26,11 @@ def fetch_json(url: str, body: bytes | None = None, timeout: float = 30) -> Json
 
 def get_key(peer: str) -> str:
     return peer.partition("@")[0]
+
+
+def encode_payment(body: str) -> bytes:
+    """Pads `body` to the largest transaction, so that nodes soon seal segments and write index files."""
+    return body.encode().ljust(MAXIMUM_TRANSACTION_BYTES)
 
 
 def create_marker(message: str) -> str:
