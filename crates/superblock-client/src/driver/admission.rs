@@ -2,7 +2,7 @@
 //!
 //! A sync that overloaded nodes cannot complete then costs them a few bytes, not 8 key exchanges.
 //! Admission changes only the time at which the sync starts and the peer that sends the update,
-//! never which peers are asked. `journal/overload.md` has the measurements behind the constants.
+//! never which peers are asked. `journal/overload.md` has the measurements.
 
 use std::{
     future::pending,
@@ -29,16 +29,9 @@ use tokio::{
 use super::{
     connector::{Connector, PendingStream},
     datagram::{prefer_datagram, send_datagram},
+    timing::{FIRST_PEER_TIMEOUT, ROUND_SECONDS, compute_round_duration},
 };
 use crate::DatagramExchange;
-
-/// The wait for the first peer before all peers are probed.
-const FIRST_PEER_TIMEOUT: Duration = Duration::from_millis(300);
-/// The longest duration of each round of probes. The first is also the wait before a sync
-/// starts without any reply: congestion looks the same, and a sync over TCP adds to it.
-const ROUND_SECONDS: [u64; 5] = [3, 5, 8, 10, 3];
-/// The rounds shrink with a shorter deadline, so that a third of it remains for the sync.
-const NOMINAL_DEADLINE: Duration = Duration::from_secs(45);
 
 /// How a sync may start.
 pub(super) enum Start {
@@ -58,12 +51,6 @@ pub(super) struct Prober<'a> {
     pub(super) peers: &'a [PeerAddress],
     pub(super) deadline: Duration,
     pub(super) counter: &'a ByteCounter,
-}
-
-/// Returns the duration of a round of at most `seconds`, for a `draw` that is uniform in 0 to 1.
-fn compute_round_duration(seconds: u64, deadline: Duration, draw: f64) -> Duration {
-    Duration::from_secs(seconds)
-        .mul_f64(deadline.div_duration_f64(NOMINAL_DEADLINE).min(1.0) * (3.0 + draw) / 4.0)
 }
 
 impl Prober<'_> {
@@ -167,21 +154,6 @@ impl Prober<'_> {
             admission = reply => Some(admission),
             admission = send_once() => Some(admission),
             () = stream_answer => None,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_rounds_leave_a_third_of_the_deadline() {
-        for (deadline_seconds, expected_ms) in [(90, 29_000), (45, 29_000), (9, 5800)] {
-            let deadline = Duration::from_secs(deadline_seconds);
-            let total: Duration =
-                ROUND_SECONDS.map(|seconds| compute_round_duration(seconds, deadline, 1.0)).iter().sum();
-            assert_eq!((total.as_secs_f64() * 1e3).round() as u64, expected_ms);
         }
     }
 }

@@ -3,7 +3,6 @@
 use std::{
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    time::Duration,
 };
 
 use superblock_wire::{
@@ -16,11 +15,8 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::connector::PendingStream;
+use super::{connector::PendingStream, timing::PROCESSING_ALLOWANCE};
 use crate::{DatagramExchange, Environment};
-
-/// The kernel completes a TCP handshake, while a datagram waits for the node's process.
-pub(super) const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(50);
 
 /// Sends `request` to the first address of `peer` from a new UDP socket and returns the first
 /// reply. It ignores the proxy and the dialers of `environment`, so a dialer can wrap it.

@@ -11,15 +11,13 @@ use superblock_wire::{Host, PeerAddress};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_socks::{TargetAddr, tcp::Socks5Stream};
 
+use super::timing::{HEDGE_ATTEMPT_COUNT, HEDGE_DELAY};
 use crate::Environment;
 
 /// Bounds the bytes that a peer can put on the link before the client reads them. A whole proof fits.
 const RECEIVE_BUFFER_BYTES: u32 = 24 * 1024;
 /// The delay between attempts on the addresses of one host name, as in RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
-/// The delay between attempts on one address. The kernel repeats a lost SYN only after a second.
-const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(300);
-const CONNECT_ATTEMPT_COUNT: u32 = 3;
 const MAXIMUM_ADDRESSES_PER_NAME: usize = 4;
 
 /// Opens a TCP stream to `peer`. It ignores `environment.dialer`, so a dialer can wrap it.
@@ -38,10 +36,10 @@ async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
 /// Returns the first result of staggered attempts. See `journal/transport.md`.
 pub(super) async fn hedge_attempts<F: Future>(start_attempt: impl Fn() -> F) -> F::Output {
     let start_attempt = &start_attempt;
-    let attempts = (0..CONNECT_ATTEMPT_COUNT).map(|index| {
+    let attempts = (0..HEDGE_ATTEMPT_COUNT).map(|index| {
         Box::pin(async move {
             if index > 0 {
-                tokio::time::sleep(CONNECT_HEDGE_DELAY * index).await;
+                tokio::time::sleep(HEDGE_DELAY * index).await;
             }
             start_attempt().await
         })

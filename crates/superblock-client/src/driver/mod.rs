@@ -11,6 +11,7 @@ mod dial;
 mod query;
 mod reply;
 mod stall;
+pub mod timing;
 
 use std::{
     collections::BTreeMap,
@@ -36,8 +37,8 @@ use self::{
     admission::{Prober, Start},
     connection::{Message, PeerConnection},
     connector::{Connector, PendingStream, TransportResult},
-    datagram::PROCESSING_ALLOWANCE,
     stall::StallFilter,
+    timing::{FALLBACK_DELAY, PROCESSING_ALLOWANCE},
 };
 use crate::{
     DatagramExchange, Environment,
@@ -49,10 +50,6 @@ use crate::{
 
 /// The runtime's timers stop while a phone is suspended, so the clock is read at least this often.
 pub(crate) const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(500);
-
-/// The time from the start of the claims until TCP is tried for those that are still missing. It
-/// lets a lost datagram be repeated.
-const FALLBACK_DELAY: Duration = Duration::from_millis(600);
 
 /// The connections of one sync, and of the queries that follow it.
 pub struct Session<'a> {

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use superblock_client::driver::timing::{HEDGE_ATTEMPT_COUNT, HEDGE_DELAY, PROCESSING_ALLOWANCE};
 use superblock_wire::{
     Request, Response, decode,
     message::{MAXIMUM_CLAIM_BYTES, shorten_hash},
@@ -16,13 +17,6 @@ use super::{
 };
 use crate::adversary::{Action, Session};
 
-/// The client sends a datagram this often, at this interval.
-const ATTEMPT_COUNT: u32 = 3;
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(300);
-/// The time from the start of the state machine until TCP is tried for the missing claims.
-pub(super) const FALLBACK_DELAY: Duration = Duration::from_millis(600);
-/// The time that the client still waits for a datagram after that, once TCP has connected.
-pub(super) const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(50);
 const DATAGRAM_OVERHEAD: usize = MAXIMUM_REPLY_SIZE - MAXIMUM_CLAIM_BYTES;
 
 /// A claim whose datagram wins the race.
@@ -80,8 +74,9 @@ impl<'a> Connection<'a> {
     /// Returns the arrival time of the first reply or error, with its claim if it is authentic.
     fn exchange_datagram(&self, random: &mut impl Rng) -> Option<(Duration, Option<DatagramClaim>)> {
         let (peer, loss) = (self.peer, self.loss_probability);
-        let attempt = (0..ATTEMPT_COUNT).find(|_| !random.random_bool(loss) && !random.random_bool(loss))?;
-        let served_time = self.context.now + ATTEMPT_INTERVAL * attempt + peer.round_trip / 2;
+        let attempt =
+            (0..HEDGE_ATTEMPT_COUNT).find(|_| !random.random_bool(loss) && !random.random_bool(loss))?;
+        let served_time = self.context.now + HEDGE_DELAY * attempt + peer.round_trip / 2;
         let mut time = served_time + peer.round_trip / 2;
         let (actions, responder) = match &peer.datagrams {
             DatagramService::Dropped => return None,

@@ -5,14 +5,17 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use superblock_chain::{Consensus, Hash};
-use superblock_client::decision::{Action, ConnectionId, StoredChain, SyncMachine, SyncOptions, SyncOutcome};
+use superblock_client::{
+    decision::{Action, ConnectionId, StoredChain, SyncMachine, SyncOptions, SyncOutcome},
+    driver::timing::{FALLBACK_DELAY, PROCESSING_ALLOWANCE},
+};
 use superblock_proof::Prover;
 use superblock_wire::{Request, Response, decode};
 
 use super::{
     ConnectionContext, SimulatedPeer,
     admission::{SyncStart, simulate_admission},
-    connection::{Connection, FALLBACK_DELAY, PROCESSING_ALLOWANCE},
+    connection::Connection,
     stream::Content,
 };
 
