@@ -33,17 +33,20 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, mut corrupt_height
     loop {
         let chain = context.chain.clone();
         tokio::select! {
-                    Some(height) = corrupt_heights.recv() => {
-                        repair_height(&context, height).await;
-                        // Reports from before the repair are obsolete. Other damage is reported again.
-                        while corrupt_heights.try_recv().is_ok() {}
-                        run_blocking(move || chain.republish_chain()).await;
-                    }
-                    () = sleep(MERGE_INTERVAL) => run_blocking(move || {
-         merge_and_index_segments(&chain);
-         chain.save_proof();
-        }).await,
-                }
+            Some(height) = corrupt_heights.recv() => {
+                repair_height(&context, height).await;
+                // Reports from before the repair are obsolete. Other damage is reported again.
+                while corrupt_heights.try_recv().is_ok() {}
+                run_blocking(move || chain.republish_chain()).await;
+            }
+            () = sleep(MERGE_INTERVAL) => {
+                run_blocking(move || {
+                    merge_and_index_segments(&chain);
+                    chain.save_proof();
+                })
+                .await;
+            }
+        }
     }
 }
 
