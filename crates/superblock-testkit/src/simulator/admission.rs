@@ -1,16 +1,16 @@
 //! The admission of a simulated client, as far as the state machine depends on it: the time that it
 //! takes from the deadline, and the early peer.
 
-use std::time::Duration;
+use std::{cmp::min_by_key, time::Duration};
 
 use rand::Rng;
+use superblock_client::driver::timing::{
+    FIRST_PEER_TIMEOUT, PROCESSING_ALLOWANCE, ROUND_SECONDS, compute_round_duration,
+};
 use superblock_wire::transport::datagram::Admission;
 
 use super::{DatagramService, SimulatedPeer, SyncSetup, Transport, stream::Dial};
 use crate::adversary::Action;
-
-/// The wait for an admission when fewer than half of the peers are busy.
-const FIRST_ROUND_DURATION: Duration = Duration::from_secs(3);
 
 /// The state in which the state machine starts.
 #[derive(Default)]
@@ -19,6 +19,14 @@ pub(super) struct SyncStart {
     pub round_trip_count: usize,
     /// The early peer and its TCP connection; `None` if every claim comes over TCP.
     pub early_dial: Option<(usize, Dial)>,
+}
+
+/// How the wait for admission ends.
+struct AdmissionEnd {
+    time: Duration,
+    round_trip_count: usize,
+    /// The early peer and the start of its TCP connection; `None` if every claim comes over TCP.
+    early_peer: Option<(usize, Duration)>,
 }
 
 /// Returns the reply of `peer` to a probe, or `None` if it sends none. An error is `Some(None)`.
@@ -36,31 +44,77 @@ fn send_probe(peer: &SimulatedPeer, random: &mut impl Rng) -> Option<Option<Admi
     }
 }
 
+/// Probes all `peers` from `start_time` on. A peer's reply is the same in every round, so only the first
+/// can admit the sync, and each round has its longest duration.
+fn simulate_rounds(
+    peers: &[SimulatedPeer],
+    start_time: Duration,
+    mut has_heard_busy: bool,
+    deadline: Duration,
+    random: &mut impl Rng,
+) -> AdmissionEnd {
+    let mut replies: Vec<_> = (peers.iter().enumerate())
+        .filter_map(|(index, peer)| Some((start_time + peer.round_trip, index, send_probe(peer, random)?)))
+        .collect();
+    replies.sort_by_key(|(time, ..)| *time);
+    let mut error_count = 0;
+    for (time, index, reply) in replies {
+        match reply {
+            Some(Admission::Admitted) => {
+                return AdmissionEnd { time, round_trip_count: 3, early_peer: Some((index, time)) };
+            }
+            Some(Admission::Busy) => has_heard_busy = true,
+            None => error_count += 1,
+        }
+        if 2 * error_count > peers.len() {
+            return AdmissionEnd { time, round_trip_count: 2, early_peer: None };
+        }
+    }
+    let rounds = &ROUND_SECONDS[..if has_heard_busy { ROUND_SECONDS.len() } else { 1 }];
+    let duration = rounds.iter().map(|seconds| compute_round_duration(*seconds, deadline, 1.0)).sum();
+    AdmissionEnd {
+        time: start_time.saturating_add(duration),
+        round_trip_count: 1 + rounds.len(),
+        early_peer: None,
+    }
+}
+
+/// Races the probe of the first of `peers` against the rounds.
+fn simulate_probes(peers: &[SimulatedPeer], deadline: Duration, random: &mut impl Rng) -> AdmissionEnd {
+    let round_trip = peers[0].round_trip;
+    let first_end = match send_probe(&peers[0], random) {
+        Some(Some(Admission::Busy)) => {
+            return simulate_rounds(peers, round_trip.min(FIRST_PEER_TIMEOUT), true, deadline, random);
+        }
+        Some(_) => AdmissionEnd {
+            time: round_trip,
+            round_trip_count: 1 + usize::from(round_trip > FIRST_PEER_TIMEOUT),
+            early_peer: Some((0, Duration::ZERO)),
+        },
+        // A claim over TCP overtakes the probe, so the client concludes that UDP is blocked.
+        None => AdmissionEnd {
+            time: 2 * round_trip + PROCESSING_ALLOWANCE,
+            round_trip_count: 2,
+            early_peer: None,
+        },
+    };
+    if first_end.time <= FIRST_PEER_TIMEOUT {
+        return first_end;
+    }
+    min_by_key(first_end, simulate_rounds(peers, FIRST_PEER_TIMEOUT, false, deadline, random), |end| end.time)
+}
+
 pub(super) fn simulate_admission(setup: &SyncSetup, random: &mut impl Rng) -> SyncStart {
     let peers = &setup.peers[..setup.peers.len().min(setup.options.peer_count)];
-    let Some(first) = peers.first().filter(|_| setup.transport == Transport::Datagrams) else {
+    if peers.is_empty() || setup.transport == Transport::Tcp {
         return SyncStart::default();
+    }
+    let AdmissionEnd { time, round_trip_count, early_peer } = if setup.stored.is_some() {
+        simulate_probes(peers, setup.options.deadline, random)
+    } else {
+        AdmissionEnd { time: Duration::ZERO, round_trip_count: 0, early_peer: Some((0, Duration::ZERO)) }
     };
-    let (time, round_trip_count, early_dial) = match setup.stored.as_ref().map(|_| send_probe(first, random))
-    {
-        None => (Duration::ZERO, 0, Some((0, Duration::ZERO))),
-        // A claim over TCP overtakes the probe, so the client concludes that UDP is blocked.
-        Some(None) => (first.round_trip.mul_f64(2.5), 2, None),
-        Some(Some(Some(Admission::Busy))) => {
-            let replies: Vec<_> = peers.iter().map(|peer| send_probe(peer, random).flatten()).collect();
-            let admitting = (0..peers.len()).filter(|index| replies[*index] == Some(Admission::Admitted));
-            match admitting.min_by_key(|index| peers[*index].round_trip) {
-                Some(index) => {
-                    let time = first.round_trip + peers[index].round_trip;
-                    (time, 3, Some((index, time)))
-                }
-                None if 2 * replies.iter().flatten().count() < peers.len() => (FIRST_ROUND_DURATION, 2, None),
-                None => (setup.options.deadline / 3 * 2, 5, None),
-            }
-        }
-        Some(Some(_)) => (first.round_trip, 1, Some((0, Duration::ZERO))),
-    };
-    let early_dial = early_dial
+    let early_dial = early_peer
         .map(|(index, time)| (index, Dial::start(&peers[index], time, setup.loss_probability, random)));
     SyncStart { time, round_trip_count, early_dial }
 }

@@ -118,6 +118,29 @@ fn busy_peers_are_still_asked_and_the_admitting_peer_sends_the_update() {
 }
 
 #[test]
+fn another_peer_admits_the_sync_while_a_distant_first_peer_is_silent() {
+    let mut peers = list_peers(&HONEST, 20);
+    peers[0].datagrams = DatagramService::Dropped;
+    peers[0].round_trip = Duration::from_millis(400);
+    peers[5].round_trip = Duration::from_millis(50);
+    let [_, record] = run_both_clients(peers);
+    assert_adopts(&record, &HONEST);
+    assert!(matches!(record.peers[5].requests[0], Request::Update { .. }));
+}
+
+#[test]
+fn one_busy_peer_delays_the_sync_for_all_rounds_unless_most_udp_ports_are_closed() {
+    let options = AdversaryOptions { is_busy: true, ..AdversaryOptions::new(Strategy::Stale, 1) };
+    for (datagrams, expected_seconds) in [(DatagramService::Dropped, 29), (DatagramService::Refused, 0)] {
+        let mut peers = vec![SimulatedPeer { datagrams, ..SimulatedPeer::from_prover(&HONEST) }; 8];
+        peers[0] = build_hostile_peer(options);
+        let [_, record] = run_both_clients(peers);
+        assert_adopts(&record, &HONEST);
+        assert_eq!(record.elapsed.as_secs(), expected_seconds);
+    }
+}
+
+#[test]
 fn no_datagram_fault_prevents_the_honest_tip() {
     for strategy in [Strategy::InflatedWork, Strategy::NearClaim, Strategy::Impostor, Strategy::Stall] {
         for (&fault, seed) in DatagramFault::value_variants().iter().zip(0..) {
