@@ -199,6 +199,15 @@ impl ChainService {
         self.publish_view(self.store.view(), None, true);
     }
 
+    /// Serves the published proof from the stored chain's files, after a merge or a new index.
+    pub fn refresh_view(&self) {
+        let _guards = (self.commit_lock.lock(), self.publish_lock.lock());
+        // Another stored tip awaits a repair, which publishes the chain again.
+        if let Some(snapshot) = self.handle.load_snapshot().with_view(self.store.view()) {
+            self.handle.publish_snapshot(snapshot);
+        }
+    }
+
     /// `fork_height` is set for a new tip. The node stays ready only if `can_stay_ready`.
     fn publish_view(&self, view: Arc<StoreView>, fork_height: Option<u64>, can_stay_ready: bool) {
         let result = Snapshot::with_known_proof(view, self.handle.load_snapshot().prover().proof());

@@ -28,6 +28,11 @@ impl Snapshot {
         Ok(Self::from_prover(Prover::with_known_proof(view.clone(), known_proof)?, view, false))
     }
 
+    /// Returns the same snapshot on other files, or `None` if `view` has another tip.
+    pub(crate) fn with_view(&self, view: Arc<StoreView>) -> Option<Self> {
+        Some(Self { prover: Arc::new(self.prover.with_view(view.clone())?), view, ..self.clone() })
+    }
+
     fn from_prover(prover: Prover, view: Arc<StoreView>, is_ready: bool) -> Self {
         Self { tip: prover.tip(), prover: Arc::new(prover), view, is_ready, is_awaiting_repair: false }
     }

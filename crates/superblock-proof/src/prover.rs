@@ -12,6 +12,7 @@ use crate::{Proof, ProofHeader, Segment, compute_score, segment::encode_header, 
 pub const MAXIMUM_ARGUMENT_HEADERS: usize = 64;
 
 /// One chain with its tip's encoded proof.
+#[derive(Clone)]
 pub struct Prover {
     view: Arc<dyn ChainView>,
     sealed_tip: SealedHeader,
@@ -107,6 +108,13 @@ impl Prover {
             interlink_root: tip.witness.absorb(tip.interlink.iter()).hash,
         };
         Self { view, sealed_tip, proof, body, end_offsets }
+    }
+
+    /// Returns the same proof on `view`, without a build, or `None` if `view` has another tip.
+    pub fn with_view(&self, view: Arc<dyn ChainView>) -> Option<Self> {
+        view.read_tip()
+            .is_ok_and(|record| record.hash == self.tip().hash)
+            .then(|| Self { view, ..self.clone() })
     }
 
     /// Returns the chain.

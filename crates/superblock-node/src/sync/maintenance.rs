@@ -57,7 +57,7 @@ fn merge_and_index_segments(chain: &ChainService) {
         _ => chain.report_error(error),
     });
     if is_merged.unwrap_or(false) || is_indexed.unwrap_or(false) {
-        chain.republish_chain();
+        chain.refresh_view();
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use superblock_chain::{ChainView, MemoryChain};
+use superblock_chain::{ChainView, Consensus, MemoryChain, Parameters};
 use superblock_proof::{HeaderPool, MAXIMUM_ARGUMENT_HEADERS, Proof, ProofWalk, Prover, compute_score};
 
 use crate::fixture::{append_levels, build_proof, build_prover, create_chain, extend_chain, fork_chain};
@@ -213,4 +213,19 @@ fn known_proof_of_an_ancestor_a_descendant_or_a_fork_does_not_change_the_result(
             }
         }
     }
+}
+
+#[test]
+fn a_proof_moves_only_to_a_view_with_its_tip() {
+    let mine_chain = |block_count: u64| {
+        let mut chain = MemoryChain::new(Consensus::new(Parameters::default()).unwrap());
+        for height in 1..=block_count {
+            chain.mine_block(chain.consensus().genesis().header.timestamp + 60 * height, Vec::new());
+        }
+        Arc::new(chain) as Arc<dyn ChainView>
+    };
+    let (prover, same_chain) = (Prover::new(mine_chain(50)).unwrap(), mine_chain(50));
+    let moved = prover.with_view(same_chain.clone()).unwrap();
+    assert!(Arc::ptr_eq(moved.view(), &same_chain) && moved.proof() == prover.proof());
+    assert!(prover.with_view(mine_chain(51)).is_none());
 }
