@@ -1,4 +1,4 @@
-# Load across machines: 15,000 syncs a second, and a collapse beyond it
+# Load across machines: from 15,000 syncs a second to 40,000
 
 **Problem.** On one machine the generator and the provers compete for cores, so capacity, scaling and overload were
 unknown. `docs/performance.md` has the hardware and the command. All machines are virtual machines connected by user-space
@@ -143,13 +143,52 @@ Fewer replacements cost time when peers really are silent. Syncs over 5 s, of 50
 above capacity (455 against 2,143 syncs/s at 2,500, together with one packet less), but every build collapsed at twice,
 and it broke the 5 s target with a third of the nodes silent. We removed it.
 
-## What is left
+## What was left in 0.1.0
 
-Overload is unsolved here, unlike on loopback (`overload.md`). On one core the node got 14% of the CPU during the burst,
+Overload was unsolved here, unlike on loopback (`overload.md`). On one core the node got 14% of the CPU during the burst,
 so its queue order hardly matters. On 4 cores each prover had about 17,500 established connections and 13,000 to 43,000
-orphaned sockets, and sent SYN cookies. Three changes are untested:
+orphaned sockets, and sent SYN cookies. Three changes were proposed, and claims by datagram made them secondary:
 
 - Reset a connection that the node drops or evicts, so that the kernel does not retransmit on it for up to a minute.
 - Repeat a connect after 300 ms only while few of a sync's connects are outstanding. The generators opened 840,000
   sockets a second for 32,000 syncs.
 - Limit a sync's total connections while no peer answers.
+
+## Claims by datagram (0.2.0)
+
+`datagram-claims.md` has the change. New machines each time, the default 45 s deadline, and whole-run percentiles unless
+marked "steady", which leaves out the first 4 s and the last 2. Release 0.1.0 was not run again on these machines.
+
+| build | choice, event | offered | done/s | p50 / p99 ms | misses | busy replies/s | provers busy | syncs per node CPU s |
+|---|---|---|---|---|---|---|---|---|
+| 3df5855 | Zipf, steady | 10,000 | 9,997 | 235 / 454 | 0 | 2,311 | 43% | 939 |
+| 3df5855 | Zipf, steady | 15,000 | 15,273 | 281 / 497 | 0 | 5,233 | 52% | 1,078 |
+| 3df5855 | uniform, steady | 20,000 | 19,969 | 232 / 612 | 0 | 1,220 | 61% | 1,123 |
+| 3df5855 | uniform, steady | 26,000 | 21,248 | 234 / 6,236 | 0 | 1,901 | 66% | 998 |
+| 35f46fe | Zipf, reorg, 24 s, checked | 10,000 | 10,027 | 216 / 249 | 0 | 0 | 44% | 939 |
+| 35f46fe | uniform | 10,000 | 10,003 | 214 / 260 | 0 | 0 | 47% | 869 |
+| 35f46fe | uniform | 20,000 | 20,011 | 220 / 349 | 0 | 3 | 59% | 1,118 |
+| 35f46fe | Zipf | 15,000 | 14,883 | 233 / 449 | 0 | 4,434 | 54% | 1,029 |
+| 35f46fe | uniform | 26,000 | 25,913 | 224 / 334 | 0 | 50 | 66% | 1,219 |
+| 35f46fe | Zipf, ranks 2 and 12 killed and 3 and 13 paused after 6 s, reorg, 22 s, checked | 10,000 | 10,000 from 6 s after the fault | 4,287 / 4,794 | 0 | 980 | 55% | |
+| 35f46fe | uniform, reorg, 20 s, checked | 33,000 | 32,986 | 227 / 281 | 0 | 729 | 69% | 1,364 |
+| 35f46fe | uniform, reorg, 60 s, checked | 33,400 | 33,415 | 230 / 421 | 0 | 684 | 70% | 1,360 |
+| 35f46fe | 7 hostile | 10,000 | 9,921 | 872 / 1,152 | 0 | 204 | 75% | 557 |
+| 35f46fe | 7 hostile | 15,000 | 762 | miss | 75% | 28,685 | 93% | |
+| 35f46fe | Zipf | 20,000 | 12,025 | 432 / 7,653 | 0 | 7,793 | 61% | 677 |
+| 35f46fe | uniform | 40,000 | 39,878 | 242 / 458 | 0 | 8,968 | 77% | 1,442 |
+
+On the first set of machines the host withheld 11% of one prover's time over its life, against under 4% for all but one
+other. At 26,000 syncs/s that prover alone dropped claims, and each of the 40% of syncs that asked it waited for its
+timeout. We did not replace it; the second set happened to have no such machine. Its most popular prover was the other
+slow one, which explains the busy replies at 10,000.
+
+A refused first probe costs a sync two round trips. The p99 therefore jumps from about 260 to about 430 ms as soon as
+1% of the probes are refused, which is why it does not rise evenly with the load.
+
+The hostile runs are not comparable with those of 0.1.0: `superblock-fork` makes the phones audit the honest provers, and
+`inflated-work` mostly had them audit the liars. The fault run's p99 rose from 4.10 to 4.79 s, because a silent peer's
+timeout now starts after 650 ms of datagrams, and a silent first peer adds 400 ms.
+
+Provers of one core held 5,600 syncs/s on 20 machines (build of 6ad3fe0 with the first fixes, p99 1.06 s), where 0.1.0
+held 2,250. `docs/performance.md` has the scaling runs, and `overload.md` the runs beyond capacity.

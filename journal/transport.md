@@ -1,5 +1,7 @@
 # Transport: Noise NK, with AWS-LC on the node
 
+This decision holds for connections. Claims have since moved to datagrams: see `datagram-claims.md`.
+
 **Problem.** A sync opens 8 connections, and 7 only ask for the tip. With `snow`'s default primitives a Noise
 handshake was 84% of a minimal server's CPU time, and real nodes served about 390 syncs per CPU second.
 
