@@ -94,7 +94,10 @@ slowest, and would give each hostile peer a veto. We found no rule that does bot
 - We twice tuned against a collapse that was the generator's. It opens a socket per datagram, so waiting clients used up
   its 20,000 descriptors or the machine's UDP ports; the search for a free port then stalled it for minutes. The signs are
   idle provers, `suspended` misses and `EMFILE`. Emulated links now close a repeated probe's socket after 100 ms, and the
-  loopback rig is valid only with one prover core.
+  loopback rig is valid only with one prover core and 100 ms links. The loopback figures of designs 1 and 3 are from two
+  cores, so the generator may have worsened them. Without link delay, twice the peak collapsed in 3 runs of 3 with 15,000
+  descriptor misses each; split over 24 processes, it held all 28,230 UDP ports within 3 s. We could not tell whether that
+  limit caused the collapse or followed it.
 - Flood detection first compared received datagrams with connections over the last 4,096 datagrams. Repeats and a node's
   own refusals both look like a flood by that measure, and it then admitted everyone.
 
