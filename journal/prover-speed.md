@@ -35,6 +35,42 @@ load rises, and with fewer processes on each core:
 So 800 is met on family 26 with two nodes per core, and missed on family 25, where saturated nodes reach about 80% of the
 roofline. The goal of 2,000 is missed: it needs claims without a key exchange, which `transport.md` weighs.
 
+## With claims by datagram
+
+The figures above are for a handshake on each of 8 connections. A sync is now 7 datagram claims with one X25519 exchange
+each, one Noise NK connection and one probe: 9 exchanges and 1 key generation instead of 16 and 8. Three runs on 8 nodes and
+4 cores, alternating with version 0.1.0, in syncs per CPU second:
+
+| | 0.1.0 | datagrams |
+|---|---|---|
+| Zipf, 2,000 syncs/s | 708, 692, 669 | 1,215, 1,310, 1,280 |
+| uniform, 2,000 syncs/s | 690, 706, 705 | 1,214, 1,179, 1,186 |
+| Zipf, below saturation (2,700 and 5,200 syncs/s) | 767, 733, 737 | 1,492, 1,466, 1,491 |
+| uniform, the same | 722, 754, 722 | 1,497, 1,417, 1,431 |
+
+**Roofline.** This one is an estimate, because no minimal datagram server was measured. The connection costs 138 µs as above.
+A claim has about half of a handshake's cryptography, 47 µs. That makes 467 µs, or **2,140 syncs/s** on a core if the 8
+datagram exchanges cost the kernel nothing. At 4 µs each they would already use up the margin above 2,000. The node reaches 66 to
+70% of this bound below saturation, so 800 is met and the goal is not.
+
+**Profile.** `perf record -F 1999` for 5 s on 8 nodes that saturate one core, with uniform choice, on a family 26 machine
+with a load average of 60. The nodes completed about 1,350 syncs per CPU second.
+
+| | share | µs per sync |
+|---|---|---|
+| X25519 | 42% | 315 |
+| kernel | 28% | 205 |
+| other user code | 15% | 115 |
+| glibc, mostly `malloc` | 8% | 60 |
+| hashes and symmetric encryption | 6% | 45 |
+
+The first two rows alone exceed the goal's 500 µs. Reaching it needs fewer key exchanges per sync, not faster node code.
+
+**Overload.** Admission holds at 1.7 times the peak, but not reliably at twice the peak
+([figures](../docs/performance.md#overload-of-one-core)). Without an emulated round trip, all three runs fell to 145 to 213
+syncs/s in the fourth phase, with the core busy. Every collapsed run also reached the generator's descriptor limit, and we did not
+establish which caused which.
+
 ## A shared runtime against an accept loop per core
 
 Commit `a50edef` has the alternative (`SUPERBLOCK_SERVER_VARIANTS=per-core`): one thread, runtime and `SO_REUSEPORT`
