@@ -120,6 +120,7 @@ pub fn run(
     });
     let mut advertised_peers = Vec::new();
     for (index, node) in devnet.nodes.iter_mut().enumerate() {
+        node.release_udp_ports();
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))?;
         let (address, side_ip) = (listener.local_addr()?, get_side_ip(index));
         advertised_peers.push(PeerAddress::new(node.peer_address().key, address));

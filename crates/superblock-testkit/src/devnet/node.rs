@@ -102,6 +102,11 @@ impl DevnetNode {
         })
     }
 
+    /// Saves two descriptors. A client's UDP socket can then take the node's port while it is down.
+    pub fn release_udp_ports(&mut self) {
+        self.ports.iter_mut().for_each(ReservedPort::release_udp_port);
+    }
+
     /// Returns the key and address that the node listens on.
     pub fn peer_address(&self) -> &PeerAddress {
         &self.peer_address

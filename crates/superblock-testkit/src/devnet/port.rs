@@ -19,7 +19,8 @@ const UDP_RESERVATION_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 #[derive(Debug)]
 pub struct ReservedPort {
     address: SocketAddr,
-    _sockets: Option<(Socket, UdpSocket)>,
+    _tcp_socket: Option<Socket>,
+    udp_socket: Option<UdpSocket>,
 }
 
 impl ReservedPort {
@@ -35,9 +36,14 @@ impl ReservedPort {
         socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
         let address = socket.local_addr()?.as_socket().expect("an IPv4 socket has an IP address");
         let _free_udp_port = UdpSocket::bind(address)?;
-        let reserve_udp_port =
-            || UdpSocket::bind((UDP_RESERVATION_IP, address.port())).map(|udp_socket| (socket, udp_socket));
-        Ok(Self { address, _sockets: cfg!(target_os = "linux").then(reserve_udp_port).transpose()? })
+        let is_linux = cfg!(target_os = "linux");
+        let udp_socket =
+            is_linux.then(|| UdpSocket::bind((UDP_RESERVATION_IP, address.port()))).transpose()?;
+        Ok(Self { address, _tcp_socket: is_linux.then_some(socket), udp_socket })
+    }
+
+    pub(super) fn release_udp_port(&mut self) {
+        self.udp_socket = None;
     }
 
     /// Returns the address to listen on.
