@@ -78,7 +78,8 @@ Each run offers about twice the peak for 6 to 10 s, once. The loopback machine w
 | 8. Claims wait 450 ms, not 150; explicit replies while no "busy" was heard | daa72b5 | Throttled: under 10% |
 | 9. An operator's fixed rate | 35f46fe | **20 provers of 4 cores: 110%** of the load that the rate carries, and recovery in 2 s |
 
-Design 8 is the default and 9 the option. We gave up design 4's cheap refusals, 5 to 11 packets against about 19, because
+Three later runs of design 8 on an idle machine gave 35, 84 and 70% at twice the peak and 90 to 94% at 1.7 times, so the
+single run of design 7 was a lucky one. Design 8 is the default and 9 the option. We gave up design 4's cheap refusals, 5 to 11 packets against about 19, because
 a hostile peer must not gain a way to delay or refuse a sync.
 
 **Why the default fails across machines.** In the first 2 s of a throttled run, the fastest node admitted 848 syncs a
