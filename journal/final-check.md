@@ -14,7 +14,7 @@ second, and downloads its proof after each change of tip.
 The checker builds a block tree from the generated history and the nodes' `block_mined` lines. It recomputes each mined
 block's work and puzzle, and verifies proofs with the Python verifier. It does not take the client's word that a peer was
 unreachable: a peer that answered the same machine's probes throughout a sync counts as reached. A hostile chain that is
-not valid counts as having no real work. `audit/check` plants 19 faults in a real record and requires each to be reported.
+not valid counts as having no real work. `audit/check` plants 22 faults in a real record and requires each to be reported.
 
 Limits of the method:
 
@@ -141,3 +141,52 @@ run was not repeated, and the correction was a one-off script, which a second mo
 - **Some syncs were slow.** With hostile peers stalling and honest ones restarting, the slowest took 40 s.
 - The 80-block reorgs took place in the heal's first second, so few of its power losses can have hit one in progress. The store's
   crash tests cover that case.
+
+## The check of 0.2.0
+
+Another model, which wrote none of the product either, repeated the check after datagram claims, admission, `Resume`, index files
+and the proof cache. Payments now have 16 KiB, so that nodes seal segments and write index files, and wallets also confirm
+transactions of the generated history.
+
+| added promise | evidence |
+|---|---|
+| A datagram failure or a resumed connection causes no blame and no lighter tip | The existing checks, now over UDP, with packet loss and 9 hostile datagram faults |
+| Admission omits no peer | `given_peers_are_asked` |
+| Only a returning wallet's `sync` is `overloaded`, only if its honest peers were busy, and within two thirds of the deadline | `overloaded_only_if_busy`, `admission_time`. The first sees only that a node's `busy` counter is above 0, not each reply. |
+| Index files and the proof cache change no answer and fail no start; a damaged index file is replaced | `superblock_audit.derived_files`; `confirmation_not_hidden` and `proof_verifies` after power losses |
+| A wallet state of 0.1.0 opens | 4,198 syncs started from one |
+| A claim is authentic and fresh, and a replay is safe | Not in a record: `any_altered_request_or_reply_is_rejected`, `a_reply_to_another_request_is_rejected`, `a_replayed_request_gets_another_nonce` |
+| A resumed connection answers for the claimed tip or closes | `a_resumed_connection_answers_every_request_for_the_claimed_tip_across_reorgs`, `a_resumption_of_an_unknown_tip_is_refused` |
+| A custom dialer sends no datagram | `custom_dialer_sends_no_datagram` |
+
+| run | code | syncs | violations |
+|---|---|---|---|
+| loopback, 200,000 blocks | 35f46fe; 9782832 | 1,084; 1,035 | 0; 0 |
+| 3, separate machines, stopped after 165 s for the fix below | 3ed5e40 | 10,007 | **275** of `one_proof_build_per_tip` |
+| 4, separate machines, 139 power losses | 9782832 | 21,256 | 0 in 519,431 checks |
+
+**Run 3 confirmed a fault found by reading:** a node built its proof again after writing an index file, with no new tip. Five
+nodes exceeded the check's limit, from their second file on. 9782832 keeps the proof. The limit was not changed.
+
+Run 4 had the machines of run 2 and a shorter schedule; [reliability.md](../docs/reliability.md#independent-check) has its figures.
+The clock offsets were measured before and after it, and interpolated before the check: -9 to 21 ms, with an allowance of 20 ms.
+One wallet with an honest peer adopted a valid fork, while a partition cut it off from that peer. So did one on loopback, whose
+peer was paused.
+
+**Derived files.** Four chains (a history, two branches, and the lighter one after its reorg) each got the files of all four, with
+9 kinds of damage or none of the files: 148 starts and no violation, on 35f46fe and on 9782832. As a control, a build that took a
+damaged bucket for an empty one hid 839 of 3,885 payments.
+
+**Not explained.** Nodes with 100 IOPS logged their first status 7 to 8 s after each start from a cold cache, and so made little
+progress between power losses 12 s apart. One stayed in `syncing` at one height for 78 s, mostly during the second partition,
+although five nodes were on its side. It vouched for nothing meanwhile. `superblock load`, which did not retry, was refused in 49% of
+75,427 syncs: 19,744 times for `close_race` and 13,784 for `too_few_peers`.
+
+### Tests that changed with the product
+
+| test | finding |
+|---|---|
+| `silent_and_unreachable_peers_are_replaced_in_parallel`, by datagram | Looser: 4,650 ms for a measured 4,366 ms. It is now 4,400 ms. The original 4,000 ms is missed, and TCP takes 3,618 ms: that is the price of a whole claim timeout after the fallback. |
+| `blocked_udp_falls_back_to_tcp_after_a_bounded_delay` | It accepts a real slowdown of 100 and 50 ms and one more connection. Its limits equal the simulated times, so they have no slack. |
+| the wallet's `admission` tests | They had lost the check of each peer's requests, and did not require the last round to be explicit. Both are asserted now, and a client without that round fails. The refusal's lower bound rose from 15 to 21 s. |
+| `a_stream_has_the_claim_timeout_after_the_first_contact`, removed | It still passes, and `hostile_peers_cannot_shorten_a_handshake_by_delaying_their_claims` contains its case. |
