@@ -150,7 +150,7 @@ transactions of the generated history.
 
 | added promise | evidence |
 |---|---|
-| A datagram failure or a resumed connection causes no blame and no lighter tip | The existing checks, now over UDP, with packet loss and 9 hostile datagram faults |
+| A datagram failure or a resumed connection causes no blame and no lighter tip | The existing checks, now over UDP, with packet loss and 10 hostile datagram faults |
 | Admission omits no peer | `given_peers_are_asked` |
 | Only a returning wallet's `sync` is `overloaded`, only if its honest peers were busy, and within two thirds of the deadline | `overloaded_only_if_busy`, `admission_time`. The first sees only that a node's `busy` counter is above 0, not each reply. |
 | Index files and the proof cache change no answer and fail no start; a damaged index file is replaced | `superblock_audit.derived_files`; `confirmation_not_hidden` and `proof_verifies` after power losses |
@@ -170,7 +170,7 @@ nodes exceeded the check's limit, from their second file on. 9782832 keeps the p
 
 Run 4 had the machines of run 2 and a shorter schedule; [reliability.md](../docs/reliability.md#independent-check) has its figures.
 The clock offsets were measured before and after it, and interpolated before the check: -9 to 21 ms, with an allowance of 20 ms.
-One wallet with an honest peer adopted a valid fork, while a partition cut it off from that peer. So did one on loopback, whose
+One wallet with an honest peer adopted a hostile tip, while a partition cut it off from that peer. So did one on loopback, whose
 peer was paused.
 
 **Derived files.** Four chains (a history, two branches, and the lighter one after its reorg) each got the files of all four, with
