@@ -188,5 +188,5 @@ although five nodes were on its side. It vouched for nothing meanwhile. `superbl
 |---|---|
 | `silent_and_unreachable_peers_are_replaced_in_parallel`, by datagram | Looser: 4,650 ms for a measured 4,366 ms. It is now 4,400 ms. The original 4,000 ms is missed, and TCP takes 3,618 ms: that is the price of a whole claim timeout after the fallback. |
 | `blocked_udp_falls_back_to_tcp_after_a_bounded_delay` | It accepts a real slowdown of 100 and 50 ms and one more connection. Its limits equal the simulated times, so they have no slack. |
-| the wallet's `admission` tests | They had lost the check of each peer's requests, and did not require the last round to be explicit. Both are asserted now, and a client without that round fails. The refusal's lower bound rose from 15 to 21 s. |
+| the wallet's `admission` tests | They had lost the check of each peer's requests, and did not require the last round to be explicit. Both are asserted now, and a client without that round fails. The refusal's lower bound rose from 15 to 21 s. That bound of 21 s then failed 4% of runs, because the last round ends with its replies. The test now has the exact range, 19.5 to 26 s. |
 | `a_stream_has_the_claim_timeout_after_the_first_contact`, removed | It still passes, and `hostile_peers_cannot_shorten_a_handshake_by_delaying_their_claims` contains its case. |

@@ -84,7 +84,9 @@ async fn busy_peers_get_only_a_few_probes_before_the_refusal() {
     refuse_probes(&network, usize::MAX);
     let report = client.sync(TIMEOUT).await.unwrap();
     assert_eq!(report.result, Err(UndecidedReason::Overloaded));
-    assert!((TIMEOUT / 15 * 7..TIMEOUT / 3 * 2).contains(&report.elapsed), "{:?}", report.elapsed);
+    // Four rounds of 26 s in all, each shortened by up to a quarter. The last ends with its replies.
+    let expected_duration = Duration::from_millis(19_500)..Duration::from_millis(26_010);
+    assert!(expected_duration.contains(&report.elapsed), "{:?}", report.elapsed);
     // A real node answers no repeated probe while it is busy, so the last round must be explicit.
     assert_eq!(count_probes(&network), [1, 4 * 8, 8]);
     assert_eq!(network.list_datagrams().len(), 1 + 5 * 8);
