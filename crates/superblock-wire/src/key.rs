@@ -61,6 +61,12 @@ impl<'de> Deserialize<'de> for PublicKey {
     }
 }
 
+pub(crate) fn draw_random_bytes<const SIZE: usize>() -> [u8; SIZE] {
+    let mut bytes = [0; SIZE];
+    getrandom::fill(&mut bytes).expect("the operating system provides random bytes");
+    bytes
+}
+
 /// A node's private key with its public key. A key file holds the private key in hexadecimal.
 #[derive(Clone)]
 pub struct KeyPair {
@@ -73,9 +79,7 @@ pub struct KeyPair {
 impl KeyPair {
     /// Draws a key from the operating system's generator.
     pub fn generate() -> Self {
-        let mut private_key = [0; 32];
-        getrandom::fill(&mut private_key).expect("the operating system provides random bytes");
-        Self::from_private_key(private_key)
+        Self::from_private_key(draw_random_bytes())
     }
 
     /// Derives the public key. Any 32 bytes are a valid private key.

@@ -12,7 +12,7 @@ use super::{
     EPHEMERAL_KEY_SIZE, TAG_SIZE, TransportError,
     handshake::{Role, start_handshake},
 };
-use crate::{KeyPair, PublicKey, message::MAXIMUM_CLAIM_BYTES};
+use crate::{KeyPair, PublicKey, key::draw_random_bytes, message::MAXIMUM_CLAIM_BYTES};
 
 const NOISE_PROTOCOL: &str = "Noise_N_25519_ChaChaPoly_SHA256";
 const REPLY_KEY_SIZE: usize = 32;
@@ -34,12 +34,6 @@ pub const MAXIMUM_REQUEST_SIZE: usize = 1 + NOISE_MESSAGE_SIZE;
 pub const MAXIMUM_REPLY_SIZE: usize = 1 + NONCE_SIZE + MAXIMUM_CLAIM_BYTES + TAG_SIZE;
 // A forged source address gains less than the factor of 3 that RFC 9000 permits.
 const _: () = assert!(MAXIMUM_REPLY_SIZE < 3 * MAXIMUM_REQUEST_SIZE);
-
-fn draw_random_bytes<const SIZE: usize>() -> [u8; SIZE] {
-    let mut bytes = [0; SIZE];
-    getrandom::fill(&mut bytes).expect("the operating system provides random bytes");
-    bytes
-}
 
 /// Asks a node whether it has the capacity for one more sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
