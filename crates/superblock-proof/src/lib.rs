@@ -16,6 +16,7 @@ mod proof;
 mod proof_header;
 mod prover;
 mod segment;
+mod update;
 mod walk;
 mod windows;
 
@@ -31,4 +32,5 @@ pub use proof::{MAXIMUM_FILE_BYTES, Proof};
 pub use proof_header::{Interlink, ProofHeader};
 pub use prover::{MAXIMUM_ARGUMENT_HEADERS, Prover};
 pub use segment::Segment;
+pub use update::{MAXIMUM_UPDATE_LENGTH, Update};
 pub use walk::{HeaderPool, ProofWalk};

@@ -1,13 +1,16 @@
-//! The X25519 keys that identify nodes.
+//! A node's keys: X25519 is its identity, and Ed25519 signs its claims.
 
-use std::{fmt, io, path::Path, str::FromStr};
+use std::{fmt, io, path::Path, str::FromStr, sync::Arc};
 
+use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use hex::FromHex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sha2::{Digest, Sha256};
 use snow::{
     params::DHChoice,
     resolvers::{CryptoResolver, DefaultResolver},
 };
+use zeroize::Zeroizing;
 
 use crate::{FileAccess, FileError, TextFile, atomic_file::create_atomically};
 
@@ -15,83 +18,115 @@ use crate::{FileAccess, FileError, TextFile, atomic_file::create_atomically};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PublicKey(pub [u8; 32]);
 
+/// A public Ed25519 key, in the same formats as a [`PublicKey`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SigningKey(pub [u8; 32]);
+
+impl SigningKey {
+    /// Verifies strictly: a key or a commitment of small order and a non-canonical scalar fail.
+    pub(crate) fn verify_signature(&self, message: &[u8], signature: &[u8; 64]) -> bool {
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+    }
+}
+
 /// The text is not a key.
 #[derive(Debug, Clone, PartialEq, thiserror::Error)]
 #[error("expected a key of 64 hexadecimal digits: {0}")]
 pub struct ParseKeyError(hex::FromHexError);
 
-impl FromStr for PublicKey {
-    type Err = ParseKeyError;
+macro_rules! implement_key_formats {
+    ($key:ident) => {
+        impl FromStr for $key {
+            type Err = ParseKeyError;
 
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        FromHex::from_hex(text).map(Self).map_err(ParseKeyError)
-    }
-}
-
-impl fmt::Display for PublicKey {
-    /// Honours a precision: `{:.8}` prints the first 8 digits.
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&hex::encode(self.0))
-    }
-}
-
-impl fmt::Debug for PublicKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
-}
-
-impl Serialize for PublicKey {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            serializer.collect_str(self)
-        } else {
-            self.0.serialize(serializer)
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                FromHex::from_hex(text).map(Self).map_err(ParseKeyError)
+            }
         }
-    }
-}
 
-impl<'de> Deserialize<'de> for PublicKey {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            serde_with::As::<serde_with::DisplayFromStr>::deserialize(deserializer)
-        } else {
-            Deserialize::deserialize(deserializer).map(Self)
+        impl fmt::Display for $key {
+            /// Honours a precision: `{:.8}` prints the first 8 digits.
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
         }
+
+        impl fmt::Debug for $key {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl Serialize for $key {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    self.0.serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $key {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    serde_with::As::<serde_with::DisplayFromStr>::deserialize(deserializer)
+                } else {
+                    Deserialize::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+implement_key_formats!(PublicKey);
+implement_key_formats!(SigningKey);
+
+/// Parses the text before the `@` of a peer: a public key, optionally followed by its signing key.
+pub fn parse_keys(text: &str) -> Result<(PublicKey, Option<SigningKey>), ParseKeyError> {
+    match text.split_at_checked(64).filter(|_| text.len() == 128) {
+        Some((key, signing_key)) => Ok((key.parse()?, Some(signing_key.parse()?))),
+        None => Ok((text.parse()?, None)),
     }
 }
 
-pub(crate) fn draw_random_bytes<const SIZE: usize>() -> [u8; SIZE] {
-    let mut bytes = [0; SIZE];
-    getrandom::fill(&mut bytes).expect("the operating system provides random bytes");
-    bytes
+/// Erased when the last clone of its [`KeyPair`] is dropped.
+struct Secrets {
+    private_key: Zeroizing<[u8; 32]>,
+    signer: ed25519_dalek::SigningKey,
 }
 
-/// A node's private key with its public key. A key file holds the private key in hexadecimal.
+/// A node's private key with its public keys. A key file holds the private key in hexadecimal.
 #[derive(Clone)]
 pub struct KeyPair {
-    private_key: [u8; 32],
+    secrets: Arc<Secrets>,
     public_key: PublicKey,
     #[cfg(feature = "aws-lc")]
-    pub(crate) imported_key: std::sync::Arc<crate::transport::aws_lc::ImportedKey>,
+    pub(crate) imported_key: Arc<crate::transport::aws_lc::ImportedKey>,
 }
 
 impl KeyPair {
     /// Draws a key from the operating system's generator.
     pub fn generate() -> Self {
-        Self::from_private_key(draw_random_bytes())
+        let mut private_key = Zeroizing::new([0; 32]);
+        getrandom::fill(&mut *private_key).expect("the operating system provides random bytes");
+        Self::from_private_key(*private_key)
     }
 
-    /// Derives the public key. Any 32 bytes are a valid private key.
+    /// Derives the public keys. Any 32 bytes are a valid private key.
     pub fn from_private_key(private_key: [u8; 32]) -> Self {
+        let private_key = Zeroizing::new(private_key);
         let mut exchange = DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("X25519 is compiled in");
-        exchange.set(&private_key);
+        exchange.set(&*private_key);
         let public_key = PublicKey(exchange.pubkey().try_into().expect("an X25519 key has 32 bytes"));
+        let hasher = Sha256::new_with_prefix("superblock signing key").chain_update(private_key.as_slice());
+        let signer = ed25519_dalek::SigningKey::from_bytes(&Zeroizing::new(hasher.finalize().into()));
         Self {
-            private_key,
             public_key,
             #[cfg(feature = "aws-lc")]
-            imported_key: crate::transport::aws_lc::ImportedKey::import(private_key),
+            imported_key: crate::transport::aws_lc::ImportedKey::import(*private_key),
+            secrets: Arc::new(Secrets { private_key, signer }),
         }
     }
 
@@ -100,8 +135,22 @@ impl KeyPair {
         self.public_key
     }
 
+    /// Returns the key that verifies this node's signatures.
+    pub fn signing_key(&self) -> SigningKey {
+        SigningKey(self.secrets.signer.verifying_key().to_bytes())
+    }
+
+    /// Returns both public keys, as they stand before the `@` of a peer.
+    pub fn format_public_keys(&self) -> String {
+        format!("{}{}", self.public_key, self.signing_key())
+    }
+
     pub(crate) fn private_key(&self) -> &[u8; 32] {
-        &self.private_key
+        &self.secrets.private_key
+    }
+
+    pub(crate) fn sign_message(&self, message: &[u8]) -> [u8; 64] {
+        self.secrets.signer.sign(message).to_bytes()
     }
 
     /// Reads the key file at `path`.
@@ -114,8 +163,9 @@ impl KeyPair {
 
     /// Creates a key file that only its owner can read. Never replaces an existing file.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        let text = hex::encode(self.private_key) + "\n";
-        create_atomically(path, text.as_bytes(), FileAccess::Private)
+        let mut text = Zeroizing::new([b'\n'; 65]);
+        hex::encode_to_slice(self.private_key(), &mut text[..64]).expect("32 bytes are 64 digits");
+        create_atomically(path, text.as_slice(), FileAccess::Private)
             .map_err(|cause| FileError::Write { path: path.to_owned(), cause })
     }
 

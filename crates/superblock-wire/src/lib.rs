@@ -1,23 +1,32 @@
-//! What nodes and clients exchange: messages, the authenticated [`transport`], keys, peer
-//! addresses and the [`NetworkFile`].
+//! What nodes and clients exchange: the [`message`]s of the authenticated [`transport`], the
+//! [`datagram`]s, keys, peer addresses, the [`NetworkFile`] and the signed [`PeerList`].
+//!
+//! The honest node's side performs no I/O: a [`StreamResponder`] and a
+//! [`DatagramResponder`](datagram::DatagramResponder) answer from a [`TipSource`].
 
 mod atomic_file;
+pub mod datagram;
 mod key;
+pub mod message;
 mod network_file;
 mod network_group;
 mod peer_address;
+mod peer_list;
+mod responder;
 mod text_file;
+mod tip_source;
 pub mod transport;
 
 pub use atomic_file::{FileAccess, write_atomically};
-pub use key::{KeyPair, ParseKeyError, PublicKey};
+pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
+pub use message::{Claim, ClaimDetails, Request, Response, decode, encode};
 pub use network_file::NetworkFile;
 pub use network_group::NetworkGroup;
 pub use peer_address::{Host, ParsePeerError, PeerAddress};
+pub use peer_list::{MAXIMUM_PEER_LIST_BYTES, PeerList, PeerListError};
+pub use responder::{
+    RespondError, StreamResponder, build_claim, build_details, build_responses, build_unknown_tip,
+    encode_responses, respond,
+};
 pub use text_file::{FileError, TextFile};
-
-pub mod message;
-mod responder;
-
-pub use message::{Claim, Request, Response, decode, encode};
-pub use responder::{RespondError, build_claim, build_responses, respond};
+pub use tip_source::{TipSource, encode_update};

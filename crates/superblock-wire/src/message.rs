@@ -1,13 +1,13 @@
 //! The messages between a client and a node.
 //!
-//! A connection answers for the tip that it first announced. Requests may be pipelined, and their
-//! responses arrive in order.
-
-use std::collections::VecDeque;
+//! A connection answers for the tip that its last [`Request::Batch`] selected, and before that for
+//! the node's tip at its first request. Requests may be pipelined, and responses arrive in order.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use superblock_chain::{Consensus, Hash, SealedHeader};
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Segment};
+
+use crate::SigningKey;
 
 /// The size limit of an encoded message.
 pub const MAXIMUM_MESSAGE_BYTES: usize = 60_000;
@@ -19,8 +19,8 @@ pub const MAXIMUM_CLAIM_BYTES: usize = 160;
 pub const SEGMENT_HEADER_LIMIT: usize = 48;
 /// The most headers in the response to [`Request::Update`].
 pub const UPDATE_HEADER_LIMIT: usize = 240;
-/// The most addresses in [`Response::Addresses`].
-pub const MAXIMUM_ADDRESS_COUNT: usize = 16;
+/// The most requests in a [`Request::Batch`].
+pub const MAXIMUM_BATCH_LENGTH: usize = 64;
 
 /// A client's message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,18 +62,19 @@ pub enum Request {
         /// The height of the block k deep in the client's adopted chain.
         stable_height: u64,
     },
-    /// Answered by [`Response::Addresses`].
-    Addresses,
+    /// Answered by [`Response::PeerList`].
+    PeerList,
     /// As a first request, hands the connection to the node's peer network.
     JoinPeerNetwork,
-    /// As a first request, makes the connection answer for a tip that the node recently claimed in
-    /// a datagram. A node that no longer holds that tip closes the connection.
-    Resume {
-        /// The claimed tip.
-        tip: ShortHash,
-        /// At least one encoded request. They are answered in order.
+    /// Selects the connection's tip. Answered request by request, or by one [`Response::UnknownTip`].
+    Batch {
+        /// `None` selects the node's current tip.
+        tip: Option<ShortHash>,
+        /// From 1 to [`MAXIMUM_BATCH_LENGTH`] encoded requests, none of them a batch.
         requests: Vec<Vec<u8>>,
     },
+    /// Answered by [`Response::Details`].
+    Details,
 }
 
 /// A node's message.
@@ -94,8 +95,22 @@ pub enum Response {
     Opening(Opening),
     /// `None` if the node's chain lacks the transaction.
     Inclusion(Option<InclusionProof>),
-    /// Other nodes, each as `key@host:port`.
-    Addresses(Vec<String>),
+    /// The newest signed list that the node has, for [`PeerList::verify`](crate::PeerList::verify).
+    PeerList(Option<Vec<u8>>),
+    /// What a signed claim has beyond a [`Claim`].
+    Details {
+        /// The details of the connection's tip.
+        details: ClaimDetails,
+        /// The key of the node's signed claims.
+        signing_key: SigningKey,
+    },
+    /// The node does not serve the tip of a [`Request::Batch`].
+    UnknownTip {
+        /// The node's current tip.
+        claim: Claim,
+        /// The details of `claim`.
+        details: ClaimDetails,
+    },
 }
 
 /// The first 20 bytes of a block hash.
@@ -117,6 +132,36 @@ pub struct Claim {
     pub ancestors: [ShortHash; 2],
 }
 
+/// The second part of a claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimDetails {
+    /// The blocks at [`get_parent_heights`].
+    pub parents: [ShortHash; 3],
+    /// The version of the node's signed list of peers, or 0.
+    pub list_version: u64,
+}
+
+/// Returns the three heights below `tip_height`, the highest first, saturating at genesis.
+pub fn get_parent_heights(tip_height: u64) -> [u64; 3] {
+    [1, 2, 3].map(|depth| tip_height.saturating_sub(depth))
+}
+
+/// Returns the height and hash of each ancestor that a claim names: its parents, then its aligned
+/// ancestors.
+pub fn list_named_ancestors(
+    consensus: &Consensus,
+    claim: &Claim,
+    details: &ClaimDetails,
+) -> [(u64, ShortHash); 5] {
+    let tip_height = claim.tip.header.height;
+    let (parent_heights, aligned_heights) =
+        (get_parent_heights(tip_height), get_ancestor_heights(consensus, tip_height));
+    std::array::from_fn(|index| match index.checked_sub(parent_heights.len()) {
+        None => (parent_heights[index], details.parents[index]),
+        Some(index) => (aligned_heights[index], claim.ancestors[index]),
+    })
+}
+
 /// Returns two heights at most k below `tip_height`, the higher first. They are aligned, so tips
 /// whose heights differ by at most k/3 share one.
 pub fn get_ancestor_heights(consensus: &Consensus, tip_height: u64) -> [u64; 2] {
@@ -134,9 +179,6 @@ pub enum DecodeError {
     /// More bytes follow a complete message.
     #[error("malformed message: {0} bytes follow its end")]
     TrailingBytes(usize),
-    /// A [`Request::Resume`] has nothing to answer.
-    #[error("malformed message: a resumption has no request")]
-    EmptyResumption,
 }
 
 /// Returns the encoding of `message`.
@@ -152,37 +194,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
-/// Returns a [`Request::Resume`] with the first of the encoded `requests` and as many more as fit
-/// in one request, and removes those from `requests`.
-pub fn encode_resumption(tip: ShortHash, requests: &mut Vec<Vec<u8>>) -> Vec<u8> {
-    let encode_first = |count: usize| encode(&Request::Resume { tip, requests: requests[..count].to_vec() });
-    let count =
-        (2..=requests.len()).take_while(|count| encode_first(*count).len() <= MAXIMUM_REQUEST_BYTES).last();
-    encode(&Request::Resume { tip, requests: requests.drain(..count.unwrap_or(1)).collect() })
-}
-
-/// The payload of a client's handshake message.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FirstRequests {
-    /// The tip of a [`Request::Resume`].
-    pub resumed_tip: Option<ShortHash>,
-    /// The request that the handshake's response answers.
-    pub first: Request,
-    /// The requests that precede those of later messages.
-    pub rest: VecDeque<Request>,
-}
-
-impl FirstRequests {
-    /// Decodes one request, and unpacks it if it is a [`Request::Resume`].
-    pub fn decode(message: &[u8]) -> Result<Self, DecodeError> {
-        match decode(message)? {
-            Request::Resume { tip, requests } => {
-                let mut rest: VecDeque<_> =
-                    requests.iter().map(|request| decode(request)).collect::<Result<_, _>>()?;
-                let first = rest.pop_front().ok_or(DecodeError::EmptyResumption)?;
-                Ok(Self { resumed_tip: Some(tip), first, rest })
-            }
-            first => Ok(Self { resumed_tip: None, first, rest: VecDeque::new() }),
-        }
-    }
+/// Returns a [`Request::Batch`] with the first of the encoded `requests` and as many more as fit
+/// in one request, and removes those from `requests`, which must not be empty.
+pub fn encode_batch(tip: Option<ShortHash>, requests: &mut Vec<Vec<u8>>) -> Vec<u8> {
+    let encode_first = |count: usize| encode(&Request::Batch { tip, requests: requests[..count].to_vec() });
+    let counts = 2..=requests.len().min(MAXIMUM_BATCH_LENGTH);
+    let count = counts.take_while(|count| encode_first(*count).len() <= MAXIMUM_REQUEST_BYTES).last();
+    encode(&Request::Batch { tip, requests: requests.drain(..count.unwrap_or(1)).collect() })
 }

@@ -7,7 +7,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use superblock_chain::{Consensus, Hash, Parameters, Work};
 use toml::Spanned;
 
-use crate::{FileAccess, FileError, PeerAddress, TextFile, write_atomically};
+use crate::{FileAccess, FileError, PeerAddress, SigningKey, TextFile, write_atomically};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -18,6 +18,11 @@ pub struct NetworkFile {
     pub consensus: Consensus,
     /// A client never adopts a tip with less cumulative work.
     pub minimum_work: Work,
+    /// The difficulty of the block at `minimum_work`: the unit in which a new client counts
+    /// confirmations.
+    pub reference_difficulty: Option<Work>,
+    /// The key that signs newer lists of peers.
+    pub publisher: Option<SigningKey>,
     /// The address book.
     pub peers: Vec<PeerAddress>,
 }
@@ -36,6 +41,10 @@ struct Fields {
     genesis_hash: Spanned<Hash>,
     #[serde_as(as = "DisplayFromStr")]
     minimum_work: Work,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    #[serde(default)]
+    reference_difficulty: Option<Work>,
+    publisher: Option<SigningKey>,
     #[serde(default)]
     peers: Vec<PeerAddress>,
     parameters: Spanned<Parameters>,
@@ -44,7 +53,7 @@ struct Fields {
 impl NetworkFile {
     /// Returns a network with no peers and no minimum work.
     pub fn new(consensus: Consensus) -> Self {
-        Self { consensus, minimum_work: 0, peers: Vec::new() }
+        Self { consensus, minimum_work: 0, reference_difficulty: None, publisher: None, peers: Vec::new() }
     }
 
     /// Returns the hash of the genesis block, which identifies the network.
@@ -67,7 +76,8 @@ impl NetworkFile {
             );
             return Err(file.create_error(format_version.span(), cause));
         }
-        let Fields { genesis_hash, minimum_work, peers, parameters, .. } = file.parse_toml()?;
+        let Fields { genesis_hash, minimum_work, reference_difficulty, publisher, peers, parameters, .. } =
+            file.parse_toml()?;
         let parameters_span = parameters.span();
         let consensus = Consensus::new(parameters.into_inner())
             .map_err(|cause| file.create_error(parameters_span, cause))?;
@@ -79,7 +89,7 @@ impl NetworkFile {
             );
             return Err(file.create_error(genesis_hash.span(), cause));
         }
-        Ok(Self { consensus, minimum_work, peers })
+        Ok(Self { consensus, minimum_work, reference_difficulty, publisher, peers })
     }
 
     /// Returns the text of the file.
@@ -88,6 +98,8 @@ impl NetworkFile {
             format_version: FORMAT_VERSION,
             genesis_hash: Spanned::new(0..0, self.genesis_hash()),
             minimum_work: self.minimum_work,
+            reference_difficulty: self.reference_difficulty,
+            publisher: self.publisher,
             peers: self.peers.clone(),
             parameters: Spanned::new(0..0, self.consensus.parameters().clone()),
         };

@@ -10,7 +10,7 @@ use std::{
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use tokio::net::TcpStream;
 
-use crate::{ParseKeyError, PublicKey};
+use crate::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
 
 const MAXIMUM_NAME_LENGTH: usize = 253;
 const MAXIMUM_LABEL_LENGTH: usize = 63;
@@ -29,9 +29,11 @@ pub enum Host {
 pub struct PeerAddress {
     /// The node's public key.
     pub key: PublicKey,
+    /// The key of the node's signed claims. Its 64 digits follow those of `key`.
+    pub signing_key: Option<SigningKey>,
     /// The node's host.
     pub host: Host,
-    /// The node's TCP port.
+    /// The node's TCP and UDP port.
     pub port: u16,
 }
 
@@ -42,7 +44,7 @@ pub struct PeerAddress {
 pub enum ParsePeerError {
     #[error("peer {0:?} does not have the form key@host:port")]
     Form(String),
-    #[error("peer has an invalid key: {0}")]
+    #[error("peer has an invalid key, which has 64 digits, or 128 with the signing key: {0}")]
     Key(ParseKeyError),
     #[error(
         "peer has the invalid host {0:?}: expected a DNS name, an IPv4 address or an IPv6 address in brackets"
@@ -55,7 +57,17 @@ pub enum ParsePeerError {
 impl PeerAddress {
     /// Returns the address of the node with `key` that listens on `socket_address`.
     pub fn new(key: PublicKey, socket_address: SocketAddr) -> Self {
-        Self { key, host: Host::Ip(socket_address.ip()), port: socket_address.port() }
+        Self { key, signing_key: None, host: Host::Ip(socket_address.ip()), port: socket_address.port() }
+    }
+
+    /// Like [`Self::new`], with both public keys of `key_pair`.
+    pub fn from_key_pair(key_pair: &KeyPair, socket_address: SocketAddr) -> Self {
+        Self { signing_key: Some(key_pair.signing_key()), ..Self::new(key_pair.public_key(), socket_address) }
+    }
+
+    /// Returns the form that nodes exchange with each other.
+    pub fn remove_signing_key(self) -> Self {
+        Self { signing_key: None, ..self }
     }
 
     /// Returns the IP address and port, unless the host is a name.
@@ -125,8 +137,10 @@ impl FromStr for PeerAddress {
         let (key, endpoint) = text.trim().split_once('@').ok_or_else(create_form_error)?;
         let (host, port) =
             endpoint.rsplit_once(':').filter(|_| !endpoint.ends_with(']')).ok_or_else(create_form_error)?;
+        let (key, signing_key) = parse_keys(key).map_err(ParsePeerError::Key)?;
         Ok(Self {
-            key: key.parse().map_err(ParsePeerError::Key)?,
+            key,
+            signing_key,
             host: host.parse()?,
             port: NonZeroU16::from_str(port).map_err(|_| ParsePeerError::Port(port.to_owned()))?.get(),
         })
@@ -135,6 +149,7 @@ impl FromStr for PeerAddress {
 
 impl fmt::Display for PeerAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}@{}:{}", self.key, self.host, self.port)
+        let signing_key = self.signing_key.map(|key| key.to_string()).unwrap_or_default();
+        write!(formatter, "{}{signing_key}@{}:{}", self.key, self.host, self.port)
     }
 }

@@ -1,13 +1,19 @@
 //! The honest responses to a client's requests.
 
+use std::sync::Arc;
+
 use superblock_chain::ReadError;
 use superblock_proof::{
     AncestryProof, InclusionProof, MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Opening, Prover,
 };
 
-use crate::message::{
-    Claim, MAXIMUM_MESSAGE_BYTES, Request, Response, SEGMENT_HEADER_LIMIT, UPDATE_HEADER_LIMIT, encode,
-    get_ancestor_heights, shorten_hash,
+use crate::{
+    SigningKey, TipSource,
+    message::{
+        Claim, ClaimDetails, DecodeError, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, Request, Response,
+        SEGMENT_HEADER_LIMIT, ShortHash, UPDATE_HEADER_LIMIT, decode, encode, get_ancestor_heights,
+        get_parent_heights, shorten_hash,
+    },
 };
 
 /// A request that has no response. The node closes the connection.
@@ -22,19 +28,36 @@ pub enum RespondError {
     RequestTooLarge { block_count: usize, prefix_count: usize },
     #[error("response of {byte_count} bytes exceeds the limit of {MAXIMUM_MESSAGE_BYTES}")]
     ResponseTooLarge { byte_count: usize },
-    #[error("a connection can join the peer network or resume a tip only with its first request")]
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("a batch has {0} requests, expected 1 to {MAXIMUM_BATCH_LENGTH}")]
+    BatchLength(usize),
+    #[error("batches do not nest, and only a first request can join the peer network")]
     NotAClientRequest,
+}
+
+fn find_short_hash(prover: &Prover, height: u64) -> ShortHash {
+    shorten_hash(&prover.proof().find_at_or_below(height).hash)
 }
 
 /// Returns the claim for the tip of `prover`.
 pub fn build_claim(prover: &Prover, is_ready: bool) -> Claim {
     let heights = get_ancestor_heights(prover.view().consensus(), prover.tip().height);
-    let ancestors = heights.map(|height| shorten_hash(&prover.proof().find_at_or_below(height).hash));
-    Claim { tip: *prover.sealed_tip(), is_ready, ancestors }
+    Claim {
+        tip: *prover.sealed_tip(),
+        is_ready,
+        ancestors: heights.map(|height| find_short_hash(prover, height)),
+    }
 }
 
-/// Returns the responses to `request`. A prover knows no addresses, so that list is empty; a node
-/// that shares its peers answers [`Request::Addresses`] itself.
+/// Returns the details of the claim for the tip of `prover`.
+pub fn build_details(prover: &Prover, list_version: u64) -> ClaimDetails {
+    let parents = get_parent_heights(prover.tip().height).map(|height| find_short_hash(prover, height));
+    ClaimDetails { parents, list_version }
+}
+
+/// Returns the responses to a `request` about the chain of `prover`. A [`StreamResponder`] also
+/// answers those about the node.
 pub fn build_responses(
     prover: &Prover,
     is_ready: bool,
@@ -81,16 +104,96 @@ pub fn build_responses(
         Request::Inclusion { id, stable_height } => {
             vec![Response::Inclusion(InclusionProof::build(view, &id, stable_height)?)]
         }
-        Request::Addresses => vec![Response::Addresses(Vec::new())],
-        Request::JoinPeerNetwork | Request::Resume { .. } => return Err(RespondError::NotAClientRequest),
+        Request::PeerList | Request::Details | Request::JoinPeerNetwork | Request::Batch { .. } => {
+            return Err(RespondError::NotAClientRequest);
+        }
     })
 }
 
-/// Returns the encoded responses to `request`, one per transport message.
-pub fn respond(prover: &Prover, is_ready: bool, request: &Request) -> Result<Vec<Vec<u8>>, RespondError> {
-    let messages: Vec<Vec<u8>> = build_responses(prover, is_ready, request)?.iter().map(encode).collect();
+/// Returns one transport message for each of `responses`.
+pub fn encode_responses(responses: &[Response]) -> Result<Vec<Vec<u8>>, RespondError> {
+    let messages: Vec<Vec<u8>> = responses.iter().map(encode).collect();
     match messages.iter().map(Vec::len).find(|byte_count| *byte_count > MAXIMUM_MESSAGE_BYTES) {
         Some(byte_count) => Err(RespondError::ResponseTooLarge { byte_count }),
         None => Ok(messages),
     }
+}
+
+/// Returns [`build_responses`], encoded.
+pub fn respond(prover: &Prover, is_ready: bool, request: &Request) -> Result<Vec<Vec<u8>>, RespondError> {
+    encode_responses(&build_responses(prover, is_ready, request)?)
+}
+
+/// The honest node's side of one connection.
+#[derive(Clone)]
+pub struct StreamResponder {
+    signing_key: SigningKey,
+    prover: Option<Arc<Prover>>,
+}
+
+impl StreamResponder {
+    /// Returns the responder of a new connection to the node that has `signing_key`.
+    pub fn new(signing_key: SigningKey) -> Self {
+        Self { signing_key, prover: None }
+    }
+
+    /// Returns the selected tip's prover. If none was selected, selects the current one.
+    pub fn get_prover(&mut self, source: &dyn TipSource) -> &Arc<Prover> {
+        self.prover.get_or_insert_with(|| source.get_current_prover())
+    }
+
+    /// Selects the tip of a batch and returns its requests, or `None` if the tip is unknown. Any
+    /// other `request` is returned by itself.
+    pub fn unpack_request(
+        &mut self,
+        source: &dyn TipSource,
+        request: Request,
+    ) -> Result<Option<Vec<Request>>, RespondError> {
+        let Request::Batch { tip, requests } = request else { return Ok(Some(vec![request])) };
+        if !(1..=MAXIMUM_BATCH_LENGTH).contains(&requests.len()) {
+            return Err(RespondError::BatchLength(requests.len()));
+        }
+        let requests = requests.iter().map(|request| decode(request)).collect::<Result<_, _>>()?;
+        let prover = tip.map_or_else(|| Some(source.get_current_prover()), |tip| source.find_prover(&tip));
+        Ok(prover.map(|prover| {
+            self.prover = Some(prover);
+            requests
+        }))
+    }
+
+    /// Returns the responses to one result of [`Self::unpack_request`].
+    pub fn build_responses(
+        &mut self,
+        source: &dyn TipSource,
+        request: &Request,
+    ) -> Result<Vec<Response>, RespondError> {
+        let signing_key = self.signing_key;
+        let prover = self.get_prover(source);
+        match request {
+            Request::PeerList => Ok(vec![Response::PeerList(source.get_peer_list())]),
+            Request::Details => {
+                let details = build_details(prover, source.get_list_version());
+                Ok(vec![Response::Details { details, signing_key }])
+            }
+            request => build_responses(prover, source.is_ready(), request),
+        }
+    }
+
+    /// Returns the encoded responses to an encoded request, which may be a batch.
+    pub fn respond(&mut self, source: &dyn TipSource, message: &[u8]) -> Result<Vec<Vec<u8>>, RespondError> {
+        let Some(requests) = self.unpack_request(source, decode(message)?)? else {
+            return encode_responses(&[build_unknown_tip(source)]);
+        };
+        let mut messages = Vec::new();
+        for request in &requests {
+            messages.extend(encode_responses(&self.build_responses(source, request)?)?);
+        }
+        Ok(messages)
+    }
+}
+
+/// Returns the response to a batch whose tip `source` does not serve.
+pub fn build_unknown_tip(source: &dyn TipSource) -> Response {
+    let (claim, details) = source.get_claim();
+    Response::UnknownTip { claim, details }
 }

@@ -12,6 +12,7 @@ use snow::{
     resolvers::{CryptoResolver, DefaultResolver},
     types::{Cipher, Dh, Hash, Random},
 };
+use zeroize::Zeroizing;
 
 use super::TAG_SIZE;
 use crate::KeyPair;
@@ -21,7 +22,7 @@ const KEY_SIZE: usize = 32;
 /// An imported private key. The import derives the public key, so a server does it only once.
 pub(crate) struct ImportedKey {
     key: PrivateKey,
-    private_bytes: [u8; KEY_SIZE],
+    private_bytes: Zeroizing<[u8; KEY_SIZE]>,
     public_bytes: [u8; KEY_SIZE],
 }
 
@@ -30,11 +31,11 @@ impl ImportedKey {
         let key = PrivateKey::from_private_key(&X25519, &private_bytes).expect("any 32 bytes are a key");
         let public_key = key.compute_public_key().expect("the import derived the public key");
         let public_bytes = public_key.as_ref().try_into().expect("an X25519 key has 32 bytes");
-        Arc::new(Self { key, private_bytes, public_bytes })
+        Arc::new(Self { key, private_bytes: private_bytes.into(), public_bytes })
     }
 }
 
-/// Resolves the primitives that both Noise protocols of this crate use.
+/// Resolves the primitives of the handshake.
 pub(super) struct Resolver {
     static_key: Option<Arc<ImportedKey>>,
 }
@@ -105,7 +106,7 @@ impl Dh for KeyExchange {
     }
 
     fn privkey(&self) -> &[u8] {
-        &self.get_key().private_bytes
+        self.get_key().private_bytes.as_slice()
     }
 
     fn dh(&self, public_key: &[u8], output: &mut [u8]) -> Result<(), Error> {

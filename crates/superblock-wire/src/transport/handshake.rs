@@ -15,20 +15,12 @@ use crate::{KeyPair, PublicKey};
 
 const NOISE_PROTOCOL: &str = "Noise_NK_25519_ChaChaPoly_SHA256";
 
-pub(super) enum Role<'a> {
+enum Role<'a> {
     Client { server_key: &'a PublicKey },
     Server { key_pair: &'a KeyPair },
 }
 
-pub(super) fn start_handshake(protocol: &str, genesis_hash: &Hash, role: Role<'_>) -> HandshakeState {
-    build_handshake(protocol, genesis_hash, role).expect("the protocol names and key sizes are constant")
-}
-
-fn build_handshake(
-    protocol: &str,
-    genesis_hash: &Hash,
-    role: Role<'_>,
-) -> Result<HandshakeState, snow::Error> {
+fn build_handshake(genesis_hash: &Hash, role: Role<'_>) -> Result<HandshakeState, snow::Error> {
     let prologue = [b"superblock".as_slice(), &[PROTOCOL_VERSION], &genesis_hash.0].concat();
     #[cfg(feature = "aws-lc")]
     let resolver = super::aws_lc::Resolver::new(match role {
@@ -37,7 +29,7 @@ fn build_handshake(
     });
     #[cfg(not(feature = "aws-lc"))]
     let resolver = snow::resolvers::DefaultResolver;
-    let builder = Builder::with_resolver(protocol.parse()?, Box::new(resolver)).prologue(&prologue)?;
+    let builder = Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(resolver)).prologue(&prologue)?;
     match role {
         Role::Client { server_key } => builder.remote_public_key(&server_key.0)?.build_initiator(),
         Role::Server { key_pair } => builder.local_private_key(key_pair.private_key())?.build_responder(),
@@ -53,7 +45,9 @@ struct Handshake<S> {
 
 impl<S: AsyncRead + AsyncWrite> Handshake<S> {
     fn new(stream: FramedStream<S>, genesis_hash: &Hash, role: Role<'_>) -> Self {
-        Self { state: Box::new(start_handshake(NOISE_PROTOCOL, genesis_hash, role)), stream }
+        let state =
+            build_handshake(genesis_hash, role).expect("the protocol name and key sizes are constant");
+        Self { state: Box::new(state), stream }
     }
 
     fn take_message(&mut self) -> Result<Vec<u8>, TransportError> {

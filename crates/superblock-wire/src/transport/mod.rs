@@ -9,13 +9,10 @@
 //! Both get a [`Connection`]. Nothing here has a timeout; callers set their own.
 //!
 //! The first request can be replayed, so it must have no side effect. No response can be replayed.
-//!
-//! A client that needs only a node's claim asks for it by [`datagram`].
 
 #[cfg(feature = "aws-lc")]
 pub(crate) mod aws_lc;
 mod connection;
-pub mod datagram;
 mod frame;
 mod handshake;
 

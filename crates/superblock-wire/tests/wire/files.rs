@@ -9,6 +9,8 @@ fn create_peer_text(endpoint: &str) -> String {
 
 fn create_network_file() -> NetworkFile {
     NetworkFile {
+        reference_difficulty: None,
+        publisher: None,
         consensus: Consensus::new(Parameters::default()).unwrap(),
         minimum_work: 1 << 100,
         peers: ["node.example:7000", "[::1]:7001"].map(|text| create_peer_text(text).parse().unwrap()).into(),

@@ -1,6 +1,4 @@
 //! Tests of the crate's public API.
 
-mod datagram;
 mod files;
-mod resumption;
 mod transport;

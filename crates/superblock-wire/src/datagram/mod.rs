@@ -1,0 +1,233 @@
+//! Claims and proof data over UDP, with no state on the node.
+//!
+//! A datagram is a type byte, a [`Tag`] and the postcard encoding of its other fields. A request
+//! may end in zeros that pay for its reply. Only the [`SignedClaim`] is authenticated; proof data
+//! verifies itself.
+
+mod cookie;
+mod responder;
+mod signed_claim;
+
+use serde::{Deserialize, Serialize};
+
+pub use cookie::{COOKIE_EPOCH, Cookie};
+pub use responder::DatagramResponder;
+pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, Nonce, SignedClaim};
+pub use superblock_proof::MAXIMUM_UPDATE_LENGTH;
+
+use crate::message::ShortHash;
+
+/// The size limit of a datagram, which fits any IPv6 path.
+pub const MAXIMUM_DATAGRAM_SIZE: usize = 1200;
+/// Without a cookie, the replies to a request have at most this many times its size.
+pub const AMPLIFICATION_LIMIT: usize = 3;
+
+/// The type byte and the tag.
+const HEADER_SIZE: usize = 9;
+/// A chunk's update length and offset, of 3 bytes each, and the length of its bytes.
+const CHUNK_OVERHEAD: usize = 8;
+const DATA_REPLY_OVERHEAD: usize = HEADER_SIZE + CHUNK_OVERHEAD;
+/// The size limit of a [`DatagramReply::Claim`] without a stripe.
+const CLAIM_REPLY_SIZE: usize = HEADER_SIZE + SignedClaim::MAXIMUM_SIZE + size_of::<Cookie>() + 1;
+
+/// The most bytes of an update that fit beside the largest claim.
+pub const STRIPE_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - CLAIM_REPLY_SIZE - CHUNK_OVERHEAD) as u32;
+/// The most bytes of an update in one [`DatagramReply::Data`].
+pub const CHUNK_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - DATA_REPLY_OVERHEAD) as u32;
+/// The most bytes of an update that one [`DatagramRequest::Data`] without a cookie gets.
+pub const PADDED_RANGE_LENGTH: u32 = AMPLIFICATION_LIMIT as u32 * CHUNK_LENGTH;
+
+// No reply is a valid request, so two nodes cannot answer each other.
+const CLAIM_REQUEST: u8 = 0x11;
+const DATA_REQUEST: u8 = 0x12;
+const CLAIM_REPLY: u8 = 0x91;
+const DATA_REPLY: u8 = 0x92;
+const UNAVAILABLE_REPLY: u8 = 0x93;
+
+/// Chosen by the client and echoed in each reply. It is not authenticated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tag {
+    /// Identifies a sync among those that share a socket.
+    pub session: u32,
+    /// Identifies a request of that sync.
+    pub request: u32,
+}
+
+/// A part of an encoded [`Update`](superblock_proof::Update). The node clips it to the update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ByteRange {
+    /// The client's rounded stored height, or 0.
+    pub rounded_height: u64,
+    /// The first byte.
+    pub offset: u32,
+    /// The most bytes.
+    pub length: u32,
+}
+
+/// Bytes of an encoded update. Past the update's end, it is empty and `offset` is `update_length`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The length of the whole update.
+    pub update_length: u32,
+    /// The offset of `bytes` in the update.
+    pub offset: u32,
+    /// The bytes.
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+impl Chunk {
+    fn is_valid(&self) -> bool {
+        self.update_length <= MAXIMUM_UPDATE_LENGTH
+            && u64::from(self.offset) + self.bytes.len() as u64 <= self.update_length.into()
+    }
+}
+
+/// A client's datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DatagramRequest {
+    /// Answered by [`DatagramReply::Claim`].
+    Claim {
+        /// Echoed in the reply.
+        tag: Tag,
+        /// Fresh for each sync and peer.
+        nonce: Nonce,
+        /// Up to [`STRIPE_LENGTH`] bytes of the claimed tip's update.
+        stripe: Option<ByteRange>,
+    },
+    /// Answered by one or more [`DatagramReply::Data`], or by [`DatagramReply::Unavailable`].
+    Data {
+        /// Echoed in the replies.
+        tag: Tag,
+        /// `None` is the node's current tip.
+        tip: Option<ShortHash>,
+        /// Without a cookie, up to [`PADDED_RANGE_LENGTH`] bytes.
+        range: ByteRange,
+        /// From a recent claim of the same machine to the same address.
+        cookie: Option<Cookie>,
+    },
+}
+
+/// A node's datagram.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a reply is decoded and used at once")]
+pub enum DatagramReply {
+    /// The node's tip.
+    Claim {
+        /// The request's tag.
+        tag: Tag,
+        /// The claim.
+        signed: SignedClaim,
+        /// Pays for later [`DatagramRequest::Data`].
+        cookie: Cookie,
+        /// `None` if it was not requested or is unavailable.
+        stripe: Option<Chunk>,
+    },
+    /// A part of the requested range: [`CHUNK_LENGTH`] bytes, except for the last part.
+    Data {
+        /// The request's tag.
+        tag: Tag,
+        /// The part.
+        chunk: Chunk,
+    },
+    /// The tip is unknown, the cookie is wrong or expired, or the update is not in memory.
+    Unavailable {
+        /// The request's tag.
+        tag: Tag,
+    },
+}
+
+fn encode_datagram(kind: u8, tag: Tag, fields: &impl Serialize) -> Vec<u8> {
+    let mut datagram = Vec::with_capacity(MAXIMUM_DATAGRAM_SIZE);
+    datagram.push(kind);
+    datagram.extend(tag.session.to_be_bytes());
+    datagram.extend(tag.request.to_be_bytes());
+    postcard::to_extend(fields, datagram).expect("datagrams contain only types that postcard supports")
+}
+
+fn split_header(datagram: &[u8]) -> Option<(u8, Tag, &[u8])> {
+    let (kind, rest) = datagram.split_first().filter(|_| datagram.len() <= MAXIMUM_DATAGRAM_SIZE)?;
+    let (session, rest) = rest.split_first_chunk()?;
+    let (request, rest) = rest.split_first_chunk()?;
+    Some((*kind, Tag { session: u32::from_be_bytes(*session), request: u32::from_be_bytes(*request) }, rest))
+}
+
+/// Returns the session of a request or a reply.
+pub fn read_session(datagram: &[u8]) -> Option<u32> {
+    split_header(datagram).map(|(_, tag, _)| tag.session)
+}
+
+impl DatagramRequest {
+    /// Returns the size below which the replies could exceed [`AMPLIFICATION_LIMIT`].
+    fn get_minimum_size(&self) -> usize {
+        let reply_size = match self {
+            Self::Claim { stripe, .. } => {
+                CLAIM_REPLY_SIZE
+                    + stripe.map_or(0, |range| CHUNK_OVERHEAD + range.length.min(STRIPE_LENGTH) as usize)
+            }
+            Self::Data { cookie: Some(_), .. } => HEADER_SIZE,
+            Self::Data { range, cookie: None, .. } => {
+                let length = range.length.min(PADDED_RANGE_LENGTH);
+                length as usize + length.div_ceil(CHUNK_LENGTH).max(1) as usize * DATA_REPLY_OVERHEAD
+            }
+        };
+        reply_size.div_ceil(AMPLIFICATION_LIMIT)
+    }
+
+    /// Returns the datagram, padded to pay for its replies. It may be sent more than once.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut datagram = match *self {
+            Self::Claim { tag, nonce, stripe } => encode_datagram(CLAIM_REQUEST, tag, &(nonce, stripe)),
+            Self::Data { tag, tip, range, cookie } => {
+                encode_datagram(DATA_REQUEST, tag, &(tip, range, cookie))
+            }
+        };
+        datagram.resize(datagram.len().max(self.get_minimum_size()), 0);
+        datagram
+    }
+
+    /// Returns `None` if `datagram` is not a request or lacks its padding. A node does not answer it.
+    pub fn decode(datagram: &[u8]) -> Option<Self> {
+        let request = match split_header(datagram)? {
+            (CLAIM_REQUEST, tag, fields) => {
+                let (nonce, stripe) = postcard::from_bytes(fields).ok()?;
+                Self::Claim { tag, nonce, stripe }
+            }
+            (DATA_REQUEST, tag, fields) => {
+                let (tip, range, cookie) = postcard::from_bytes(fields).ok()?;
+                Self::Data { tag, tip, range, cookie }
+            }
+            _ => return None,
+        };
+        (datagram.len() >= request.get_minimum_size()).then_some(request)
+    }
+}
+
+impl DatagramReply {
+    /// Returns the datagram.
+    pub fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::Claim { tag, signed, cookie, stripe } => {
+                encode_datagram(CLAIM_REPLY, *tag, &(signed, cookie, stripe))
+            }
+            Self::Data { tag, chunk } => encode_datagram(DATA_REPLY, *tag, chunk),
+            Self::Unavailable { tag } => encode_datagram(UNAVAILABLE_REPLY, *tag, &()),
+        }
+    }
+
+    /// Returns `None` if `datagram` is not a reply. A returned chunk lies within its update, whose
+    /// length is at most [`MAXIMUM_UPDATE_LENGTH`].
+    pub fn decode(datagram: &[u8]) -> Option<Self> {
+        match split_header(datagram)? {
+            (CLAIM_REPLY, tag, fields) => {
+                let (signed, cookie, stripe): (_, _, Option<Chunk>) = crate::decode(fields).ok()?;
+                Some(Self::Claim { tag, signed, cookie, stripe: stripe.filter(Chunk::is_valid) })
+            }
+            (DATA_REPLY, tag, fields) => {
+                crate::decode(fields).ok().filter(Chunk::is_valid).map(|chunk| Self::Data { tag, chunk })
+            }
+            (UNAVAILABLE_REPLY, tag, []) => Some(Self::Unavailable { tag }),
+            _ => None,
+        }
+    }
+}

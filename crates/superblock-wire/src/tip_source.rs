@@ -1,0 +1,61 @@
+//! What the responders need of a node.
+
+use std::sync::Arc;
+
+use superblock_chain::ReadError;
+use superblock_proof::{Prover, Update};
+
+use crate::{
+    Claim, ClaimDetails, build_claim, build_details, encode,
+    message::{ShortHash, shorten_hash},
+};
+
+/// The tips that a node serves. An `Arc<Prover>` is a ready node that serves one tip.
+pub trait TipSource {
+    /// Returns the prover of the node's tip.
+    fn get_current_prover(&self) -> Arc<Prover>;
+
+    /// Returns the prover of `tip`, if the node serves it.
+    fn find_prover(&self, tip: &ShortHash) -> Option<Arc<Prover>> {
+        Some(self.get_current_prover()).filter(|prover| shorten_hash(&prover.tip().hash) == *tip)
+    }
+
+    /// Returns false while the node is catching up.
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    /// Returns the version of [`Self::get_peer_list`], or 0.
+    fn get_list_version(&self) -> u64 {
+        0
+    }
+
+    /// Returns the newest signed list of peers.
+    fn get_peer_list(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Returns the claim for the node's tip.
+    fn get_claim(&self) -> (Claim, ClaimDetails) {
+        let prover = self.get_current_prover();
+        (build_claim(&prover, self.is_ready()), build_details(&prover, self.get_list_version()))
+    }
+
+    /// Returns [`encode_update`] for `tip`, unless that is unavailable now. `rounded_height` is a
+    /// client's input.
+    fn find_update(&self, tip: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {
+        encode_update(&*self.find_prover(tip)?, rounded_height).ok()
+    }
+}
+
+impl TipSource for Arc<Prover> {
+    fn get_current_prover(&self) -> Arc<Prover> {
+        self.clone()
+    }
+}
+
+/// Returns the encoded [`Update`] for `stored_height`, rounded.
+pub fn encode_update(prover: &Prover, stored_height: u64) -> Result<Arc<[u8]>, ReadError> {
+    let rounded_height = Update::round_height(prover.view().consensus(), stored_height);
+    Ok(encode(&Update::build(prover, rounded_height)?).into())
+}
