@@ -6,6 +6,7 @@
 
 mod atomic_file;
 pub mod datagram;
+pub mod dial;
 mod key;
 pub mod message;
 mod network_file;

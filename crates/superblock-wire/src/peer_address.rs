@@ -10,7 +10,7 @@ use std::{
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use tokio::net::TcpStream;
 
-use crate::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
+use crate::{KeyPair, ParseKeyError, PublicKey, SigningKey, dial, parse_keys};
 
 const MAXIMUM_NAME_LENGTH: usize = 253;
 const MAXIMUM_LABEL_LENGTH: usize = 63;
@@ -80,12 +80,8 @@ impl PeerAddress {
 
     /// Resolves the host and opens a TCP connection with Nagle's algorithm off.
     pub async fn connect_tcp(&self) -> io::Result<TcpStream> {
-        let stream = match &self.host {
-            Host::Ip(ip_address) => TcpStream::connect((*ip_address, self.port)).await?,
-            Host::Name(name) => TcpStream::connect((name.as_str(), self.port)).await?,
-        };
-        stream.set_nodelay(true)?;
-        Ok(stream)
+        let addresses = dial::resolve_host(&dial::get_system_resolver(), &self.host, self.port).await?;
+        dial::connect_first(&addresses, |_| Ok(())).await
     }
 }
 

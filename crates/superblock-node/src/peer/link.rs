@@ -8,10 +8,10 @@ use std::{
 
 use superblock_chain::Hash;
 use superblock_wire::{
-    PeerAddress, Request, decode, encode,
+    PeerAddress, Request, decode, dial, encode,
     transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
 };
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::TcpStream;
 
 use super::{
     PeerError, Violation,
@@ -69,16 +69,17 @@ impl Link {
     }
 }
 
-/// Connects to the first IP address of `address` that is in the family of `source_ip`.
+/// Connects to an IP address of `address` that is in the family of `source_ip`.
 async fn connect_from(source_ip: IpAddr, address: &PeerAddress) -> io::Result<TcpStream> {
-    let mut targets = lookup_host(format!("{}:{}", address.host, address.port)).await?;
-    let target = targets.find(|target| target.is_ipv4() == source_ip.is_ipv4()).ok_or_else(|| {
-        io::Error::other(format!("{} has no IP address in the family of {source_ip}", address.host))
-    })?;
-    let socket = if source_ip.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_nodelay(true)?;
-    socket.bind((source_ip, 0).into())?;
-    socket.connect(target).await
+    let mut targets = dial::resolve_host(&dial::get_system_resolver(), &address.host, address.port).await?;
+    targets.retain(|target| target.is_ipv4() == source_ip.is_ipv4());
+    if targets.is_empty() {
+        return Err(io::Error::other(format!(
+            "{} has no IP address in the family of {source_ip}",
+            address.host
+        )));
+    }
+    dial::connect_first(&targets, |socket| socket.bind((source_ip, 0).into())).await
 }
 
 impl LinkReader {

@@ -1,0 +1,58 @@
+//! Name lookups, which block and cannot be cancelled.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, ToSocketAddrs},
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError},
+};
+
+use tokio::sync::watch;
+
+/// Resolves a host name. It may block: it runs on a thread of its own, which no caller waits for.
+pub type Resolver = Arc<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>;
+
+/// The process id, the resolver's address and the name. A forked child lacks its parent's threads.
+type LookupKey = (u32, usize, String);
+type RunningLookups = BTreeMap<LookupKey, watch::Receiver<Option<io::Result<Vec<IpAddr>>>>>;
+
+/// Returns the operating system's resolver.
+pub fn get_system_resolver() -> Resolver {
+    static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| {
+        Arc::new(|name| Ok((name, 0).to_socket_addrs()?.map(|address| address.ip()).collect()))
+    });
+    RESOLVER.clone()
+}
+
+fn lock_running_lookups() -> MutexGuard<'static, RunningLookups> {
+    static LOOKUPS: Mutex<RunningLookups> = Mutex::new(BTreeMap::new());
+    LOOKUPS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Returns at least one address. Callers share a running lookup, so a name that never resolves holds
+/// one thread in the whole process, until the resolver's own timeout.
+pub(super) async fn resolve_name(resolver: &Resolver, name: &str) -> io::Result<Vec<IpAddr>> {
+    let key = (std::process::id(), Arc::as_ptr(resolver).addr(), name.to_owned());
+    let mut receiver = {
+        let mut lookups = lock_running_lookups();
+        if !lookups.contains_key(&key) {
+            let (sender, receiver) = watch::channel(None);
+            let (resolver, thread_key) = (resolver.clone(), key.clone());
+            // A runtime waits for its own blocking threads when it shuts down, so this one is detached.
+            std::thread::Builder::new().name("superblock-dns".to_owned()).spawn(move || {
+                let result = catch_unwind(AssertUnwindSafe(|| resolver(&thread_key.2)));
+                lock_running_lookups().remove(&thread_key);
+                sender.send(Some(result.unwrap_or_else(|_| Err(io::Error::other("the resolver panicked")))))
+            })?;
+            lookups.insert(key.clone(), receiver);
+        }
+        lookups[&key].clone()
+    };
+    let cause = match &*receiver.wait_for(Option::is_some).await.map_err(io::Error::other)? {
+        Some(Ok(addresses)) if !addresses.is_empty() => return Ok(addresses.clone()),
+        Some(Err(cause)) => cause.to_string(),
+        _ => "it has no address".to_owned(),
+    };
+    Err(io::Error::new(io::ErrorKind::NotFound, format!("cannot resolve {name}: {cause}")))
+}

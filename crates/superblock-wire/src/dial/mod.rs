@@ -1,0 +1,124 @@
+//! How wallets and nodes turn a peer's host into socket addresses, and those into a TCP stream.
+
+mod lookup;
+mod nat64;
+
+use std::{
+    collections::VecDeque,
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+pub use lookup::{Resolver, get_system_resolver};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    time::timeout,
+};
+
+use crate::{Host, key::draw_random_bytes};
+
+/// Further addresses of one name are ignored.
+pub const MAXIMUM_ADDRESSES_PER_NAME: usize = 8;
+/// The delay between connection attempts. The kernel repeats a lost SYN only after a second.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(300);
+/// With fewer addresses than this, unanswered ones are tried again.
+const MINIMUM_ATTEMPT_COUNT: usize = 3;
+
+/// Returns at least one address of `host`, in the order in which to try them.
+///
+/// Addresses without a route are left out, unless none has one. In that case IPv4 addresses are
+/// translated with the network's NAT64 prefix, if it has one.
+pub async fn resolve_host(resolver: &Resolver, host: &Host, port: u16) -> io::Result<Vec<SocketAddr>> {
+    let mut addresses = match host {
+        Host::Ip(address) => vec![*address],
+        Host::Name(name) => order_addresses(lookup::resolve_name(resolver, name).await?),
+    };
+    let routed: Vec<_> = addresses.iter().copied().filter(|address| has_route(*address, port)).collect();
+    if !routed.is_empty() {
+        addresses = routed;
+    } else if addresses.iter().any(IpAddr::is_ipv4)
+        && let Some(prefix) = nat64::discover_prefix(resolver).await
+    {
+        addresses.iter_mut().for_each(|address| *address = prefix.translate_address(*address));
+    }
+    Ok(addresses.into_iter().take(MAXIMUM_ADDRESSES_PER_NAME).map(|address| (address, port).into()).collect())
+}
+
+/// Returns a UDP socket on a free port that can send to `target`'s address family.
+pub fn bind_udp_socket(target: IpAddr) -> io::Result<UdpSocket> {
+    let local: IpAddr =
+        if target.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    UdpSocket::bind((local, 0))
+}
+
+/// Connecting a UDP socket consults the routing table and sends nothing.
+fn has_route(address: IpAddr, port: u16) -> bool {
+    address.is_loopback()
+        || bind_udp_socket(address).and_then(|socket| socket.connect((address, port))).is_ok()
+}
+
+/// Alternates the address families, beginning with the resolver's first, as in RFC 8305. Each family
+/// starts at a random address, so that clients spread over a name's machines.
+fn order_addresses(addresses: Vec<IpAddr>) -> Vec<IpAddr> {
+    let prefers_ipv4 = addresses.first().is_some_and(IpAddr::is_ipv4);
+    let offset = usize::from_le_bytes(draw_random_bytes());
+    let families = [prefers_ipv4, !prefers_ipv4].map(|is_ipv4| {
+        let mut family: Vec<_> = addresses.iter().filter(|address| address.is_ipv4() == is_ipv4).collect();
+        family.sort();
+        family.dedup();
+        let start = offset % family.len().max(1);
+        family.rotate_left(start);
+        family
+    });
+    let get_pair =
+        |index: usize| families.iter().filter_map(move |family| family.get(index).map(|address| **address));
+    (0..addresses.len()).flat_map(get_pair).collect()
+}
+
+/// Returns the first stream that opens to one of `addresses`, with Nagle's algorithm off.
+/// `configure` sets further options of each socket. There is no timeout.
+pub async fn connect_first(
+    addresses: &[SocketAddr],
+    configure: impl Fn(&TcpSocket) -> io::Result<()>,
+) -> io::Result<TcpStream> {
+    let configure = &configure;
+    race_attempts(addresses, |address| async move {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_nodelay(true)?;
+        configure(&socket)?;
+        socket.connect(address).await
+    })
+    .await
+}
+
+/// Starts the next attempt after [`ATTEMPT_DELAY`], or as soon as one fails.
+async fn race_attempts<T, F: Future<Output = io::Result<T>>>(
+    addresses: &[SocketAddr],
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<T> {
+    let attempt_count = addresses.len().max(MINIMUM_ATTEMPT_COUNT);
+    let mut waiting: VecDeque<_> = addresses.iter().copied().cycle().take(attempt_count).collect();
+    let mut attempts = FuturesUnordered::new();
+    let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the peer has no usable IP address");
+    loop {
+        if let Some(address) = waiting.pop_front() {
+            let attempt = connect(address);
+            attempts.push(async move { (address, attempt.await) });
+        }
+        let delay = if waiting.is_empty() { Duration::MAX } else { ATTEMPT_DELAY };
+        match timeout(delay, attempts.next()).await {
+            Ok(Some((_, Ok(stream)))) => return Ok(stream),
+            Ok(Some((address, Err(error)))) => {
+                waiting.retain(|other| *other != address);
+                last_error = error;
+            }
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
