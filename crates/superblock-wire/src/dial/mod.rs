@@ -17,7 +17,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Host, key::draw_random_bytes};
+use crate::Host;
 
 /// Further addresses of one name are ignored.
 pub const MAXIMUM_ADDRESSES_PER_NAME: usize = 8;
@@ -63,7 +63,7 @@ fn has_route(address: IpAddr, port: u16) -> bool {
 /// starts at a random address, so that clients spread over a name's machines.
 fn order_addresses(addresses: Vec<IpAddr>) -> Vec<IpAddr> {
     let prefers_ipv4 = addresses.first().is_some_and(IpAddr::is_ipv4);
-    let offset = usize::from_le_bytes(draw_random_bytes());
+    let offset = getrandom::u32().unwrap_or_default() as usize;
     let families = [prefers_ipv4, !prefers_ipv4].map(|is_ipv4| {
         let mut family: Vec<_> = addresses.iter().filter(|address| address.is_ipv4() == is_ipv4).collect();
         family.sort();
