@@ -1,8 +1,9 @@
 //! Chains that manipulate timestamps and heights to choose their own difficulty.
 
-use superblock_chain::{Level, ReadError, Work};
+use superblock_chain::{ReadError, Work};
 
 use super::{
+    cheap_forks::count_window_blocks,
     context::{BuildContext, Fork},
     miner::Miner,
     padded_forks::{PaddingLayout, PaddingPlan},
@@ -136,27 +137,20 @@ pub(super) fn build_large_proof(context: &mut BuildContext) -> Result<Fork, Read
     let mut miner = context.start_miner()?;
     let consensus = context.consensus();
     pad_until_easy(&mut miner, consensus.parameters().minimum_difficulty, context.honest_tip.timestamp);
-    let window_length = Work::from(3 * consensus.parameters().m);
-    // A hash has exactly one level half as often as it reaches it, and all lower levels double the cost.
-    let is_affordable =
-        |level: &Level| 5 * window_length * consensus.compute_level_work(*level) <= miner.meter.budget.into();
-    let top_level = (0..64).take_while(is_affordable).last().unwrap_or(0);
-    let block_count = window_length * (Work::from(top_level) + 1) + Work::from(consensus.suffix_length());
-    let mined_work = (block_count + 1) * (miner.compute_next_difficulty() + 1);
+    let top_level = miner.find_affordable_level();
+    let block_count = count_window_blocks(consensus, top_level);
+    let mined_work = Work::from(block_count + 1) * (miner.compute_next_difficulty() + 1);
     let padded_work = match is_leader {
         true => context.compute_higher_claim(0.01),
         false => context.honest_tip.work.saturating_sub(mined_work),
     };
     // Heights and timestamps advance together, which keeps the difficulty and makes the tip recent.
     let interval = consensus.parameters().block_interval;
-    while miner.tip().timestamp + (block_count as u64 + 1) * interval < context.honest_tip.timestamp {
+    while miner.tip().timestamp + (block_count + 1) * interval < context.honest_tip.timestamp {
         miner.append_padding(miner.build_template(miner.tip().timestamp + interval));
     }
     miner.pad_to_work(padded_work, interval);
-    let levels = (0..=top_level).rev().flat_map(|level| std::iter::repeat_n(level, window_length as usize));
-    for level in levels.chain(std::iter::repeat_n(0, consensus.suffix_length() as usize)) {
-        miner.mine_block_of_level(level);
-    }
+    miner.mine_level_windows(top_level);
     miner.solve_waived(miner.build_template(miner.tip().timestamp + interval));
     Ok(miner.into())
 }

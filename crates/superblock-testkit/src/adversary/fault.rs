@@ -26,6 +26,16 @@ pub enum Fault {
     Trickle,
     /// The responses to each request are sent just before the client's timeout.
     Delay,
+    /// Like delay, with silence in place of a response that would refute the claim.
+    DelayThenSilence,
+    /// The node says that the tip is unknown, and claims a heavier one.
+    UnknownTip,
+    /// Like delay, with unknown-tip in place of a response that would refute the claim.
+    ClaimsInTurn,
+    /// Proof headers are sent, and nothing else.
+    WithholdAncestry,
+    /// A request for proof headers gets all of them, whatever its limit, and any other gets nothing.
+    Overrun,
     /// A segment lacks one header.
     Thin,
     /// A segment lacks its older half and claims to be the last.
@@ -72,6 +82,8 @@ pub(super) struct FaultContext<'a, R> {
     pub delay: Duration,
     /// The number of responses to the request.
     pub response_count: u32,
+    /// Whether the response would refute the claim.
+    pub is_refuting: bool,
     pub random: &'a mut R,
 }
 
@@ -83,8 +95,8 @@ impl Fault {
     /// Returns the latency class of a peer with this fault.
     pub(crate) fn get_responsiveness(self) -> Responsiveness {
         match self {
-            Self::Silence | Self::Reset | Self::RandomFrame | Self::Flood => Responsiveness::Silent,
-            Self::Drip | Self::Trickle | Self::Delay => Responsiveness::Dripping,
+            Self::Silence | Self::Reset | Self::RandomFrame | Self::Flood | Self::UnknownTip | Self::WithholdAncestry | Self::Overrun => Responsiveness::Silent,
+            Self::Drip | Self::Trickle | Self::Delay | Self::DelayThenSilence | Self::ClaimsInTurn => Responsiveness::Dripping,
             _ => Responsiveness::Answering,
         }
     }
@@ -103,7 +115,8 @@ impl Fault {
             bytes
         };
         match self {
-            Self::Silence => vec![Action::StaySilent],
+            Self::WithholdAncestry | Self::Overrun if matches!(response, Response::Segment { .. }) => vec![Action::Send(message)],
+            Self::Silence | Self::UnknownTip | Self::WithholdAncestry | Self::Overrun => vec![Action::StaySilent],
             Self::Reset => vec![Action::Close],
             Self::Drip => vec![Action::Drip { message, chunk_length: 1, interval: DRIP_INTERVAL }],
             Self::Trickle => {
@@ -112,8 +125,12 @@ impl Fault {
                 let interval = context.delay / (TRICKLE_PART_COUNT * context.response_count);
                 vec![Action::Drip { message, chunk_length, interval }]
             }
-            Self::Delay if is_first => vec![Action::Delay(context.delay), Action::Send(message)],
-            Self::None | Self::Delay => vec![Action::Send(message)],
+            Self::None => vec![Action::Send(message)],
+            Self::Delay | Self::DelayThenSilence | Self::ClaimsInTurn => {
+                let is_withheld = context.is_refuting && self != Self::Delay;
+                let action = if is_withheld { Action::StaySilent } else { Action::Send(message) };
+                is_first.then_some(Action::Delay(context.delay)).into_iter().chain([action]).collect()
+            }
             Self::RandomMessage => vec![Action::Send(draw_bytes(message.len()))],
             Self::RandomFrame => {
                 let frame = [&(message.len() as u16).to_be_bytes()[..], &draw_bytes(message.len())].concat();

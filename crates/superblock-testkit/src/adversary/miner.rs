@@ -1,6 +1,6 @@
 //! Mines a hostile chain with real hashes, within a hash budget.
 
-use std::sync::Arc;
+use std::{iter::repeat_n, ops::RangeInclusive, sync::Arc};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -42,6 +42,7 @@ struct SuperblockGrant {
 }
 
 /// Appends valid and invalid blocks to a fork.
+#[derive(Clone)]
 pub(super) struct Miner {
     pub chain: MemoryChain,
     pub meter: HashMeter,
@@ -53,7 +54,7 @@ pub(super) struct Miner {
     pub bonus_hash_count: u64,
     grant: SuperblockGrant,
     /// The payload of the next block. A transaction in the first block makes each fork distinct.
-    transactions: Vec<Transaction>,
+    pub transactions: Vec<Transaction>,
     random: Pcg64Mcg,
 }
 
@@ -158,16 +159,17 @@ impl Miner {
         }
     }
 
-    /// Mines one block of exactly `level`, or of the lowest level that its difficulty allows, and
+    /// Mines one block of one of `levels`, or of the lowest level that its difficulty allows, and
     /// discards every other solution. Returns false if the budget runs out first.
-    pub fn mine_block_of_level(&mut self, level: Level) -> bool {
+    pub fn mine_block_of_level(&mut self, levels: RangeInclusive<Level>) -> bool {
         let mut template =
             self.build_template(self.tip().timestamp + self.consensus().parameters().block_interval);
         let consensus = self.consensus();
         let difficulty = consensus.compute_block_work(&template.header);
-        let level = level.max((difficulty / consensus.parameters().minimum_difficulty).ilog2() as Level);
+        let lowest_level = (difficulty / consensus.parameters().minimum_difficulty).ilog2() as Level;
+        let levels = *levels.start()..=lowest_level.max(*levels.end());
         let is_solution =
-            |hash: &Hash| hash.meets_difficulty(difficulty) && consensus.compute_level(hash) == level;
+            |hash: &Hash| hash.meets_difficulty(difficulty) && levels.contains(&consensus.compute_level(hash));
         let is_solved = template.find_nonce(0..self.meter.get_remaining_count(), is_solution).is_some();
         if is_solved {
             self.meter.spent_count += template.header.nonce + 1;
@@ -176,6 +178,25 @@ impl Miner {
             self.meter.spent_count = self.meter.budget;
         }
         is_solved
+    }
+
+    /// Returns the highest level for which the budget pays [`Self::mine_level_windows`].
+    pub fn find_affordable_level(&self) -> Level {
+        let window_length = Work::from(3 * self.consensus().parameters().m);
+        // A hash has exactly one level half as often as it reaches it, and all lower levels double the cost.
+        let compute_cost = |level| 5 * window_length * self.consensus().compute_level_work(level);
+        (0..64).take_while(|level| compute_cost(*level) <= self.meter.budget.into()).last().unwrap_or(0)
+    }
+
+    /// Mines 3m blocks of exactly each level from `top_level` down, then k of level 0, which gives
+    /// the largest proof for its cost.
+    pub fn mine_level_windows(&mut self, top_level: Level) {
+        let parameters = self.consensus().parameters();
+        let (window_length, suffix_length) = (3 * parameters.m as usize, parameters.k as usize);
+        let levels = (0..=top_level).rev().flat_map(|level| repeat_n(level, window_length));
+        for level in levels.chain(repeat_n(0, suffix_length)) {
+            self.mine_block_of_level(level..=level);
+        }
     }
 
     /// Raises the level of the solved `template` by the bonus hashes and the grant, and appends it.

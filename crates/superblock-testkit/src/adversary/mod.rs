@@ -1,139 +1,66 @@
 //! Hostile peers.
 //!
 //! [`Adversary::build`] mines the chain of one [`Strategy`] with real hashes, and a [`Session`]
-//! turns each request of one connection into [`Action`]s. Neither performs I/O, and equal options
+//! turns each request of one connection into [`Action`]s. [`Adversary::respond_to_datagram`] does the
+//! same for datagrams. None of them performs I/O, and equal options
 //! on an equal honest chain give an equal adversary. The seed also selects the strategy's variant.
 //! [`run_hostile_node`] serves an adversary on loopback sockets.
 
+mod action;
+mod behaviour;
+mod cheap_forks;
 mod context;
+pub mod costs;
 mod datagram_fault;
 mod difficulty_forks;
 mod fault;
+mod forged_chain;
+mod hostile_tip;
 pub mod measurement;
 mod miner;
 mod node;
+mod options;
 mod padded_forks;
 mod session;
 mod sewn_forks;
+mod sewn_view;
 mod strategy;
 mod suppression;
 #[cfg(test)]
 mod tests;
 mod valid_forks;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use rand::Rng;
-use superblock_chain::{BlockReference, ChainView, MemoryChain, ReadError};
-use superblock_client::decision::SyncOptions;
+use superblock_chain::{BlockReference, ChainView, ReadError};
 use superblock_proof::Prover;
 
+pub(crate) use self::options::check_hash_share;
 use self::{
+    behaviour::Behaviour,
     context::{BuildContext, Fork},
-    miner::Miner,
-    session::{HostileTip, Trigger},
+    hostile_tip::HostileTip,
 };
 pub use self::{
+    action::Action,
+    cheap_forks::build_cheap_tip,
     datagram_fault::DatagramFault,
     fault::{Fault, Responsiveness},
+    forged_chain::ForgedChain,
     miner::HashMeter,
     node::{HostileNodeOptions, run_hostile_node},
-    session::{Action, Session},
+    options::{AdversaryOptions, BuildError, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE},
+    session::Session,
     strategy::Strategy,
     suppression::build_suppression_filter,
 };
 
-/// The default number of honest blocks after the fork point.
-pub const DEFAULT_FORK_DEPTH: u64 = 50_000;
-/// The default fraction of all hash power that an adversary has.
-pub const DEFAULT_HASH_SHARE: f64 = 0.3;
-
-/// The number of sibling tips of a peer that resets connections to get new samples.
-const SIBLING_TIP_COUNT: usize = 8;
+/// The number of tips of a peer that makes one claim after another.
+const RISING_TIP_COUNT: usize = 8;
+/// The honest blocks between the fork points of two such tips.
+const RISING_TIP_SPACING: u64 = 300;
 /// The depth of the fork whose headers an impostor mixes into the honest proof.
 const DECOY_DEPTH: u64 = 100;
-
-/// Describes one adversary.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct AdversaryOptions {
-    /// The strategy. [`Strategy::Mixed`] is resolved with `seed` as the index.
-    pub strategy: Strategy,
-    /// Selects the fork and the variant.
-    pub seed: u64,
-    /// The number of honest blocks after the fork point; a shorter chain forks at genesis.
-    pub fork_depth: u64,
-    /// The adversary's fraction of all hash power, above 0 and below 0.5.
-    pub hash_share: f64,
-    /// Whether a valid fork keeps blocks that luck puts at or above the honest work.
-    pub may_outmine: bool,
-    /// The least lead of a padded higher claim, in honest blocks.
-    pub minimum_lead_blocks: u64,
-    /// The client's request timeout, which late responses just meet.
-    pub client_timeout: Duration,
-    /// Replaces the fault that the seed selects.
-    pub fault: Option<Fault>,
-    /// Replaces the datagram fault that the seed selects. The seed selects none if `fault` is set.
-    pub datagram_fault: Option<DatagramFault>,
-    /// Whether every probe is answered "busy". Without `fault`, half of the seeds of `stall` do that too.
-    pub is_busy: bool,
-}
-
-impl AdversaryOptions {
-    /// Returns the options of a 30% miner that forks 50,000 blocks deep.
-    pub fn new(strategy: Strategy, seed: u64) -> Self {
-        Self {
-            strategy,
-            seed,
-            fork_depth: DEFAULT_FORK_DEPTH,
-            hash_share: DEFAULT_HASH_SHARE,
-            may_outmine: false,
-            minimum_lead_blocks: 1,
-            client_timeout: SyncOptions::default().request_timeout,
-            fault: None,
-            datagram_fault: None,
-            is_busy: false,
-        }
-    }
-
-    /// Returns the options of `node_count` hostile nodes. They share one fork, except under
-    /// [`Strategy::Mixed`]. Under a strategy that only describes a chain, they answer every request.
-    pub fn list_for_nodes(strategy: Strategy, seed: u64, node_count: usize) -> Vec<Self> {
-        let seed_step = u64::from(strategy == Strategy::Mixed);
-        let has_fault =
-            matches!(strategy, Strategy::Impostor | Strategy::Stall | Strategy::Garbage | Strategy::Mixed);
-        let fault = (!has_fault).then_some(Fault::None);
-        (0..node_count as u64)
-            .map(|index| Self { fault, ..Self::new(strategy, seed.wrapping_add(index * seed_step)) })
-            .collect()
-    }
-
-    /// Returns the flags of `superblock hostile-node` for the options that it can set.
-    pub(crate) fn build_arguments(&self) -> Vec<String> {
-        let values = [
-            ("--strategy", self.strategy.to_string()),
-            ("--seed", self.seed.to_string()),
-            ("--fork-depth", self.fork_depth.to_string()),
-            ("--hash-share", self.hash_share.to_string()),
-        ];
-        let fault = self.fault.map(|fault| ("--fault", fault.to_string()));
-        let datagram_fault = self.datagram_fault.map(|fault| ("--datagram-fault", fault.to_string()));
-        let values = values.into_iter().chain(fault).chain(datagram_fault);
-        let arguments = values.flat_map(|(flag, value)| [flag.to_owned(), value]);
-        arguments.chain(self.is_busy.then(|| "--busy".to_owned())).collect()
-    }
-}
-
-/// An adversary cannot be built.
-#[derive(Debug, Clone, PartialEq, thiserror::Error)]
-#[expect(missing_docs, reason = "each message documents its variant and fields")]
-pub enum BuildError {
-    #[error("hash share is {0}, expected above 0 and below 0.5")]
-    HashShare(f64),
-    #[error("fork depth is 0, expected at least 1")]
-    ForkDepth,
-    #[error(transparent)]
-    Read(#[from] ReadError),
-}
 
 /// The chains and the behaviour of one hostile peer. Any number of peers and connections may share it.
 pub struct Adversary {
@@ -144,59 +71,57 @@ pub struct Adversary {
     /// A fork that is never claimed.
     decoy: Option<HostileTip>,
     meter: HashMeter,
-    trigger: Trigger,
-    fault: Fault,
-    datagram_fault: DatagramFault,
-    is_busy: bool,
-    /// Whether claims name the honest chain's blocks as their ancestors.
-    has_honest_ancestors: bool,
+    behaviour: Behaviour,
     variant: String,
 }
 
 impl Adversary {
     /// Mines the chain that `options` describe, as a fork of `honest`.
-    pub fn build(mut options: AdversaryOptions, honest: Arc<dyn ChainView>) -> Result<Arc<Self>, BuildError> {
+    pub fn build(options: AdversaryOptions, honest: Arc<dyn ChainView>) -> Result<Arc<Self>, BuildError> {
+        Self::build_with(options, honest, build_fork)
+    }
+
+    /// Returns an adversary that serves `chain`, a fork of `honest`, with the behaviour that `options` describe.
+    pub fn from_chain(
+        options: AdversaryOptions,
+        honest: Arc<dyn ChainView>,
+        chain: ForgedChain,
+    ) -> Result<Arc<Self>, BuildError> {
+        Self::build_with(options, honest, |context| {
+            context.set_fork_depth(context.honest_tip.height.saturating_sub(chain.fork_height))?;
+            Ok(chain.into())
+        })
+    }
+
+    fn build_with(
+        mut options: AdversaryOptions,
+        honest: Arc<dyn ChainView>,
+        build_fork: impl FnOnce(&mut BuildContext) -> Result<Fork, ReadError>,
+    ) -> Result<Arc<Self>, BuildError> {
         check_hash_share(options.hash_share)?;
         if options.fork_depth == 0 {
             return Err(BuildError::ForkDepth);
         }
         options.strategy = options.strategy.resolve(options.seed as u32 as usize);
         let mut context = BuildContext::new(options, honest.clone())?;
-        let (trigger, fault) = choose_behaviour(&mut context);
-        let mut fork = build_fork(&mut context)?;
-        let is_honest_chain = matches!(options.strategy, Strategy::Impostor | Strategy::Stale);
-        let has_honest_ancestors =
-            !is_honest_chain && context.choose_variant("forged_ancestors", &[false, true]);
-        let (datagram_fault, is_busy) = choose_datagram_behaviour(&mut context);
-        let resumes_other_tip = datagram_fault == DatagramFault::OtherTip;
-        let fork_height = context.fork_point.height;
-        let mut tips = vec![HostileTip::new(Prover::new(fork.chain.clone())?, fork.history.clone())];
-        if options.strategy == Strategy::Stall && (fault == Fault::Reset || resumes_other_tip) {
-            for _ in 1..SIBLING_TIP_COUNT {
-                tips.push(HostileTip::new(Prover::new(mine_sibling_tip(&mut context, &mut fork)?)?, None));
-            }
+        let fork = build_fork(&mut context)?;
+        let behaviour = Behaviour::choose(&mut context);
+        let (mut fork_height, meter) = (context.fork_point.height, fork.meter);
+        let mut tips = vec![HostileTip::new(fork)?];
+        while behaviour.has_rising_tips && tips.len() < RISING_TIP_COUNT {
+            context.set_fork_depth(RISING_TIP_SPACING * tips.len() as u64)?;
+            fork_height = fork_height.min(context.fork_point.height);
+            let work = tips[tips.len() - 1].prover.tip().work.max(context.compute_higher_claim(0.0));
+            tips.push(HostileTip::new(cheap_forks::build_false_claim(&context, work)?)?);
         }
-        let decoy = if fault == Fault::Mix || (resumes_other_tip && tips.len() == 1) {
+        let decoy = if behaviour.fault == Fault::Mix || behaviour.datagram_fault == DatagramFault::OtherTip {
             context.set_fork_depth(DECOY_DEPTH)?;
-            Some(HostileTip::new(Prover::new(valid_forks::build_private_fork(&mut context)?.chain)?, None))
+            Some(HostileTip::new(valid_forks::build_private_fork(&mut context)?)?)
         } else {
             None
         };
-        let (meter, variant) = (fork.meter, context.variant.join(" "));
-        Ok(Arc::new(Self {
-            options,
-            honest,
-            fork_height,
-            tips,
-            decoy,
-            meter,
-            trigger,
-            fault,
-            datagram_fault,
-            is_busy,
-            has_honest_ancestors,
-            variant,
-        }))
+        let variant = context.variant.join(" ");
+        Ok(Arc::new(Self { options, honest, fork_height, tips, decoy, meter, behaviour, variant }))
     }
 
     /// Returns this adversary mined again against `honest`, once that chain has gained half of the
@@ -248,58 +173,28 @@ impl Adversary {
 
     /// Returns what replaces the responses that this adversary does not send properly.
     pub fn fault(&self) -> Fault {
-        self.fault
+        self.behaviour.fault
     }
 
-    /// Returns what this adversary does with datagrams and resumed streams.
+    /// Returns what this adversary does with datagrams, and with the streams that follow them.
     pub fn datagram_fault(&self) -> DatagramFault {
-        self.datagram_fault
+        self.behaviour.datagram_fault
+    }
+
+    /// Returns false if the TCP port is closed.
+    pub fn accepts_streams(&self) -> bool {
+        self.datagram_fault() != DatagramFault::RefuseStream
     }
 
     /// Returns the latency class of the slower of its two faults.
     pub(crate) fn get_responsiveness(&self) -> Responsiveness {
-        self.fault.get_responsiveness().max(self.datagram_fault.get_responsiveness())
+        self.fault().get_responsiveness().max(self.datagram_fault().get_responsiveness())
     }
 
     /// Returns the seeded choices, as `name=value` pairs.
     pub fn variant(&self) -> &str {
         &self.variant
     }
-}
-
-pub(crate) fn check_hash_share(hash_share: f64) -> Result<(), BuildError> {
-    (hash_share > 0.0 && hash_share < 0.5).then_some(()).ok_or(BuildError::HashShare(hash_share))
-}
-
-fn choose_behaviour(context: &mut BuildContext) -> (Trigger, Fault) {
-    use Trigger::{FromRandomResponse, FromResponse, Refutation};
-    let AdversaryOptions { strategy, fault: forced_fault, .. } = context.options;
-    let faults = forced_fault.as_ref().map_or(strategy.list_faults(), std::slice::from_ref);
-    let fault = context.choose_variant("fault", faults);
-    let triggers: &[Trigger] = match strategy {
-        Strategy::Impostor => &[FromResponse(1), FromRandomResponse(8)],
-        Strategy::Stall => {
-            &[Refutation, FromResponse(1), FromResponse(1), FromRandomResponse(4), FromResponse(0)]
-        }
-        Strategy::Garbage => &[FromResponse(0), FromResponse(1), FromRandomResponse(6)],
-        _ if matches!(fault, Fault::Delay | Fault::Trickle) => &[FromResponse(1)],
-        // No response refutes a valid chain.
-        _ if fault != Fault::None && strategy.has_valid_chain() => &[FromRandomResponse(4)],
-        _ => &[Refutation],
-    };
-    (context.choose_variant("trigger", triggers), fault)
-}
-
-/// Returns the datagram fault, and whether probes are answered "busy".
-fn choose_datagram_behaviour(context: &mut BuildContext) -> (DatagramFault, bool) {
-    let AdversaryOptions { strategy, fault, datagram_fault, is_busy, .. } = context.options;
-    let forced_fault = datagram_fault.or(fault.map(|_| DatagramFault::None));
-    let faults = forced_fault.as_ref().map_or(strategy.list_datagram_faults(), std::slice::from_ref);
-    let may_be_busy = is_busy || (strategy == Strategy::Stall && fault.is_none());
-    (
-        context.choose_variant("datagram_fault", faults),
-        context.choose_variant("busy", &[is_busy, may_be_busy]),
-    )
 }
 
 fn build_fork(context: &mut BuildContext) -> Result<Fork, ReadError> {
@@ -314,6 +209,9 @@ fn build_fork(context: &mut BuildContext) -> Result<Fork, ReadError> {
         Strategy::InflatedSuperblocks => padded_forks::build_inflated_superblocks(context),
         Strategy::NearClaim => padded_forks::build_near_claim(context),
         Strategy::Stall => padded_forks::build_stall(context),
+        Strategy::StallingRival => padded_forks::build_stalling_rival(context),
+        Strategy::CheapExtension => cheap_forks::build_cheap_extension(context),
+        Strategy::SharedCheapTip => cheap_forks::build_shared_cheap_tip(context),
         Strategy::EasyFork => difficulty_forks::build_easy_fork(context),
         Strategy::DifficultyRaising => difficulty_forks::build_difficulty_raising(context),
         Strategy::Garbage => difficulty_forks::build_large_proof(context),
@@ -326,12 +224,3 @@ fn build_fork(context: &mut BuildContext) -> Result<Fork, ReadError> {
     }
 }
 
-/// Returns the chain of `fork` with another solution in place of its tip.
-fn mine_sibling_tip(context: &mut BuildContext, fork: &mut Fork) -> Result<Arc<dyn ChainView>, ReadError> {
-    let tip = fork.chain.read_tip()?.header;
-    let parent_chain = MemoryChain::fork(fork.chain.clone(), tip.height - 1)?;
-    let mut miner = Miner::new(parent_chain, 0, tip.timestamp, context.random.random());
-    miner.solve_waived(miner.build_template(tip.timestamp));
-    fork.meter.waived_count += miner.meter.waived_count;
-    Ok(Arc::new(miner.chain))
-}

@@ -5,6 +5,7 @@ use superblock_chain::{ReadError, Work};
 use super::{
     context::{BuildContext, Fork},
     miner::Miner,
+    valid_forks::build_private_fork,
 };
 
 /// Where the padding blocks are.
@@ -106,7 +107,15 @@ pub(super) fn build_near_claim(context: &mut BuildContext) -> Result<Fork, ReadE
     build_padded_fork(context, context.honest_tip.work.saturating_sub(deficit))
 }
 
-/// A shallow fork costs almost nothing, and its true ancestors exempt it from a client's screening.
+/// A lighter claim needs no real work, unless the client asks its peer for samples.
+pub(super) fn build_stalling_rival(context: &mut BuildContext) -> Result<Fork, ReadError> {
+    let fork_depth = context.options.fork_depth;
+    let depth = context.choose_variant("fork_depth", &[300, fork_depth].map(|depth| depth.min(fork_depth)));
+    context.set_fork_depth(depth)?;
+    if context.choose_variant("is_valid", &[false, true]) { build_private_fork(context) } else { build_near_claim(context) }
+}
+
+/// A shallow fork costs almost nothing, and its claim names true ancestors.
 pub(super) fn build_stall(context: &mut BuildContext) -> Result<Fork, ReadError> {
     let fork_depth = context.options.fork_depth;
     let depth =

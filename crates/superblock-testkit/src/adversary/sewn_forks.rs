@@ -3,59 +3,14 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use superblock_chain::{
-    BlockRecord, BlockTemplate, ChainView, Consensus, Hash, ReadError, Transaction, history::NodePosition,
-};
+use superblock_chain::{BlockRecord, BlockTemplate, ChainView, ReadError};
 
 use super::{
     context::{BuildContext, Fork},
     miner::Miner,
     padded_forks::{PaddingLayout, PaddingPlan},
+    sewn_view::SewnView,
 };
-
-/// The blocks of `older` up to `last_older_height`, then those of `newer`, with the history tree of
-/// `newer`. Each block keeps the interlink that it has in its own chain.
-struct SewnView {
-    older: Arc<dyn ChainView>,
-    last_older_height: u64,
-    newer: Arc<dyn ChainView>,
-}
-
-impl SewnView {
-    fn select_chain(&self, height: u64) -> &dyn ChainView {
-        if height <= self.last_older_height { &*self.older } else { &*self.newer }
-    }
-}
-
-impl ChainView for SewnView {
-    fn consensus(&self) -> &Consensus {
-        self.newer.consensus()
-    }
-
-    fn tip_height(&self) -> u64 {
-        self.newer.tip_height()
-    }
-
-    fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
-        self.select_chain(height).read_record(height)
-    }
-
-    fn read_history_node(&self, position: NodePosition) -> Result<Hash, ReadError> {
-        self.newer.read_history_node(position)
-    }
-
-    fn read_transactions(&self, height: u64) -> Result<Vec<Transaction>, ReadError> {
-        self.select_chain(height).read_transactions(height)
-    }
-
-    fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
-        self.newer.find_transaction(id)
-    }
-
-    fn read_interlink(&self, height: u64) -> Result<Vec<BlockRecord>, ReadError> {
-        self.select_chain(height).read_interlink(height)
-    }
-}
 
 /// Which commitment of the first block after the seam leads away from the honest chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,7 +49,7 @@ fn copy_honest_headers(
 }
 
 /// Appends the blocks of `source` up to `last_height` unchanged, whatever their commitments.
-fn sew_blocks(miner: &mut Miner, source: &dyn ChainView, last_height: u64) -> Result<(), ReadError> {
+pub(super) fn sew_blocks(miner: &mut Miner, source: &dyn ChainView, last_height: u64) -> Result<(), ReadError> {
     for height in miner.tip().height + 1..=last_height {
         let BlockRecord { header, payload_root, content_hash, .. } = source.read_record(height)?;
         let interlink_root = source.read_sealed_header(height)?.interlink_root;
@@ -145,13 +100,11 @@ fn build_sewn_fork(
         Seam::Interlink => (sewn, honest),
         Seam::Both => (sewn.clone(), sewn),
     };
-    let base = SewnView { older: linked, last_older_height: u64::MAX, newer: history.clone() };
-    miner.switch_chain(Arc::new(base), seam_height)?;
+    miner.switch_chain(SewnView::new(linked, u64::MAX, history.clone()), seam_height)?;
     // The blocks after the seam can use only the hashes since the honest block there.
     miner.meter.spent_count = miner.meter.spent_count.max(miner.meter.budget.saturating_sub(reserve));
     let fork = mine_tip(context, miner);
-    let history = SewnView { older: history, last_older_height: seam_height, newer: fork.chain.clone() };
-    Ok(Fork { history: Some(Arc::new(history)), ..fork })
+    Ok(Fork { history: Some(SewnView::new(history, seam_height, fork.chain.clone())), ..fork })
 }
 
 /// Builds `seam` just deep enough that the budget pays for a proof without visible padding.

@@ -54,6 +54,12 @@ pub enum Strategy {
     Stall,
     /// Malformed, oversized or endless responses, and large proofs of cheap chains.
     Garbage,
+    /// The honest chain, 22 hours of unmined blocks, and 2k blocks at the difficulty that they lower.
+    CheapExtension,
+    /// A cheap tip with a very large proof, which even seeds stream and odd seeds claim with the honest ancestors.
+    SharedCheapTip,
+    /// A lighter claim, followed by late responses or none.
+    StallingRival,
     /// Another strategy for each hostile node.
     Mixed,
 }
@@ -64,7 +70,7 @@ impl Strategy {
 
     /// The strategies of [`Self::Mixed`], ordered so that any seven consecutive ones are diverse.
     /// It omits `close-race`, which may cause a refusal, and `suppression`, which needs its own history.
-    const MIXED: [Self; 13] = [
+    const MIXED: [Self; 16] = [
         Self::SuperblockFork,
         Self::InflatedWork,
         Self::Impostor,
@@ -78,6 +84,9 @@ impl Strategy {
         Self::HiddenForkPoint,
         Self::EasyFork,
         Self::DifficultyRaising,
+        Self::CheapExtension,
+        Self::StallingRival,
+        Self::SharedCheapTip,
     ];
 
     /// Returns whether every variant's chain is a valid one with less work than the honest chain.
@@ -88,12 +97,20 @@ impl Strategy {
         )
     }
 
+    /// Returns whether the strategy describes a behaviour, and not only a chain.
+    pub(super) fn has_fault(self) -> bool {
+        matches!(self, Self::Impostor | Self::Stall | Self::Garbage | Self::SharedCheapTip | Self::StallingRival | Self::Mixed)
+    }
+
     /// Returns the faults among which the seed chooses. A repeated fault is likelier.
     pub(super) fn list_faults(self) -> &'static [Fault] {
         use Fault::*;
         match self {
             Self::Impostor => &[Thin, Truncate, Mix, Fragment, WrongOpening, Silence, Reset, Trickle, Delay],
-            Self::Stall => &[Silence, Reset, Drip, Trickle, Delay],
+            Self::Stall => &[Silence, Reset, Drip, Trickle, Delay, DelayThenSilence, UnknownTip, ClaimsInTurn],
+            Self::StallingRival => &[Silence, Reset, Drip, Trickle, Delay, DelayThenSilence],
+            Self::CheapExtension => &[None, None, Silence, WithholdAncestry],
+            Self::SharedCheapTip => &[Overrun, Reset],
             Self::Garbage => &[None, None, Fragment, RandomMessage, RandomFrame, HugeCount, Flood, Repeat],
             _ if self.has_valid_chain() => &[None],
             _ => &[None, None, Silence, Reset],
@@ -105,7 +122,7 @@ impl Strategy {
         use DatagramFault::*;
         match self {
             Self::Impostor => {
-                &[None, None, None, OtherTip, RefuseStream, ResetStream, SilentStream, LateStream]
+                &[None, CorruptData, WithholdData, FalseLength, Unavailable, OtherTip, RefuseStream, ResetStream, SilentStream, LateStream]
             }
             Self::Stall => &[
                 None,
@@ -117,9 +134,11 @@ impl Strategy {
                 ResetStream,
                 SilentStream,
                 LateFallback,
+                LateClaim,
+                RisingClaims,
                 LateStream,
             ],
-            Self::Garbage => &[None, None, Garbage, Oversized, Repeat],
+            Self::Garbage => &[None, None, Garbage, Oversized, Repeat, BadSignature, Replay],
             _ => &[None],
         }
     }

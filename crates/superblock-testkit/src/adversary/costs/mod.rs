@@ -1,0 +1,168 @@
+//! What it costs to forge confirmations or a stable tip, and how long a forgery locks a phone out.
+//!
+//! The adversary draws plans of each technique and runs each against simulated phones. It is charged
+//! the expected hashes of a plan once, however often a phone rejects the result.
+
+mod plan;
+mod trial;
+
+use std::fmt;
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use rayon::prelude::*;
+use serde::Serialize;
+use strum::VariantArray;
+
+use self::{
+    plan::{Plan, Technique},
+    trial::{Gain, Victim, World, list_victims},
+};
+use crate::table::format_markdown_table;
+
+/// The promised honest blocks per forged confirmation, and per block above a forged stable tip.
+const MINIMUM_COST_RATIO: f64 = 0.5;
+/// The promised honest work per hash of the adversary for which a phone is locked out: about three.
+const MAXIMUM_LOCKOUT_RATIO: f64 = 3.5;
+/// The plans with the longest lockouts in the search, which are then mined again.
+const FINALIST_COUNT: usize = 6;
+
+/// Describes a search.
+#[derive(Clone, Copy, Debug)]
+pub struct CostOptions {
+    /// Determines the honest chain and the plans.
+    pub seed: u64,
+    /// The plans of each technique.
+    pub plan_count: u64,
+    /// The new forgeries over which a plan's lockout is averaged.
+    pub repeat_count: u64,
+}
+
+/// The best that the adversary reached, and how.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Optimum {
+    ratio: f64,
+    plan: Plan,
+    victim: Victim,
+}
+
+#[derive(Debug, Serialize)]
+struct CostRow {
+    technique: Technique,
+    has_honest_peer: bool,
+    trial_count: usize,
+    adopted_count: usize,
+    /// The fewest honest blocks per forged confirmation.
+    confirmation: Option<Optimum>,
+    /// The fewest honest blocks for a forged stable tip, divided by k.
+    stable_tip: Option<Optimum>,
+    /// The longest mean lockout per hash.
+    lockout: Option<Optimum>,
+}
+
+/// The result of [`measure_costs`]. It displays as Markdown.
+#[derive(Debug, Serialize)]
+pub struct CostReport {
+    rows: Vec<CostRow>,
+    /// The number of trials in which a phone adopted the forged tip.
+    pub adopted_count: usize,
+    /// One description per optimum that breaks a promise.
+    pub misses: Vec<String>,
+}
+
+/// Searches for the cheapest forgeries, with a lagging honest peer and with none.
+pub fn measure_costs(options: &CostOptions) -> anyhow::Result<CostReport> {
+    let (world, victims) = (World::new(options.seed)?, list_victims());
+    let mut random = Pcg64Mcg::seed_from_u64(options.seed);
+    let mut rows = Vec::new();
+    for &technique in Technique::VARIANTS {
+        let draw_plan = |_| (Plan::draw(technique, &**world.honest.view(), &mut random), random.random());
+        let plans: Vec<(Plan, u64)> = (0..options.plan_count).map(draw_plan).collect();
+        let gains = plans.par_iter().map(|(plan, seed)| world.run_trial(plan, &victims, *seed));
+        let gains = gains.collect::<anyhow::Result<Vec<_>>>()?;
+        for has_honest_peer in [false, true] {
+            let trials = plans.iter().zip(&gains).flat_map(|((plan, _), gains)| {
+                victims.iter().zip(gains).map(|(victim, gain)| (*plan, *victim, *gain))
+            });
+            let trials: Vec<_> = trials.filter(|(_, victim, _)| victim.honest_lag.is_some() == has_honest_peer).collect();
+            let suffix_length = world.honest.view().consensus().suffix_length();
+            let find_cheapest = |count_blocks: &dyn Fn(&Gain) -> u64| {
+                let optima = list_optima(&trials, |gain| gain.cost / count_blocks(gain) as f64);
+                optima.first().copied()
+            };
+            rows.push(CostRow {
+                technique,
+                has_honest_peer,
+                trial_count: trials.len(),
+                adopted_count: trials.iter().filter(|(.., gain)| gain.is_adopted).count(),
+                confirmation: find_cheapest(&|gain| gain.confirmation_count),
+                stable_tip: find_cheapest(&|gain| suffix_length * u64::from(gain.has_forged_stable_tip)),
+                lockout: find_longest_lockout(&world, &trials, options.repeat_count, random.random())?,
+            });
+        }
+    }
+    let (adopted_count, misses) = (rows.iter().map(|row| row.adopted_count).sum(), rows.iter().flat_map(CostRow::list_misses).collect());
+    Ok(CostReport { rows, adopted_count, misses })
+}
+
+/// Returns the adopted forgeries that have a finite ratio, by ascending ratio.
+fn list_optima(trials: &[(Plan, Victim, Gain)], compute_ratio: impl Fn(&Gain) -> f64) -> Vec<Optimum> {
+    let adopted = trials.iter().filter(|(.., gain)| gain.is_adopted);
+    let optima = adopted.map(|&(plan, victim, ref gain)| Optimum { ratio: compute_ratio(gain), plan, victim });
+    let mut optima: Vec<_> = optima.filter(|optimum| optimum.ratio.is_finite()).collect();
+    optima.sort_by(|first, second| first.ratio.total_cmp(&second.ratio));
+    optima
+}
+
+/// The search's maximum includes luck, so the best plans are averaged over new forgeries.
+fn find_longest_lockout(
+    world: &World,
+    trials: &[(Plan, Victim, Gain)],
+    repeat_count: u64,
+    first_seed: u64,
+) -> anyhow::Result<Option<Optimum>> {
+    let mut finalists = list_optima(trials, |gain| gain.lockout / gain.cost);
+    finalists.reverse();
+    finalists.dedup_by_key(|finalist| finalist.plan);
+    finalists.truncate(FINALIST_COUNT);
+    for Optimum { ratio, plan, victim } in &mut finalists {
+        let run_trial = |index| Ok(world.run_trial(plan, &[*victim], first_seed.wrapping_add(index))?[0]);
+        let gains = (0..repeat_count).into_par_iter().map(run_trial).collect::<anyhow::Result<Vec<_>>>()?;
+        *ratio = gains.iter().map(|gain| gain.lockout / gain.cost).sum::<f64>() / repeat_count as f64;
+    }
+    Ok(finalists.into_iter().max_by(|first, second| first.ratio.total_cmp(&second.ratio)))
+}
+
+impl CostRow {
+    fn list_misses(&self) -> impl Iterator<Item = String> {
+        let is_cheap = |optimum: &Optimum| optimum.ratio < MINIMUM_COST_RATIO;
+        let misses = [
+            ("cost per confirmation", self.confirmation.filter(is_cheap)),
+            ("cost of a stable tip", self.stable_tip.filter(is_cheap)),
+            ("lockout", self.lockout.filter(|optimum| optimum.ratio > MAXIMUM_LOCKOUT_RATIO)),
+        ];
+        misses.into_iter().filter_map(|(name, optimum)| {
+            optimum.map(|Optimum { ratio, plan, victim }| format!("{name} is {ratio:.3}: {victim:?}, {plan:?}"))
+        })
+    }
+}
+
+impl fmt::Display for CostReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let format_ratio =
+            |optimum: Option<Optimum>| optimum.map_or("none".to_owned(), |optimum| format!("{:.2}", optimum.ratio));
+        let rows = self.rows.iter().map(|row| {
+            [
+                row.technique.to_string(),
+                if row.has_honest_peer { "lagging" } else { "none" }.to_owned(),
+                format!("{}/{}", row.adopted_count, row.trial_count),
+                format_ratio(row.confirmation),
+                format_ratio(row.stable_tip),
+                format_ratio(row.lockout),
+            ]
+        });
+        let header = ["technique", "honest peer", "adopted", "blocks per confirmation", "stable tip, in k blocks", "lockout per hash"];
+        writeln!(formatter, "{}\n\n{} missed targets", format_markdown_table(header, rows), self.misses.len())?;
+        self.misses.iter().try_for_each(|miss| writeln!(formatter, "- {miss}"))
+    }
+}

@@ -1,0 +1,96 @@
+//! The description of one adversary.
+
+use std::time::Duration;
+
+use superblock_chain::ReadError;
+use superblock_client::decision::SyncOptions;
+
+use super::{DatagramFault, Fault, Strategy};
+
+/// The default number of honest blocks after the fork point.
+pub const DEFAULT_FORK_DEPTH: u64 = 50_000;
+/// The default fraction of all hash power that an adversary has.
+pub const DEFAULT_HASH_SHARE: f64 = 0.3;
+
+/// Describes one adversary.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct AdversaryOptions {
+    /// The strategy. [`Strategy::Mixed`] is resolved with `seed` as the index.
+    pub strategy: Strategy,
+    /// Selects the fork and the variant.
+    pub seed: u64,
+    /// The number of honest blocks after the fork point; a shorter chain forks at genesis.
+    pub fork_depth: u64,
+    /// The adversary's fraction of all hash power, above 0 and below 0.5.
+    pub hash_share: f64,
+    /// Whether a valid fork keeps blocks that luck puts at or above the honest work.
+    pub may_outmine: bool,
+    /// The least lead of a padded higher claim, in honest blocks.
+    pub minimum_lead_blocks: u64,
+    /// The client's request timeout, which late responses just meet.
+    pub client_timeout: Duration,
+    /// Replaces the fault that the seed selects.
+    pub fault: Option<Fault>,
+    /// Replaces the datagram fault that the seed selects. The seed selects none if `fault` is set.
+    pub datagram_fault: Option<DatagramFault>,
+}
+
+impl AdversaryOptions {
+    /// Returns the options of a 30% miner that forks 50,000 blocks deep.
+    pub fn new(strategy: Strategy, seed: u64) -> Self {
+        Self {
+            strategy,
+            seed,
+            fork_depth: DEFAULT_FORK_DEPTH,
+            hash_share: DEFAULT_HASH_SHARE,
+            may_outmine: false,
+            minimum_lead_blocks: 1,
+            client_timeout: SyncOptions::default().request_timeout,
+            fault: None,
+            datagram_fault: None,
+        }
+    }
+
+    /// Returns the options of `node_count` hostile nodes. They share one fork, except under
+    /// [`Strategy::Mixed`]. Under a strategy that only describes a chain, they answer every request.
+    pub fn list_for_nodes(strategy: Strategy, seed: u64, node_count: usize) -> Vec<Self> {
+        let fault = (!strategy.has_fault()).then_some(Fault::None);
+        let get_seed = |index| match strategy {
+            Strategy::Mixed => seed.wrapping_add(index),
+            Strategy::SharedCheapTip => seed ^ (index % 2),
+            _ => seed,
+        };
+        (0..node_count as u64).map(|index| Self { fault, ..Self::new(strategy, get_seed(index)) }).collect()
+    }
+
+    /// Returns the flags of `superblock hostile-node` for the options that it can set.
+    pub(crate) fn build_arguments(&self) -> Vec<String> {
+        let values = [
+            ("--strategy", self.strategy.to_string()),
+            ("--seed", self.seed.to_string()),
+            ("--fork-depth", self.fork_depth.to_string()),
+            ("--hash-share", self.hash_share.to_string()),
+        ];
+        let fault = self.fault.map(|fault| ("--fault", fault.to_string()));
+        let datagram_fault = self.datagram_fault.map(|fault| ("--datagram-fault", fault.to_string()));
+        let values = values.into_iter().chain(fault).chain(datagram_fault);
+        values.flat_map(|(flag, value)| [flag.to_owned(), value]).collect()
+    }
+}
+
+/// An adversary cannot be built.
+#[derive(Debug, Clone, PartialEq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message documents its variant and fields")]
+pub enum BuildError {
+    #[error("hash share is {0}, expected above 0 and below 0.5")]
+    HashShare(f64),
+    #[error("fork depth is 0, expected at least 1")]
+    ForkDepth,
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}
+
+pub(crate) fn check_hash_share(hash_share: f64) -> Result<(), BuildError> {
+    (hash_share > 0.0 && hash_share < 0.5).then_some(()).ok_or(BuildError::HashShare(hash_share))
+}
+
