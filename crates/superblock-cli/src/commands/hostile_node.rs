@@ -51,12 +51,9 @@ pub struct Arguments {
     /// What replaces the responses that the node does not send properly [default: chosen by the seed].
     #[arg(long, value_name = "NAME")]
     fault: Option<Fault>,
-    /// What happens to datagrams and resumed streams [default: chosen by the seed, or none with --fault].
+    /// What happens to datagrams and the streams that follow them [default: chosen by the seed, or none with --fault].
     #[arg(long, value_name = "NAME")]
     datagram_fault: Option<DatagramFault>,
-    /// Answer "busy" to every admission probe.
-    #[arg(long)]
-    busy: bool,
 }
 
 pub fn run(arguments: Arguments, _: Output) -> anyhow::Result<ExitStatus> {
@@ -67,7 +64,6 @@ pub fn run(arguments: Arguments, _: Output) -> anyhow::Result<ExitStatus> {
             hash_share,
             fault,
             datagram_fault,
-            is_busy: arguments.busy,
             ..AdversaryOptions::new(strategy, seed)
         },
         consensus: NetworkFile::load(&arguments.network)?.consensus,

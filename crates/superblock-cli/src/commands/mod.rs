@@ -13,6 +13,7 @@ mod hostile_node;
 mod key;
 mod load;
 mod measure_adversaries;
+mod measure_forgeries;
 mod network_file;
 mod node;
 mod reorg;
@@ -38,6 +39,7 @@ pub enum Command {
     Devnet(devnet::Arguments),
     HostileNode(hostile_node::Arguments),
     MeasureAdversaries(measure_adversaries::Arguments),
+    MeasureForgeries(measure_forgeries::Arguments),
     Load(load::Arguments),
     Reorg(reorg::Arguments),
     Scenario(scenario::Arguments),
@@ -56,6 +58,7 @@ impl Command {
             Self::Simulate(arguments) => simulate::run(arguments, output),
             Self::HostileNode(arguments) => hostile_node::run(arguments, output),
             Self::MeasureAdversaries(arguments) => measure_adversaries::run(arguments, output),
+            Self::MeasureForgeries(arguments) => measure_forgeries::run(arguments, output),
             Self::Key(arguments) => key::run(arguments, output),
             Self::NetworkFile(arguments) => network_file::run(arguments, output),
             Self::Node(arguments) => node::run(arguments, output),
