@@ -1,48 +1,69 @@
-//! The ways to misuse the admission probe, the claim datagram and the stream that resumes it.
+//! The ways to misuse datagrams, and the streams that follow them.
 
-use std::time::Duration;
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
-use rand::RngCore;
-use superblock_client::decision::SyncOptions;
-use superblock_wire::transport::datagram::{Admission, MAXIMUM_REPLY_SIZE};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use superblock_client::sync::SyncOptions;
+use superblock_wire::{
+    KeyPair,
+    datagram::{Chunk, DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_UPDATE_LENGTH},
+};
 
-use super::{Action, Adversary, Responsiveness};
+use super::{Adversary, Fault, Responsiveness, behaviour::Trigger, source::HostileSource};
 
 /// The copies of a repeated datagram.
 const REPEAT_COUNT: usize = 16;
 const OVERSIZED_DATAGRAM_BYTES: usize = 9000;
+/// The part of the client's window after which a late claim is sent.
+const CLAIM_DELAY_SHARE: f64 = 0.9;
 
-/// What happens to datagrams and resumed streams, in addition to the adversary's [`super::Fault`].
+/// What happens to datagrams and to the streams that follow them, in addition to the adversary's [`Fault`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum)]
 #[strum(serialize_all = "kebab-case")]
 pub enum DatagramFault {
-    /// Datagrams are answered, and streams resume the claimed tip.
+    /// Datagrams are answered.
     None,
     /// Datagrams get no reply.
     Ignore,
-    /// Datagrams get no reply, and a claim by TCP arrives just before the client's timeout.
+    /// Datagrams get no reply, and a claim by TCP arrives just before the client's window closes.
     LateFallback,
-    /// Each reply is random bytes.
+    /// A claim arrives just before the client's window closes.
+    LateClaim,
+    /// One request gets several claims, each later and heavier than the one before.
+    RisingClaims,
+    /// Each reply has the right type and tag, followed by random bytes.
     Garbage,
     /// Each reply is far larger than the limit.
     Oversized,
     /// Each reply is sent many times.
     Repeat,
+    /// A claim is signed with another key.
+    BadSignature,
+    /// A claim is signed for another nonce.
+    Replay,
+    /// One bit of each stripe and chunk is wrong.
+    CorruptData,
+    /// Claims have no stripe, and requests for data get no reply.
+    WithholdData,
+    /// Stripes and chunks state that the update ends with them, or that it has the largest length.
+    FalseLength,
+    /// Claims have no stripe, and requests for data are answered "unavailable".
+    Unavailable,
     /// Datagrams are answered, and every TCP connection is refused.
     RefuseStream,
-    /// A resumed stream is closed.
+    /// A stream that asks for the claimed tip is closed.
     ResetStream,
-    /// A resumed stream stays open without a byte.
+    /// A stream that asks for the claimed tip stays open without a byte.
     SilentStream,
-    /// A resumed stream's first response arrives just before the client's timeout.
+    /// Such a stream's first response arrives just before the client's timeout.
     LateStream,
-    /// A resumed stream answers for another tip than the claimed one.
+    /// Requests for the claimed tip are answered for another one.
     OtherTip,
-}
-
-/// Returns the longest safe wait for the first response of a stream.
-pub(super) fn compute_stream_delay() -> Duration {
-    SyncOptions::default().claim_timeout.mul_f64(0.85)
 }
 
 impl DatagramFault {
@@ -50,42 +71,95 @@ impl DatagramFault {
     pub(crate) fn get_responsiveness(self) -> Responsiveness {
         match self {
             Self::RefuseStream | Self::ResetStream | Self::SilentStream => Responsiveness::Silent,
-            Self::LateFallback | Self::LateStream => Responsiveness::Dripping,
+            Self::LateFallback | Self::LateClaim | Self::RisingClaims | Self::LateStream => Responsiveness::Dripping,
             _ => Responsiveness::Answering,
         }
     }
 
-    /// Converts the script of a reply to one of `Send`, `SendRaw` and `Delay`, with a datagram per
-    /// message. A reply that only a stream can spoil is omitted, which makes the client open one.
-    pub(super) fn convert_actions(self, actions: Vec<Action>, random: &mut impl RngCore) -> Vec<Action> {
-        let mut draw_datagram = |byte_count| {
-            let mut bytes = vec![0; byte_count];
-            random.fill_bytes(&mut bytes);
-            vec![Action::SendRaw(bytes)]
-        };
-        let convert_action = |action| match action {
-            Action::Flood(message) => vec![Action::Send(message); REPEAT_COUNT],
-            Action::Drip { .. } | Action::StaySilent | Action::Close => Vec::new(),
-            Action::Delay(_) => vec![action],
-            action => vec![action; if self == Self::Repeat { REPEAT_COUNT } else { 1 }],
-        };
+    fn corrupt_chunk(self, chunk: &mut Chunk, random: &mut impl Rng) {
+        let length = chunk.bytes.len();
         match self {
-            Self::Ignore | Self::LateFallback => Vec::new(),
-            Self::Garbage => draw_datagram(MAXIMUM_REPLY_SIZE),
-            Self::Oversized => draw_datagram(OVERSIZED_DATAGRAM_BYTES),
-            _ => actions.into_iter().flat_map(convert_action).collect(),
+            Self::CorruptData if length > 0 => chunk.bytes[random.random_range(0..length)] ^= 1,
+            Self::FalseLength if random.random() => chunk.update_length = chunk.offset + length as u32,
+            Self::FalseLength => chunk.update_length = MAXIMUM_UPDATE_LENGTH,
+            _ => {}
         }
+    }
+
+    /// Returns the datagrams that replace `reply`.
+    fn encode_reply(self, mut reply: DatagramReply, random: &mut impl Rng) -> Vec<Vec<u8>> {
+        match (self, &mut reply) {
+            (Self::Ignore | Self::LateFallback, _) | (Self::WithholdData, DatagramReply::Data { .. }) => return Vec::new(),
+            (Self::WithholdData | Self::Unavailable, DatagramReply::Claim { stripe, .. }) => *stripe = None,
+            (Self::Unavailable, DatagramReply::Data { tag, .. }) => reply = DatagramReply::Unavailable { tag: *tag },
+            (_, DatagramReply::Claim { stripe: Some(chunk), .. } | DatagramReply::Data { chunk, .. }) => {
+                self.corrupt_chunk(chunk, random);
+            }
+            _ => {}
+        }
+        let mut datagram = reply.encode();
+        match self {
+            Self::Garbage => {
+                let header_size = DatagramReply::Unavailable { tag: Default::default() }.encode().len();
+                random.fill(&mut datagram[header_size..]);
+            }
+            Self::Oversized => datagram.resize(OVERSIZED_DATAGRAM_BYTES, 0),
+            _ => {}
+        }
+        vec![datagram; if self == Self::Repeat { REPEAT_COUNT } else { 1 }]
     }
 }
 
 impl Adversary {
-    /// Returns the script for an admission probe, of `SendRaw`.
-    pub fn respond_to_probe(&self, random: &mut impl RngCore) -> Vec<Action> {
-        let send_admission = |admission: Admission| Action::SendRaw(admission.encode().to_vec());
-        if self.is_busy {
-            vec![send_admission(Admission::Busy)]
-        } else {
-            self.datagram_fault.convert_actions(vec![send_admission(Admission::Admitted)], random)
+    /// Returns the replies to `datagram`, each with its delay after the request's arrival. `seed`
+    /// should differ between requests.
+    pub fn respond_to_datagram(self: &Arc<Self>, key_pair: &KeyPair, datagram: &[u8], seed: u64) -> Vec<(Duration, Vec<u8>)> {
+        HostileSource::new(vec![self.clone()]).respond_to_datagram(key_pair, datagram, seed)
+    }
+}
+
+impl HostileSource {
+    /// Returns the datagram fault. Without one, a peer omits each reply that its stream fault would
+    /// spoil, which makes the client open a stream.
+    fn choose_datagram_fault(&self) -> DatagramFault {
+        let behaviour = self.adversary().behaviour;
+        match (behaviour.datagram_fault, behaviour.fault, behaviour.trigger) {
+            (DatagramFault::None, Fault::None | Fault::WithholdAncestry, _) => DatagramFault::None,
+            (DatagramFault::None, fault, Trigger::FromResponse(0)) => match fault.get_responsiveness() {
+                Responsiveness::Dripping => DatagramFault::LateClaim,
+                _ => DatagramFault::Ignore,
+            },
+            (DatagramFault::None, _, Trigger::FromResponse(_)) => DatagramFault::WithholdData,
+            (datagram_fault, ..) => datagram_fault,
         }
+    }
+
+    pub fn respond_to_datagram(mut self, key_pair: &KeyPair, datagram: &[u8], seed: u64) -> Vec<(Duration, Vec<u8>)> {
+        let Some(mut request) = DatagramRequest::decode(datagram) else { return Vec::new() };
+        let (fault, mut random) = (self.choose_datagram_fault(), Pcg64Mcg::seed_from_u64(seed));
+        let (mut key_pair, mut delays) = (key_pair.clone(), vec![Duration::ZERO]);
+        if let DatagramRequest::Claim { nonce, .. } = &mut request {
+            let late_delay = SyncOptions::default().claim_timeout.mul_f64(CLAIM_DELAY_SHARE);
+            match fault {
+                DatagramFault::BadSignature => key_pair = KeyPair::from_private_key(random.random()),
+                DatagramFault::Replay => *nonce = random.random(),
+                DatagramFault::LateClaim => delays = vec![late_delay],
+                DatagramFault::RisingClaims => {
+                    delays = (0..self.adversary().tips.len() as u32).map(|index| late_delay * index / 2).collect();
+                }
+                _ => {}
+            }
+        }
+        // A constant address and time make every cookie of this node valid.
+        let responder = DatagramResponder::new(self.adversary().honest.consensus().genesis().hash, key_pair, [0; 16]);
+        let requests = [(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), request)];
+        let mut replies = Vec::new();
+        for (tip_index, delay) in delays.into_iter().enumerate() {
+            self.tip_index = tip_index;
+            responder.respond(&self, Duration::ZERO, &requests, |_, reply| {
+                replies.extend(fault.encode_reply(reply, &mut random).into_iter().map(|datagram| (delay, datagram)));
+            });
+        }
+        replies
     }
 }

@@ -219,6 +219,6 @@ fn encode_huge_count(response: Response) -> Vec<u8> {
         }
         // The variant index and the payload root precede the length of the tip's interlink.
         Response::Opening(_) => [&encode(&response)[..1 + size_of::<Hash>()], &encode(&u32::MAX)].concat(),
-        _ => [&encode(&Response::Addresses(Vec::new()))[..1], &encode(&u32::MAX)].concat(),
+        _ => [&encode(&Response::PeerList(Some(Vec::new())))[..2], &encode(&u32::MAX)].concat(),
     }
 }

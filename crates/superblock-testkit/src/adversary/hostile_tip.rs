@@ -3,71 +3,67 @@
 use std::sync::Arc;
 
 use superblock_chain::{ChainView, ReadError};
-use superblock_proof::{AncestryProof, InclusionProof, KnownHeaders, Opening, OpeningRequest, ProofError, Prover};
-use superblock_wire::{Request, RespondError, Response, build_responses, message::{get_ancestor_heights, shorten_hash}};
+use superblock_proof::{KnownHeaders, Opening, OpeningRequest, ProofError, Prover};
+use superblock_wire::{
+    Claim, ClaimDetails, Request, Response, build_claim, build_details,
+    message::{get_ancestor_heights, get_parent_heights, shorten_hash},
+};
 
-use super::{Adversary, context::Fork};
+use super::context::Fork;
 
 /// One tip that an adversary claims.
 pub(super) struct HostileTip {
+    /// Its view is the chain that the interlink leads to.
     pub prover: Prover,
-    /// The blocks of the tip's history tree, which may differ from the prover's.
-    pub history: Arc<dyn ChainView>,
+    /// The same proof, with the blocks of the tip's history tree as its view.
+    pub history_prover: Arc<Prover>,
+    pub claim: (Claim, ClaimDetails),
     /// The headers of the proof, or `None` if the proof does not verify.
     proof_headers: Option<KnownHeaders>,
 }
 
 impl HostileTip {
-    pub fn new(Fork { chain, history, .. }: Fork) -> Result<Self, ReadError> {
-        let history = history.unwrap_or_else(|| chain.clone());
-        let prover = Prover::new(chain)?;
-        Ok(Self { proof_headers: verify_proof(&prover).ok(), prover, history })
-    }
-
-    /// Returns the responses that are most consistent with the claim.
-    pub fn build_responses(
-        &self,
-        adversary: &Adversary,
-        request: &Request,
-    ) -> Result<Vec<Response>, RespondError> {
-        let mut responses = build_responses(&self.prover, true, request)?;
-        for response in &mut responses {
-            match (response, request) {
-                (Response::Claim(claim), _) if adversary.behaviour.has_honest_ancestors => {
-                    let heights = get_ancestor_heights(adversary.honest.consensus(), claim.tip.header.height);
-                    for (ancestor, height) in claim.ancestors.iter_mut().zip(heights) {
-                        if let Ok(record) = adversary.honest.read_record(height) {
-                            *ancestor = shorten_hash(&record.hash);
-                        }
-                    }
-                }
-                (Response::Opening(opening), Request::Opening(request)) => *opening = self.build_opening(request)?,
-                (
-                    Response::Ancestry(ancestry),
-                    Request::Update { stored_height } | Request::Ancestry { stored_height },
-                ) => *ancestry = AncestryProof::build(&*self.history, *stored_height)?,
-                (Response::Inclusion(inclusion), Request::Inclusion { id, stable_height }) => {
-                    *inclusion = InclusionProof::build(&*self.history, id, *stable_height)?;
-                }
-                _ => {}
+    /// The claim names the blocks of `named_chain` as the tip's ancestors, where that has them.
+    pub fn new(fork: Fork, named_chain: Option<&dyn ChainView>) -> Result<Arc<Self>, ReadError> {
+        let prover = Prover::new(fork.chain.clone())?;
+        let history_prover = prover.with_view(fork.history.unwrap_or(fork.chain));
+        let history_prover = Arc::new(history_prover.expect("both views of a fork have the same tip"));
+        let (mut claim, mut details) = (build_claim(&prover, true), build_details(&prover, 0));
+        let tip_height = prover.tip().height;
+        let heights = get_ancestor_heights(prover.view().consensus(), tip_height).into_iter().chain(get_parent_heights(tip_height));
+        for (ancestor, height) in claim.ancestors.iter_mut().chain(&mut details.parents).zip(heights) {
+            if let Some(Ok(record)) = named_chain.map(|chain| chain.read_record(height)) {
+                *ancestor = shorten_hash(&record.hash);
             }
         }
-        Ok(responses)
+        let proof_headers = verify_proof(&prover).ok();
+        Ok(Arc::new(Self { prover, history_prover, claim: (claim, details), proof_headers }))
+    }
+
+    /// Changes an honest responder's `response` to the one that is most consistent with the claim.
+    pub fn adapt_response(&self, request: &Request, response: &mut Response) -> Result<(), ReadError> {
+        match (request, response) {
+            (_, Response::Claim(claim)) => *claim = self.claim.0,
+            (_, Response::Details { details, .. }) => *details = self.claim.1,
+            (Request::Opening(request), Response::Opening(opening)) => self.complete_interlinks(request, opening)?,
+            _ => {}
+        }
+        Ok(())
     }
 
     /// An opening normally omits the interlink entries that follow from the preceding opened block.
     /// Where the interlinks do not follow the history, each block must list all of its entries.
-    fn build_opening(&self, request: &OpeningRequest) -> Result<Opening, ReadError> {
-        let (mut opening, tip) = (Opening::build(&*self.history, request)?, self.prover.proof().tip());
-        if opening.verify(self.history.consensus(), &tip.header, tip.hash, request).is_err() {
+    fn complete_interlinks(&self, request: &OpeningRequest, opening: &mut Opening) -> Result<(), ReadError> {
+        let (history, tip) = (self.history_prover.view(), self.prover.proof().tip());
+        if opening.verify(history.consensus(), &tip.header, tip.hash, request).is_err() {
             let blocks = opening.blocks.iter_mut().map(|block| (block.header.height, &mut block.content));
             for (height, content) in blocks.chain([(tip.header.height, &mut opening.tip)]) {
-                let records = self.history.read_interlink(height)?.into_iter();
+                let records = history.read_interlink(height)?.into_iter();
                 content.interlink =
                     records.filter(|record| record.header.height > 0).map(|record| record.hash).collect();
             }
         }
-        Ok(opening)
+        Ok(())
     }
 
     /// Returns whether a client could use `response` as evidence against this tip.

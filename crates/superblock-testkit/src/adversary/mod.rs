@@ -24,6 +24,7 @@ mod padded_forks;
 mod session;
 mod sewn_forks;
 mod sewn_view;
+mod source;
 mod strategy;
 mod suppression;
 #[cfg(test)]
@@ -67,9 +68,9 @@ pub struct Adversary {
     options: AdversaryOptions,
     honest: Arc<dyn ChainView>,
     fork_height: u64,
-    tips: Vec<HostileTip>,
+    tips: Vec<Arc<HostileTip>>,
     /// A fork that is never claimed.
-    decoy: Option<HostileTip>,
+    decoy: Option<Arc<HostileTip>>,
     meter: HashMeter,
     behaviour: Behaviour,
     variant: String,
@@ -107,16 +108,17 @@ impl Adversary {
         let fork = build_fork(&mut context)?;
         let behaviour = Behaviour::choose(&mut context);
         let (mut fork_height, meter) = (context.fork_point.height, fork.meter);
-        let mut tips = vec![HostileTip::new(fork)?];
+        let named_chain = behaviour.has_honest_ancestors.then_some(&*honest);
+        let mut tips = vec![HostileTip::new(fork, named_chain)?];
         while behaviour.has_rising_tips && tips.len() < RISING_TIP_COUNT {
             context.set_fork_depth(RISING_TIP_SPACING * tips.len() as u64)?;
             fork_height = fork_height.min(context.fork_point.height);
             let work = tips[tips.len() - 1].prover.tip().work.max(context.compute_higher_claim(0.0));
-            tips.push(HostileTip::new(cheap_forks::build_false_claim(&context, work)?)?);
+            tips.push(HostileTip::new(cheap_forks::build_false_claim(&context, work)?, named_chain)?);
         }
         let decoy = if behaviour.fault == Fault::Mix || behaviour.datagram_fault == DatagramFault::OtherTip {
             context.set_fork_depth(DECOY_DEPTH)?;
-            Some(HostileTip::new(valid_forks::build_private_fork(&mut context)?)?)
+            Some(HostileTip::new(valid_forks::build_private_fork(&mut context)?, None)?)
         } else {
             None
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_chain::ReadError;
-use superblock_client::decision::SyncOptions;
+use superblock_client::sync::SyncOptions;
 
 use super::{DatagramFault, Fault, Strategy};
 

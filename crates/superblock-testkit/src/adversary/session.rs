@@ -4,33 +4,43 @@ use std::{sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use superblock_chain::ChainView;
-use superblock_proof::{AncestryProof, KnownHeaders, Opening, OpeningRequest, ProofError, Prover};
+use superblock_client::sync::SyncOptions;
 use superblock_wire::{
-    Request, RespondError, Response, build_responses, encode,
-    message::{ShortHash, get_ancestor_heights, shorten_hash},
+    Request, RespondError, Response, SigningKey, StreamResponder, build_unknown_tip, encode,
 };
 
-use super::{Adversary, DatagramFault, Fault, datagram_fault::compute_stream_delay, fault::FaultContext};
+use super::{
+    Action, Adversary, DatagramFault, Fault, behaviour::Trigger, fault::FaultContext, source::HostileSource,
+};
 
-/// The state of one connection. It answers for one tip.
+/// The part of the client's request timeout after which a late response is sent.
+const RESPONSE_DELAY_SHARE: f64 = 0.9;
+/// The part of the client's window after which a late claim is sent. The rest covers the client's
+/// wait for a datagram, and the handshake.
+const CLAIM_DELAY_SHARE: f64 = 0.7;
+
+/// The state of one connection.
 pub struct Session {
-    adversary: Arc<Adversary>,
-    /// `None` for the adversary's decoy.
-    tip_index: Option<usize>,
-    /// A step that precedes the first response.
-    first_action: Option<Action>,
+    source: HostileSource,
+    responder: StreamResponder,
     first_faulty_index: u64,
+    /// The responses so far, without claims.
     response_count: u64,
+    has_started: bool,
     has_ended: bool,
     random: Pcg64Mcg,
 }
 
 impl Session {
-    /// Starts a connection. `connection_seed` should differ between connections.
-    pub fn new(adversary: Arc<Adversary>, connection_seed: u64) -> Self {
+    /// Starts a connection to the node with `signing_key`. `connection_seed` should differ between connections.
+    pub fn new(adversary: Arc<Adversary>, signing_key: SigningKey, connection_seed: u64) -> Self {
+        Self::from_source(HostileSource::new(vec![adversary]), signing_key, connection_seed)
+    }
+
+    pub(super) fn from_source(mut source: HostileSource, signing_key: SigningKey, connection_seed: u64) -> Self {
+        let adversary = source.adversary().clone();
         let mut random = Pcg64Mcg::seed_from_u64(adversary.options.seed.rotate_left(32) ^ connection_seed);
-        let first_faulty_index = match adversary.trigger {
+        let first_faulty_index = match adversary.behaviour.trigger {
             Trigger::Refutation => u64::MAX,
             Trigger::FromResponse(index) => index,
             // Early indexes are likelier, because a client asks most peers for few responses.
@@ -38,98 +48,106 @@ impl Session {
                 random.random_range(1..=last_index).min(random.random_range(1..=last_index))
             }
         };
-        let tip_index = Some(random.random_range(0..adversary.tips.len()));
-        let first_action = match adversary.datagram_fault {
-            DatagramFault::LateFallback => Some(Action::Delay(compute_stream_delay())),
-            DatagramFault::RefuseStream => Some(Action::Close),
-            _ => None,
-        };
-        Self {
-            adversary,
-            tip_index,
-            first_action,
-            first_faulty_index,
-            response_count: 0,
-            has_ended: false,
-            random,
+        if adversary.fault() == Fault::Reset {
+            source.tip_index = random.random_range(0..adversary.tips.len());
         }
+        let responder = StreamResponder::new(signing_key);
+        Self { source, responder, first_faulty_index, response_count: 0, has_started: false, has_ended: false, random }
     }
 
-    /// Starts a connection that may resume a claim. Returns `None` if `resumed_tip` is not a tip of
-    /// `adversary`.
-    pub fn accept(adversary: &Arc<Adversary>, resumed_tip: Option<ShortHash>, seed: u64) -> Option<Self> {
-        let session = Self::new(adversary.clone(), seed);
-        let Some(resumed_tip) = resumed_tip else { return Some(session) };
-        let index = adversary.provers().position(|prover| shorten_hash(&prover.tip().hash) == resumed_tip)?;
-        let first_action = match adversary.datagram_fault {
-            DatagramFault::RefuseStream | DatagramFault::ResetStream => Some(Action::Close),
-            DatagramFault::SilentStream => Some(Action::StaySilent),
-            DatagramFault::LateStream => Some(Action::Delay(compute_stream_delay())),
-            _ => None,
-        };
-        let tip_index = match (adversary.datagram_fault, adversary.tips.len()) {
-            (DatagramFault::OtherTip, 1) => None,
-            (DatagramFault::OtherTip, tip_count) => Some((index + 1) % tip_count),
-            _ => Some(index),
-        };
-        // The datagram was response 0.
-        Some(Self { tip_index, first_action, response_count: 1, ..session })
-    }
-
-    /// Returns the script for a claim request in a datagram, of `Send`, `SendRaw` and `Delay`.
-    pub fn respond_to_claim_datagram(mut self) -> Vec<Action> {
-        let actions = self.build_actions(&Request::Claim);
-        self.adversary.datagram_fault.convert_actions(actions, &mut self.random)
-    }
-
-    /// Returns the script for `request`. It is empty after a final action.
+    /// Returns the script for `request`, which may be a batch. It is empty after a final action.
     pub fn respond(&mut self, request: &Request) -> Vec<Action> {
-        let Some(first_action) = self.first_action.take() else { return self.build_actions(request) };
-        self.has_ended = first_action.is_final();
-        // A second wait for the same response would exceed the client's timeout.
-        let actions = self.build_actions(request).into_iter().map(|action| match action {
-            Action::Delay(_) => Action::Delay(Duration::ZERO),
-            Action::Drip { message, chunk_length: 2.., .. } => Action::Send(message),
-            action => action,
-        });
-        [first_action].into_iter().chain(actions).collect()
-    }
-
-    fn build_actions(&mut self, request: &Request) -> Vec<Action> {
         if self.has_ended {
             return Vec::new();
         }
-        let adversary = self.adversary.clone();
-        let tip = self.tip_index.map_or(adversary.decoy.as_ref(), |index| adversary.tips.get(index));
-        let tip = tip.expect("an adversary that resumes another tip has a sibling tip or a decoy");
-        let Ok(responses) = tip.build_responses(&adversary, request) else {
+        let mut actions = self.build_actions(request.clone()).unwrap_or_else(|_| vec![Action::Close]);
+        let is_first = !std::mem::replace(&mut self.has_started, true);
+        if let Some(first_action) = self.choose_first_action(request).filter(|_| is_first) {
+            // A second wait for the same response would exceed the client's timeout.
+            let prompt_actions = actions.into_iter().filter_map(|action| match action {
+                Action::Delay(_) => None,
+                Action::Drip { message, chunk_length: 2.., .. } => Some(Action::Send(message)),
+                action => Some(action),
+            });
+            actions = [first_action].into_iter().chain(prompt_actions).collect();
+        }
+        if let Some(index) = actions.iter().position(Action::is_final) {
+            actions.truncate(index + 1);
             self.has_ended = true;
-            return vec![Action::Close];
-        };
-        let mut context = FaultContext {
-            prover: &tip.prover,
-            decoy: adversary.decoy.as_ref().map(|decoy| decoy.prover.proof()),
-            delay: adversary.options.client_timeout.mul_f64(0.85),
-            response_count: responses.len() as u32,
-            random: &mut self.random,
-        };
-        let (mut actions, mut is_first) = (Vec::new(), true);
-        for response in responses {
-            let is_faulty = adversary.fault != Fault::None
-                && (self.response_count >= self.first_faulty_index || tip.is_refuting(request, &response));
-            self.response_count += 1;
-            if is_faulty {
-                actions.extend(adversary.fault.build_actions(response, is_first, &mut context));
-                is_first = false;
-            } else {
-                actions.push(Action::Send(encode(&response)));
-            }
-            self.has_ended = actions.last().is_some_and(Action::is_final);
-            if self.has_ended {
-                break;
-            }
         }
         actions
     }
-}
 
+    fn compute_delay(&self, is_claim: bool) -> Duration {
+        match is_claim {
+            true => SyncOptions::default().claim_timeout.mul_f64(CLAIM_DELAY_SHARE),
+            false => self.source.adversary().options.client_timeout.mul_f64(RESPONSE_DELAY_SHARE),
+        }
+    }
+
+    /// Returns the step that the datagram fault puts before a connection's first response.
+    fn choose_first_action(&self, request: &Request) -> Option<Action> {
+        let is_claim = !matches!(request, Request::Batch { tip: Some(_), .. });
+        match (self.source.adversary().datagram_fault(), is_claim) {
+            (DatagramFault::RefuseStream, _) | (DatagramFault::ResetStream, false) => Some(Action::Close),
+            (DatagramFault::SilentStream, false) => Some(Action::StaySilent),
+            (DatagramFault::LateFallback | DatagramFault::LateClaim, true) | (DatagramFault::LateStream, false) => {
+                Some(Action::Delay(self.compute_delay(is_claim)))
+            }
+            _ => None,
+        }
+    }
+
+    fn build_actions(&mut self, request: Request) -> Result<Vec<Action>, RespondError> {
+        let names_tip = matches!(request, Request::Batch { tip: Some(_), .. });
+        let Some(requests) = self.responder.unpack_request(&self.source, request)? else {
+            return Ok(vec![Action::Send(encode(&build_unknown_tip(&self.source)))]);
+        };
+        let adversary = self.source.adversary().clone();
+        let (fault, tip) = (adversary.fault(), self.source.get_tip(self.responder.get_prover(&self.source)).clone());
+        let mut responses = Vec::new();
+        for mut request in requests {
+            if let (Fault::Overrun, Request::Proof { after_height, header_limit, .. }) = (fault, &mut request) {
+                (*after_height, *header_limit) = (0, u16::MAX);
+            }
+            for mut response in self.responder.build_responses(&self.source, &request)? {
+                tip.adapt_response(&request, &mut response)?;
+                let is_claim = matches!(response, Response::Claim(_) | Response::Details { .. });
+                self.response_count += u64::from(!is_claim);
+                let index = if is_claim { 0 } else { self.response_count };
+                let is_refuting = fault != Fault::None && tip.is_refuting(&request, &response);
+                let is_faulty = fault != Fault::None && (is_refuting || index >= self.first_faulty_index);
+                responses.push((response, is_faulty, is_refuting));
+            }
+        }
+        let delay = self.compute_delay(!names_tip && self.first_faulty_index == 0);
+        let is_withdrawn = responses.iter().any(|&(_, is_faulty, is_refuting)| match fault {
+            Fault::UnknownTip => is_faulty,
+            Fault::ClaimsInTurn => is_refuting,
+            _ => false,
+        });
+        if is_withdrawn && names_tip && self.source.advance_past(&tip.prover.tip().hash) {
+            
+            let delay = (fault == Fault::ClaimsInTurn).then_some(Action::Delay(delay));
+            return Ok(delay.into_iter().chain([Action::Send(encode(&build_unknown_tip(&self.source)))]).collect());
+        }
+        let mut context = FaultContext {
+            prover: &tip.prover,
+            decoy: adversary.decoy.as_ref().map(|decoy| decoy.prover.proof()),
+            delay,
+            response_count: responses.len() as u32,
+            is_refuting: false,
+            random: &mut self.random,
+        };
+        let (mut actions, mut is_first) = (Vec::new(), true);
+        for (response, is_faulty, is_refuting) in responses {
+            if is_faulty {
+                context.is_refuting = is_refuting;
+                actions.extend(fault.build_actions(response, std::mem::take(&mut is_first), &mut context));
+            } else {
+                actions.push(Action::Send(encode(&response)));
+            }
+        }
+        Ok(actions)
+    }
+}

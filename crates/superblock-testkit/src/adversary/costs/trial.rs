@@ -158,7 +158,7 @@ impl World {
 
 /// Returns the confirmations that a wallet reports for the forged payment.
 fn count_confirmations(verified: &VerifiedChain, forger: &Adversary) -> u64 {
-    let (history, id): (&dyn ChainView, _) = (&*forger.tips[0].history, create_payment().compute_id());
+    let (history, id): (&dyn ChainView, _) = (&**forger.tips[0].history_prover.view(), create_payment().compute_id());
     let consensus = history.consensus();
     let count_for_root = |root_height| {
         let inclusion = InclusionProof::build(history, &id, root_height).ok()??;

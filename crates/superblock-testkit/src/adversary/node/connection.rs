@@ -2,10 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Context;
 use superblock_wire::{
     KeyPair, decode,
-    message::{FirstRequests, MAXIMUM_REQUEST_BYTES},
+    message::MAXIMUM_REQUEST_BYTES,
     transport::{self, ByteCounter, Connection},
 };
 use tokio::{
@@ -13,7 +12,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::RecentAdversaries;
+use super::{RecentAdversaries, create_source};
 use crate::adversary::{Action, Session};
 
 /// Ends floods and silences that a client never closes. It exceeds a client's deadline.
@@ -41,20 +40,14 @@ async fn run_session(
     let (incoming, request) =
         transport::accept(stream, &genesis_hash, key_pair, MAXIMUM_REQUEST_BYTES, ByteCounter::default())
             .await?;
-    let FirstRequests { resumed_tip, first, mut rest } = FirstRequests::decode(&request)?;
-    let session = recent.borrow().iter().find_map(|adversary| Session::accept(adversary, resumed_tip, seed));
-    let mut session = session.context("the resumed tip is unknown")?;
-    let mut actions = session.respond(&first);
+    let mut session = Session::from_source(create_source(&recent), key_pair.signing_key(), seed);
+    let mut actions = session.respond(&decode(&request)?);
     // The first message is the handshake's payload, so it is encrypted before the connection exists.
     let first_message = actions.iter().find_map(Action::get_message);
     let (connection, first_frame) = incoming.encrypt_responses(first_message.as_slice())?;
     let mut sender = ActionSender { connection, first_frame: Some(first_frame) };
     while sender.perform_actions(actions).await? {
-        let request = match rest.pop_front() {
-            Some(request) => request,
-            None => decode(&sender.connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await?)?,
-        };
-        actions = session.respond(&request);
+        actions = session.respond(&decode(&sender.connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await?)?);
     }
     Ok(())
 }

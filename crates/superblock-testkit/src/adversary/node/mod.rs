@@ -24,7 +24,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Adversary, AdversaryOptions, DatagramFault};
+use super::{Adversary, AdversaryOptions, source::HostileSource};
 
 /// The least time between two reads of the live honest chain.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -32,7 +32,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PAUSE_FACTOR: u32 = 4;
 /// The lead of a higher claim over a live chain, which covers the time to mine the next fork.
 const LIVE_LEAD_BLOCKS: u64 = 8;
-/// The number of adversaries whose tips a stream can resume.
+/// The number of adversaries whose tips a client can still ask for.
 const RECENT_ADVERSARY_LIMIT: usize = 16;
 
 /// The current adversary, followed by those that it replaced.
@@ -77,10 +77,7 @@ pub async fn run_hostile_node(mut options: HostileNodeOptions) -> anyhow::Result
         adversary.variant()
     );
     let address = options.listen_address;
-    let listener = match adversary.datagram_fault() {
-        DatagramFault::RefuseStream => None,
-        _ => Some(bind_listener(address).await?),
-    };
+    let listener = if adversary.accepts_streams() { Some(bind_listener(address).await?) } else { None };
     let address = listener.as_ref().map_or(Ok(address), TcpListener::local_addr)?;
     let socket = UdpSocket::bind(address).await.with_context(|| format!("cannot listen on UDP {address}"))?;
     let (sender, receiver) = watch::channel(VecDeque::from([adversary]));
@@ -94,6 +91,10 @@ pub async fn run_hostile_node(mut options: HostileNodeOptions) -> anyhow::Result
         () = accept_connections(listener, key_pair.clone(), receiver.clone()) => Ok(()),
         () = datagrams::serve_datagrams(socket, key_pair, receiver) => Ok(()),
     }
+}
+
+fn create_source(recent: &RecentAdversaries) -> HostileSource {
+    HostileSource::new(recent.borrow().iter().cloned().collect())
 }
 
 async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
