@@ -22,7 +22,10 @@ pub struct Arguments {
     seed: u64,
 }
 
-pub fn run(Arguments { plan_count, repeat_count, seed }: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
+pub fn run(
+    Arguments { plan_count, repeat_count, seed }: Arguments,
+    output: Output,
+) -> anyhow::Result<ExitStatus> {
     let report = measure_costs(&CostOptions { seed, plan_count, repeat_count })?;
     output.print_result(&report, &report)?;
     Ok(if report.misses.is_empty() { ExitStatus::Success } else { ExitStatus::Failure })

@@ -42,4 +42,3 @@ impl Action {
         matches!(self, Self::Flood(_) | Self::StaySilent | Self::Close)
     }
 }
-

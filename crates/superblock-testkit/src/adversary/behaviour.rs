@@ -30,8 +30,10 @@ impl Behaviour {
         let role = (strategy == Strategy::SharedCheapTip).then_some(seed as usize % 2);
         let forced_fault = fault.or(role.map(|role| strategy.list_faults()[role]));
         let forced_datagram_fault = datagram_fault.or(fault.map(|_| DatagramFault::None));
-        let fault = context
-            .choose_variant("fault", forced_fault.as_ref().map_or(strategy.list_faults(), std::slice::from_ref));
+        let fault = context.choose_variant(
+            "fault",
+            forced_fault.as_ref().map_or(strategy.list_faults(), std::slice::from_ref),
+        );
         let datagram_fault = context.choose_variant(
             "datagram_fault",
             forced_datagram_fault.as_ref().map_or(strategy.list_datagram_faults(), std::slice::from_ref),

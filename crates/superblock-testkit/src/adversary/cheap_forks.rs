@@ -25,8 +25,12 @@ pub(super) fn build_cheap_extension(context: &mut BuildContext) -> Result<Fork, 
     context.set_fork_depth(depth)?;
     let (consensus, fork_height) = (context.consensus(), context.fork_point.height);
     let skipped_depth = if skips_interlink { fork_height } else { 0 };
-    let mut chain =
-        ForgedChain::with_skipped_depth(context.honest.clone(), fork_height, skipped_depth, context.options.seed)?;
+    let mut chain = ForgedChain::with_skipped_depth(
+        context.honest.clone(),
+        fork_height,
+        skipped_depth,
+        context.options.seed,
+    )?;
     let work = (!has_padding_work).then_some(context.honest_tip.work);
     chain.append_padding(count_future_steps(consensus), consensus.maximum_timestamp_step(), work);
     chain.mine_blocks(2 * consensus.suffix_length(), consensus.parameters().block_interval);
@@ -35,7 +39,11 @@ pub(super) fn build_cheap_extension(context: &mut BuildContext) -> Result<Fork, 
 
 /// Returns a chain with the honest tip's height and twice its work, whose proof has 3m new headers
 /// for each level up to `top_level`.
-pub fn build_cheap_tip(honest: Arc<dyn ChainView>, top_level: Level, seed: u64) -> Result<ForgedChain, ReadError> {
+pub fn build_cheap_tip(
+    honest: Arc<dyn ChainView>,
+    top_level: Level,
+    seed: u64,
+) -> Result<ForgedChain, ReadError> {
     let (consensus, tip) = (honest.consensus(), honest.read_tip()?.header);
     let padding_count = count_future_steps(consensus);
     let fork_height = tip.height.saturating_sub(padding_count + count_window_blocks(consensus, top_level));
@@ -65,7 +73,8 @@ pub(super) fn build_false_claim(context: &BuildContext, work: Work) -> Result<Fo
     let interval = context.consensus().parameters().block_interval;
     let mined_count = context.get_contiguous_length();
     let padding_count = (context.honest_tip.height - fork_height).saturating_sub(mined_count);
-    let mut chain = ForgedChain::with_skipped_depth(context.honest.clone(), fork_height, 0, context.options.seed)?;
+    let mut chain =
+        ForgedChain::with_skipped_depth(context.honest.clone(), fork_height, 0, context.options.seed)?;
     chain.append_padding(padding_count, interval, None);
     let work = work.max(chain.tip().work) + 2 * chain.miner.compute_next_difficulty();
     chain.append_padding(1, interval, Some(work));

@@ -71,7 +71,9 @@ impl DatagramFault {
     pub(crate) fn get_responsiveness(self) -> Responsiveness {
         match self {
             Self::RefuseStream | Self::ResetStream | Self::SilentStream => Responsiveness::Silent,
-            Self::LateFallback | Self::LateClaim | Self::RisingClaims | Self::LateStream => Responsiveness::Dripping,
+            Self::LateFallback | Self::LateClaim | Self::RisingClaims | Self::LateStream => {
+                Responsiveness::Dripping
+            }
             _ => Responsiveness::Answering,
         }
     }
@@ -89,9 +91,13 @@ impl DatagramFault {
     /// Returns the datagrams that replace `reply`.
     fn encode_reply(self, mut reply: DatagramReply, random: &mut impl Rng) -> Vec<Vec<u8>> {
         match (self, &mut reply) {
-            (Self::Ignore | Self::LateFallback, _) | (Self::WithholdData, DatagramReply::Data { .. }) => return Vec::new(),
+            (Self::Ignore | Self::LateFallback, _) | (Self::WithholdData, DatagramReply::Data { .. }) => {
+                return Vec::new();
+            }
             (Self::WithholdData | Self::Unavailable, DatagramReply::Claim { stripe, .. }) => *stripe = None,
-            (Self::Unavailable, DatagramReply::Data { tag, .. }) => reply = DatagramReply::Unavailable { tag: *tag },
+            (Self::Unavailable, DatagramReply::Data { tag, .. }) => {
+                reply = DatagramReply::Unavailable { tag: *tag }
+            }
             (_, DatagramReply::Claim { stripe: Some(chunk), .. } | DatagramReply::Data { chunk, .. }) => {
                 self.corrupt_chunk(chunk, random);
             }
@@ -113,7 +119,12 @@ impl DatagramFault {
 impl Adversary {
     /// Returns the replies to `datagram`, each with its delay after the request's arrival. `seed`
     /// should differ between requests.
-    pub fn respond_to_datagram(self: &Arc<Self>, key_pair: &KeyPair, datagram: &[u8], seed: u64) -> Vec<(Duration, Vec<u8>)> {
+    pub fn respond_to_datagram(
+        self: &Arc<Self>,
+        key_pair: &KeyPair,
+        datagram: &[u8],
+        seed: u64,
+    ) -> Vec<(Duration, Vec<u8>)> {
         HostileSource::new(vec![self.clone()]).respond_to_datagram(key_pair, datagram, seed)
     }
 }
@@ -134,7 +145,12 @@ impl HostileSource {
         }
     }
 
-    pub fn respond_to_datagram(mut self, key_pair: &KeyPair, datagram: &[u8], seed: u64) -> Vec<(Duration, Vec<u8>)> {
+    pub fn respond_to_datagram(
+        mut self,
+        key_pair: &KeyPair,
+        datagram: &[u8],
+        seed: u64,
+    ) -> Vec<(Duration, Vec<u8>)> {
         let Some(mut request) = DatagramRequest::decode(datagram) else { return Vec::new() };
         let (fault, mut random) = (self.choose_datagram_fault(), Pcg64Mcg::seed_from_u64(seed));
         let (mut key_pair, mut delays) = (key_pair.clone(), vec![Duration::ZERO]);
@@ -145,19 +161,23 @@ impl HostileSource {
                 DatagramFault::Replay => *nonce = random.random(),
                 DatagramFault::LateClaim => delays = vec![late_delay],
                 DatagramFault::RisingClaims => {
-                    delays = (0..self.adversary().tips.len() as u32).map(|index| late_delay * index / 2).collect();
+                    delays =
+                        (0..self.adversary().tips.len() as u32).map(|index| late_delay * index / 2).collect();
                 }
                 _ => {}
             }
         }
         // A constant address and time make every cookie of this node valid.
-        let responder = DatagramResponder::new(self.adversary().honest.consensus().genesis().hash, key_pair, [0; 16]);
+        let responder =
+            DatagramResponder::new(self.adversary().honest.consensus().genesis().hash, key_pair, [0; 16]);
         let requests = [(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), request)];
         let mut replies = Vec::new();
         for (tip_index, delay) in delays.into_iter().enumerate() {
             self.tip_index = tip_index;
             responder.respond(&self, Duration::ZERO, &requests, |_, reply| {
-                replies.extend(fault.encode_reply(reply, &mut random).into_iter().map(|datagram| (delay, datagram)));
+                replies.extend(
+                    fault.encode_reply(reply, &mut random).into_iter().map(|datagram| (delay, datagram)),
+                );
             });
         }
         replies

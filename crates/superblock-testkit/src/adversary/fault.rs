@@ -95,8 +95,16 @@ impl Fault {
     /// Returns the latency class of a peer with this fault.
     pub(crate) fn get_responsiveness(self) -> Responsiveness {
         match self {
-            Self::Silence | Self::Reset | Self::RandomFrame | Self::Flood | Self::UnknownTip | Self::WithholdAncestry | Self::Overrun => Responsiveness::Silent,
-            Self::Drip | Self::Trickle | Self::Delay | Self::DelayThenSilence | Self::ClaimsInTurn => Responsiveness::Dripping,
+            Self::Silence
+            | Self::Reset
+            | Self::RandomFrame
+            | Self::Flood
+            | Self::UnknownTip
+            | Self::WithholdAncestry
+            | Self::Overrun => Responsiveness::Silent,
+            Self::Drip | Self::Trickle | Self::Delay | Self::DelayThenSilence | Self::ClaimsInTurn => {
+                Responsiveness::Dripping
+            }
             _ => Responsiveness::Answering,
         }
     }
@@ -115,8 +123,12 @@ impl Fault {
             bytes
         };
         match self {
-            Self::WithholdAncestry | Self::Overrun if matches!(response, Response::Segment { .. }) => vec![Action::Send(message)],
-            Self::Silence | Self::UnknownTip | Self::WithholdAncestry | Self::Overrun => vec![Action::StaySilent],
+            Self::WithholdAncestry | Self::Overrun if matches!(response, Response::Segment { .. }) => {
+                vec![Action::Send(message)]
+            }
+            Self::Silence | Self::UnknownTip | Self::WithholdAncestry | Self::Overrun => {
+                vec![Action::StaySilent]
+            }
             Self::Reset => vec![Action::Close],
             Self::Drip => vec![Action::Drip { message, chunk_length: 1, interval: DRIP_INTERVAL }],
             Self::Trickle => {

@@ -4,12 +4,7 @@ use std::sync::Arc;
 
 use superblock_chain::{ChainView, Header, Level, MemoryChain, ReadError, Transaction, Work};
 
-use super::{
-    context::Fork,
-    miner::Miner,
-    sewn_forks::sew_blocks,
-    sewn_view::SewnView,
-};
+use super::{context::Fork, miner::Miner, sewn_forks::sew_blocks, sewn_view::SewnView};
 
 /// Honest blocks up to a fork point, followed by unmined and mined ones.
 /// [`super::Adversary::from_chain`] serves it.
@@ -26,7 +21,11 @@ impl ForgedChain {
     /// Starts after the block of `honest` at `fork_height`. With `skips_interlink`, the new blocks'
     /// interlinks omit every honest block after the highest superblock, while their history has them.
     /// The first new block then lacks its parent, so it must be an unmined one.
-    pub fn new(honest: Arc<dyn ChainView>, fork_height: u64, skips_interlink: bool) -> Result<Self, ReadError> {
+    pub fn new(
+        honest: Arc<dyn ChainView>,
+        fork_height: u64,
+        skips_interlink: bool,
+    ) -> Result<Self, ReadError> {
         Self::with_skipped_depth(honest, fork_height, if skips_interlink { fork_height } else { 0 }, 0)
     }
 

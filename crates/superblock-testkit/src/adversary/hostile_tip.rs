@@ -30,7 +30,9 @@ impl HostileTip {
         let history_prover = Arc::new(history_prover.expect("both views of a fork have the same tip"));
         let (mut claim, mut details) = (build_claim(&prover, true), build_details(&prover, 0));
         let tip_height = prover.tip().height;
-        let heights = get_ancestor_heights(prover.view().consensus(), tip_height).into_iter().chain(get_parent_heights(tip_height));
+        let heights = get_ancestor_heights(prover.view().consensus(), tip_height)
+            .into_iter()
+            .chain(get_parent_heights(tip_height));
         for (ancestor, height) in claim.ancestors.iter_mut().chain(&mut details.parents).zip(heights) {
             if let Some(Ok(record)) = named_chain.map(|chain| chain.read_record(height)) {
                 *ancestor = shorten_hash(&record.hash);
@@ -45,7 +47,9 @@ impl HostileTip {
         match (request, response) {
             (_, Response::Claim(claim)) => *claim = self.claim.0,
             (_, Response::Details { details, .. }) => *details = self.claim.1,
-            (Request::Opening(request), Response::Opening(opening)) => self.complete_interlinks(request, opening)?,
+            (Request::Opening(request), Response::Opening(opening)) => {
+                self.complete_interlinks(request, opening)?
+            }
             _ => {}
         }
         Ok(())

@@ -168,8 +168,9 @@ impl Miner {
         let difficulty = consensus.compute_block_work(&template.header);
         let lowest_level = (difficulty / consensus.parameters().minimum_difficulty).ilog2() as Level;
         let levels = *levels.start()..=lowest_level.max(*levels.end());
-        let is_solution =
-            |hash: &Hash| hash.meets_difficulty(difficulty) && levels.contains(&consensus.compute_level(hash));
+        let is_solution = |hash: &Hash| {
+            hash.meets_difficulty(difficulty) && levels.contains(&consensus.compute_level(hash))
+        };
         let is_solved = template.find_nonce(0..self.meter.get_remaining_count(), is_solution).is_some();
         if is_solved {
             self.meter.spent_count += template.header.nonce + 1;

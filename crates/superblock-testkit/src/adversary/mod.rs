@@ -37,11 +37,6 @@ use superblock_chain::{BlockReference, ChainView, ReadError};
 use superblock_proof::Prover;
 
 pub(crate) use self::options::check_hash_share;
-use self::{
-    behaviour::Behaviour,
-    context::{BuildContext, Fork},
-    hostile_tip::HostileTip,
-};
 pub use self::{
     action::Action,
     cheap_forks::build_cheap_tip,
@@ -54,6 +49,11 @@ pub use self::{
     session::Session,
     strategy::Strategy,
     suppression::build_suppression_filter,
+};
+use self::{
+    behaviour::Behaviour,
+    context::{BuildContext, Fork},
+    hostile_tip::HostileTip,
 };
 
 /// The number of tips of a peer that makes one claim after another.
@@ -225,4 +225,3 @@ fn build_fork(context: &mut BuildContext) -> Result<Fork, ReadError> {
         }
     }
 }
-

@@ -93,4 +93,3 @@ pub enum BuildError {
 pub(crate) fn check_hash_share(hash_share: f64) -> Result<(), BuildError> {
     (hash_share > 0.0 && hash_share < 0.5).then_some(()).ok_or(BuildError::HashShare(hash_share))
 }
-

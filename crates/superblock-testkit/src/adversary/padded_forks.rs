@@ -112,7 +112,11 @@ pub(super) fn build_stalling_rival(context: &mut BuildContext) -> Result<Fork, R
     let fork_depth = context.options.fork_depth;
     let depth = context.choose_variant("fork_depth", &[300, fork_depth].map(|depth| depth.min(fork_depth)));
     context.set_fork_depth(depth)?;
-    if context.choose_variant("is_valid", &[false, true]) { build_private_fork(context) } else { build_near_claim(context) }
+    if context.choose_variant("is_valid", &[false, true]) {
+        build_private_fork(context)
+    } else {
+        build_near_claim(context)
+    }
 }
 
 /// A shallow fork costs almost nothing, and its claim names true ancestors.

@@ -37,7 +37,11 @@ impl Session {
         Self::from_source(HostileSource::new(vec![adversary]), signing_key, connection_seed)
     }
 
-    pub(super) fn from_source(mut source: HostileSource, signing_key: SigningKey, connection_seed: u64) -> Self {
+    pub(super) fn from_source(
+        mut source: HostileSource,
+        signing_key: SigningKey,
+        connection_seed: u64,
+    ) -> Self {
         let adversary = source.adversary().clone();
         let mut random = Pcg64Mcg::seed_from_u64(adversary.options.seed.rotate_left(32) ^ connection_seed);
         let first_faulty_index = match adversary.behaviour.trigger {
@@ -52,7 +56,15 @@ impl Session {
             source.tip_index = random.random_range(0..adversary.tips.len());
         }
         let responder = StreamResponder::new(signing_key);
-        Self { source, responder, first_faulty_index, response_count: 0, has_started: false, has_ended: false, random }
+        Self {
+            source,
+            responder,
+            first_faulty_index,
+            response_count: 0,
+            has_started: false,
+            has_ended: false,
+            random,
+        }
     }
 
     /// Returns the script for `request`, which may be a batch. It is empty after a final action.
@@ -91,9 +103,8 @@ impl Session {
         match (self.source.adversary().datagram_fault(), is_claim) {
             (DatagramFault::RefuseStream, _) | (DatagramFault::ResetStream, false) => Some(Action::Close),
             (DatagramFault::SilentStream, false) => Some(Action::StaySilent),
-            (DatagramFault::LateFallback | DatagramFault::LateClaim, true) | (DatagramFault::LateStream, false) => {
-                Some(Action::Delay(self.compute_delay(is_claim)))
-            }
+            (DatagramFault::LateFallback | DatagramFault::LateClaim, true)
+            | (DatagramFault::LateStream, false) => Some(Action::Delay(self.compute_delay(is_claim))),
             _ => None,
         }
     }
@@ -104,10 +115,12 @@ impl Session {
             return Ok(vec![Action::Send(encode(&build_unknown_tip(&self.source)))]);
         };
         let adversary = self.source.adversary().clone();
-        let (fault, tip) = (adversary.fault(), self.source.get_tip(self.responder.get_prover(&self.source)).clone());
+        let (fault, tip) =
+            (adversary.fault(), self.source.get_tip(self.responder.get_prover(&self.source)).clone());
         let mut responses = Vec::new();
         for mut request in requests {
-            if let (Fault::Overrun, Request::Proof { after_height, header_limit, .. }) = (fault, &mut request) {
+            if let (Fault::Overrun, Request::Proof { after_height, header_limit, .. }) = (fault, &mut request)
+            {
                 (*after_height, *header_limit) = (0, u16::MAX);
             }
             for mut response in self.responder.build_responses(&self.source, &request)? {
@@ -127,9 +140,11 @@ impl Session {
             _ => false,
         });
         if is_withdrawn && names_tip && self.source.advance_past(&tip.prover.tip().hash) {
-            
             let delay = (fault == Fault::ClaimsInTurn).then_some(Action::Delay(delay));
-            return Ok(delay.into_iter().chain([Action::Send(encode(&build_unknown_tip(&self.source)))]).collect());
+            return Ok(delay
+                .into_iter()
+                .chain([Action::Send(encode(&build_unknown_tip(&self.source)))])
+                .collect());
         }
         let mut context = FaultContext {
             prover: &tip.prover,

@@ -49,7 +49,11 @@ fn copy_honest_headers(
 }
 
 /// Appends the blocks of `source` up to `last_height` unchanged, whatever their commitments.
-pub(super) fn sew_blocks(miner: &mut Miner, source: &dyn ChainView, last_height: u64) -> Result<(), ReadError> {
+pub(super) fn sew_blocks(
+    miner: &mut Miner,
+    source: &dyn ChainView,
+    last_height: u64,
+) -> Result<(), ReadError> {
     for height in miner.tip().height + 1..=last_height {
         let BlockRecord { header, payload_root, content_hash, .. } = source.read_record(height)?;
         let interlink_root = source.read_sealed_header(height)?.interlink_root;

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use superblock_chain::{BlockRecord, ChainView, Consensus, Hash, ReadError, Transaction, history::NodePosition};
+use superblock_chain::{
+    BlockRecord, ChainView, Consensus, Hash, ReadError, Transaction, history::NodePosition,
+};
 
 /// The blocks of `older` up to `last_older_height`, then those of `newer`, with the history tree of
 /// `newer`. Each block keeps the interlink that it has in its own chain.
@@ -61,4 +63,3 @@ impl ChainView for SewnView {
         Ok(records)
     }
 }
-

@@ -33,7 +33,8 @@ impl HostileSource {
     }
 
     fn find_tip(&self, hash: &ShortHash) -> Option<&Arc<HostileTip>> {
-        let mut tips = self.adversaries.iter().flat_map(|adversary| adversary.tips.iter().chain(&adversary.decoy));
+        let mut tips =
+            self.adversaries.iter().flat_map(|adversary| adversary.tips.iter().chain(&adversary.decoy));
         tips.find(|tip| shorten_hash(&tip.prover.tip().hash) == *hash)
     }
 
@@ -45,7 +46,8 @@ impl HostileSource {
     /// Claims the tip after the one with `hash`. Returns false if that is the last one.
     pub fn advance_past(&mut self, hash: &Hash) -> bool {
         let tips = &self.adversary().tips;
-        let next_index = tips.iter().position(|tip| tip.prover.tip().hash == *hash).map_or(0, |index| index + 1);
+        let next_index =
+            tips.iter().position(|tip| tip.prover.tip().hash == *hash).map_or(0, |index| index + 1);
         let has_next = next_index < tips.len();
         self.tip_index = next_index.min(tips.len() - 1);
         has_next
@@ -59,7 +61,8 @@ impl TipSource for HostileSource {
 
     fn find_prover(&self, hash: &ShortHash) -> Option<Arc<Prover>> {
         let adversary = self.adversary();
-        let decoy = adversary.decoy.as_ref().filter(|_| adversary.datagram_fault() == DatagramFault::OtherTip);
+        let decoy =
+            adversary.decoy.as_ref().filter(|_| adversary.datagram_fault() == DatagramFault::OtherTip);
         decoy.or_else(|| self.find_tip(hash)).map(|tip| tip.history_prover.clone())
     }
 

@@ -99,7 +99,15 @@ impl Strategy {
 
     /// Returns whether the strategy describes a behaviour, and not only a chain.
     pub(super) fn has_fault(self) -> bool {
-        matches!(self, Self::Impostor | Self::Stall | Self::Garbage | Self::SharedCheapTip | Self::StallingRival | Self::Mixed)
+        matches!(
+            self,
+            Self::Impostor
+                | Self::Stall
+                | Self::Garbage
+                | Self::SharedCheapTip
+                | Self::StallingRival
+                | Self::Mixed
+        )
     }
 
     /// Returns the faults among which the seed chooses. A repeated fault is likelier.
@@ -107,7 +115,9 @@ impl Strategy {
         use Fault::*;
         match self {
             Self::Impostor => &[Thin, Truncate, Mix, Fragment, WrongOpening, Silence, Reset, Trickle, Delay],
-            Self::Stall => &[Silence, Reset, Drip, Trickle, Delay, DelayThenSilence, UnknownTip, ClaimsInTurn],
+            Self::Stall => {
+                &[Silence, Reset, Drip, Trickle, Delay, DelayThenSilence, UnknownTip, ClaimsInTurn]
+            }
             Self::StallingRival => &[Silence, Reset, Drip, Trickle, Delay, DelayThenSilence],
             Self::CheapExtension => &[None, None, Silence, WithholdAncestry],
             Self::SharedCheapTip => &[Overrun, Reset],
@@ -121,9 +131,18 @@ impl Strategy {
     pub(super) fn list_datagram_faults(self) -> &'static [DatagramFault] {
         use DatagramFault::*;
         match self {
-            Self::Impostor => {
-                &[None, CorruptData, WithholdData, FalseLength, Unavailable, OtherTip, RefuseStream, ResetStream, SilentStream, LateStream]
-            }
+            Self::Impostor => &[
+                None,
+                CorruptData,
+                WithholdData,
+                FalseLength,
+                Unavailable,
+                OtherTip,
+                RefuseStream,
+                ResetStream,
+                SilentStream,
+                LateStream,
+            ],
             Self::Stall => &[
                 None,
                 None,

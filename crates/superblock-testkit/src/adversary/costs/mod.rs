@@ -84,7 +84,8 @@ pub fn measure_costs(options: &CostOptions) -> anyhow::Result<CostReport> {
             let trials = plans.iter().zip(&gains).flat_map(|((plan, _), gains)| {
                 victims.iter().zip(gains).map(|(victim, gain)| (*plan, *victim, *gain))
             });
-            let trials: Vec<_> = trials.filter(|(_, victim, _)| victim.honest_lag.is_some() == has_honest_peer).collect();
+            let trials: Vec<_> =
+                trials.filter(|(_, victim, _)| victim.honest_lag.is_some() == has_honest_peer).collect();
             let suffix_length = world.honest.view().consensus().suffix_length();
             let find_cheapest = |count_blocks: &dyn Fn(&Gain) -> u64| {
                 let optima = list_optima(&trials, |gain| gain.cost / count_blocks(gain) as f64);
@@ -101,14 +102,18 @@ pub fn measure_costs(options: &CostOptions) -> anyhow::Result<CostReport> {
             });
         }
     }
-    let (adopted_count, misses) = (rows.iter().map(|row| row.adopted_count).sum(), rows.iter().flat_map(CostRow::list_misses).collect());
+    let (adopted_count, misses) = (
+        rows.iter().map(|row| row.adopted_count).sum(),
+        rows.iter().flat_map(CostRow::list_misses).collect(),
+    );
     Ok(CostReport { rows, adopted_count, misses })
 }
 
 /// Returns the adopted forgeries that have a finite ratio, by ascending ratio.
 fn list_optima(trials: &[(Plan, Victim, Gain)], compute_ratio: impl Fn(&Gain) -> f64) -> Vec<Optimum> {
     let adopted = trials.iter().filter(|(.., gain)| gain.is_adopted);
-    let optima = adopted.map(|&(plan, victim, ref gain)| Optimum { ratio: compute_ratio(gain), plan, victim });
+    let optima =
+        adopted.map(|&(plan, victim, ref gain)| Optimum { ratio: compute_ratio(gain), plan, victim });
     let mut optima: Vec<_> = optima.filter(|optimum| optimum.ratio.is_finite()).collect();
     optima.sort_by(|first, second| first.ratio.total_cmp(&second.ratio));
     optima
@@ -142,15 +147,17 @@ impl CostRow {
             ("lockout", self.lockout.filter(|optimum| optimum.ratio > MAXIMUM_LOCKOUT_RATIO)),
         ];
         misses.into_iter().filter_map(|(name, optimum)| {
-            optimum.map(|Optimum { ratio, plan, victim }| format!("{name} is {ratio:.3}: {victim:?}, {plan:?}"))
+            optimum
+                .map(|Optimum { ratio, plan, victim }| format!("{name} is {ratio:.3}: {victim:?}, {plan:?}"))
         })
     }
 }
 
 impl fmt::Display for CostReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let format_ratio =
-            |optimum: Option<Optimum>| optimum.map_or("none".to_owned(), |optimum| format!("{:.2}", optimum.ratio));
+        let format_ratio = |optimum: Option<Optimum>| {
+            optimum.map_or("none".to_owned(), |optimum| format!("{:.2}", optimum.ratio))
+        };
         let rows = self.rows.iter().map(|row| {
             [
                 row.technique.to_string(),
@@ -161,8 +168,20 @@ impl fmt::Display for CostReport {
                 format_ratio(row.lockout),
             ]
         });
-        let header = ["technique", "honest peer", "adopted", "blocks per confirmation", "stable tip, in k blocks", "lockout per hash"];
-        writeln!(formatter, "{}\n\n{} missed targets", format_markdown_table(header, rows), self.misses.len())?;
+        let header = [
+            "technique",
+            "honest peer",
+            "adopted",
+            "blocks per confirmation",
+            "stable tip, in k blocks",
+            "lockout per hash",
+        ];
+        writeln!(
+            formatter,
+            "{}\n\n{} missed targets",
+            format_markdown_table(header, rows),
+            self.misses.len()
+        )?;
         self.misses.iter().try_for_each(|miss| writeln!(formatter, "- {miss}"))
     }
 }

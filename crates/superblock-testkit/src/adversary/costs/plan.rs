@@ -103,9 +103,13 @@ impl Plan {
     pub fn mine_stages(&self, honest: &Arc<dyn ChainView>, seed: u64) -> Result<Vec<ForgedChain>, ReadError> {
         let fork_height = honest.tip_height() - self.fork_depth;
         let mut chain = match self.payment_position {
-            PaymentPosition::History(depth) => {
-                ForgedChain::with_forged_history(honest.clone(), fork_height, fork_height - depth, create_payment(), seed)?
-            }
+            PaymentPosition::History(depth) => ForgedChain::with_forged_history(
+                honest.clone(),
+                fork_height,
+                fork_height - depth,
+                create_payment(),
+                seed,
+            )?,
             _ => ForgedChain::with_skipped_depth(honest.clone(), fork_height, self.skipped_depth, seed)?,
         };
         let long_step = honest.consensus().maximum_timestamp_step();

@@ -28,7 +28,7 @@ const PEER_COUNT: usize = 8;
 pub(super) struct World {
     future: Arc<Prover>,
     pub honest: Arc<Prover>,
-    /// The tip of a returning phone, and of the network file.
+    /// The tip of the network file.
     earlier: Arc<Prover>,
     lagging: [Arc<Prover>; HONEST_LAGS.len()],
     /// The honest chain after 0, 1, 2 and more blocks, in steps of a tenth.
@@ -38,7 +38,8 @@ pub(super) struct World {
 /// A phone and its peers: 7 forgers, and an eighth or an honest one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub(super) struct Victim {
-    is_returning: bool,
+    /// The age of the stored tip in blocks, or `None` for a new phone.
+    stored_age: Option<u64>,
     pub honest_lag: Option<u64>,
 }
 
@@ -56,8 +57,10 @@ pub(super) struct Gain {
 
 pub(super) fn list_victims() -> Vec<Victim> {
     let lags = || [None].into_iter().chain(HONEST_LAGS.map(Some));
-    let list = |is_returning| lags().map(move |honest_lag| Victim { is_returning, honest_lag });
-    list(false).chain(list(true)).collect()
+    let stored_ages = [None, Some(100), Some(OFFLINE_BLOCK_COUNT)].into_iter();
+    stored_ages
+        .flat_map(|stored_age| lags().map(move |honest_lag| Victim { stored_age, honest_lag }))
+        .collect()
 }
 
 impl World {
@@ -67,10 +70,12 @@ impl World {
             schedule: HashRateSchedule::from_points([(0.0, HASH_RATE)]),
             ..HistoryOptions::new(HONEST_HEIGHT + FUTURE_BLOCK_COUNT, seed)
         };
-        let future = Arc::new(Prover::new(Arc::new(HistoryPlan::new(options)?.build_memory_chain(|_, _| true)))?);
+        let future =
+            Arc::new(Prover::new(Arc::new(HistoryPlan::new(options)?.build_memory_chain(|_, _| true)))?);
         let build_at = |height| build_branch(&future, height, 0, 0);
         let block_counts = std::iter::successors(Some(0), |count| Some(count + 1 + count / 10));
-        let block_counts = block_counts.take_while(|count| *count < FUTURE_BLOCK_COUNT).chain([FUTURE_BLOCK_COUNT]);
+        let block_counts =
+            block_counts.take_while(|count| *count < FUTURE_BLOCK_COUNT).chain([FUTURE_BLOCK_COUNT]);
         Ok(Self {
             honest: build_at(HONEST_HEIGHT),
             earlier: build_at(HONEST_HEIGHT - OFFLINE_BLOCK_COUNT),
@@ -84,7 +89,13 @@ impl World {
         self.earlier.view().consensus().compute_block_work(&self.earlier.proof().tip().header)
     }
 
-    fn run_sync(&self, now: &Prover, peers: Vec<SimulatedPeer>, stored: Option<StoredChain>, seed: u64) -> Option<VerifiedChain> {
+    fn run_sync(
+        &self,
+        now: &Prover,
+        peers: Vec<SimulatedPeer>,
+        stored: Option<StoredChain>,
+        seed: u64,
+    ) -> Option<VerifiedChain> {
         let options = SyncOptions {
             minimum_work: self.earlier.tip().work,
             reference_difficulty: Some(self.compute_reference_difficulty()),
@@ -99,15 +110,25 @@ impl World {
         let last_chain = chains.last().expect("a plan has a stage").clone();
         let unit = self.compute_reference_difficulty() as f64;
         let cost = last_chain.get_expected_hash_count() as f64 / unit;
-        let options = AdversaryOptions { fault: Some(Fault::None), ..AdversaryOptions::new(Strategy::CheapExtension, seed) };
-        let stages = chains.into_iter().map(|chain| Adversary::from_chain(options, self.honest.view().clone(), chain));
+        let options = AdversaryOptions {
+            fault: Some(Fault::None),
+            ..AdversaryOptions::new(Strategy::CheapExtension, seed)
+        };
+        let stages =
+            chains.into_iter().map(|chain| Adversary::from_chain(options, self.honest.view().clone(), chain));
         let stages = stages.collect::<Result<Vec<_>, _>>()?;
         let mut lockouts: Vec<(StoredChain, f64)> = Vec::new();
         let measure_gain = |victim: &Victim| {
-            let mut stored = victim.is_returning.then(|| build_stored_chain(&self.earlier));
+            let mut stored = victim
+                .stored_age
+                .map(|age| build_stored_chain(&build_branch(&self.honest, HONEST_HEIGHT - age, 0, 0)));
             let mut gain = Gain { cost, ..Gain::default() };
             for forger in &stages {
-                let Some(verified) = self.run_sync(&self.honest, self.list_peers(victim, forger), stored.clone(), seed) else { continue };
+                let Some(verified) =
+                    self.run_sync(&self.honest, self.list_peers(victim, forger), stored.clone(), seed)
+                else {
+                    continue;
+                };
                 gain.is_adopted |= verified.tip() == forger.tip();
                 gain.confirmation_count = gain.confirmation_count.max(count_confirmations(&verified, forger));
                 gain.has_forged_stable_tip |= !self.contains_block(&verified.stable_tip());
@@ -139,7 +160,8 @@ impl World {
     /// A refusal may follow an adoption, so the search continues to twice the stored tip's lead.
     fn measure_lockout(&self, stored: &StoredChain) -> Work {
         let start_work = self.honest.tip().work;
-        let suffix_work = Work::from(self.honest.view().consensus().suffix_length()) * self.compute_reference_difficulty();
+        let suffix_work =
+            Work::from(self.honest.view().consensus().suffix_length()) * self.compute_reference_difficulty();
         let end_work = 2 * (stored.proof.tip().header.work.saturating_sub(start_work) + suffix_work);
         let (mut lockout, mut was_refused) = (0, false);
         for later in &self.later {
@@ -158,7 +180,8 @@ impl World {
 
 /// Returns the confirmations that a wallet reports for the forged payment.
 fn count_confirmations(verified: &VerifiedChain, forger: &Adversary) -> u64 {
-    let (history, id): (&dyn ChainView, _) = (&**forger.tips[0].history_prover.view(), create_payment().compute_id());
+    let (history, id): (&dyn ChainView, _) =
+        (&**forger.tips[0].history_prover.view(), create_payment().compute_id());
     let consensus = history.consensus();
     let count_for_root = |root_height| {
         let inclusion = InclusionProof::build(history, &id, root_height).ok()??;

@@ -78,10 +78,7 @@ fn list_hostile_sets(devnet: &Devnet, options: &DevnetOptions) -> anyhow::Result
             fork_count: 1,
             responsiveness: status.responsiveness,
             has_close_race,
-            datagram_behaviour: adversary
-                .datagram_fault
-                .map(|fault| fault.to_string())
-                .or(adversary.is_busy.then(|| "busy".to_owned())),
+            datagram_behaviour: adversary.datagram_fault.map(|fault| fault.to_string()),
             description: format!("{} with seed {} ({})", status.strategy, adversary.seed, status.variant),
         }));
     }

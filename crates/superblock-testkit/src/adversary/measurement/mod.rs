@@ -38,8 +38,8 @@ pub struct MeasurementOptions {
     pub history: HistoryOptions,
     /// The strategies to measure.
     pub strategies: Vec<Strategy>,
-    /// The batches per strategy. Each has seven new forks, which in turn answer, go silent, drip,
-    /// have datagram faults, or answer "busy".
+    /// The batches per strategy. Each has seven new forks, which in turn answer, go silent, drip
+    /// or have datagram faults.
     pub batch_count: u64,
     /// The batches that run at once.
     pub job_count: usize,
@@ -47,7 +47,7 @@ pub struct MeasurementOptions {
 
 /// Returns an adversary of the kind of the batch with `batch_index`.
 fn choose_fork(strategy: Strategy, seed: u64, batch_index: u64) -> AdversaryOptions {
-    match (batch_index % 5) as usize {
+    match (batch_index % 4) as usize {
         3 => {
             let faults = &DatagramFault::value_variants()[1..];
             let fault = faults[(seed as u32 as usize + 3 * strategy as usize) % faults.len()];
@@ -55,10 +55,6 @@ fn choose_fork(strategy: Strategy, seed: u64, batch_index: u64) -> AdversaryOpti
             let options = choose_fault(strategy, seed, if is_late { Fault::Delay } else { Fault::None });
             AdversaryOptions { datagram_fault: Some(fault), ..options }
         }
-        4 => AdversaryOptions {
-            is_busy: true,
-            ..choose_fault(strategy, seed, CLASS_FAULTS[(seed % 3) as usize])
-        },
         class_index => choose_fault(strategy, seed, CLASS_FAULTS[class_index]),
     }
 }

@@ -47,7 +47,8 @@ async fn run_session(
     let (connection, first_frame) = incoming.encrypt_responses(first_message.as_slice())?;
     let mut sender = ActionSender { connection, first_frame: Some(first_frame) };
     while sender.perform_actions(actions).await? {
-        actions = session.respond(&decode(&sender.connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await?)?);
+        actions =
+            session.respond(&decode(&sender.connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await?)?);
     }
     Ok(())
 }

@@ -2,12 +2,10 @@
 
 use std::{collections::BTreeSet, sync::LazyLock};
 
-use clap::ValueEnum;
 use superblock_chain::{ChainState, Level, Work};
 use superblock_proof::{Comparison, KnownHeaders, Proof, compare_proofs};
-use superblock_wire::{Request, respond};
 
-use super::*;
+use super::super::*;
 use crate::{
     generator::{HistoryOptions, HistoryPlan},
     simulator::{HISTORY_END_TIME, build_branch, build_history},
@@ -17,18 +15,18 @@ const BLOCK_COUNT: u64 = 6000;
 const FORK_DEPTH: u64 = 3000;
 const SEED_COUNT: u64 = 12;
 
-static HONEST: LazyLock<Arc<Prover>> = LazyLock::new(|| build_history(BLOCK_COUNT, 1));
+pub static HONEST: LazyLock<Arc<Prover>> = LazyLock::new(|| build_history(BLOCK_COUNT, 1));
 
-fn build_options(strategy: Strategy, seed: u64) -> AdversaryOptions {
+pub fn build_options(strategy: Strategy, seed: u64) -> AdversaryOptions {
     AdversaryOptions { fork_depth: FORK_DEPTH, ..AdversaryOptions::new(strategy, seed) }
 }
 
-fn build_adversaries(strategy: Strategy) -> impl Iterator<Item = Arc<Adversary>> {
+pub fn build_adversaries(strategy: Strategy) -> impl Iterator<Item = Arc<Adversary>> {
     (0..SEED_COUNT)
         .map(move |seed| Adversary::build(build_options(strategy, seed), HONEST.view().clone()).unwrap())
 }
 
-fn describe_adversary(adversary: &Adversary) -> String {
+pub fn describe_adversary(adversary: &Adversary) -> String {
     format!("{:?} {}", adversary.options(), adversary.variant())
 }
 
@@ -113,7 +111,9 @@ fn padded_forks_are_invalid_and_light_but_their_proofs_verify() {
 fn stalling_claims_are_higher_and_invalid_at_shallow_and_deep_forks() {
     let depths = build_adversaries(Strategy::Stall).map(|adversary| {
         assert!(adversary.tip().work > HONEST.tip().work && !is_valid(&adversary));
-        BLOCK_COUNT - adversary.fork_height()
+        let view = adversary.prover().view();
+        let is_honest = |height| view.read_record(height).ok() == HONEST.view().read_record(height).ok();
+        BLOCK_COUNT - (0..BLOCK_COUNT).rfind(|height| is_honest(*height)).unwrap()
     });
     assert_eq!(BTreeSet::from_iter(depths), [2, 300, FORK_DEPTH].into());
 }
@@ -161,6 +161,51 @@ fn garbage_has_a_verifying_proof_with_many_new_headers() {
 }
 
 #[test]
+fn cheap_extensions_cost_a_few_honest_blocks_and_their_proofs_verify() {
+    let block_work = HONEST.view().consensus().compute_block_work(&HONEST.proof().tip().header);
+    let has_skips = build_adversaries(Strategy::CheapExtension).map(|adversary| {
+        let (tip, description) = (adversary.tip(), describe_adversary(&adversary));
+        assert!(Work::from(adversary.meter().spent_count) < 8 * block_work, "{description}");
+        assert!(tip.work > HONEST.tip().work && tip.height > BLOCK_COUNT + 64, "{description}");
+        let has_padding_work = description.contains("has_padding_work=true");
+        assert!(
+            !is_valid(&adversary) && (has_verifying_proof(&adversary) || !has_padding_work),
+            "{description}"
+        );
+        let last_honest_header = adversary.prover().proof().find_at_or_below(adversary.fork_height());
+        let interlink = HONEST.view().read_interlink(adversary.fork_height() + 1).unwrap();
+        let skips_interlink = description.contains("skips_interlink=true");
+        assert_eq!(
+            last_honest_header.hash == interlink[interlink.len() - 2].hash,
+            skips_interlink,
+            "{description}"
+        );
+        skips_interlink
+    });
+    assert_eq!(BTreeSet::from_iter(has_skips).len(), 2);
+}
+
+#[test]
+fn two_seeds_share_a_cheap_tip_and_one_names_the_honest_ancestors() {
+    let adversaries: Vec<_> = build_adversaries(Strategy::SharedCheapTip).collect();
+    for [streamer, voucher] in adversaries.as_chunks().0 {
+        assert_eq!(streamer.tip(), voucher.tip());
+        assert!(streamer.tip().work > HONEST.tip().work && has_verifying_proof(streamer));
+        let honest_ancestors = superblock_wire::build_claim(&HONEST, true).ancestors;
+        assert_ne!(streamer.tips[0].claim.0.ancestors, honest_ancestors);
+        assert_eq!(voucher.tips[0].claim.0.ancestors, honest_ancestors);
+    }
+}
+
+#[test]
+fn stalling_rivals_claim_less_work_on_a_fork() {
+    for adversary in build_adversaries(Strategy::StallingRival) {
+        assert!(adversary.tip().work < HONEST.tip().work && adversary.tip().height > adversary.fork_height());
+        assert_ne!(adversary.get_responsiveness(), Responsiveness::Answering);
+    }
+}
+
+#[test]
 fn suppression_removes_most_superblocks_of_the_deciding_levels() {
     let options = HistoryOptions { end_time: Some(HISTORY_END_TIME), ..HistoryOptions::new(BLOCK_COUNT, 1) };
     let plan = HistoryPlan::new(options).unwrap();
@@ -173,24 +218,6 @@ fn suppression_removes_most_superblocks_of_the_deciding_levels() {
     let deciding_level =
         compare_with_honest(&build_adversaries(Strategy::PrivateFork).next().unwrap()).fork_level;
     assert!(4 * count_superblocks(FORK_DEPTH, deciding_level) < count_superblocks(0, deciding_level));
-}
-
-#[test]
-fn every_fault_changes_the_impostors_answers() {
-    let requests = [
-        Request::Claim,
-        Request::Proof { after_height: 0, before_height: u64::MAX, header_limit: u16::MAX },
-        Request::Ancestry { stored_height: 100 },
-    ];
-    let honest_messages = requests.iter().flat_map(|request| respond(&HONEST, true, request).unwrap());
-    let honest_actions: Vec<_> = honest_messages.map(Action::Send).collect();
-    for &fault in Fault::value_variants() {
-        let options = AdversaryOptions { fault: Some(fault), ..build_options(Strategy::Impostor, 1) };
-        let mut session = Session::new(Adversary::build(options, HONEST.view().clone()).unwrap(), 1);
-        let actions: Vec<_> = requests.iter().flat_map(|request| session.respond(request)).collect();
-        assert_eq!(actions[0], honest_actions[0], "{fault}");
-        assert_eq!(actions == honest_actions, fault == Fault::None, "{fault}");
-    }
 }
 
 #[test]
