@@ -50,7 +50,8 @@ impl NodeConfig {
 
     /// Returns the distinct seeds without this node, which may be in its own address book.
     pub(crate) fn list_seeds(&self) -> Vec<PeerAddress> {
-        let mut seeds = self.network.peers.clone();
+        let mut seeds: Vec<_> =
+            self.network.peers.iter().cloned().map(PeerAddress::remove_signing_key).collect();
         seeds.retain(|seed| seed.key != self.key_pair.public_key());
         seeds.sort();
         seeds.dedup();

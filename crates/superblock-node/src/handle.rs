@@ -14,7 +14,7 @@ use superblock_wire::{PeerAddress, transport::Connection};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    NodeMetrics, Snapshot, SubmitError,
+    NodeMetrics, PeerListStore, Snapshot, SubmitError,
     peer::{Peer, protocol::SyncStatus},
     pool::{Origin, TransactionPool},
 };
@@ -64,6 +64,7 @@ struct SharedState {
     snapshot: ArcSwap<Snapshot>,
     snapshot_changes: watch::Sender<()>,
     pool: TransactionPool,
+    peer_list: PeerListStore,
     peers: Mutex<BTreeMap<u64, Arc<Peer>>>,
     reorgs: Mutex<VecDeque<Reorg>>,
     metrics: NodeMetrics,
@@ -86,6 +87,7 @@ impl NodeHandle {
             snapshot: ArcSwap::from_pointee(snapshot),
             snapshot_changes: watch::Sender::new(()),
             pool: TransactionPool::new(metrics.pool_transaction_count.clone()),
+            peer_list: PeerListStore::default(),
             peers: Mutex::default(),
             reorgs: Mutex::default(),
             metrics,
@@ -169,6 +171,11 @@ impl NodeHandle {
 
     pub(crate) fn list_connections(&self) -> Vec<Arc<Peer>> {
         self.0.peers.lock().values().cloned().collect()
+    }
+
+    /// Returns the signed list of peers that the node serves.
+    pub fn peer_list(&self) -> &PeerListStore {
+        &self.0.peer_list
     }
 
     /// Returns the latest reorgs since the node started, newest first.

@@ -13,6 +13,7 @@ use crate::{
     http,
     miner::run_miner,
     peer::PeerNetwork,
+    peer_list::exchange_lists,
     proof_cache::ProofCache,
     server::{self, ServerMetrics, ServerSockets},
     sync::{SyncContext, maintain_store},
@@ -73,10 +74,14 @@ impl Node {
         if let Some(miner_config) = config.miner {
             tasks.spawn(run_miner(chain, miner_config));
         }
+        if let Some(publisher) = config.network.publisher {
+            handle.peer_list().open(publisher, &config.data_directory);
+            tasks.spawn(exchange_lists(handle.clone(), config.list_seeds(), config.peers.source_ip));
+        }
         if let Some(listener) = http_listener {
             tasks.spawn(http::run(listener, handle.clone(), metrics.clone()));
         }
-        let address = PeerAddress::new(key, listen_address);
+        let address = PeerAddress::from_key_pair(&config.key_pair, listen_address);
         tasks.spawn(server::run(sockets, config.key_pair, handle.clone(), metrics, config.server_limits));
         Ok(Self { handle, address, http_address, tasks, failures })
     }

@@ -57,6 +57,10 @@ impl Snapshot {
         &self.prover
     }
 
+    pub(crate) fn shared_prover(&self) -> &Arc<Prover> {
+        &self.prover
+    }
+
     /// Returns the chain.
     pub fn view(&self) -> &Arc<StoreView> {
         &self.view

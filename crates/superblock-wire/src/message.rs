@@ -75,6 +75,8 @@ pub enum Request {
     },
     /// Answered by [`Response::Details`].
     Details,
+    /// Between nodes: the next message is a signed list of peers. Answered like [`Self::Details`].
+    OfferPeerList,
 }
 
 /// A node's message.

@@ -41,6 +41,19 @@ struct Fields {
     signature: [u8; 64],
 }
 
+impl Fields {
+    fn parse(bytes: &[u8]) -> Result<Self, PeerListError> {
+        if bytes.len() > MAXIMUM_PEER_LIST_BYTES {
+            return Err(PeerListError::TooLarge(bytes.len()));
+        }
+        toml::from_slice(bytes).map_err(|cause| PeerListError::Malformed(cause.message().to_owned()))
+    }
+
+    fn to_toml(&self) -> Vec<u8> {
+        toml::to_string_pretty(self).expect("strings and an integer always serialize").into_bytes()
+    }
+}
+
 impl PeerList {
     fn encode_signed_message(&self) -> Vec<u8> {
         [SIGNATURE_DOMAIN, &encode(self)].concat()
@@ -49,17 +62,17 @@ impl PeerList {
     /// Returns the signed list as TOML. The signature covers the values, not their formatting.
     pub fn sign(&self, key_pair: &KeyPair) -> Vec<u8> {
         let signature = key_pair.sign_message(&self.encode_signed_message());
-        let fields = Fields { version: self.version, peers: self.peers.clone(), signature };
-        toml::to_string_pretty(&fields).expect("strings and an integer always serialize").into_bytes()
+        Fields { version: self.version, peers: self.peers.clone(), signature }.to_toml()
+    }
+
+    /// Returns a signed list as [`Self::sign`] wrote it, without what its signature does not cover.
+    pub fn normalize(bytes: &[u8]) -> Result<Vec<u8>, PeerListError> {
+        Ok(Fields::parse(bytes)?.to_toml())
     }
 
     /// Returns the list in `bytes` if `publisher` signed it. The caller compares its version.
     pub fn verify(bytes: &[u8], publisher: &SigningKey) -> Result<Self, PeerListError> {
-        if bytes.len() > MAXIMUM_PEER_LIST_BYTES {
-            return Err(PeerListError::TooLarge(bytes.len()));
-        }
-        let Fields { version, peers, signature } =
-            toml::from_slice(bytes).map_err(|cause| PeerListError::Malformed(cause.message().to_owned()))?;
+        let Fields { version, peers, signature } = Fields::parse(bytes)?;
         let list = Self { version, peers };
         if list.peers.is_empty() {
             Err(PeerListError::Empty)

@@ -104,7 +104,11 @@ pub fn build_responses(
         Request::Inclusion { id, stable_height } => {
             vec![Response::Inclusion(InclusionProof::build(view, &id, stable_height)?)]
         }
-        Request::PeerList | Request::Details | Request::JoinPeerNetwork | Request::Batch { .. } => {
+        Request::PeerList
+        | Request::Details
+        | Request::OfferPeerList
+        | Request::JoinPeerNetwork
+        | Request::Batch { .. } => {
             return Err(RespondError::NotAClientRequest);
         }
     })
@@ -128,18 +132,23 @@ pub fn respond(prover: &Prover, is_ready: bool, request: &Request) -> Result<Vec
 #[derive(Clone)]
 pub struct StreamResponder {
     signing_key: SigningKey,
-    prover: Option<Arc<Prover>>,
+    /// The selected tip, and whether the node vouched for it at that time.
+    selection: Option<(Arc<Prover>, bool)>,
 }
 
 impl StreamResponder {
     /// Returns the responder of a new connection to the node that has `signing_key`.
     pub fn new(signing_key: SigningKey) -> Self {
-        Self { signing_key, prover: None }
+        Self { signing_key, selection: None }
     }
 
     /// Returns the selected tip's prover. If none was selected, selects the current one.
     pub fn get_prover(&mut self, source: &dyn TipSource) -> &Arc<Prover> {
-        self.prover.get_or_insert_with(|| source.get_current_prover())
+        &self.get_selection(source).0
+    }
+
+    fn get_selection(&mut self, source: &dyn TipSource) -> &(Arc<Prover>, bool) {
+        self.selection.get_or_insert_with(|| (source.get_current_prover(), source.is_ready()))
     }
 
     /// Selects the tip of a batch and returns its requests, or `None` if the tip is unknown. Any
@@ -156,7 +165,8 @@ impl StreamResponder {
         let requests = requests.iter().map(|request| decode(request)).collect::<Result<_, _>>()?;
         let prover = tip.map_or_else(|| Some(source.get_current_prover()), |tip| source.find_prover(&tip));
         Ok(prover.map(|prover| {
-            self.prover = Some(prover);
+            let is_ready = source.is_ready() && prover.tip() == source.get_current_prover().tip();
+            self.selection = Some((prover, is_ready));
             requests
         }))
     }
@@ -168,14 +178,14 @@ impl StreamResponder {
         request: &Request,
     ) -> Result<Vec<Response>, RespondError> {
         let signing_key = self.signing_key;
-        let prover = self.get_prover(source);
+        let (prover, is_ready) = self.get_selection(source);
         match request {
             Request::PeerList => Ok(vec![Response::PeerList(source.get_peer_list())]),
             Request::Details => {
                 let details = build_details(prover, source.get_list_version());
                 Ok(vec![Response::Details { details, signing_key }])
             }
-            request => build_responses(prover, source.is_ready(), request),
+            request => build_responses(prover, *is_ready, request),
         }
     }
 

@@ -47,10 +47,7 @@ impl Link {
         source_ip: Option<IpAddr>,
         genesis_hash: &Hash,
     ) -> Result<(Self, SocketAddr), TransportError> {
-        let stream = match source_ip {
-            Some(source_ip) => connect_from(source_ip, address).await?,
-            None => address.connect_tcp().await?,
-        };
+        let stream = connect_from(source_ip, address).await?;
         let socket_address = stream.peer_addr()?;
         let request = encode(&Request::JoinPeerNetwork);
         let (connection, _) =
@@ -70,7 +67,8 @@ impl Link {
 }
 
 /// Connects to an IP address of `address` that is in the family of `source_ip`.
-async fn connect_from(source_ip: IpAddr, address: &PeerAddress) -> io::Result<TcpStream> {
+pub(crate) async fn connect_from(source_ip: Option<IpAddr>, address: &PeerAddress) -> io::Result<TcpStream> {
+    let Some(source_ip) = source_ip else { return address.connect_tcp().await };
     let mut targets = dial::resolve_host(&dial::get_system_resolver(), &address.host, address.port).await?;
     targets.retain(|target| target.is_ipv4() == source_ip.is_ipv4());
     if targets.is_empty() {

@@ -2,30 +2,27 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
-use rand::seq::IteratorRandom;
 use superblock_wire::{
-    RespondError,
-    message::{
-        DecodeError, FirstRequests, MAXIMUM_ADDRESS_COUNT, MAXIMUM_REQUEST_BYTES, Request, Response, decode,
-        encode, shorten_hash,
-    },
-    respond,
+    MAXIMUM_PEER_LIST_BYTES, RespondError, StreamResponder, TipSource, build_unknown_tip, encode_responses,
+    message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, decode},
     transport::{ByteCounter, Connection, EncryptedRequest, TransportError},
 };
 use tokio::{
     net::TcpStream,
+    task::yield_now,
     time::{error::Elapsed, timeout},
 };
 
 use super::{
     Server,
     connection_table::{ConnectionSlot, get_source},
-    metrics::Refusal,
+    handshake_queue::Permit,
+    metrics::{Event, Refusal},
+    source::{NodeSource, Tier},
 };
-use crate::Snapshot;
 
-/// Returning phones keep the history of this many recent blocks in the page cache.
-const RECENT_BLOCK_COUNT: u64 = 1 << 16;
+/// The responses to a batch are written together until they have this many bytes.
+const WRITE_LENGTH: usize = 16 << 10;
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
@@ -42,8 +39,6 @@ enum CloseReason {
     Overload,
     #[error("the connection reached its limit of requests or response bytes")]
     Quota,
-    #[error("the client resumed a tip that the node has not claimed recently")]
-    UnknownTip,
 }
 
 impl CloseReason {
@@ -56,7 +51,6 @@ impl CloseReason {
             }
             Self::Transport(_) | Self::Decode(_) | Self::Respond(_) => Refusal::Invalid,
             Self::Timeout(_) => Refusal::Timeout,
-            Self::UnknownTip => Refusal::UnknownTip,
             Self::Overload => Refusal::Overload,
             Self::Quota => Refusal::Quota,
         })
@@ -76,7 +70,7 @@ pub(super) async fn serve(server: Arc<Server>, stream: TcpStream, mut slot: Conn
 
 /// Returns `Ok` only after a hand-over to the peer network.
 async fn serve_connection(
-    server: &Server,
+    server: &Arc<Server>,
     stream: TcpStream,
     slot: &mut ConnectionSlot,
 ) -> Result<(), CloseReason> {
@@ -85,126 +79,158 @@ async fn serve_connection(
     let encrypted_request = timeout(limits.idle_timeout, reception).await??;
     let start_time = Instant::now();
 
-    let admission = server.handshake_queue.acquire_permit(get_source(slot.remote_address()), start_time);
+    let acquisition = server.handshake_queue.acquire_permit(get_source(slot.remote_address()), start_time);
     let permit =
-        timeout(limits.handshake_queue_timeout, admission).await.map_err(|_| CloseReason::Overload)?;
+        timeout(limits.handshake_queue_timeout, acquisition).await.map_err(|_| CloseReason::Overload)?;
     // A busy runtime fires its timers late.
     if start_time.elapsed() >= limits.handshake_queue_timeout {
         return Err(CloseReason::Overload);
     }
-    if !permit.is_above_source_limit() {
-        server.admission.record_connection();
-    }
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair)?;
-    let FirstRequests { resumed_tip, first: request, rest: queued_requests } =
-        FirstRequests::decode(&message)?;
-    if request == Request::JoinPeerNetwork && resumed_tip.is_none() {
+    let request = decode(&message)?;
+    if request == Request::JoinPeerNetwork {
         drop(permit);
         let connection = timeout(limits.write_timeout, incoming.respond(&[[]])).await??;
         server.node.accept_peer(connection, slot.remote_address());
         return Ok(());
     }
 
-    let snapshot = match (resumed_tip, server.node.load_snapshot()) {
-        (Some(tip), current) if tip != shorten_hash(&current.tip().hash) => {
-            server.announced_snapshots.find_snapshot(&tip).ok_or(CloseReason::UnknownTip)?
-        }
-        (_, current) => current,
+    let mut session = Session {
+        server,
+        responder: StreamResponder::new(server.key_pair.signing_key()),
+        queued_requests: VecDeque::new(),
+        received_at: start_time,
+        handshake_permit: Some(permit),
+        request_count: 0,
     };
-    let permit = (!can_wait_for_disk(&snapshot, &request)).then_some(permit);
-    let (connection, frames) =
-        incoming.encrypt_responses(&build_responses(server, &snapshot, &request).await?)?;
-    drop(permit);
+    let (mut connection, mut frames) = incoming.encrypt_responses(&session.answer_request(request).await?)?;
+    session.handshake_permit = None;
     server.metrics.record_served_connection();
-    server.metrics.record_request(&request, start_time.elapsed(), frames.len());
-
-    let mut session = Session { server, snapshot, connection, queued_requests, slot, response_byte_count: 0 };
-    session.write_frames(frames).await?;
-    for _ in 1..limits.request_count {
-        if session.response_byte_count >= limits.response_byte_count
+    let mut response_byte_count = 0;
+    loop {
+        response_byte_count += frames.len();
+        server.metrics.record_response_bytes(frames.len());
+        slot.record_activity(frames.len());
+        timeout(limits.write_timeout, connection.writer.write_frames(&frames)).await??;
+        drop(frames);
+        slot.record_activity(0);
+        if session.request_count >= limits.request_count
+            || response_byte_count >= limits.response_byte_count
             || start_time.elapsed() >= limits.connection_lifetime
         {
-            break;
+            return Err(CloseReason::Quota);
         }
-        session.serve_request().await?;
+        let responses = session.answer_next(&mut connection, slot).await?;
+        frames = connection.writer.encrypt_messages(&responses)?;
     }
-    Err(CloseReason::Quota)
 }
 
-/// A connection after its first request.
+/// The requests of one connection.
 struct Session<'a> {
-    server: &'a Server,
-    /// Every response comes from this snapshot, whatever the node publishes later.
-    snapshot: Arc<Snapshot>,
-    connection: Connection,
-    /// The unanswered requests of the handshake.
+    server: &'a Arc<Server>,
+    /// Answers for the selected tip, whatever the node publishes later.
+    responder: StreamResponder,
+    /// The unanswered requests of the last message.
     queued_requests: VecDeque<Request>,
-    slot: &'a mut ConnectionSlot,
-    response_byte_count: usize,
+    received_at: Instant,
+    /// Held for the second key exchange, unless the first responses wait for a read pool.
+    handshake_permit: Option<Permit<'a>>,
+    request_count: usize,
 }
 
 impl Session<'_> {
-    async fn receive_request(&mut self) -> Result<Request, CloseReason> {
-        if let Some(request) = self.queued_requests.pop_front() {
-            // Like a read, this lets other tasks run between the requests of one handshake.
-            tokio::task::yield_now().await;
-            return Ok(request);
+    async fn answer_next(
+        &mut self,
+        connection: &mut Connection,
+        slot: &mut ConnectionSlot,
+    ) -> Result<Vec<Vec<u8>>, CloseReason> {
+        if !self.queued_requests.is_empty() {
+            // Like a read, this lets other tasks run between the writes of one batch.
+            yield_now().await;
+            return self.answer_queued_requests(&NodeSource::load(self.server)).await;
         }
-        let reception = self.connection.reader.read_message(MAXIMUM_REQUEST_BYTES);
-        Ok(decode(&timeout(self.server.limits.idle_timeout, reception).await??)?)
-    }
-
-    async fn serve_request(&mut self) -> Result<(), CloseReason> {
-        let request = self.receive_request().await?;
-        let start_time = Instant::now();
-        let responses = build_responses(self.server, &self.snapshot, &request).await?;
-        let frames = self.connection.writer.encrypt_messages(&responses)?;
-        drop(responses);
-        self.server.metrics.record_request(&request, start_time.elapsed(), frames.len());
-        self.write_frames(frames).await
-    }
-
-    async fn write_frames(&mut self, frames: Vec<u8>) -> Result<(), CloseReason> {
-        self.response_byte_count += frames.len();
-        self.slot.record_activity(frames.len());
-        timeout(self.server.limits.write_timeout, self.connection.writer.write_frames(&frames)).await??;
-        self.slot.record_activity(0);
-        Ok(())
-    }
-}
-
-fn can_wait_for_disk(snapshot: &Snapshot, request: &Request) -> bool {
-    match request {
-        Request::Opening(_) | Request::Inclusion { .. } => true,
-        Request::Update { stored_height } | Request::Ancestry { stored_height } => {
-            snapshot.tip().height.saturating_sub(*stored_height) > RECENT_BLOCK_COUNT
+        let idle_timeout = self.server.limits.idle_timeout;
+        let mut request =
+            decode(&timeout(idle_timeout, connection.reader.read_message(MAXIMUM_REQUEST_BYTES)).await??)?;
+        if request == Request::OfferPeerList {
+            // The table bounds these buffers together with the unsent responses.
+            slot.record_activity(MAXIMUM_PEER_LIST_BYTES);
+            let bytes =
+                timeout(idle_timeout, connection.reader.read_message(MAXIMUM_PEER_LIST_BYTES)).await??;
+            let node = self.server.node.clone();
+            if let Err(error) =
+                self.run_job(Tier::Archive, move || node.peer_list().adopt_list(bytes)).await?
+            {
+                tracing::debug!(address = %slot.remote_address(), %error, "refused a peer list");
+            }
+            request = Request::Details;
         }
-        Request::Claim
-        | Request::Proof { .. }
-        | Request::Argument { .. }
-        | Request::Addresses
-        | Request::JoinPeerNetwork
-        | Request::Resume { .. } => false,
+        self.received_at = Instant::now();
+        self.answer_request(request).await
     }
-}
 
-async fn build_responses(
-    server: &Server,
-    snapshot: &Arc<Snapshot>,
-    request: &Request,
-) -> Result<Vec<Vec<u8>>, CloseReason> {
-    if *request == Request::Addresses {
-        // Only outbound peers have proved their key at their address.
-        let addresses = server.node.list_peers().into_iter().filter_map(|info| Some(info.peer?.to_string()));
-        let sample = addresses.choose_multiple(&mut rand::rng(), MAXIMUM_ADDRESS_COUNT);
-        return Ok(vec![encode(&Response::Addresses(sample))]);
+    /// Returns the first responses to `request`, and queues the rest of a batch.
+    async fn answer_request(&mut self, request: Request) -> Result<Vec<Vec<u8>>, CloseReason> {
+        let source = NodeSource::load(self.server);
+        if let Request::Batch { tip: Some(tip), .. } = request
+            && source.find_prover(&tip).is_none()
+        {
+            let source = source.clone();
+            self.run_job(Tier::Recent, move || source.load_prover(&tip))
+                .await?
+                .map_err(RespondError::Read)?;
+        }
+        let Some(requests) = self.responder.unpack_request(&source, request)? else {
+            self.request_count += 1;
+            self.server.metrics.record_events(Event::UnknownTip, 1);
+            return Ok(encode_responses(&[build_unknown_tip(&source)])?);
+        };
+        self.queued_requests = requests.into();
+        self.answer_queued_requests(&source).await
     }
-    if !can_wait_for_disk(snapshot, request) {
-        return Ok(respond(snapshot.prover(), snapshot.is_ready(), request)?);
+
+    async fn answer_queued_requests(&mut self, source: &NodeSource) -> Result<Vec<Vec<u8>>, CloseReason> {
+        let mut messages = Vec::new();
+        while let Some(request) = self.queued_requests.pop_front() {
+            messages.extend(self.build_responses(source, &request).await?);
+            self.server.metrics.record_request(&request, self.received_at.elapsed());
+            self.request_count += 1;
+            if self.request_count >= self.server.limits.request_count
+                || messages.iter().map(Vec::len).sum::<usize>() >= WRITE_LENGTH
+            {
+                break;
+            }
+        }
+        Ok(messages)
     }
-    let reservation = timeout(server.limits.read_queue_timeout, server.read_pool.reserve_thread());
-    let reservation = reservation.await.map_err(|_| CloseReason::Overload)?;
-    let (snapshot, request) = (snapshot.clone(), request.clone());
-    let job = move || respond(snapshot.prover(), snapshot.is_ready(), &request);
-    Ok(server.read_pool.run_job(reservation, job).await?)
+
+    async fn build_responses(
+        &mut self,
+        source: &NodeSource,
+        request: &Request,
+    ) -> Result<Vec<Vec<u8>>, CloseReason> {
+        let tip_height = self.responder.get_prover(source).tip().height;
+        let tier = match *request {
+            Request::Opening(_) | Request::Inclusion { .. } => Tier::Archive,
+            Request::Update { stored_height } | Request::Ancestry { stored_height } => {
+                Tier::from_height(stored_height, tip_height)
+            }
+            _ => return Ok(encode_responses(&self.responder.build_responses(source, request)?)?),
+        };
+        let (mut responder, source, request) = (self.responder.clone(), source.clone(), request.clone());
+        Ok(self
+            .run_job(tier, move || encode_responses(&responder.build_responses(&source, &request)?))
+            .await??)
+    }
+
+    async fn run_job<T: Send + 'static>(
+        &mut self,
+        tier: Tier,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, CloseReason> {
+        self.handshake_permit = None;
+        let read_pool = &self.server.get_resources(tier).read_pool;
+        let reservation = timeout(self.server.limits.read_queue_timeout, read_pool.reserve_thread());
+        Ok(read_pool.run_job(reservation.await.map_err(|_| CloseReason::Overload)?, job).await)
+    }
 }

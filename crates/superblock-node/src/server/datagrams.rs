@@ -1,187 +1,187 @@
-//! Answers probes and claim requests on the UDP socket.
+//! Answers claim and data requests on the UDP socket.
 //!
-//! Probes are answered as they are read. Claim requests wait in a queue for their key exchange. One
-//! task does both, and starts workers only for a backlog, because waking a thread costs a good part
-//! of a claim.
+//! One task reads and answers, and starts workers only for a backlog, because waking a thread costs
+//! as much as several claims. It reads only memory: a request whose update is not cached waits
+//! briefly for a read pool, while the others go on.
 
-use std::{
-    collections::VecDeque,
-    io::{self, IoSliceMut},
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
-use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-use superblock_wire::{
-    Response, build_claim, encode,
-    transport::datagram::{Admission, ClaimRequest, DatagramRequest, MAXIMUM_REQUEST_SIZE, Probe},
-};
+use superblock_wire::datagram::{DatagramReply, DatagramRequest, DatagramResponder};
 use tokio::{
-    io::Interest,
-    net::UdpSocket,
+    sync::{OwnedSemaphorePermit, Semaphore},
     task::{JoinSet, yield_now},
+    time::timeout,
 };
 
-use super::{Server, metrics::DatagramOutcome};
+use super::{
+    Server,
+    datagram_queue::{DatagramQueue, QueuedRequest},
+    datagram_socket::{DatagramSocket, ReplyPath},
+    metrics::{DatagramOutcome, Event},
+    source::{NodeSource, Tier},
+    update_cache::UpdateKey,
+};
 
-/// The operating system lowers this to its own maximum (`net.core.rmem_max` on Linux).
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// An older request is dropped, because its client has repeated it and is about to try TCP.
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(450);
-const QUEUE_LENGTH_LIMIT: usize = 32_768;
-/// The key exchanges of a task before it yields to connections and block relay.
-const CLAIMS_PER_TURN: usize = 8;
-/// The reads of a task before it turns to the queue.
-const BATCHES_PER_TURN: usize = 4;
-
-/// The UDP socket of a proof server.
-pub(super) struct DatagramSocket {
-    socket: UdpSocket,
-    state: UdpSocketState,
-}
-
-/// The two ends of a request. A client accepts a reply only from the address that it sent to, which
-/// on a host with several addresses need not be the default one.
-#[derive(Clone, Copy)]
-struct ReplyPath {
-    client: SocketAddr,
-    local_ip: Option<IpAddr>,
-}
-
-impl DatagramSocket {
-    pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = std::net::UdpSocket::bind(address)?;
-        let state = UdpSocketState::new((&socket).into())?;
-        state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-        state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-        Ok(Self { socket: UdpSocket::from_std(socket)?, state })
-    }
-
-    /// Passes one batch of waiting datagrams to `handle_datagram`. Returns whether more may wait.
-    fn receive_batch(&self, mut handle_datagram: impl FnMut(&[u8], ReplyPath)) -> bool {
-        // One byte more, so that a truncated datagram is no valid request.
-        let mut buffers = [[0; MAXIMUM_REQUEST_SIZE + 1]; BATCH_SIZE];
-        let (mut metadata, mut count) = ([RecvMeta::default(); BATCH_SIZE], 0);
-        let result = self.socket.try_io(Interest::READABLE, || {
-            let mut slices = buffers.each_mut().map(|buffer| IoSliceMut::new(buffer));
-            count = self.state.recv((&self.socket).into(), &mut slices, &mut metadata)?;
-            // A partial batch has emptied the socket, which saves the read that would find it empty.
-            if count < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
-        });
-        for (buffer, metadata) in buffers.iter().zip(&metadata).take(count) {
-            let path = ReplyPath { client: metadata.addr, local_ip: metadata.dst_ip };
-            handle_datagram(&buffer[..metadata.len.min(metadata.stride).min(buffer.len())], path);
-        }
-        result.is_ok()
-    }
-
-    /// A reply that cannot be sent is lost like any other datagram.
-    fn send_reply(&self, contents: &[u8], path: ReplyPath) {
-        let transmit = Transmit {
-            destination: path.client,
-            ecn: None,
-            contents,
-            segment_size: None,
-            src_ip: path.local_ip,
-        };
-        if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
-            tracing::debug!(address = %path.client, %error, "cannot send a datagram");
-        }
-    }
-}
-
-struct QueuedClaim {
-    request: ClaimRequest,
-    path: ReplyPath,
-    received_at: Instant,
-}
+/// The reads of a turn. They cost far less than its replies, so a backlog forms in the queue, where
+/// requests have a class and an age, and not in the socket.
+const READS_PER_TURN: usize = 8;
+/// Per thread and [`Tier`], the turns that may wait for updates. The archive's limit leaves half of
+/// its read pool to audits and payments.
+const WAITING_TURN_LIMITS: [usize; 2] = [256, 2];
 
 struct DatagramService {
     server: Arc<Server>,
     socket: DatagramSocket,
-    queue: Mutex<VecDeque<QueuedClaim>>,
+    responder: DatagramResponder,
+    start_time: Instant,
+    queue: Mutex<DatagramQueue>,
+    /// By tier.
+    waiting_turns: [Arc<Semaphore>; 2],
 }
 
 impl DatagramService {
-    /// Reads the socket and answers a few claim requests. Returns the number that still wait, and
-    /// at least 1 if the socket may hold more.
-    fn run_turn(&self) -> usize {
-        let has_unread = (0..BATCHES_PER_TURN)
-            .all(|_| self.socket.receive_batch(|datagram, path| self.handle_datagram(datagram, path)));
-        for claim in std::iter::from_fn(|| self.take_claim()).take(CLAIMS_PER_TURN) {
-            self.answer_claim(&claim);
+    /// Reads the socket and answers one turn. Returns the number of turns that still wait, and at
+    /// least 1 if the socket may hold more.
+    fn run_turn(self: &Arc<Self>) -> usize {
+        let now = Instant::now();
+        let has_unread = (0..READS_PER_TURN)
+            .all(|_| self.socket.receive_batch(|datagram, path| self.queue_datagram(datagram, path, now)));
+        let (requests, dropped_count) =
+            self.queue.lock().take_turn(now, self.server.limits.datagram_queue_timeout);
+        (0..dropped_count).for_each(|_| self.server.metrics.record_datagram(DatagramOutcome::Dropped));
+        if !requests.is_empty() {
+            self.answer_turn(requests);
         }
-        self.queue.lock().len().max(has_unread.into())
+        self.queue.lock().count_turns().max(has_unread.into())
     }
 
-    fn handle_datagram(&self, datagram: &[u8], path: ReplyPath) {
-        let (server, now) = (&*self.server, Instant::now());
-        match DatagramRequest::decode(datagram) {
-            None => server.metrics.record_datagram(DatagramOutcome::Invalid),
-            Some(DatagramRequest::Probe(probe)) => {
-                let datagram_delay =
-                    self.queue.lock().front().map_or(Duration::ZERO, |claim| now - claim.received_at);
-                let connection_delay = server.handshake_queue.get_delay(now);
-                let mut admission =
-                    server.admission.decide_admission(probe, datagram_delay, connection_delay, now);
-                if admission == Admission::Admitted
-                    && server.admission_rate.as_ref().is_some_and(|rate| !rate.try_admit(probe, now))
-                {
-                    admission = Admission::Busy;
-                }
-                server.metrics.record_datagram(admission.into());
-                if admission == Admission::Admitted || probe != Probe::Repeated {
-                    self.socket.send_reply(&admission.encode(), path);
-                }
-            }
-            Some(DatagramRequest::Claim(request)) => {
-                let mut queue = self.queue.lock();
-                if queue.len() < QUEUE_LENGTH_LIMIT {
-                    queue.push_back(QueuedClaim { request, path, received_at: now });
-                } else {
-                    server.metrics.record_datagram(DatagramOutcome::Dropped);
-                }
-            }
-        }
+    fn has_valid_cookie(&self, request: &DatagramRequest, path: ReplyPath, now: Instant) -> bool {
+        matches!(request, DatagramRequest::Data { cookie: Some(cookie), .. }
+            if self.responder.verify_cookie(*cookie, path.client, now - self.start_time))
     }
 
-    fn take_claim(&self) -> Option<QueuedClaim> {
-        let mut queue = self.queue.lock();
-        loop {
-            let claim = queue.pop_front()?;
-            if claim.received_at.elapsed() < QUEUE_TIMEOUT {
-                return Some(claim);
-            }
+    fn queue_datagram(&self, datagram: &[u8], path: ReplyPath, received_at: Instant) {
+        let Some(request) = DatagramRequest::decode(datagram) else {
+            return self.server.metrics.record_datagram(DatagramOutcome::Invalid);
+        };
+        let has_valid_cookie = self.has_valid_cookie(&request, path, received_at);
+        if !self.queue.lock().push_request(QueuedRequest { request, path, received_at }, has_valid_cookie) {
             self.server.metrics.record_datagram(DatagramOutcome::Dropped);
         }
     }
 
-    fn answer_claim(&self, queued: &QueuedClaim) {
-        let server = &*self.server;
-        let snapshot = server.node.load_snapshot();
-        let claim = encode(&Response::Claim(build_claim(snapshot.prover(), snapshot.is_ready())));
-        server.admission.record_datagram();
-        let Ok(reply) = queued.request.encrypt_reply(&server.genesis_hash, &server.key_pair, &claim) else {
-            return server.metrics.record_datagram(DatagramOutcome::Invalid);
+    /// Returns the update that `queued` has paid for and that is not cached.
+    fn find_missing_update(&self, source: &NodeSource, queued: &QueuedRequest) -> Option<UpdateKey> {
+        let (tip, range) = match queued.request {
+            DatagramRequest::Claim { stripe, .. } => (None, stripe?),
+            DatagramRequest::Data { cookie: Some(_), .. }
+                if !self.has_valid_cookie(&queued.request, queued.path, queued.received_at) =>
+            {
+                return None;
+            }
+            DatagramRequest::Data { tip, range, .. } => (tip, range),
         };
-        server.announced_snapshots.record_announcement(&snapshot, queued.received_at);
-        server.metrics.record_datagram(DatagramOutcome::Claim);
-        self.socket.send_reply(&reply, queued.path);
+        let key =
+            source.create_update_key(tip.unwrap_or_else(|| source.get_current_tip()), range.rounded_height);
+        source.find_cached_update(&key).is_none().then_some(key)
     }
+
+    fn answer_turn(self: &Arc<Self>, requests: Vec<QueuedRequest>) {
+        let source = NodeSource::load(&self.server);
+        let mut immediate_requests = Vec::with_capacity(requests.len());
+        let mut misses: [(Vec<QueuedRequest>, Vec<UpdateKey>); 2] = Default::default();
+        for queued in requests {
+            match self.find_missing_update(&source, &queued) {
+                None => immediate_requests.push(queued),
+                Some(key) => misses[source.get_update_tier(&key) as usize].extend([(queued, key)]),
+            }
+        }
+        for (tier, (requests, keys)) in [Tier::Recent, Tier::Archive].into_iter().zip(misses) {
+            let acquire_permit = || self.waiting_turns[tier as usize].clone().try_acquire_owned().ok();
+            let Some(permit) = (!keys.is_empty()).then(acquire_permit).flatten() else {
+                immediate_requests.extend(requests);
+                continue;
+            };
+            let load = load_updates(self.server.clone(), source.clone(), tier, keys, permit);
+            let (service, source) = (Arc::downgrade(self), source.clone());
+            let update_timeout = self.server.limits.update_timeout;
+            tokio::spawn(async move {
+                timeout(update_timeout, load).await.ok();
+                service.upgrade().inspect(|service| service.send_replies(&source, &requests));
+            });
+        }
+        self.send_replies(&source, &immediate_requests);
+    }
+
+    fn send_replies(&self, source: &NodeSource, queued: &[QueuedRequest]) {
+        let metrics = &self.server.metrics;
+        let requests: Vec<_> = queued.iter().map(|queued| (queued.path.client, queued.request)).collect();
+        let mut replies = vec![Vec::new(); requests.len()];
+        let mut has_claim = false;
+        self.responder.respond(source, self.start_time.elapsed(), &requests, |index, reply| {
+            if !replies[index].is_empty() {
+                return replies[index].extend(reply.encode());
+            }
+            replies[index] = reply.encode();
+            metrics.record_datagram(match reply {
+                DatagramReply::Claim { stripe, .. } => {
+                    has_claim = true;
+                    if stripe.is_none()
+                        && matches!(requests[index].1, DatagramRequest::Claim { stripe: Some(_), .. })
+                    {
+                        metrics.record_events(Event::MissingStripe, 1);
+                    }
+                    DatagramOutcome::Claim
+                }
+                DatagramReply::Data { .. } => DatagramOutcome::Data,
+                DatagramReply::Unavailable { .. } => DatagramOutcome::Unavailable,
+            });
+        });
+        metrics.record_events(Event::Signature, has_claim.into());
+        metrics.record_events(Event::DatagramBytes, replies.iter().map(Vec::len).sum());
+        replies
+            .iter()
+            .zip(queued)
+            .for_each(|(datagrams, queued)| self.socket.send_datagrams(datagrams, queued.path));
+    }
+}
+
+/// Once the job has started, it fills the cache even if this future is dropped.
+async fn load_updates(
+    server: Arc<Server>,
+    source: NodeSource,
+    tier: Tier,
+    keys: Vec<UpdateKey>,
+    permit: OwnedSemaphorePermit,
+) {
+    let (read_pool, node) = (&server.get_resources(tier).read_pool, server.node.clone());
+    let job = move || {
+        let _permit = permit;
+        keys.into_iter()
+            .filter_map(|key| source.load_update(key).err())
+            .for_each(|error| node.report_read_error(&error));
+    };
+    read_pool.run_job(read_pool.reserve_thread().await, job).await
 }
 
 /// Serves `socket` on at most `thread_count` threads at a time, until the future is dropped.
 pub(super) async fn serve_datagrams(server: Arc<Server>, socket: DatagramSocket, thread_count: usize) {
-    let service = Arc::new(DatagramService { server, socket, queue: Mutex::default() });
+    let service = Arc::new(DatagramService {
+        responder: DatagramResponder::new(server.genesis_hash, server.key_pair.clone(), rand::random()),
+        server,
+        socket,
+        start_time: Instant::now(),
+        queue: Mutex::default(),
+        waiting_turns: WAITING_TURN_LIMITS.map(|limit| Arc::new(Semaphore::new(limit * thread_count))),
+    });
     let mut workers = JoinSet::new();
     loop {
-        let queue_length = service.run_turn();
+        let turn_count = service.run_turn();
         while let Some(result) = workers.try_join_next() {
             result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
         }
-        if queue_length > CLAIMS_PER_TURN * (workers.len() + 1) && workers.len() + 1 < thread_count {
+        if turn_count > workers.len() + 1 && workers.len() + 1 < thread_count {
             let service = service.clone();
             workers.spawn(async move {
                 while service.run_turn() > 0 {
@@ -189,10 +189,10 @@ pub(super) async fn serve_datagrams(server: Arc<Server>, socket: DatagramSocket,
                 }
             });
         }
-        if queue_length > 0 {
+        if turn_count > 0 {
             yield_now().await;
         } else {
-            service.socket.socket.readable().await.expect("the runtime outlives its tasks");
+            service.socket.wait_until_readable().await;
             tokio::task::coop::consume_budget().await;
         }
     }

@@ -30,8 +30,7 @@ struct Priority {
 
 struct State {
     free_permit_count: usize,
-    /// Each with the time of its arrival.
-    waiters: BTreeMap<Priority, (Instant, oneshot::Sender<()>)>,
+    waiters: BTreeMap<Priority, oneshot::Sender<()>>,
     next_sequence: u64,
     source_period_start: Instant,
     source_hasher: RandomState,
@@ -77,16 +76,9 @@ impl HandshakeQueue {
             grant.await.expect("only the permit removes its waiter without a grant");
         }
         // The runtime polls the sockets and runs the datagrams' turn first, so that any backlog
-        // forms in this queue and probes are answered promptly.
+        // forms in this queue and claims are answered promptly.
         tokio::task::yield_now().await;
         permit
-    }
-
-    /// Returns how long the next key exchange has waited, unless its source is flooding.
-    pub(super) fn get_delay(&self, now: Instant) -> Duration {
-        let state = self.0.lock();
-        let next = state.waiters.first_key_value().filter(|(priority, _)| !priority.is_above_source_limit);
-        next.map_or(Duration::ZERO, |(_, (arrival_time, _))| now - *arrival_time)
     }
 
     fn enqueue(&self, source: IpAddr, now: Instant) -> (Permit<'_>, Option<oneshot::Receiver<()>>) {
@@ -98,7 +90,7 @@ impl HandshakeQueue {
             return (permit, None);
         }
         let (sender, grant) = oneshot::channel();
-        state.waiters.insert(priority, (now, sender));
+        state.waiters.insert(priority, sender);
         (permit, Some(grant))
     }
 }
@@ -109,12 +101,6 @@ pub(super) struct Permit<'a> {
     priority: Priority,
 }
 
-impl Permit<'_> {
-    pub(super) fn is_above_source_limit(&self) -> bool {
-        self.priority.is_above_source_limit
-    }
-}
-
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let mut state = self.queue.0.lock();
@@ -123,7 +109,7 @@ impl Drop for Permit<'_> {
         }
         match state.waiters.pop_first() {
             // If that waiter is being cancelled, its own permit passes the grant on.
-            Some((_, (_, sender))) => drop(sender.send(())),
+            Some((_, sender)) => drop(sender.send(())),
             None => state.free_permit_count += 1,
         }
     }

@@ -1,6 +1,6 @@
 //! The proof server's limits.
 
-use std::{num::NonZeroU32, time::Duration};
+use std::time::Duration;
 
 /// Descriptors kept for the store, the peer network and the HTTP API.
 const RESERVED_DESCRIPTOR_COUNT: usize = 1024;
@@ -8,17 +8,22 @@ const RESERVED_DESCRIPTOR_COUNT: usize = 1024;
 /// Bounds on what clients can cost. Every default is well above the needs of a real sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ServerLimits {
-    /// The syncs of returning phones that the node admits per second. It keeps a network from
-    /// collapsing when a link or a slower node saturates before this one. It is off by default,
-    /// because no value suits every machine; set it from a load test. See `journal/overload.md`.
-    pub admission_rate: Option<NonZeroU32>,
+    /// The time that a datagram waits for its turn before it is dropped. By then its client is
+    /// about to repeat it.
+    pub datagram_queue_timeout: Duration,
+    /// The time that a datagram waits for an update that is not in memory. After it, a claim goes
+    /// out without its stripe.
+    pub update_timeout: Duration,
+    /// How long a tip is served by hash after its last claim, if it is not among the last 2k blocks.
+    pub tip_retention: Duration,
     /// Open client connections. One more evicts the least recently active.
     pub connection_count: usize,
     /// Response bytes, over all connections, that wait for slow readers. More evict the oldest.
     pub unsent_byte_count: usize,
     /// The time that a request waits for its key exchange before it is dropped.
     pub handshake_queue_timeout: Duration,
-    /// The time that a request waits for a thread of the read pool before it is dropped.
+    /// The time that a request waits for a thread of a read pool before it is dropped. With
+    /// `handshake_queue_timeout`, it adds up to the 5 s that a client waits.
     pub read_queue_timeout: Duration,
     /// The time in which the whole next request must arrive.
     pub idle_timeout: Duration,
@@ -35,11 +40,13 @@ pub struct ServerLimits {
 impl Default for ServerLimits {
     fn default() -> Self {
         Self {
-            admission_rate: None,
+            datagram_queue_timeout: Duration::from_millis(250),
+            update_timeout: Duration::from_millis(50),
+            tip_retention: Duration::from_secs(60),
             connection_count: 16_384,
             unsent_byte_count: 32 << 20,
             handshake_queue_timeout: Duration::from_secs(3),
-            read_queue_timeout: Duration::from_secs(5),
+            read_queue_timeout: Duration::from_secs(2),
             idle_timeout: Duration::from_secs(30),
             write_timeout: Duration::from_secs(30),
             connection_lifetime: Duration::from_secs(300),

@@ -7,7 +7,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::{
     connection_table::{ConnectionSlot, ConnectionTable},
-    datagrams::DatagramSocket,
+    datagram_socket::DatagramSocket,
 };
 
 /// The operating system lowers this to its own maximum (`net.core.somaxconn` on Linux).

@@ -6,7 +6,7 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, histogram::Histogram},
     registry::Registry,
 };
-use superblock_wire::{message::Request, transport::datagram::Admission};
+use superblock_wire::Request;
 
 use super::connection_table::TableMetrics;
 use crate::metrics::create_duration_histogram;
@@ -21,30 +21,44 @@ pub(super) enum Refusal {
     Quota,
     Invalid,
     ReadError,
-    UnknownTip,
 }
 
 /// In the order of the variants of [`Refusal`].
-const REFUSAL_LABELS: [&str; 6] = ["overload", "timeout", "quota", "invalid", "read_error", "unknown_tip"];
+const REFUSAL_LABELS: [&str; 5] = ["overload", "timeout", "quota", "invalid", "read_error"];
 
 /// What became of a received datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum DatagramOutcome {
     Claim,
-    Admitted,
-    Busy,
+    Data,
+    Unavailable,
     Dropped,
     Invalid,
 }
 
 /// In the order of the variants of [`DatagramOutcome`].
-const DATAGRAM_LABELS: [&str; 5] = ["claim", "admitted", "busy", "dropped", "invalid"];
+const DATAGRAM_LABELS: [&str; 5] = ["claim", "data", "unavailable", "dropped", "invalid"];
 
-impl From<Admission> for DatagramOutcome {
-    fn from(admission: Admission) -> Self {
-        if admission == Admission::Admitted { Self::Admitted } else { Self::Busy }
-    }
+/// What the server counts besides datagrams and connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Event {
+    DatagramBytes,
+    Signature,
+    MissingStripe,
+    UpdateBuild,
+    AncestorProofBuild,
+    UnknownTip,
 }
+
+/// The name and help of each counter, in the order of the variants of [`Event`].
+const EVENT_DESCRIPTIONS: [(&str, &str); 6] = [
+    ("datagram_reply_bytes", "Bytes of sent datagrams"),
+    ("claim_signatures", "Signed batches of claims"),
+    ("missing_stripes", "Claims that were sent without the requested stripe"),
+    ("update_builds", "Updates that were built for the cache"),
+    ("ancestor_proof_builds", "Proofs that were built for a recent block below the tip"),
+    ("unknown_tips", "Batches for a tip that the node does not serve"),
+];
 
 fn get_request_label(request: &Request) -> &'static str {
     match request {
@@ -55,9 +69,11 @@ fn get_request_label(request: &Request) -> &'static str {
         Request::Argument { .. } => "argument",
         Request::Opening(_) => "opening",
         Request::Inclusion { .. } => "inclusion",
-        Request::Addresses => "addresses",
+        Request::PeerList => "peer_list",
+        Request::OfferPeerList => "offer_peer_list",
+        Request::Details => "details",
         Request::JoinPeerNetwork => "join_peer_network",
-        Request::Resume { .. } => "resume",
+        Request::Batch { .. } => "batch",
     }
 }
 
@@ -74,6 +90,7 @@ struct Metrics {
     datagram_counts: Family<Label, Counter>,
     /// The members of `datagram_counts`, by outcome.
     datagram_counters: [Counter; 5],
+    event_counters: [Counter; EVENT_DESCRIPTIONS.len()],
 }
 
 impl Default for ServerMetrics {
@@ -89,6 +106,7 @@ impl Default for ServerMetrics {
             datagram_counters: DATAGRAM_LABELS
                 .map(|outcome| datagram_counts.get_or_create_owned(&[("outcome", outcome)])),
             datagram_counts,
+            event_counters: Default::default(),
             table,
             served_count: Counter::default(),
             refused_counts,
@@ -108,8 +126,12 @@ impl ServerMetrics {
             request_seconds,
             response_byte_count,
             datagram_counts,
+            event_counters,
             ..
         } = &*self.0;
+        for ((name, help), counter) in EVENT_DESCRIPTIONS.into_iter().zip(event_counters) {
+            registry.register(name, help, counter.clone());
+        }
         registry.register("datagrams", "Received datagrams", datagram_counts.clone());
         registry.register("open_connections", "Open client connections", table.open_count.clone());
         registry.register("accepted_connections", "Accepted TCP connections", table.accepted_count.clone());
@@ -125,7 +147,7 @@ impl ServerMetrics {
         );
         registry.register(
             "request_seconds",
-            "Time from reading a request to its encrypted responses",
+            "Time from reading a request to its responses",
             request_seconds.clone(),
         );
         registry.register(
@@ -157,15 +179,22 @@ impl ServerMetrics {
         self.0.datagram_counters[outcome as usize].inc();
     }
 
+    pub(super) fn record_events(&self, event: Event, count: usize) {
+        self.0.event_counters[event as usize].inc_by(count as u64);
+    }
+
+    pub(super) fn record_response_bytes(&self, byte_count: usize) {
+        self.0.response_byte_count.inc_by(byte_count as u64);
+    }
+
     pub(super) fn record_refusal(&self, refusal: Refusal) {
         self.0.refused_counts.get_or_create(&[("reason", REFUSAL_LABELS[refusal as usize])]).inc();
     }
 
-    pub(super) fn record_request(&self, request: &Request, latency: Duration, byte_count: usize) {
+    pub(super) fn record_request(&self, request: &Request, latency: Duration) {
         self.0
             .request_seconds
             .get_or_create(&[("request", get_request_label(request))])
             .observe(latency.as_secs_f64());
-        self.0.response_byte_count.inc_by(byte_count as u64);
     }
 }

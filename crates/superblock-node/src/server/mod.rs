@@ -1,37 +1,39 @@
-//! The proof server: accepts light clients and answers each from one snapshot.
+//! The proof server: signed claims and updates by datagram, and everything else on connections.
 //!
-//! Four mechanisms keep it available under overload:
+//! Under overload, no kind of work starves another:
 //!
-//! - Admission control tells new syncs to wait while requests queue.
+//! - Datagrams are answered in short turns, between which connections and block relay run. Each turn
+//!   has a share for data requests with a cookie, whose syncs are nearly done.
 //! - The connection table bounds connections and unsent bytes, and evicts the least recently active.
 //! - The handshake queue orders key exchanges, and drops those that wait too long.
-//! - The read pool runs requests that can wait for the disk on threads of lower priority.
+//! - Whatever can wait for the disk runs in a read pool.
 
-mod admission;
-mod admission_rate;
-mod announced_snapshots;
 mod connection;
 pub(crate) mod connection_table;
+mod datagram_queue;
+mod datagram_socket;
 mod datagrams;
 mod handshake_queue;
 mod limits;
 pub(crate) mod listener;
 mod metrics;
 mod read_pool;
+mod source;
+mod tip_cache;
+mod update_cache;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use superblock_chain::{ChainView, Hash};
 use superblock_wire::KeyPair;
 use tokio::time::sleep;
 
 use self::{
-    admission::AdmissionControl,
-    admission_rate::AdmissionRate,
-    announced_snapshots::{AnnouncedSnapshots, RETENTION},
-    connection_table::ConnectionTable,
-    handshake_queue::HandshakeQueue,
-    read_pool::ReadPool,
+    connection_table::ConnectionTable, handshake_queue::HandshakeQueue, read_pool::ReadPool, source::Tier,
+    tip_cache::TipCache, update_cache::UpdateCache,
 };
 pub use self::{
     limits::ServerLimits,
@@ -40,7 +42,15 @@ pub use self::{
 };
 use crate::NodeHandle;
 
-/// What all connections of one server share.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The threads and the memory of one [`Tier`].
+struct TierResources {
+    read_pool: ReadPool,
+    updates: UpdateCache,
+}
+
+/// What all clients of one server share.
 struct Server {
     genesis_hash: Hash,
     key_pair: KeyPair,
@@ -48,10 +58,15 @@ struct Server {
     metrics: ServerMetrics,
     limits: ServerLimits,
     handshake_queue: HandshakeQueue,
-    read_pool: ReadPool,
-    admission: AdmissionControl,
-    admission_rate: Option<AdmissionRate>,
-    announced_snapshots: AnnouncedSnapshots,
+    tips: TipCache,
+    /// In the order of the variants of [`Tier`].
+    tiers: [TierResources; 2],
+}
+
+impl Server {
+    fn get_resources(&self, tier: Tier) -> &TierResources {
+        &self.tiers[tier as usize]
+    }
 }
 
 /// Serves the clients of `sockets`, and passes peers to `node`. Dropping the future closes the
@@ -75,23 +90,33 @@ pub async fn run(
         metrics,
         limits,
         handshake_queue: HandshakeQueue::new(thread_count),
-        read_pool: ReadPool::new(thread_count),
-        admission: AdmissionControl::default(),
-        admission_rate: limits.admission_rate.map(|rate| AdmissionRate::new(rate, Instant::now())),
-        announced_snapshots: AnnouncedSnapshots::default(),
+        tips: TipCache::new(limits.tip_retention),
+        tiers: [
+            // The budget holds every recent update of one tip.
+            TierResources { read_pool: ReadPool::new(thread_count, 0), updates: UpdateCache::new(24 << 20) },
+            // More threads than cores keep a disk busy while the page cache is cold. At this nice
+            // value, they get under a third of a core that the server also needs.
+            TierResources {
+                read_pool: ReadPool::new(4 * thread_count, 10),
+                updates: UpdateCache::new(8 << 20),
+            },
+        ],
     });
     tokio::join!(
         datagrams::serve_datagrams(server.clone(), sockets.datagram_socket, thread_count),
         listener::accept_connections(sockets.listener, table, |stream, slot| {
             connection::serve(server.clone(), stream, slot)
         }),
-        release_snapshots(&server),
+        release_tips(&server),
     );
 }
 
-async fn release_snapshots(server: &Server) {
+async fn release_tips(server: &Arc<Server>) {
     loop {
-        sleep(RETENTION / 4).await;
-        server.announced_snapshots.remove_expired(Instant::now());
+        sleep(EXPIRY_INTERVAL).await;
+        let read_pool = &server.get_resources(Tier::Recent).read_pool;
+        let (reservation, server) = (read_pool.reserve_thread().await, server.clone());
+        let job = move || server.tips.remove_expired(&server.node.load_snapshot(), Instant::now());
+        read_pool.run_job(reservation, job).await;
     }
 }

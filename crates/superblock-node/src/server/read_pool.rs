@@ -1,4 +1,4 @@
-//! Threads for requests that can wait for the disk, so that they never delay a tip request.
+//! Threads for requests that can wait for the disk, so that they never delay a claim.
 
 use std::sync::Arc;
 
@@ -6,9 +6,6 @@ use tokio::{
     runtime::{Builder, Runtime},
     sync::{OwnedSemaphorePermit, Semaphore},
 };
-
-/// More threads than cores keep a disk busy while the page cache is cold.
-const THREADS_PER_CORE: usize = 4;
 
 /// Threads start on demand and end when idle.
 pub(super) struct ReadPool {
@@ -18,22 +15,20 @@ pub(super) struct ReadPool {
     free_threads: Arc<Semaphore>,
 }
 
-/// Only Linux has priorities per thread. With this nice value, [`THREADS_PER_CORE`] busy threads
-/// get under a third of a core that the server also needs.
-fn lower_thread_priority() {
+/// Only Linux has priorities per thread.
+fn lower_thread_priority(_nice_increment: i32) {
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(10) {
+    if let Err(error) = rustix::process::nice(_nice_increment) {
         tracing::warn!(%error, "cannot lower the priority of a read thread");
     }
 }
 
 impl ReadPool {
-    pub(super) fn new(core_count: usize) -> Self {
-        let thread_count = core_count * THREADS_PER_CORE;
+    pub(super) fn new(thread_count: usize, nice_increment: i32) -> Self {
         let runtime = Builder::new_current_thread()
             .max_blocking_threads(thread_count)
             .thread_name("read-pool")
-            .on_thread_start(lower_thread_priority)
+            .on_thread_start(move || lower_thread_priority(nice_increment))
             .build()
             .expect("a runtime without drivers allocates only memory");
         Self { runtime: Some(runtime), free_threads: Arc::new(Semaphore::new(thread_count)) }

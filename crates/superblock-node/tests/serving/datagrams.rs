@@ -1,4 +1,4 @@
-//! Probes and claims over UDP, and connections that resume a claimed tip.
+//! Signed claims and updates over UDP.
 
 use std::{
     io::ErrorKind,
@@ -7,66 +7,94 @@ use std::{
 };
 
 use futures_util::future::join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_node::server::{ServerLimits, ServerSockets};
+use superblock_proof::Prover;
 use superblock_wire::{
-    KeyPair, Request, Response, build_claim, decode, encode,
-    message::{Claim, shorten_hash},
-    respond,
-    transport::datagram::{Admission, ClaimRequest, Probe},
+    Claim, build_claim, build_details,
+    datagram::*,
+    encode_update,
+    message::{ShortHash, shorten_hash},
 };
 use tokio::{net::UdpSocket, time::timeout};
 
-use crate::{fixture::*, requests::list_requests};
+use crate::fixture::*;
 
-/// A node drops a request that has waited too long, which a loaded test machine can cause.
-const RETRANSMISSION_DELAY: Duration = Duration::from_secs(2);
+const TAG: Tag = Tag { session: 7, request: 9 };
+const RETURNING_HEIGHT: u64 = 2000;
 
-/// Returns a socket that receives only from `address`.
-async fn connect_udp(address: SocketAddr) -> UdpSocket {
-    let local_ip: IpAddr =
-        if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() };
-    let socket = UdpSocket::bind((local_ip, 0)).await.unwrap();
-    socket.connect(address).await.unwrap();
-    socket
+/// A socket that receives only from one node.
+pub struct Client<'a> {
+    fixture: &'a Fixture,
+    socket: UdpSocket,
 }
 
-async fn exchange_datagram(socket: &UdpSocket, request: &[u8]) -> Vec<u8> {
-    let mut reply = [0; 2048];
-    for _ in 0..TIMEOUT.as_secs() / RETRANSMISSION_DELAY.as_secs() {
-        socket.send(request).await.unwrap();
-        if let Ok(length) = timeout(RETRANSMISSION_DELAY, socket.recv(&mut reply)).await {
-            return reply[..length.unwrap()].to_vec();
-        }
+impl<'a> Client<'a> {
+    pub async fn connect(fixture: &'a Fixture) -> Self {
+        Self::connect_to(fixture, fixture.address.to_socket_address().unwrap()).await
     }
-    panic!("no reply within {TIMEOUT:?}");
-}
 
-/// Checks that the next datagram on `socket` is the current claim, and returns it.
-async fn request_claim_on(fixture: &Fixture, socket: &UdpSocket) -> Claim {
-    let (request, key) =
-        ClaimRequest::create(&fixture.consensus.genesis().hash, &fixture.address.key).unwrap();
-    let reply = key.decrypt_reply(&exchange_datagram(socket, &request.encode()).await).unwrap();
-    let snapshot = fixture.node.load_snapshot();
-    let expected = build_claim(snapshot.prover(), snapshot.is_ready());
-    assert_eq!(decode(&reply), Ok(Response::Claim(expected)));
-    expected
-}
+    async fn connect_to(fixture: &'a Fixture, address: SocketAddr) -> Self {
+        let local_ip: IpAddr =
+            if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() };
+        let socket = UdpSocket::bind((local_ip, 0)).await.unwrap();
+        socket.connect(address).await.unwrap();
+        Self { fixture, socket }
+    }
 
-async fn request_claim(fixture: &Fixture) -> Claim {
-    request_claim_on(fixture, &connect_udp(fixture.address.to_socket_address().unwrap()).await).await
-}
+    async fn receive_datagram(&self) -> Vec<u8> {
+        let mut datagram = vec![0; 2 * MAXIMUM_DATAGRAM_SIZE];
+        let length = timeout(TIMEOUT, self.socket.recv(&mut datagram)).await.unwrap().unwrap();
+        datagram.truncate(length);
+        datagram
+    }
 
-fn build_resumption(claim: &Claim, requests: &[Request]) -> Request {
-    let tip = shorten_hash(&claim.tip.compute_hash());
-    Request::Resume { tip, requests: requests.iter().map(encode).collect() }
+    async fn receive_reply(&self) -> DatagramReply {
+        DatagramReply::decode(&self.receive_datagram().await).unwrap()
+    }
+
+    /// Checks that the next datagram is the current claim, signed for a new nonce.
+    pub async fn request_claim(&self, stripe: Option<ByteRange>) -> (Claim, Cookie, Option<Chunk>) {
+        let (nonce, Fixture { consensus, address, node, .. }) = (rand::random(), self.fixture);
+        self.socket.send(&DatagramRequest::Claim { tag: TAG, nonce, stripe }.encode()).await.unwrap();
+        let reply = self.receive_reply().await;
+        let DatagramReply::Claim { tag: TAG, signed, cookie, stripe } = reply else { panic!("{reply:?}") };
+        let snapshot = node.load_snapshot();
+        let claim = build_claim(snapshot.prover(), snapshot.is_ready());
+        assert_eq!(
+            signed.verify(&consensus.genesis().hash, &address.key, &address.signing_key.unwrap(), &nonce),
+            Some((claim, build_details(snapshot.prover(), node.peer_list().get_version())))
+        );
+        (claim, cookie, stripe)
+    }
+
+    /// Returns the whole update, or `None` if it is unavailable.
+    async fn request_update(&self, tip: ShortHash, rounded_height: u64, cookie: Cookie) -> Option<Vec<u8>> {
+        let range = ByteRange { rounded_height, offset: 0, length: u32::MAX };
+        let request = DatagramRequest::Data { tag: TAG, tip: Some(tip), range, cookie: Some(cookie) };
+        self.socket.send(&request.encode()).await.unwrap();
+        let mut update = Vec::new();
+        while let DatagramReply::Data { tag: TAG, chunk } = self.receive_reply().await {
+            assert_eq!(chunk.offset as usize, update.len());
+            update.extend(chunk.bytes);
+            if update.len() == chunk.update_length as usize {
+                return Some(update);
+            }
+        }
+        None
+    }
 }
 
 async fn count_datagrams(fixture: &Fixture, outcome: &str) -> usize {
     fixture.read_metric(&format!("superblock_datagrams_total{{outcome=\"{outcome}\"}}")).await as usize
 }
 
+fn get_short_tip(prover: &Prover) -> ShortHash {
+    shorten_hash(&prover.tip().hash)
+}
+
 #[tokio::test]
-async fn probes_and_claims_are_answered_from_the_requested_address() {
+async fn claims_are_answered_from_the_requested_address() {
     let mut cases = vec![("127.0.0.1", "127.0.0.1")];
     // Other systems have only one IPv4 loopback address.
     if cfg!(target_os = "linux") {
@@ -80,100 +108,181 @@ async fn probes_and_claims_are_answered_from_the_requested_address() {
         let sockets = ServerSockets::bind(SocketAddr::new(listen_ip.parse().unwrap(), 0)).unwrap();
         let address = SocketAddr::new(requested_ip.parse().unwrap(), sockets.address().port());
         let fixture = Fixture::start_with_sockets(create_limits(), sockets);
-        for probe in [Probe::First, Probe::Repeated, Probe::Explicit] {
-            let reply = exchange_datagram(&connect_udp(address).await, &probe.encode()).await;
-            assert_eq!(Admission::decode(&reply), Some(Admission::Admitted));
-        }
+        let client = Client::connect_to(&fixture, address).await;
         for is_ready in [false, true] {
             fixture.node.publish_snapshot(fixture.node.load_snapshot().with_readiness(is_ready));
-            assert_eq!(request_claim_on(&fixture, &connect_udp(address).await).await.is_ready, is_ready);
+            assert_eq!(client.request_claim(None).await.0.is_ready, is_ready);
         }
-        assert!(count_datagrams(&fixture, "admitted").await >= 2);
-        assert!(count_datagrams(&fixture, "claim").await >= 2);
-        assert_eq!(count_datagrams(&fixture, "busy").await + count_datagrams(&fixture, "invalid").await, 0);
+        assert_eq!(count_datagrams(&fixture, "claim").await, 2);
         assert_eq!(fixture.metrics.served_connection_count(), 0);
     }
 }
 
 #[tokio::test]
-async fn invalid_and_oversized_datagrams_get_no_reply() {
+async fn stripes_are_parts_of_one_update_that_is_built_once_per_tip() {
     let fixture = Fixture::start(create_limits());
-    let encode_request =
-        |key| ClaimRequest::create(&fixture.consensus.genesis().hash, &key).unwrap().0.encode();
-    let valid_request = encode_request(fixture.address.key);
+    let client = Client::connect(&fixture).await;
+    for tip_count in 1..=2 {
+        let mut update = Vec::new();
+        for index in 0..MAXIMUM_UPDATE_LENGTH / STRIPE_LENGTH {
+            let range = ByteRange {
+                rounded_height: RETURNING_HEIGHT,
+                offset: index * STRIPE_LENGTH,
+                length: u32::MAX,
+            };
+            update.extend(client.request_claim(Some(range)).await.2.unwrap().bytes);
+        }
+        assert_eq!(update, *encode_update(fixture.node.load_snapshot().prover(), RETURNING_HEIGHT).unwrap());
+        assert_eq!(fixture.read_counter("update_builds").await, tip_count);
+        fixture.publish_reorg(tip_count as u8, 3);
+    }
+}
+
+#[tokio::test]
+async fn a_cookie_fetches_the_updates_of_claimed_tips_and_of_the_last_2k_blocks() {
+    let fixture = Fixture::start(create_limits());
+    let client = Client::connect(&fixture).await;
+    let (cookie, orphaned_prover) = (client.request_claim(None).await.1, fixture.build_ancestor_prover(0));
+    fixture.publish_reorg(1, 6);
+    let served_depth = 2 * fixture.consensus.suffix_length();
+    let provers = [0, 1, served_depth].map(|depth| fixture.build_ancestor_prover(depth));
+    for prover in provers.iter().chain([&orphaned_prover]) {
+        for height in [0, RETURNING_HEIGHT, u64::MAX] {
+            let update = client.request_update(get_short_tip(prover), height, cookie).await;
+            assert_eq!(update.unwrap(), *encode_update(prover, height).unwrap());
+        }
+    }
+    let old_tip = get_short_tip(&fixture.build_ancestor_prover(served_depth + 1));
+    assert_eq!(client.request_update(old_tip, 0, cookie).await, None);
+    let other_client = Client::connect(&fixture).await;
+    assert_eq!(other_client.request_update(get_short_tip(&provers[0]), 0, cookie).await, None);
+    assert_eq!(count_datagrams(&fixture, "unavailable").await, 2);
+    assert_eq!(fixture.read_counter("ancestor_proof_builds").await, 2);
+}
+
+#[tokio::test]
+async fn heights_above_the_tip_and_unrounded_heights_build_no_further_update() {
+    let fixture = Fixture::start(create_limits());
+    let client = Client::connect(&fixture).await;
+    for rounded_height in (RETURNING_HEIGHT..RETURNING_HEIGHT + 16).chain((12..64).map(|shift| 1 << shift)) {
+        assert!(
+            client.request_claim(Some(ByteRange { rounded_height, offset: 0, length: 1 })).await.2.is_some()
+        );
+    }
+    assert_eq!(fixture.read_counter("update_builds").await, 2);
+}
+
+#[tokio::test]
+async fn a_claim_goes_out_without_a_stripe_that_cannot_be_read() {
+    let mut fixture = Fixture::start(create_limits());
+    fixture.corrupt_segment(1);
+    let range = ByteRange { rounded_height: 16, offset: 0, length: STRIPE_LENGTH };
+    assert_eq!(Client::connect(&fixture).await.request_claim(Some(range)).await.2, None);
+    assert!(fixture.inbox.corrupt_heights.recv().await.is_some());
+    assert_eq!(fixture.read_counter("missing_stripes").await, 1);
+}
+
+#[tokio::test]
+async fn invalid_unpadded_and_oversized_datagrams_get_no_reply() {
+    let fixture = Fixture::start(create_limits());
+    let valid_request = DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: None }.encode();
     let datagrams = [
         Vec::new(),
-        Admission::Busy.encode().to_vec(),
-        vec![0x01; 2],
+        DatagramReply::Unavailable { tag: TAG }.encode(),
+        vec![0x01],
         valid_request[..valid_request.len() - 1].to_vec(),
-        [&valid_request[..], &[0]].concat(),
         [&valid_request[..], &[0; 9000]].concat(),
-        encode_request(KeyPair::generate().public_key()),
     ];
-    let socket = connect_udp(fixture.address.to_socket_address().unwrap()).await;
+    let client = Client::connect(&fixture).await;
     for datagram in &datagrams {
-        socket.send(datagram).await.unwrap();
+        client.socket.send(datagram).await.unwrap();
     }
-    // Requests are answered in order, so any other reply would precede this one.
-    request_claim_on(&fixture, &socket).await;
-    let (invalid_count, dropped_count) =
-        (count_datagrams(&fixture, "invalid").await, count_datagrams(&fixture, "dropped").await);
-    assert!((invalid_count..=invalid_count + dropped_count).contains(&datagrams.len()), "{invalid_count}");
+    // Requests without a stripe are answered in order, so any other reply would precede this one.
+    client.request_claim(None).await;
+    assert_eq!(count_datagrams(&fixture, "invalid").await, datagrams.len());
 }
 
-/// The burst exceeds one batch of reads and starts workers.
+/// Returns a request with a forged cookie or none, in which any field or byte may be wrong.
+fn create_hostile_datagram(random: &mut StdRng, request: u32, tip: ShortHash) -> Vec<u8> {
+    let tag = Tag { session: 0, request };
+    let range = ByteRange {
+        rounded_height: random.random::<u64>() >> random.random_range(40..64),
+        offset: random.random::<u32>() >> random.random_range(16..32),
+        length: random.random::<u32>() >> random.random_range(0..32),
+    };
+    let tip = [None, Some(tip), Some(random.random())][random.random_range(0..3)];
+    let request = match random.random() {
+        true => DatagramRequest::Claim { tag, nonce: random.random(), stripe: Some(range) },
+        false => {
+            DatagramRequest::Data { tag, tip, range, cookie: random.random_bool(0.3).then(Cookie::default) }
+        }
+    };
+    let mut datagram = request.encode();
+    let index = random.random_range(9..datagram.len());
+    match random.random_range(0..4) {
+        0 => datagram.truncate(index),
+        1 => datagram[index.min(random.random_range(9..50))] = random.random(),
+        _ => {}
+    }
+    datagram
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_burst_of_claim_requests_is_served_completely() {
-    let fixture = Fixture::start(create_limits());
-    join_all((0..200).map(|_| request_claim(&fixture))).await;
-    assert!(count_datagrams(&fixture, "claim").await >= 200);
-}
-
-#[tokio::test]
-async fn a_resumed_connection_answers_every_request_for_the_claimed_tip_across_reorgs() {
-    let fixture = Fixture::start(create_limits());
-    let (claim, requests) = (request_claim(&fixture).await, list_requests());
-    let snapshot = fixture.node.load_snapshot();
-    let respond_from_old = |request| respond(snapshot.prover(), true, request).unwrap();
-    let expected: Vec<_> = requests.iter().chain(&requests[..1]).flat_map(respond_from_old).collect();
-    for (branch_id, depth) in [(1, 6), (2, BLOCK_COUNT)] {
-        fixture.publish_reorg(branch_id, depth);
-        assert_ne!(request_claim(&fixture).await, claim);
-        let (mut connection, first) = fixture.connect(&build_resumption(&claim, &requests)).await.unwrap();
-        let rest = exchange_messages(&mut connection, &requests[0], expected.len() - 1);
-        assert_eq!([vec![first], timeout(TIMEOUT, rest).await.unwrap().unwrap()].concat(), expected);
+async fn a_flood_of_forged_datagrams_gets_bounded_work_and_no_amplification() {
+    const BURST_COUNT: usize = 400;
+    const BURST_LENGTH: usize = 16;
+    let (fixture, mut random) = (Fixture::start(create_limits()), StdRng::seed_from_u64(1));
+    let (client, tip) =
+        (Client::connect(&fixture).await, get_short_tip(fixture.node.load_snapshot().prover()));
+    let (mut allowances, mut received_byte_count) = (Vec::new(), 0);
+    for _ in 0..BURST_COUNT {
+        let mut valid_count = 0;
+        let first_request = allowances.len();
+        for request in first_request..first_request + BURST_LENGTH {
+            let datagram = create_hostile_datagram(&mut random, request as u32, tip);
+            allowances.push(AMPLIFICATION_LIMIT * datagram.len());
+            valid_count += usize::from(DatagramRequest::decode(&datagram).is_some());
+            client.socket.send(&datagram).await.unwrap();
+        }
+        let mut answered = std::collections::HashSet::new();
+        while answered.len() < valid_count {
+            let datagram = client.receive_datagram().await;
+            let request = u32::from_be_bytes(datagram[5..9].try_into().unwrap()) as usize;
+            allowances[request] = allowances[request].checked_sub(datagram.len()).expect("no amplification");
+            received_byte_count += datagram.len();
+            answered.extend(Some(request).filter(|request| *request >= first_request));
+        }
     }
+    // Only the later chunks of the last burst are unread.
+    let unread_byte_count = fixture.read_counter("datagram_reply_bytes").await as usize - received_byte_count;
+    assert!(unread_byte_count <= 2 * BURST_LENGTH * MAXIMUM_DATAGRAM_SIZE, "{unread_byte_count}");
+    // Each of the 2 threads can build each rounded height.
+    assert!(fixture.read_counter("update_builds").await <= 2 * (BLOCK_COUNT / 16 + 6));
+    assert_eq!(fixture.read_counter("ancestor_proof_builds").await, 0);
+    Client::connect(&fixture).await.request_claim(None).await;
 }
 
 #[tokio::test]
-async fn a_resumption_of_an_unknown_tip_is_refused() {
+async fn a_burst_of_claim_requests_is_served_completely_with_few_signatures() {
     let fixture = Fixture::start(create_limits());
-    let mut claim = request_claim(&fixture).await;
-    claim.tip.header.nonce += 1;
-    assert!(fixture.connect(&build_resumption(&claim, &[Request::Claim])).await.is_err());
-    fixture.wait_for_refusals("unknown_tip", 1).await;
+    let clients = join_all((0..200).map(|_| Client::connect(&fixture))).await;
+    join_all(clients.iter().map(|client| client.request_claim(None))).await;
+    assert_eq!(count_datagrams(&fixture, "claim").await, 200);
+    // The server shares this test's thread, so it finds many requests at once.
+    assert!((7..=50).contains(&fixture.read_counter("claim_signatures").await));
 }
 
 #[tokio::test]
-async fn an_empty_nested_or_late_resumption_is_invalid() {
-    let fixture = Fixture::start(create_limits());
-    let claim = request_claim(&fixture).await;
-    let resumption = build_resumption(&claim, &[Request::Claim]);
-    for requests in [vec![], vec![resumption.clone()], vec![Request::JoinPeerNetwork]] {
-        assert!(fixture.connect(&build_resumption(&claim, &requests)).await.is_err(), "{requests:?}");
-    }
-    assert!(exchange_messages(&mut fixture.connect_with_claim().await, &resumption, 1).await.is_err());
-    fixture.wait_for_refusals("invalid", 4).await;
-}
-
-#[tokio::test]
-async fn the_requests_of_a_resumption_count_towards_the_quota() {
-    let fixture = Fixture::start(ServerLimits { request_count: 4, ..create_limits() });
-    let resumption = build_resumption(&request_claim(&fixture).await, &vec![Request::Claim; 5]);
-    let (mut connection, _) = fixture.connect(&resumption).await.unwrap();
-    read_messages(&mut connection, 3).await.unwrap();
-    assert!(read_messages(&mut connection, 1).await.is_err());
-    fixture.wait_for_refusals("quota", 1).await;
+async fn a_request_beyond_the_queue_timeout_is_dropped() {
+    let fixture = Fixture::start(ServerLimits { datagram_queue_timeout: Duration::ZERO, ..create_limits() });
+    let client = Client::connect(&fixture).await;
+    client
+        .socket
+        .send(&DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: None }.encode())
+        .await
+        .unwrap();
+    wait_until(async || count_datagrams(&fixture, "dropped").await == 1).await;
+    assert_eq!(count_datagrams(&fixture, "claim").await, 0);
 }
 
 #[tokio::test]
@@ -185,18 +294,4 @@ async fn a_udp_port_in_use_is_named_in_the_error() {
     };
     let error = (0..64).map(bind_occupied_port).find(|error| error.to_string().starts_with("UDP: "));
     assert_eq!(error.unwrap().kind(), ErrorKind::AddrInUse);
-}
-
-#[tokio::test]
-async fn probes_beyond_the_admission_rate_are_refused_and_claims_are_still_answered() {
-    let fixture = Fixture::start(ServerLimits { admission_rate: 1.try_into().ok(), ..create_limits() });
-    let socket = connect_udp(fixture.address.to_socket_address().unwrap()).await;
-    let send_probe =
-        async |probe: Probe| Admission::decode(&exchange_datagram(&socket, &probe.encode()).await);
-    wait_until(async || send_probe(Probe::First).await == Some(Admission::Busy)).await;
-    // The repeated probe gets no reply, so the explicit one's is the only datagram to read.
-    socket.send(&Probe::Repeated.encode()).await.unwrap();
-    assert_eq!(send_probe(Probe::Explicit).await, Some(Admission::Busy));
-    request_claim(&fixture).await;
-    assert!(socket.try_recv(&mut [0]).is_err());
 }

@@ -1,15 +1,20 @@
 //! A proof server and an HTTP API on a stored chain, without a peer network.
 
 use std::{
+    collections::BTreeSet,
+    fs::OpenOptions,
+    io::Write,
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use superblock_chain::{ChainState, ChainView, Consensus, Parameters, Transaction, payload};
+use superblock_chain::{ChainState, ChainView, Consensus, MemoryChain, Parameters, Transaction, payload};
 use superblock_node::{
     NodeHandle, NodeInbox, Snapshot, http,
     server::{self, ServerLimits, ServerMetrics, ServerSockets, bind_listener},
 };
+use superblock_proof::Prover;
 use superblock_store::{Block, Limits, Store};
 use superblock_wire::{
     KeyPair, PeerAddress, Request, Response, decode, encode,
@@ -68,7 +73,7 @@ impl Fixture {
         let (node, inbox) = NodeHandle::new(commit_branch(&store, 0, 0, BLOCK_COUNT));
         let http_listener = bind_listener(FREE_ADDRESS).unwrap();
         let (key_pair, metrics) = (KeyPair::generate(), ServerMetrics::default());
-        let address = PeerAddress::new(key_pair.public_key(), sockets.address());
+        let address = PeerAddress::from_key_pair(&key_pair, sockets.address());
         let http_address = http_listener.local_addr().unwrap();
         let mut tasks = JoinSet::new();
         tasks.spawn(server::run(sockets, key_pair, node.clone(), metrics.clone(), limits));
@@ -80,6 +85,27 @@ impl Fixture {
     pub fn publish_reorg(&self, branch_id: u8, depth: u64) {
         let tip_height = self.store.view().tip_height();
         self.node.publish_snapshot(commit_branch(&self.store, branch_id, tip_height - depth, tip_height + 1));
+    }
+
+    /// Returns the prover of the current chain's block `depth` below the tip, built by another route
+    /// than the server's.
+    pub fn build_ancestor_prover(&self, depth: u64) -> Prover {
+        let view = self.store.view();
+        let height = view.tip_height() - depth;
+        Prover::new(Arc::new(MemoryChain::fork(view, height).unwrap())).unwrap()
+    }
+
+    /// Overwrites the start of the segment file with `index`.
+    pub fn corrupt_segment(&self, index: usize) {
+        let paths = self.data_directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let segments: BTreeSet<_> =
+            paths.filter(|path| path.extension().is_some_and(|name| name == "segment")).collect();
+        let segment = segments.iter().nth(index).unwrap();
+        let mut permissions = segment.metadata().unwrap().permissions();
+        #[expect(clippy::permissions_set_readonly_false, reason = "the directory is private")]
+        permissions.set_readonly(false);
+        std::fs::set_permissions(segment, permissions).unwrap();
+        OpenOptions::new().write(true).open(segment).unwrap().write_all(&[0; 4096]).unwrap();
     }
 
     pub async fn connect_tcp(&self) -> TcpStream {
@@ -141,6 +167,11 @@ impl Fixture {
         value.unwrap_or_else(|| panic!("metric {name} is missing from {text}")).parse().unwrap()
     }
 
+    /// Returns the counter `superblock_{name}_total`.
+    pub async fn read_counter(&self, name: &str) -> u64 {
+        self.read_metric(&format!("superblock_{name}_total")).await as u64
+    }
+
     pub async fn count_refusals(&self, reason: &str) -> u64 {
         self.read_metric(&format!("superblock_refused_connections_total{{reason=\"{reason}\"}}")).await as u64
     }
@@ -161,7 +192,13 @@ pub fn create_http_agent() -> ureq::Agent {
 
 /// Returns the default limits without the queue timeouts, which a loaded test machine could reach.
 pub fn create_limits() -> ServerLimits {
-    ServerLimits { handshake_queue_timeout: TIMEOUT, read_queue_timeout: TIMEOUT, ..ServerLimits::default() }
+    ServerLimits {
+        handshake_queue_timeout: TIMEOUT,
+        read_queue_timeout: TIMEOUT,
+        datagram_queue_timeout: TIMEOUT,
+        update_timeout: TIMEOUT,
+        ..ServerLimits::default()
+    }
 }
 
 pub async fn wait_until(condition: impl AsyncFn() -> bool) {

@@ -88,8 +88,8 @@ async fn each_quota_closes_the_connection_and_releases_its_snapshot() {
         (ServerLimits { response_byte_count: 1, ..create_limits() }, 0),
         (ServerLimits { connection_lifetime: Duration::ZERO, ..create_limits() }, 0),
     ] {
-        let fixture = Fixture::start(limits);
-        let snapshot = Arc::downgrade(&fixture.node.load_snapshot());
+        let fixture = Fixture::start(ServerLimits { tip_retention: Duration::ZERO, ..limits });
+        let view = Arc::downgrade(fixture.node.load_snapshot().view());
         let (mut connection, mut answered_count) = (fixture.connect_with_claim().await, 0);
         fixture.publish_reorg(1, 1);
         while exchange_messages(&mut connection, &Request::Claim, 1).await.is_ok() {
@@ -97,7 +97,7 @@ async fn each_quota_closes_the_connection_and_releases_its_snapshot() {
         }
         assert_eq!(answered_count, expected_count);
         fixture.wait_for_refusals("quota", 1).await;
-        assert!(snapshot.upgrade().is_none());
+        wait_until(async || view.upgrade().is_none()).await;
     }
 }
 

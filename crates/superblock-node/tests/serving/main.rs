@@ -1,9 +1,11 @@
 //! The proof server, the HTTP API and the status page, over loopback sockets.
 
+mod batches;
 mod browser;
 mod concurrent_reorgs;
 mod datagrams;
 mod fixture;
 mod http;
 mod limits;
+mod peer_list;
 mod requests;

@@ -1,7 +1,5 @@
 //! What the proof server answers.
 
-use std::{fs::OpenOptions, io::Write};
-
 use superblock_proof::{MAXIMUM_OPENED_BLOCKS, OpeningRequest};
 use superblock_wire::{
     Request, Response, decode, encode,
@@ -31,7 +29,6 @@ pub fn list_requests() -> Vec<Request> {
             id: create_transaction(0, BLOCK_COUNT - 1).compute_id(),
             stable_height: u64::MAX,
         },
-        Request::Addresses,
     ]
 }
 
@@ -112,14 +109,7 @@ async fn an_invalid_request_closes_only_its_connection() {
 #[tokio::test]
 async fn a_corrupt_block_is_reported_and_not_served() {
     let mut fixture = Fixture::start(create_limits());
-    let paths = fixture.data_directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let first_segment =
-        paths.filter(|path| path.extension().is_some_and(|name| name == "segment")).min().unwrap();
-    let mut permissions = first_segment.metadata().unwrap().permissions();
-    #[expect(clippy::permissions_set_readonly_false, reason = "the directory is private")]
-    permissions.set_readonly(false);
-    std::fs::set_permissions(&first_segment, permissions).unwrap();
-    OpenOptions::new().write(true).open(first_segment).unwrap().write_all(&[0; 4096]).unwrap();
+    fixture.corrupt_segment(0);
 
     assert!(fixture.connect(&create_opening_request([1])).await.is_err());
     // That segment holds only genesis, which is on the path of block 1 and ends every interlink.

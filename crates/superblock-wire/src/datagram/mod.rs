@@ -24,8 +24,9 @@ pub const AMPLIFICATION_LIMIT: usize = 3;
 
 /// The type byte and the tag.
 const HEADER_SIZE: usize = 9;
-/// A chunk's update length and offset, of 3 bytes each, and the length of its bytes.
-const CHUNK_OVERHEAD: usize = 8;
+/// A chunk's update length, offset and byte count. The first two have a fixed size, so that all full
+/// data replies have one size, which segmentation offload needs.
+const CHUNK_OVERHEAD: usize = 4 + 4 + 2;
 const DATA_REPLY_OVERHEAD: usize = HEADER_SIZE + CHUNK_OVERHEAD;
 /// The size limit of a [`DatagramReply::Claim`] without a stripe.
 const CLAIM_REPLY_SIZE: usize = HEADER_SIZE + SignedClaim::MAXIMUM_SIZE + size_of::<Cookie>() + 1;
@@ -68,8 +69,10 @@ pub struct ByteRange {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     /// The length of the whole update.
+    #[serde(with = "postcard::fixint::be")]
     pub update_length: u32,
     /// The offset of `bytes` in the update.
+    #[serde(with = "postcard::fixint::be")]
     pub offset: u32,
     /// The bytes.
     #[serde(with = "serde_bytes")]

@@ -35,6 +35,11 @@ impl DatagramResponder {
         Self { genesis, key_pair, cookie_secret }
     }
 
+    /// Returns whether this responder gave `cookie` to `address` recently.
+    pub fn verify_cookie(&self, cookie: Cookie, address: SocketAddr, now: Duration) -> bool {
+        cookie.is_valid(&self.cookie_secret, address, now)
+    }
+
     /// Passes each reply to `send_reply` with the index of its request, in the order of `requests`.
     /// Those come from [`DatagramRequest::decode`], which checks that they paid for their replies.
     /// `now` is the time on any monotonic clock.
@@ -66,8 +71,7 @@ impl DatagramResponder {
                     send_reply(index, DatagramReply::Claim { tag, signed, cookie, stripe });
                 }
                 DatagramRequest::Data { tag, tip, range, cookie } => {
-                    let is_paid =
-                        cookie.is_none_or(|cookie| cookie.is_valid(&self.cookie_secret, address, now));
+                    let is_paid = cookie.is_none_or(|cookie| self.verify_cookie(cookie, address, now));
                     let length_limit = cookie.map_or(PADDED_RANGE_LENGTH, |_| MAXIMUM_UPDATE_LENGTH);
                     let tip = Some(tip.unwrap_or(current_tip)).filter(|_| is_paid);
                     match tip.and_then(|tip| source.find_update(&tip, range.rounded_height)) {

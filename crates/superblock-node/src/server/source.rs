@@ -1,0 +1,125 @@
+//! The node as the responders see it: one snapshot and the caches.
+
+use std::{sync::Arc, time::Instant};
+
+use superblock_chain::{ChainView, ReadError};
+use superblock_proof::{Prover, Update};
+use superblock_wire::{
+    TipSource, encode_update,
+    message::{ShortHash, shorten_hash},
+};
+
+use super::{Server, metrics::Event, update_cache::UpdateKey};
+use crate::Snapshot;
+
+/// Returning phones keep the history of this many recent blocks in the page cache.
+const RECENT_BLOCK_COUNT: u64 = 1 << 15;
+
+/// A class of reads, with its own threads and its own cache of updates. A client can name any
+/// height, so the reads of old history must not delay or evict those of recent history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Tier {
+    Recent,
+    Archive,
+}
+
+impl Tier {
+    /// Height 0 stands for a new client, which needs no history.
+    pub(super) fn from_height(stored_height: u64, tip_height: u64) -> Self {
+        match stored_height == 0 || tip_height.saturating_sub(stored_height) <= RECENT_BLOCK_COUNT {
+            true => Self::Recent,
+            false => Self::Archive,
+        }
+    }
+}
+
+/// The [`TipSource`] methods read only memory. The `load` methods fill the caches from the disk.
+#[derive(Clone)]
+pub(super) struct NodeSource {
+    server: Arc<Server>,
+    snapshot: Arc<Snapshot>,
+}
+
+impl NodeSource {
+    /// Takes the current snapshot, and retains its tip for the clients that hear of it.
+    pub(super) fn load(server: &Arc<Server>) -> Self {
+        let snapshot = server.node.load_snapshot();
+        server.tips.retain_prover(snapshot.shared_prover(), Instant::now());
+        Self { server: server.clone(), snapshot }
+    }
+
+    pub(super) fn get_current_tip(&self) -> ShortHash {
+        shorten_hash(&self.snapshot.tip().hash)
+    }
+
+    /// Like [`TipSource::find_prover`], but also builds the proof of one of the last 2k blocks.
+    pub(super) fn load_prover(&self, tip: &ShortHash) -> Result<Option<Arc<Prover>>, ReadError> {
+        match self.find_prover(tip) {
+            Some(prover) => Ok(Some(prover)),
+            None => self.server.tips.load_ancestor(&self.snapshot, tip, || {
+                self.server.metrics.record_events(Event::AncestorProofBuild, 1)
+            }),
+        }
+    }
+
+    /// Heights far above the tip all give the same empty update, and share one key.
+    pub(super) fn create_update_key(&self, tip: ShortHash, stored_height: u64) -> UpdateKey {
+        let consensus = self.snapshot.view().consensus();
+        let tip_height = self.find_prover(&tip).map_or(self.snapshot.tip(), |prover| prover.tip()).height;
+        let height = stored_height.min(tip_height + 2 * consensus.suffix_length());
+        UpdateKey { tip, rounded_height: Update::round_height(consensus, height) }
+    }
+
+    pub(super) fn get_update_tier(&self, key: &UpdateKey) -> Tier {
+        match key.tip == self.get_current_tip() {
+            true => Tier::from_height(key.rounded_height, self.snapshot.tip().height),
+            false => Tier::Archive,
+        }
+    }
+
+    pub(super) fn find_cached_update(&self, key: &UpdateKey) -> Option<Arc<[u8]>> {
+        self.server.tiers.iter().find_map(|resources| resources.updates.find_update(key))
+    }
+
+    /// Puts the update for `key` in its cache, if the node serves that tip.
+    pub(super) fn load_update(&self, key: UpdateKey) -> Result<(), ReadError> {
+        let Some(prover) = self.load_prover(&key.tip)? else { return Ok(()) };
+        // The tip's height was unknown before its proof was built.
+        let key = self.create_update_key(key.tip, key.rounded_height);
+        if self.find_cached_update(&key).is_none() {
+            let update = encode_update(&prover, key.rounded_height)?;
+            self.server.get_resources(self.get_update_tier(&key)).updates.insert_update(key, update);
+            self.server.metrics.record_events(Event::UpdateBuild, 1);
+        }
+        Ok(())
+    }
+}
+
+impl TipSource for NodeSource {
+    fn get_current_prover(&self) -> Arc<Prover> {
+        self.snapshot.shared_prover().clone()
+    }
+
+    fn find_prover(&self, tip: &ShortHash) -> Option<Arc<Prover>> {
+        match *tip == self.get_current_tip() {
+            true => Some(self.get_current_prover()),
+            false => self.server.tips.find_prover(tip),
+        }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.snapshot.is_ready()
+    }
+
+    fn get_list_version(&self) -> u64 {
+        self.server.node.peer_list().get_version()
+    }
+
+    fn get_peer_list(&self) -> Option<Vec<u8>> {
+        self.server.node.peer_list().get_bytes()
+    }
+
+    fn find_update(&self, tip: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {
+        self.find_cached_update(&self.create_update_key(*tip, rounded_height))
+    }
+}
