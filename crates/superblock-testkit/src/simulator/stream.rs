@@ -8,7 +8,7 @@ use superblock_wire::{
     transport::{HANDSHAKE_OVERHEAD, MESSAGE_OVERHEAD},
 };
 
-use super::{Responder, SimulatedPeer};
+use super::{PeerContext, PeerRecord, Responder, SimulatedPeer, SyncSetup};
 use crate::adversary::Action;
 
 /// The payload of one full TCP segment.
@@ -17,6 +17,7 @@ const PACKET_BYTES: usize = 1400;
 const RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
 /// TCP's retransmission timeout for a lost connection request.
 const CONNECT_RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);
+const MAXIMUM_RETRANSMISSION_DELAY: Duration = Duration::from_secs(120);
 
 /// What the last byte of a frame delivers.
 #[derive(Clone)]
@@ -24,6 +25,8 @@ pub(super) enum Content {
     Message(Vec<u8>),
     /// The end of the stream, or bytes that fail authentication.
     Failure,
+    /// The port is closed.
+    Refusal,
 }
 
 /// One frame on its way to the client.
@@ -48,34 +51,40 @@ pub(super) struct Packet {
     pub content: Option<Content>,
 }
 
-/// A TCP handshake.
-#[derive(Clone, Copy)]
-pub(super) struct Dial {
-    /// The time at which it reaches the peer.
-    arrival_time: Duration,
-    /// The time at which the client sees it succeed or fail.
-    pub open_time: Duration,
+/// The loss of packets on the client's link.
+pub(super) struct Loss<'a, R> {
+    probability: f64,
+    random: &'a mut R,
+    /// Accumulates the time that retransmissions cost.
+    total_delay: &'a mut Duration,
 }
 
-impl Dial {
-    pub fn start(peer: &SimulatedPeer, now: Duration, loss_probability: f64, random: &mut impl Rng) -> Self {
-        let is_lost = random.random_bool(loss_probability) | random.random_bool(loss_probability);
-        let start_time = now + CONNECT_RETRANSMISSION_DELAY * u32::from(is_lost);
-        Self { arrival_time: start_time + peer.round_trip / 2, open_time: start_time + peer.round_trip }
+impl<'a, R: Rng> Loss<'a, R> {
+    pub fn new(setup: &SyncSetup, random: &'a mut R, record: &'a mut PeerRecord) -> Self {
+        Self { probability: setup.loss_probability, random, total_delay: &mut record.retransmission_delay }
+    }
+
+    /// Returns the time until `packet_count` packets in a row pass. The `timeout` doubles with each loss.
+    fn draw_delay(&mut self, packet_count: u32, mut timeout: Duration) -> Duration {
+        let mut delay = Duration::ZERO;
+        while self.probability > 0.0 && (0..packet_count).any(|_| self.random.random_bool(self.probability)) {
+            delay += timeout;
+            timeout = MAXIMUM_RETRANSMISSION_DELAY.min(2 * timeout);
+        }
+        *self.total_delay += delay;
+        delay
     }
 }
 
-pub(super) struct Stream {
+pub(super) struct Stream<'a> {
+    peer: &'a SimulatedPeer,
+    /// `now` is the time at which the TCP handshake reaches the peer.
+    context: PeerContext,
     responder: Responder,
-    round_trip: Duration,
-    jitter: Duration,
-    loss_probability: f64,
     frames: VecDeque<Frame>,
-    first_request_time: Duration,
-    /// The earliest time of the first response.
-    handshake_time: Duration,
-    /// The time at which the output of the current step reaches the client's link. It restarts with
-    /// each request, so the delays of pipelined requests overlap.
+    /// The time at which the response to the Noise handshake reaches the client's link.
+    handshake_time: Option<Duration>,
+    /// The time at which the output of the current step reaches the client's link.
     script_time: Duration,
     /// The time at which an outage's reset reaches the client.
     reset_time: Option<Duration>,
@@ -85,50 +94,47 @@ pub(super) struct Stream {
     has_ended: bool,
 }
 
-impl Stream {
-    /// Sends the handshake once the client has a request, at `now`, and `dial` is open.
-    pub fn open(
-        peer: &SimulatedPeer,
-        dial: Dial,
-        now: Duration,
-        responder: Responder,
-        loss_probability: f64,
-    ) -> Self {
-        let outages = peer.outages.iter().filter(|outage| outage.end >= dial.arrival_time);
-        let reset_time =
-            outages.map(|outage| outage.start.max(dial.arrival_time) + peer.round_trip / 2).min();
+impl<'a> Stream<'a> {
+    /// Starts the TCP handshake at `context.now`.
+    pub fn connect(peer: &'a SimulatedPeer, mut context: PeerContext, mut loss: Loss<impl Rng>) -> Self {
+        let read_time = context.now;
+        context.now += loss.draw_delay(2, CONNECT_RETRANSMISSION_DELAY) + peer.round_trip / 2;
+        let outages = peer.outages.iter().filter(|outage| outage.end >= context.now);
         Self {
-            responder,
-            round_trip: peer.round_trip,
-            jitter: peer.jitter,
-            loss_probability,
+            peer,
+            context,
+            responder: (peer.accept_connection)(context),
             frames: VecDeque::new(),
-            first_request_time: now,
-            handshake_time: now.max(dial.open_time) + peer.round_trip + peer.first_response_delay,
+            handshake_time: None,
             script_time: Duration::ZERO,
-            reset_time,
-            read_time: now,
+            reset_time: outages.map(|outage| outage.start.max(context.now) + peer.round_trip / 2).min(),
+            read_time,
             frame_overhead: HANDSHAKE_OVERHEAD,
             has_ended: false,
         }
     }
 
-    fn draw_loss_delay(&self, random: &mut impl Rng) -> Duration {
-        (self.round_trip + RETRANSMISSION_DELAY) * u32::from(random.random_bool(self.loss_probability))
+    fn draw_loss_delay(&self, loss: &mut Loss<impl Rng>) -> Duration {
+        loss.draw_delay(1, self.peer.round_trip + RETRANSMISSION_DELAY)
     }
 
-    /// Queues the answer to a request that the client sends at `now`.
-    pub fn send_request(&mut self, now: Duration, request: &Request, random: &mut impl Rng) {
-        // A request that missed the handshake waits for its response.
-        let now = if now > self.first_request_time { now.max(self.handshake_time) } else { now };
-        let delay = self.jitter.mul_f64(random.random()) + self.draw_loss_delay(random);
-        self.script_time = self.script_time.max(self.handshake_time.max(now + self.round_trip) + delay);
-        for action in (self.responder)(request) {
+    /// Queues the answer to a request that leaves the client's link at `now`.
+    pub fn send_request(&mut self, now: Duration, request: &Request, mut loss: Loss<impl Rng>) {
+        if self.has_ended {
+            return;
+        }
+        let one_way = self.peer.round_trip / 2;
+        let send_time = now.max(self.handshake_time.unwrap_or(self.context.now + one_way));
+        let arrival_time = send_time + self.draw_loss_delay(&mut loss) + one_way;
+        let now = self.peer.draw_service_time(arrival_time, loss.random);
+        self.script_time = self.script_time.max(now + one_way);
+        for action in (self.responder)(PeerContext { now, ..self.context }, request) {
             if !self.has_ended {
                 self.has_ended = action.is_final();
                 self.queue_action(action);
             }
         }
+        self.handshake_time.get_or_insert(self.frames.front().map_or(self.script_time, |frame| frame.ready_time));
     }
 
     fn queue_action(&mut self, action: Action) {
@@ -175,10 +181,11 @@ impl Stream {
     }
 
     /// Removes the packet that [`Self::peek_packet`] described.
-    pub fn read_packet(&mut self, now: Duration, random: &mut impl Rng) -> Packet {
-        self.read_time = now + self.draw_loss_delay(random);
+    pub fn read_packet(&mut self, now: Duration, mut loss: Loss<impl Rng>) -> Packet {
+        self.read_time = now + self.draw_loss_delay(&mut loss);
         if self.get_next_frame().is_none() {
-            return Packet { byte_count: 0, announced_length: None, content: Some(Content::Failure) };
+            let content = if self.peer.is_down(self.context.now) { Content::Refusal } else { Content::Failure };
+            return Packet { byte_count: 0, announced_length: None, content: Some(content) };
         }
         if self.frames[0].is_repeated && !self.frames[0].is_started {
             self.frames.push_back(self.frames[0].clone());

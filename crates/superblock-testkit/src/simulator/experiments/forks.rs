@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fmt::Write,
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
@@ -13,7 +12,7 @@ use superblock_proof::{Proof, Prover, compute_score};
 
 use crate::{
     adversary::Strategy,
-    simulator::{Judgement, PeerRole, SyncRecord, Trial, TrialSync},
+    simulator::{Judgement, SyncRecord, Trial, TrialSync},
 };
 
 /// The limit on the listed findings of each kind and strategy. The counts include all.
@@ -133,10 +132,11 @@ impl ForksReport {
         total
     }
 
-    /// Returns the number of wrong tips, blamed honest peers and panics.
+    /// Returns the number of broken promises, blamed honest peers and panics.
     pub fn count_violations(&self) -> u64 {
         let total = self.sum_syncs();
-        total.get_count(Judgement::WrongTip) + total.get_count(Judgement::Panic) + total.blamed_honest_count
+        let counts = total.judgement_counts.iter().filter(|(judgement, _)| judgement.is_violation());
+        counts.map(|(_, count)| count).sum::<u64>() + total.blamed_honest_count
     }
 
     fn add_findings(&mut self, kind: String, findings: impl IntoIterator<Item = Finding>) {
@@ -192,7 +192,7 @@ impl ForksReport {
         if tally.blamed_honest_count > 0 {
             self.add_findings("blamed_honest_peer".to_owned(), [finding.clone()]);
         }
-        if matches!(judgement, Judgement::WrongTip | Judgement::NeedlessRefusal | Judgement::Panic) {
+        if judgement.is_violation() || judgement == Judgement::NeedlessRefusal {
             self.add_findings(kind, [finding]);
         }
         self.syncs.entry(trial.strategy).or_default().add_tally(&tally);
@@ -208,9 +208,9 @@ fn run_trial(options: &ForksOptions, trial_index: u64) -> ForksReport {
         let sync = trial.build_sync(sync_index);
         let record = catch_unwind(AssertUnwindSafe(|| sync.setup.run_sync())).ok();
         let finding = Finding { trial: trial_index, sync: sync_index, strategy: trial.strategy };
-        if report.add_sync(&trial, &sync, record.as_ref(), finding) == Judgement::WrongTip {
+        if report.add_sync(&trial, &sync, record.as_ref(), finding).is_violation() {
             wrong_tips
-                .extend(record.and_then(|record| record.outcome.result.ok()).map(|adopted| adopted.tip));
+                .extend(record.and_then(|record| record.outcome.result.ok()).map(|adopted| adopted.tip()));
         }
     }
     let honest = &trial.honest.facts;
@@ -244,63 +244,4 @@ pub fn run_forks(options: &ForksOptions, progress: &ProgressBar) -> ForksReport 
         .with_max_len(1)
         .map(|index| run_trial(options, index as u64));
     reports.inspect(|_| progress.inc(1)).reduce(ForksReport::default, ForksReport::merge_report)
-}
-
-/// Repeats one sync and describes its chains, its peers and its outcome.
-pub fn describe_sync(
-    seed: u64,
-    maximum_depth: u64,
-    trial_index: u64,
-    sync_index: u64,
-) -> Result<String, std::fmt::Error> {
-    let trial = Trial::build(seed, trial_index, maximum_depth);
-    let sync = trial.build_sync(sync_index);
-    let (setup, record) = (&sync.setup, sync.setup.run_sync());
-    let mut text = format!("judgement: {} after {:?}\n", trial.judge_sync(&sync, &record), record.elapsed);
-    writeln!(text, "result: {:?}", record.outcome.result.as_ref().map(|adopted| adopted.tip))?;
-    writeln!(
-        text,
-        "download: {} headers, {} bytes at {} bit/s",
-        record.outcome.header_count,
-        record.count_bytes(),
-        setup.link_bits_per_second
-    )?;
-    writeln!(text, "honest chain: {:?}", trial.honest.facts)?;
-    writeln!(
-        text,
-        "stored tip: {:?}",
-        setup.stored.as_ref().map(|stored| stored.proof.tip().to_reference())
-    )?;
-    for (index, hostile) in trial.adversaries.iter().enumerate() {
-        let (adversary, options) = (&hostile.adversary, hostile.adversary.options());
-        writeln!(
-            text,
-            "adversary {index}: {} hash_share={:.2} {}",
-            options.strategy,
-            options.hash_share,
-            adversary.variant()
-        )?;
-        writeln!(text, "  {:?}", hostile.facts[0])?;
-    }
-    for report in &record.outcome.peers {
-        let (peer, traffic) = (&setup.peers[report.peer], &record.peers[report.peer]);
-        let role: PeerRole = sync.roles[report.peer];
-        writeln!(
-            text,
-            "peer {}: {role:?}, round trip {:?}, first response delay {:?}, outages {:?}",
-            report.peer, peer.round_trip, peer.first_response_delay, peer.outages
-        )?;
-        writeln!(
-            text,
-            "  {:?} {:?}: tip height {:?}, {} connections, {} requests, {} headers, {} samples",
-            report.outcome,
-            report.cause,
-            report.tip.map(|tip| tip.height),
-            traffic.connection_count,
-            traffic.requests.len(),
-            report.header_count,
-            report.sample_count
-        )?;
-    }
-    Ok(text)
 }

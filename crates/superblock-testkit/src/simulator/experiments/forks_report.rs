@@ -13,8 +13,8 @@ use crate::{
     table::format_markdown_table,
 };
 
-const REFUSALS: [Judgement; 3] =
-    [Judgement::ContestedRefusal, Judgement::EclipsedRefusal, Judgement::NeedlessRefusal];
+const REFUSALS: [Judgement; 4] =
+    [Judgement::ContestedRefusal, Judgement::EclipsedRefusal, Judgement::SuspendedRefusal, Judgement::NeedlessRefusal];
 
 fn sum_tallies<'a>(tallies: impl IntoIterator<Item = &'a ForkTally>) -> ForkTally {
     let mut total = ForkTally::default();
@@ -22,18 +22,20 @@ fn sum_tallies<'a>(tallies: impl IntoIterator<Item = &'a ForkTally>) -> ForkTall
     total
 }
 
-fn format_sync_row(name: String, tally: &SyncTally) -> [String; 11] {
-    let [contested, eclipsed, needless] = REFUSALS.map(|judgement| tally.get_count(judgement).to_string());
+fn format_sync_row(name: String, tally: &SyncTally) -> [String; 13] {
+    let format_count = |judgement| tally.get_count(judgement).to_string();
     [
         name,
         tally.judgement_counts.values().sum::<u64>().to_string(),
-        tally.get_count(Judgement::WrongTip).to_string(),
+        format_count(Judgement::WrongTip),
+        format_count(Judgement::UnsupportedTip),
         tally.blamed_honest_count.to_string(),
-        tally.get_count(Judgement::HonestTip).to_string(),
-        tally.get_count(Judgement::HeavierFork).to_string(),
-        contested,
-        eclipsed,
-        needless,
+        format_count(Judgement::HonestTip),
+        format_count(Judgement::HeavierFork),
+        format_count(Judgement::OverruledClaim),
+        format_count(Judgement::UnopposedTip),
+        REFUSALS.iter().map(|judgement| tally.get_count(*judgement)).sum::<u64>().to_string(),
+        format_count(Judgement::NeedlessRefusal),
         tally.maximum_header_count.to_string(),
         tally.maximum_byte_count.div_ceil(1000).to_string(),
     ]
@@ -93,12 +95,14 @@ impl fmt::Display for ForksReport {
             "strategy",
             "syncs",
             "wrong tips",
+            "unsupported tips",
             "honest peers blamed",
             "honest tip",
             "heavier fork",
-            "refused: contested",
-            "refused: eclipsed",
-            "refused: needless",
+            "overruled claim",
+            "unopposed tip",
+            "refused",
+            "needlessly",
             "most headers",
             "most KB",
         ];
@@ -109,14 +113,14 @@ impl fmt::Display for ForksReport {
         )?;
 
         let rows = self.refusals.iter().map(|(reason, counts)| {
-            let [contested, eclipsed, needless] =
+            let [contested, eclipsed, suspended, needless] =
                 REFUSALS.map(|judgement| counts.get(&judgement).unwrap_or(&0).to_string());
-            [reason.to_string(), contested, eclipsed, needless]
+            [reason.to_string(), contested, eclipsed, suspended, needless]
         });
         writeln!(
             formatter,
             "{}\n",
-            format_markdown_table(["reason for refusal", "contested", "eclipsed", "needless"], rows)
+            format_markdown_table(["reason for refusal", "contested", "eclipsed", "suspended", "needless"], rows)
         )?;
 
         let rows = self

@@ -7,7 +7,7 @@ use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
 use superblock_chain::Parameters;
-use superblock_client::decision::SyncOptions;
+use superblock_client::sync::SyncOptions;
 use superblock_proof::Prover;
 use superblock_wire::Request;
 
@@ -19,9 +19,9 @@ use crate::{
     adversary::{Action, check_hash_share},
     generator::{HashRateSchedule, HistoryOptions, HistoryPlan},
     simulator::{
-        SimulatedPeer, SyncSetup, Transport, build_branch, build_honest_actions, build_stored_chain,
+        SimulatedPeer, SyncSetup, build_branch, build_honest_actions, build_stored_chain,
         chains::{build_history_options, build_prover},
-        trial::derive_random,
+        random::derive_random,
     },
     table::format_markdown_table,
 };
@@ -145,13 +145,13 @@ impl Race {
         let setup = SyncSetup {
             options: SyncOptions { close_race_ratio: self.close_race_ratio, ..SyncOptions::default() },
             stored: Some(build_stored_chain(stored)),
-            transport: Transport::Tcp,
+            
             seed: random.random(),
             ..SyncSetup::new(&honest, peers)
         };
         match (self.goal, setup.run_sync().outcome.result) {
             (Goal::DeepAdoption, Ok(adopted)) => {
-                adopted.tip != honest.tip() && adopted.stable_tip.height > BASE_BLOCK_COUNT
+                adopted.tip() != honest.tip() && adopted.stable_tip().height > BASE_BLOCK_COUNT
             }
             (goal, result) => goal != Goal::DeepAdoption && result.is_err(),
         }

@@ -6,12 +6,12 @@ use indicatif::{HumanCount, ProgressBar};
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
-use superblock_client::decision::SyncOptions;
+use superblock_client::sync::SyncOptions;
 
 use super::{compute_fraction, format_percent};
 use crate::{
     adversary::{Adversary, AdversaryOptions, Fault, Strategy, check_hash_share},
-    simulator::{SimulatedPeer, SyncSetup, Transport, build_history, trial::derive_random},
+    simulator::{SimulatedPeer, SyncSetup, build_history, random::derive_random},
     table::format_markdown_table,
 };
 
@@ -56,7 +56,7 @@ fn run_fork(fork_depth: u64, hash_share: f64, random: &mut impl Rng) -> [bool; 2
         let adversary = Adversary::build(options, honest.view().clone()).expect("the options are in range");
         let mut peers = vec![SimulatedPeer::from_prover(&honest); 20];
         peers[random.random_range(0..8)] = SimulatedPeer::from_adversary(&adversary);
-        SyncSetup { transport: Transport::Tcp, seed: random.random(), ..SyncSetup::new(&honest, peers) }
+        SyncSetup {  seed: random.random(), ..SyncSetup::new(&honest, peers) }
             .run_sync()
             .outcome
             .result

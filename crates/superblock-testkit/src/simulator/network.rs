@@ -1,0 +1,270 @@
+//! The event loop of one simulated sync. It moves bytes and time, and holds no policy of the client.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use superblock_client::sync::{self, ConnectionId, Endpoint, Input, StateMachine, SyncMachine};
+use superblock_wire::{
+    ClaimDetails, Request, Response,
+    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
+    decode,
+};
+
+use super::{
+    DatagramService, DeliveredClaim, PeerContext, PeerRecord, SimulatedPeer, SyncRecord, SyncSetup,
+    peer::get_key_pair,
+    setup::skip_ranges,
+    stream::{Content, Loss, Stream},
+};
+use crate::adversary::Action;
+
+/// Far above the events of any sync, so that reaching it shows a livelock.
+const EVENT_LIMIT: usize = 1_000_000;
+
+/// A datagram on its way to the client.
+struct Reply {
+    endpoint: Endpoint,
+    /// The index in [`PeerRecord::datagrams`] of the request that caused it.
+    request_index: usize,
+    /// `None` for the error of a closed port.
+    bytes: Option<Vec<u8>>,
+}
+
+struct Connection<'a> {
+    id: ConnectionId,
+    stream: Stream<'a>,
+    /// The details that precede the next claim.
+    details: Option<ClaimDetails>,
+}
+
+/// What the client's link delivers next.
+#[derive(Clone, Copy)]
+enum Source {
+    Datagram,
+    Stream { serial: u32 },
+}
+
+struct Network<'a> {
+    setup: &'a SyncSetup,
+    machine: SyncMachine,
+    random: Pcg64Mcg,
+    now: Duration,
+    downlink_free_time: Duration,
+    uplink_free_time: Duration,
+    /// By the time at which each reaches the client's link, and then by the order of creation.
+    replies: BTreeMap<(Duration, usize), Reply>,
+    reply_count: usize,
+    /// The open connections, by serial.
+    connections: BTreeMap<u32, Connection<'a>>,
+    records: Vec<PeerRecord>,
+}
+
+pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
+    let mut random = Pcg64Mcg::seed_from_u64(setup.seed);
+    let machine = SyncMachine::new(
+        setup.consensus.clone(),
+        setup.options.clone(),
+        setup.peers.iter().enumerate().map(|(index, peer)| peer.build_candidate(index)).collect(),
+        setup.stored.clone(),
+        setup.unix_time.saturating_add_signed(setup.clock_offset_seconds),
+        random.random(),
+    );
+    let mut network = Network {
+        setup,
+        machine,
+        random,
+        now: Duration::ZERO,
+        downlink_free_time: Duration::ZERO,
+        uplink_free_time: Duration::ZERO,
+        replies: BTreeMap::new(),
+        reply_count: 0,
+        connections: BTreeMap::new(),
+        records: vec![PeerRecord::default(); setup.peers.len()],
+    };
+    for _ in 0..EVENT_LIMIT {
+        while let Some(action) = network.machine.poll_action() {
+            network.perform_action(action);
+        }
+        if let Some(outcome) = network.machine.poll_outcome() {
+            return SyncRecord { outcome, elapsed: network.now, peers: network.records };
+        }
+        network.deliver_event();
+    }
+    panic!("the sync with seed {} has no outcome after {EVENT_LIMIT} events", setup.seed);
+}
+
+impl<'a> Network<'a> {
+    fn perform_action(&mut self, action: sync::Action) {
+        match action {
+            sync::Action::SendDatagram { endpoint, datagram } => self.send_datagram(endpoint, &datagram),
+            sync::Action::Connect { connection } => self.open_connection(connection),
+            sync::Action::Send { connection, request } => self.send_message(connection, &request),
+            sync::Action::Close { connection } => drop(self.connections.remove(&connection.serial)),
+        }
+    }
+
+    /// Records that `endpoint` is asked, and returns its behaviour.
+    fn contact_endpoint(&mut self, endpoint: Endpoint) -> &'a SimulatedPeer {
+        self.records[endpoint.peer].asked_time.get_or_insert(self.now);
+        self.setup.peers[endpoint.peer].get_replica(endpoint.replica)
+    }
+
+    /// Returns the time at which `byte_count` more bytes have left the client.
+    fn occupy_uplink(&mut self, byte_count: usize) -> Duration {
+        self.uplink_free_time = self.uplink_free_time.max(self.now) + self.setup.compute_transfer_time(byte_count);
+        self.uplink_free_time
+    }
+
+    fn draw_context(&mut self, peer: usize, now: Duration, index: usize) -> PeerContext {
+        PeerContext { now, index, seed: self.random.random(), key_pair: get_key_pair(peer) }
+    }
+
+    fn is_datagram_lost(&mut self) -> bool {
+        self.setup.blocks_udp || self.random.random_bool(self.setup.loss_probability)
+    }
+
+    fn send_datagram(&mut self, endpoint: Endpoint, datagram: &[u8]) {
+        assert!(datagram.len() <= MAXIMUM_DATAGRAM_SIZE, "the client sent {} bytes at once", datagram.len());
+        let request = DatagramRequest::decode(datagram).expect("the client encodes valid datagrams");
+        let peer = self.contact_endpoint(endpoint);
+        let request_index = self.records[endpoint.peer].datagrams.len();
+        self.records[endpoint.peer].datagrams.push((self.now, request));
+        let arrival_time = self.occupy_uplink(datagram.len()) + peer.round_trip / 2;
+        if self.is_datagram_lost() || peer.datagrams == DatagramService::Dropped {
+            return;
+        }
+        let reply = |bytes| Reply { endpoint, request_index, bytes };
+        if peer.datagrams == DatagramService::Refused || peer.is_down(arrival_time) {
+            if self.setup.reports_closed_ports {
+                self.queue_reply(arrival_time + peer.round_trip / 2, reply(None));
+            }
+            return;
+        }
+        let mut time = peer.draw_service_time(arrival_time, &mut self.random);
+        for action in (peer.answer_datagram)(self.draw_context(endpoint.peer, time, request_index), datagram) {
+            match action {
+                Action::Delay(delay) => time += delay,
+                Action::Send(bytes) | Action::SendRaw(bytes) => {
+                    self.queue_reply(time + peer.round_trip / 2, reply(Some(bytes)));
+                }
+                _ => break,
+            }
+        }
+    }
+
+    fn queue_reply(&mut self, time: Duration, reply: Reply) {
+        if !self.is_datagram_lost() {
+            self.replies.insert((time, self.reply_count), reply);
+            self.reply_count += 1;
+        }
+    }
+
+    fn open_connection(&mut self, id: ConnectionId) {
+        let (peer, index) = (self.contact_endpoint(id.endpoint), id.endpoint.peer);
+        let context = self.draw_context(index, self.now, self.records[index].connection_count);
+        let record = &mut self.records[index];
+        record.connection_count += 1;
+        let stream = Stream::connect(peer, context, Loss::new(self.setup, &mut self.random, record));
+        let replaced = self.connections.insert(id.serial, Connection { id, stream, details: None });
+        assert!(replaced.is_none(), "the client reused the connection serial {}", id.serial);
+    }
+
+    fn send_message(&mut self, id: ConnectionId, message: &[u8]) {
+        let decode_request = |bytes: &[u8]| decode::<Request>(bytes).expect("the client encodes valid requests");
+        let (request, time) = (decode_request(message), self.occupy_uplink(message.len()));
+        let connection = self.connections.get_mut(&id.serial).expect("the client sends only on open connections");
+        let record = &mut self.records[id.endpoint.peer];
+        connection.stream.send_request(time, &request, Loss::new(self.setup, &mut self.random, record));
+        record.message_count += 1;
+        match request {
+            Request::Batch { requests, .. } => record.requests.extend(requests.iter().map(|bytes| decode_request(bytes))),
+            request => record.requests.push(request),
+        }
+    }
+
+    /// Returns the packet that has waited longest for the client's link, with the time of its last byte.
+    fn find_next_packet(&self) -> Option<(Duration, Source)> {
+        let datagram = self.replies.first_key_value().map(|((ready_time, _), reply)| {
+            ((*ready_time, reply.bytes.as_ref().map_or(0, Vec::len)), Source::Datagram)
+        });
+        let segments = self.connections.iter().filter_map(|(&serial, connection)| {
+            Some((connection.stream.peek_packet()?, Source::Stream { serial }))
+        });
+        let ((ready_time, byte_count), source) =
+            datagram.into_iter().chain(segments).min_by_key(|((ready_time, _), _)| *ready_time)?;
+        Some((ready_time.max(self.downlink_free_time) + self.setup.compute_transfer_time(byte_count), source))
+    }
+
+    /// Delivers the next packet or timeout, whichever is earlier. A process that resumes with both
+    /// pending may see either first.
+    fn deliver_event(&mut self) {
+        let timeout = self.machine.poll_timeout();
+        let packet = self.find_next_packet();
+        let event_time = packet.map_or(timeout, |(time, _)| time.min(timeout)).max(self.now);
+        self.now = skip_ranges(&self.setup.suspensions, event_time);
+        let is_due = |time: Duration| time <= self.now;
+        let packet = packet.filter(|(time, _)| is_due(*time));
+        match packet.filter(|_| !is_due(timeout) || self.random.random()) {
+            None => self.machine.handle_input(self.now, Input::Timeout),
+            Some((time, source)) => {
+                self.downlink_free_time = time;
+                match source {
+                    Source::Datagram => self.deliver_datagram(),
+                    Source::Stream { serial } => self.deliver_segment(serial, time),
+                }
+            }
+        }
+    }
+
+    fn deliver_datagram(&mut self) {
+        let (_, Reply { endpoint, request_index, bytes }) = self.replies.pop_first().expect("a reply is queued");
+        let Some(bytes) = bytes else {
+            return self.machine.handle_input(self.now, Input::DatagramError(endpoint));
+        };
+        let record = &mut self.records[endpoint.peer];
+        record.byte_count += bytes.len();
+        if let DatagramRequest::Claim { nonce, .. } = &record.datagrams[request_index].1
+            && let Some(DatagramReply::Claim { signed, .. }) = DatagramReply::decode(&bytes)
+            && let (genesis, key_pair) = (self.setup.consensus.genesis().hash, get_key_pair(endpoint.peer))
+            && let Some((claim, details)) =
+                signed.verify(&genesis, &key_pair.public_key(), &key_pair.signing_key(), nonce)
+        {
+            record.claims.push(DeliveredClaim { time: self.now, claim, details: Some(details) });
+        }
+        self.machine.handle_input(self.now, Input::Datagram(&bytes));
+    }
+
+    fn deliver_segment(&mut self, serial: u32, arrival_time: Duration) {
+        let connection = self.connections.get_mut(&serial).expect("the packet is from an open connection");
+        let (id, now) = (connection.id, self.now);
+        let record = &mut self.records[id.endpoint.peer];
+        let packet = connection.stream.read_packet(arrival_time, Loss::new(self.setup, &mut self.random, record));
+        record.byte_count += packet.byte_count;
+        let is_oversized = packet.announced_length.is_some_and(|length| length > self.machine.get_read_limit(id));
+        if packet.byte_count > 0 {
+            self.machine.handle_input(now, Input::Bytes(packet.byte_count));
+        }
+        let (is_unreachable, cause) = match packet.content {
+            _ if is_oversized => (false, "the message exceeds the read limit"),
+            Some(Content::Refusal) => (true, "the connection was refused"),
+            Some(Content::Failure) => (false, "the connection failed"),
+            Some(Content::Message(message)) => {
+                match decode(&message) {
+                    Ok(Response::Details { details, .. }) => connection.details = Some(details),
+                    Ok(Response::Claim(claim)) => {
+                        record.claims.push(DeliveredClaim { time: now, claim, details: connection.details.take() });
+                    }
+                    Ok(Response::UnknownTip { claim, details }) => {
+                        record.claims.push(DeliveredClaim { time: now, claim, details: Some(details) });
+                    }
+                    _ => {}
+                }
+                return self.machine.handle_input(now, Input::Message(id, &message));
+            }
+            None => return,
+        };
+        self.connections.remove(&serial);
+        self.machine.handle_input(now, Input::Disconnect { connection: id, is_unreachable, cause: cause.to_owned() });
+    }
+}

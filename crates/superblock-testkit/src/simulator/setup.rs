@@ -1,0 +1,77 @@
+//! The description of one simulated sync.
+
+use std::{ops::Range, time::Duration};
+
+use superblock_chain::Consensus;
+use superblock_client::sync::{StoredChain, SyncOptions};
+use superblock_proof::Prover;
+
+use super::{SimulatedPeer, SyncRecord, network::run_network};
+
+/// Describes one sync. Change its fields with struct update syntax.
+#[derive(Clone)]
+pub struct SyncSetup {
+    /// The network's rules.
+    pub consensus: Consensus,
+    /// The list, in the order of the draw.
+    pub peers: Vec<SimulatedPeer>,
+    /// The client's settings.
+    pub options: SyncOptions,
+    /// The state of a returning client.
+    pub stored: Option<StoredChain>,
+    /// The true Unix time at the start.
+    pub unix_time: u64,
+    /// The error of the client's clock.
+    pub clock_offset_seconds: i64,
+    /// The client's bandwidth in each direction, which all peers share; 20 Mbit/s by default.
+    pub link_bits_per_second: u64,
+    /// The probability, below 1, that a packet is lost. Only TCP retransmits it.
+    pub loss_probability: f64,
+    /// Whether the client's network drops every datagram.
+    pub blocks_udp: bool,
+    /// Whether the client learns that a datagram reached a closed port; true by default.
+    pub reports_closed_ports: bool,
+    /// The times, in order, at which the client's process does not run. Its sockets still receive.
+    pub suspensions: Vec<Range<Duration>>,
+    /// Determines the client's samples, the delays and the peers' seeds.
+    pub seed: u64,
+}
+
+impl SyncSetup {
+    /// Returns the sync of a new client with default options, at the time of the tip of `honest`.
+    pub fn new(honest: &Prover, peers: Vec<SimulatedPeer>) -> Self {
+        Self {
+            consensus: honest.view().consensus().clone(),
+            peers,
+            options: SyncOptions::default(),
+            stored: None,
+            unix_time: honest.proof().tip().header.timestamp,
+            clock_offset_seconds: 0,
+            link_bits_per_second: 20_000_000,
+            loss_probability: 0.0,
+            blocks_udp: false,
+            reports_closed_ports: true,
+            suspensions: Vec::new(),
+            seed: 0,
+        }
+    }
+
+    /// Runs the sync to its outcome.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the state machine never finishes or emits an action that breaks its contract.
+    pub fn run_sync(&self) -> SyncRecord {
+        run_network(self)
+    }
+
+    /// Returns the time that `byte_count` bytes occupy the client's link.
+    pub(super) fn compute_transfer_time(&self, byte_count: usize) -> Duration {
+        Duration::from_nanos(byte_count as u64 * 8_000_000_000 / self.link_bits_per_second)
+    }
+}
+
+/// Returns the first time from `time` on that is in none of the ordered `ranges`.
+pub(super) fn skip_ranges(ranges: &[Range<Duration>], time: Duration) -> Duration {
+    ranges.iter().fold(time, |time, range| if range.contains(&time) { range.end } else { time })
+}
