@@ -11,7 +11,10 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use superblock_testkit::simulator::experiments::{
     audit_bound::{AUDIT_CASES, AuditRow, run_audit_bound},
-    forks::{ForksOptions, describe_sync, run_forks},
+    delay::{DELAY_CASES, DelayRow, run_delay},
+    forks::{ForksOptions, run_forks},
+    partition::{PARTITION_ROW_COUNT, PartitionRow, run_partition},
+    replay::describe_sync,
     proof_size::run_proof_size,
     race::{GOAL_COUNT, RaceOptions, run_race},
     silent_score::{FORK_DEPTHS, run_silent_score},
@@ -71,6 +74,21 @@ enum Experiment {
         sync: u64,
         #[command(flatten)]
         depth: DepthArguments,
+    },
+    /// Search for the longest delay that hostile peers cause, on 100 ms and 400 ms links.
+    Delay {
+        /// The number of syncs in each row.
+        #[arg(long = "syncs", value_name = "N", default_value_t = 2000, value_parser = create_count_parser())]
+        sync_count: u64,
+    },
+    /// Count the headers of syncs during and after a partition with a losing branch of 3,700 blocks.
+    Partition {
+        /// The chain's length. A run needs 200 bytes of memory per block.
+        #[arg(long = "blocks", value_name = "N", default_value_t = 4_000_000, value_parser = value_parser!(u64).range(10_000..=40_000_000))]
+        block_count: u64,
+        /// The number of syncs in each row.
+        #[arg(long = "syncs", value_name = "N", default_value_t = 2000, value_parser = create_count_parser())]
+        sync_count: u64,
     },
     /// Compare a liar's pass rate with the audit's bound, at lowered security levels.
     AuditBound {
@@ -146,6 +164,17 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
             let description = describe_sync(seed, depth.maximum_depth, trial, sync)?;
             output.print_result(&json!({ "description": description }), &description)?;
             Ok(false)
+        }
+        Experiment::Delay { sync_count } => {
+            let report = run_delay(seed, sync_count, &ProgressBar::new(sync_count * DELAY_CASES.len() as u64));
+            output.print_result(&report, &report)?;
+            Ok(report.rows.iter().any(DelayRow::is_violation))
+        }
+        Experiment::Partition { block_count, sync_count } => {
+            let progress = ProgressBar::new(sync_count * PARTITION_ROW_COUNT as u64);
+            let report = run_partition(seed, block_count, sync_count, &progress);
+            output.print_result(&report, &report)?;
+            Ok(report.rows.iter().any(PartitionRow::is_violation))
         }
         Experiment::AuditBound { sync_count } => {
             let progress = ProgressBar::new(sync_count * AUDIT_CASES.len() as u64);

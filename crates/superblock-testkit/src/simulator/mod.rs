@@ -1,5 +1,5 @@
-//! A deterministic simulation of syncs: the real client state machine against the real prover and
-//! adversary code, on a virtual clock.
+//! A deterministic simulation of syncs: a network on a virtual clock between the real client state
+//! machine and the real responders and adversaries.
 //!
 //! [`SyncSetup`] describes one sync with its [`SimulatedPeer`]s, and equal setups give equal results.
 //! A [`Trial`] draws random chains and syncs, and judges each outcome with the [`Oracle`].
@@ -12,23 +12,31 @@
 //! let mut peers = vec![SimulatedPeer::from_adversary(&adversary); 7];
 //! peers.push(SimulatedPeer::from_prover(&honest));
 //! let record = SyncSetup::new(&honest, peers).run_sync();
-//! assert_eq!(record.outcome.result.unwrap().tip, honest.tip());
+//! assert_eq!(record.outcome.result.unwrap().tip(), honest.tip());
 //! ```
 
-mod admission;
+mod alteration;
 mod chains;
-mod connection;
 pub mod experiments;
+mod honest_fault;
+mod honest_node;
 mod judgement;
+mod network;
 mod oracle;
 mod peer;
+mod random;
+mod record;
+mod setup;
 mod stream;
-mod sync;
 mod trial;
+mod trial_sync;
 
-pub use chains::{HISTORY_END_TIME, build_branch, build_history, build_stored_chain};
+pub use chains::{HISTORY_END_TIME, build_branch, build_false_claim, build_history, build_stored_chain};
+pub use honest_fault::{HonestFault, HonestFaultKind};
 pub use judgement::Judgement;
 pub use oracle::{ChainFacts, Oracle};
-pub use peer::{ConnectionContext, DatagramService, Responder, SimulatedPeer, build_honest_actions};
-pub use sync::{PeerRecord, SyncRecord, SyncSetup, Transport};
-pub use trial::{MeasuredAdversary, MeasuredChain, PeerRole, Trial, TrialSync};
+pub use peer::{DatagramService, FOREVER, PeerContext, Responder, SimulatedPeer};
+pub use record::{DeliveredClaim, PeerRecord, SyncRecord};
+pub use setup::SyncSetup;
+pub use trial::{MeasuredAdversary, MeasuredChain, Trial};
+pub use trial_sync::{PeerRole, TrialSync};

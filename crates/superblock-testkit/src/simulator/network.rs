@@ -8,11 +8,13 @@ use superblock_client::sync::{self, ConnectionId, Endpoint, Input, StateMachine,
 use superblock_wire::{
     ClaimDetails, Request, Response,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
-    decode,
+    decode, message::MAXIMUM_REQUEST_BYTES,
 };
+use tracing::trace;
 
 use super::{
     DatagramService, DeliveredClaim, PeerContext, PeerRecord, SimulatedPeer, SyncRecord, SyncSetup,
+    alteration::unpack_requests,
     peer::get_key_pair,
     setup::skip_ranges,
     stream::{Content, Loss, Stream},
@@ -116,8 +118,9 @@ impl<'a> Network<'a> {
         self.uplink_free_time
     }
 
-    fn draw_context(&mut self, peer: usize, now: Duration, index: usize) -> PeerContext {
-        PeerContext { now, index, seed: self.random.random(), key_pair: get_key_pair(peer) }
+    fn draw_context(&mut self, endpoint: Endpoint, now: Duration, index: usize) -> PeerContext {
+        let restart_count = self.setup.peers[endpoint.peer].get_replica(endpoint.replica).count_restarts(now);
+        PeerContext { now, index, restart_count, seed: self.random.random(), key_pair: get_key_pair(endpoint.peer) }
     }
 
     fn is_datagram_lost(&mut self) -> bool {
@@ -129,6 +132,7 @@ impl<'a> Network<'a> {
         let request = DatagramRequest::decode(datagram).expect("the client encodes valid datagrams");
         let peer = self.contact_endpoint(endpoint);
         let request_index = self.records[endpoint.peer].datagrams.len();
+        trace!(now = ?self.now, ?endpoint, ?request, "datagram sent");
         self.records[endpoint.peer].datagrams.push((self.now, request));
         let arrival_time = self.occupy_uplink(datagram.len()) + peer.round_trip / 2;
         if self.is_datagram_lost() || peer.datagrams == DatagramService::Dropped {
@@ -142,7 +146,7 @@ impl<'a> Network<'a> {
             return;
         }
         let mut time = peer.draw_service_time(arrival_time, &mut self.random);
-        for action in (peer.answer_datagram)(self.draw_context(endpoint.peer, time, request_index), datagram) {
+        for action in (peer.answer_datagram)(self.draw_context(endpoint, time, request_index), datagram) {
             match action {
                 Action::Delay(delay) => time += delay,
                 Action::Send(bytes) | Action::SendRaw(bytes) => {
@@ -162,7 +166,7 @@ impl<'a> Network<'a> {
 
     fn open_connection(&mut self, id: ConnectionId) {
         let (peer, index) = (self.contact_endpoint(id.endpoint), id.endpoint.peer);
-        let context = self.draw_context(index, self.now, self.records[index].connection_count);
+        let context = self.draw_context(id.endpoint, self.now, self.records[index].connection_count);
         let record = &mut self.records[index];
         record.connection_count += 1;
         let stream = Stream::connect(peer, context, Loss::new(self.setup, &mut self.random, record));
@@ -171,16 +175,15 @@ impl<'a> Network<'a> {
     }
 
     fn send_message(&mut self, id: ConnectionId, message: &[u8]) {
-        let decode_request = |bytes: &[u8]| decode::<Request>(bytes).expect("the client encodes valid requests");
-        let (request, time) = (decode_request(message), self.occupy_uplink(message.len()));
+        assert!(message.len() <= MAXIMUM_REQUEST_BYTES, "the client sent a request of {} bytes", message.len());
+        let request: Request = decode(message).expect("the client encodes valid requests");
+        let time = self.occupy_uplink(message.len());
         let connection = self.connections.get_mut(&id.serial).expect("the client sends only on open connections");
         let record = &mut self.records[id.endpoint.peer];
         connection.stream.send_request(time, &request, Loss::new(self.setup, &mut self.random, record));
+        trace!(now = ?self.now, connection = ?id, requests = ?unpack_requests(&request), "message sent");
         record.message_count += 1;
-        match request {
-            Request::Batch { requests, .. } => record.requests.extend(requests.iter().map(|bytes| decode_request(bytes))),
-            request => record.requests.push(request),
-        }
+        record.requests.extend(unpack_requests(&request));
     }
 
     /// Returns the packet that has waited longest for the client's link, with the time of its last byte.
@@ -219,6 +222,7 @@ impl<'a> Network<'a> {
 
     fn deliver_datagram(&mut self) {
         let (_, Reply { endpoint, request_index, bytes }) = self.replies.pop_first().expect("a reply is queued");
+        trace!(now = ?self.now, ?endpoint, length = bytes.as_ref().map(Vec::len), "datagram received");
         let Some(bytes) = bytes else {
             return self.machine.handle_input(self.now, Input::DatagramError(endpoint));
         };
@@ -250,6 +254,7 @@ impl<'a> Network<'a> {
             Some(Content::Refusal) => (true, "the connection was refused"),
             Some(Content::Failure) => (false, "the connection failed"),
             Some(Content::Message(message)) => {
+                trace!(?now, connection = ?id, kind = message.first(), length = message.len(), "message received");
                 match decode(&message) {
                     Ok(Response::Details { details, .. }) => connection.details = Some(details),
                     Ok(Response::Claim(claim)) => {
@@ -264,6 +269,7 @@ impl<'a> Network<'a> {
             }
             None => return,
         };
+        trace!(?now, connection = ?id, cause, "disconnected");
         self.connections.remove(&serial);
         self.machine.handle_input(now, Input::Disconnect { connection: id, is_unreachable, cause: cause.to_owned() });
     }

@@ -1,132 +1,178 @@
 //! The behaviour and the network path of one simulated peer.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    mem,
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use superblock_proof::Prover;
-use superblock_wire::{Request, respond};
+use rand::Rng;
+use superblock_client::sync::Candidate;
+use superblock_wire::{KeyPair, Request};
 
+use super::setup::skip_ranges;
 use crate::adversary::{Action, Adversary, Session};
 
-/// Turns each request of one connection into the steps that answer it.
-pub type Responder = Box<dyn FnMut(&Request) -> Vec<Action>>;
+/// A time after the end of every sync.
+pub const FOREVER: Duration = Duration::from_secs(1 << 30);
+/// The longest list.
+const PEER_LIMIT: usize = 256;
 
-/// What a peer knows when it accepts a connection.
+/// Turns each message of one connection, which may be a batch, into the steps that answer it.
+pub type Responder = Box<dyn FnMut(PeerContext, &Request) -> Vec<Action>>;
+type DatagramHandler = dyn Fn(PeerContext, &[u8]) -> Vec<Action> + Send + Sync;
+
+/// What a peer knows when it answers.
 #[derive(Clone, Copy, Debug)]
-pub struct ConnectionContext {
+pub struct PeerContext {
     /// The virtual time since the start of the sync.
     pub now: Duration,
-    /// The number of earlier connections to this peer in this sync.
-    pub connection_index: usize,
-    /// Differs between connections.
+    /// The number of earlier connections to this peer, or of earlier datagrams.
+    pub index: usize,
+    /// The number of this machine's restarts before the connection or datagram.
+    pub restart_count: usize,
+    /// Differs between connections and between datagrams.
     pub seed: u64,
+    /// The peer's keys.
+    pub key_pair: &'static KeyPair,
 }
 
-/// What a peer does with datagrams.
-#[derive(Clone)]
+/// What happens to the datagrams that are sent to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DatagramService {
-    /// A responder answers the claim and then the resumed stream, unless the peer restarts in between.
+    /// They reach it.
     Answered,
-    /// The claim is answered, but its snapshot is evicted, so the resumed stream is closed.
-    NotResumed,
     /// The UDP port is closed.
     Refused,
     /// A firewall drops them.
     Dropped,
-    /// The adversary answers probes, claims and resumed streams.
-    Hostile(Arc<Adversary>),
 }
 
 /// One candidate of a sync. Change its fields with struct update syntax.
 #[derive(Clone)]
 pub struct SimulatedPeer {
     /// Returns the responder of a new connection.
-    pub accept_connection: Arc<dyn Fn(ConnectionContext) -> Responder + Send + Sync>,
-    /// What it does with datagrams; they are answered by default.
+    pub accept_connection: Arc<dyn Fn(PeerContext) -> Responder + Send + Sync>,
+    /// Returns the steps that answer a datagram: `Delay`, and `Send` or `SendRaw` for each reply.
+    pub answer_datagram: Arc<DatagramHandler>,
+    /// What happens to datagrams; they are answered by default.
     pub datagrams: DatagramService,
+    /// Whether its TCP port is open; true by default.
+    pub accepts_streams: bool,
     /// The round-trip time to the client; 100 ms by default.
     pub round_trip: Duration,
-    /// The upper bound of a uniform extra delay for each request.
+    /// An extra delay for each datagram and message.
+    pub response_delay: Duration,
+    /// The upper bound of a further, uniform delay.
     pub jitter: Duration,
-    /// An extra delay for a claim datagram, and for the first response of each stream.
-    pub first_response_delay: Duration,
-    /// The times at which the peer is down. Each range resets the connections that are open at its
+    /// The times at which its ports are closed. Each range resets the connections that are open at its
     /// start, so an empty range is a reset and any other is a restart.
     pub outages: Vec<Range<Duration>>,
+    /// The times, in order, at which its process does not run. Requests wait in its sockets.
+    pub pauses: Vec<Range<Duration>>,
+    /// Whether the client knows its signing key; true by default. If not, it claims over Noise.
+    pub is_signing_key_known: bool,
+    /// Whether the client remembers it as silent.
+    pub is_remembered: bool,
+    /// Further machines with the same key.
+    pub replicas: Vec<SimulatedPeer>,
 }
 
-/// Returns the steps of an honest node's answer to `request`.
-pub fn build_honest_actions(prover: &Prover, is_ready: bool, request: &Request) -> Vec<Action> {
-    match respond(prover, is_ready, request) {
-        Ok(messages) => messages.into_iter().map(Action::Send).collect(),
-        Err(_) => vec![Action::Close],
-    }
+/// Returns the keys of the candidate with `index`, which are derived once per process.
+pub(super) fn get_key_pair(index: usize) -> &'static KeyPair {
+    static KEY_PAIRS: [OnceLock<KeyPair>; PEER_LIMIT] = [const { OnceLock::new() }; PEER_LIMIT];
+    KEY_PAIRS[index].get_or_init(|| KeyPair::from_private_key([index as u8; 32]))
 }
 
 impl SimulatedPeer {
-    /// Returns a peer that creates a responder for each connection, which may hold state.
-    pub fn new(accept_connection: impl Fn(ConnectionContext) -> Responder + Send + Sync + 'static) -> Self {
+    /// Returns a peer on a 100 ms link with the given behaviour.
+    pub fn new(
+        accept_connection: impl Fn(PeerContext) -> Responder + Send + Sync + 'static,
+        answer_datagram: impl Fn(PeerContext, &[u8]) -> Vec<Action> + Send + Sync + 'static,
+    ) -> Self {
         Self {
             accept_connection: Arc::new(accept_connection),
+            answer_datagram: Arc::new(answer_datagram),
             datagrams: DatagramService::Answered,
+            accepts_streams: true,
             round_trip: Duration::from_millis(100),
+            response_delay: Duration::ZERO,
             jitter: Duration::ZERO,
-            first_response_delay: Duration::ZERO,
             outages: Vec::new(),
+            pauses: Vec::new(),
+            is_signing_key_known: true,
+            is_remembered: false,
+            replicas: Vec::new(),
         }
-    }
-
-    /// Returns a peer that answers every request of every connection with `build_actions`.
-    pub fn from_function(
-        build_actions: impl Fn(ConnectionContext, &Request) -> Vec<Action> + Send + Sync + 'static,
-    ) -> Self {
-        let build_actions = Arc::new(build_actions);
-        Self::new(move |context| {
-            let build_actions = build_actions.clone();
-            Box::new(move |request| build_actions(context, request))
-        })
-    }
-
-    /// Returns a ready node that follows the protocol for the chain of `prover`.
-    pub fn from_prover(prover: &Arc<Prover>) -> Self {
-        Self::from_tip_change(prover, Duration::MAX, prover)
-    }
-
-    /// Returns a node that is catching up, with the chain of `prover`.
-    pub fn from_syncing_prover(prover: &Arc<Prover>) -> Self {
-        let prover = prover.clone();
-        Self::from_function(move |_, request| build_honest_actions(&prover, false, request))
-    }
-
-    /// Returns a ready node whose connections answer for `old` if they open before `change_time`,
-    /// and otherwise for `new`.
-    pub fn from_tip_change(old: &Arc<Prover>, change_time: Duration, new: &Arc<Prover>) -> Self {
-        let (old, new) = (old.clone(), new.clone());
-        Self::from_function(move |context, request| {
-            build_honest_actions(if context.now < change_time { &old } else { &new }, true, request)
-        })
     }
 
     /// Returns a peer that runs the strategy of `adversary`.
     pub fn from_adversary(adversary: &Arc<Adversary>) -> Self {
-        let (adversary, datagrams) = (adversary.clone(), DatagramService::Hostile(adversary.clone()));
-        let peer = Self::new(move |context| {
-            let mut session = Session::new(adversary.clone(), context.seed);
-            Box::new(move |request| session.respond(request))
-        });
-        Self { datagrams, ..peer }
+        let (stream_adversary, datagram_adversary) = (adversary.clone(), adversary.clone());
+        let peer = Self::new(
+            move |context| {
+                let mut session = Session::new(stream_adversary.clone(), context.key_pair.signing_key(), context.seed);
+                Box::new(move |_, request| session.respond(request))
+            },
+            move |context, datagram| {
+                let replies = datagram_adversary.respond_to_datagram(context.key_pair, datagram, context.seed);
+                let mut elapsed = Duration::ZERO;
+                let build_steps = |(delay, reply): (Duration, _)| {
+                    [Action::Delay(delay.saturating_sub(mem::replace(&mut elapsed, delay))), Action::Send(reply)]
+                };
+                replies.into_iter().flat_map(build_steps).collect()
+            },
+        );
+        Self { accepts_streams: adversary.accepts_streams(), ..peer }
     }
 
-    /// Returns a peer that accepts connections and never sends.
+    /// Returns a peer that never sends, like a machine that is off.
     pub fn new_silent() -> Self {
-        Self::from_function(|_, _| vec![Action::StaySilent])
+        Self::new(|_| Box::new(|_, _| vec![Action::StaySilent]), |_, _| Vec::new())
     }
 
-    /// Returns a peer that refuses every connection.
+    /// Returns a peer whose ports are closed.
     pub fn new_unreachable() -> Self {
-        Self { outages: vec![Duration::ZERO..Duration::MAX], ..Self::new_silent() }
+        Self::new_silent().add_outage(Duration::ZERO..FOREVER)
+    }
+
+    /// Returns this peer with one more element of [`Self::outages`].
+    pub fn add_outage(mut self, outage: Range<Duration>) -> Self {
+        self.outages.push(outage);
+        self
+    }
+
+    /// Returns this peer with one more element of [`Self::pauses`].
+    pub fn add_pause(mut self, pause: Range<Duration>) -> Self {
+        self.pauses.push(pause);
+        self
+    }
+
+    pub(super) fn build_candidate(&self, index: usize) -> Candidate {
+        let key_pair = get_key_pair(index);
+        Candidate {
+            key: key_pair.public_key(),
+            signing_key: self.is_signing_key_known.then(|| key_pair.signing_key()),
+            replica_count: 1 + self.replicas.len(),
+            is_remembered: self.is_remembered,
+        }
+    }
+
+    pub(super) fn get_replica(&self, index: usize) -> &Self {
+        index.checked_sub(1).map_or(self, |index| &self.replicas[index])
     }
 
     pub(super) fn is_down(&self, time: Duration) -> bool {
         self.outages.iter().any(|outage| outage.contains(&time))
+    }
+
+    pub(super) fn count_restarts(&self, time: Duration) -> usize {
+        self.outages.iter().filter(|outage| !outage.is_empty() && outage.start <= time).count()
+    }
+
+    /// Returns the time at which it answers a request that arrives at `arrival_time`.
+    pub(super) fn draw_service_time(&self, arrival_time: Duration, random: &mut impl Rng) -> Duration {
+        skip_ranges(&self.pauses, arrival_time) + self.response_delay + self.jitter.mul_f64(random.random())
     }
 }

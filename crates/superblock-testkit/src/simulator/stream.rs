@@ -88,6 +88,7 @@ pub(super) struct Stream<'a> {
     script_time: Duration,
     /// The time at which an outage's reset reaches the client.
     reset_time: Option<Duration>,
+    is_refused: bool,
     /// The time at which the link last served this connection.
     read_time: Duration,
     frame_overhead: usize,
@@ -99,7 +100,9 @@ impl<'a> Stream<'a> {
     pub fn connect(peer: &'a SimulatedPeer, mut context: PeerContext, mut loss: Loss<impl Rng>) -> Self {
         let read_time = context.now;
         context.now += loss.draw_delay(2, CONNECT_RETRANSMISSION_DELAY) + peer.round_trip / 2;
-        let outages = peer.outages.iter().filter(|outage| outage.end >= context.now);
+        let is_refused = !peer.accepts_streams || peer.is_down(context.now);
+        let outage_starts = peer.outages.iter().map(|outage| outage.start).filter(|start| *start >= context.now);
+        let failure_time = if is_refused { Some(context.now) } else { outage_starts.min() };
         Self {
             peer,
             context,
@@ -107,7 +110,8 @@ impl<'a> Stream<'a> {
             frames: VecDeque::new(),
             handshake_time: None,
             script_time: Duration::ZERO,
-            reset_time: outages.map(|outage| outage.start.max(context.now) + peer.round_trip / 2).min(),
+            reset_time: failure_time.map(|time| time + peer.round_trip / 2),
+            is_refused,
             read_time,
             frame_overhead: HANDSHAKE_OVERHEAD,
             has_ended: false,
@@ -184,7 +188,7 @@ impl<'a> Stream<'a> {
     pub fn read_packet(&mut self, now: Duration, mut loss: Loss<impl Rng>) -> Packet {
         self.read_time = now + self.draw_loss_delay(&mut loss);
         if self.get_next_frame().is_none() {
-            let content = if self.peer.is_down(self.context.now) { Content::Refusal } else { Content::Failure };
+            let content = if self.is_refused { Content::Refusal } else { Content::Failure };
             return Packet { byte_count: 0, announced_length: None, content: Some(content) };
         }
         if self.frames[0].is_repeated && !self.frames[0].is_started {

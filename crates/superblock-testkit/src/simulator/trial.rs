@@ -20,6 +20,8 @@ use crate::{
 const HASH_SHARES: RangeInclusive<f64> = 0.10..=0.49;
 /// The number of stored chains of each kind in one trial.
 const STORED_VARIANT_COUNT: usize = 3;
+/// The first stored chains, which honest nodes have mined.
+pub(super) const HONEST_STORED_COUNT: usize = 3 * STORED_VARIANT_COUNT;
 
 /// A chain with the oracle's measurement.
 #[derive(Clone)]

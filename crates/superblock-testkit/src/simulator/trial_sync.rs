@@ -6,6 +6,7 @@ use superblock_client::sync::Transport;
 use super::{
     ChainFacts, DatagramService, HonestFault, MeasuredChain, SimulatedPeer, SyncSetup, Trial,
     build_stored_chain,
+    trial::HONEST_STORED_COUNT,
     random::{derive_random, draw_duration, draw_element, draw_log_duration, draw_log_uniform},
 };
 
@@ -67,7 +68,7 @@ impl Trial {
         let mut chains = [(); 2].map(|()| self.draw_current_chain(random));
         chains.sort_by_key(|chain| chain.facts.real_work);
         let [old, new] = chains;
-        let lagging = &self.stored_chains[random.random_range(0..self.stored_chains.len())];
+        let lagging = &self.stored_chains[random.random_range(0..HONEST_STORED_COUNT)];
         let (peer, initial_chain, is_current) = match random.random_range(0..30) {
             0 => (SimulatedPeer::from_syncing_prover(&lagging.prover), lagging.facts, false),
             1 => (SimulatedPeer::from_prover(&lagging.prover), lagging.facts, false),

@@ -2,12 +2,16 @@
 //! result depends only on its options.
 
 pub mod audit_bound;
+pub mod delay;
 pub mod forks;
 mod forks_report;
+pub mod partition;
 pub mod proof_size;
 pub mod race;
 mod race_policy;
+pub mod replay;
 pub mod silent_score;
+pub mod summary;
 
 fn format_percent(fraction: f64) -> String {
     format!("{:.3}%", 100.0 * fraction)

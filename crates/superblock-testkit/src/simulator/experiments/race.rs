@@ -19,7 +19,7 @@ use crate::{
     adversary::{Action, check_hash_share},
     generator::{HashRateSchedule, HistoryOptions, HistoryPlan},
     simulator::{
-        SimulatedPeer, SyncSetup, build_branch, build_honest_actions, build_stored_chain,
+        SimulatedPeer, SyncSetup, build_branch, build_stored_chain,
         chains::{build_history_options, build_prover},
         random::derive_random,
     },
@@ -107,9 +107,7 @@ struct Race {
 
 /// Returns a peer that passes the screen and sends its proof, and withholds the ancestry proof.
 fn build_withholding_peer(fork: &Arc<Prover>) -> SimulatedPeer {
-    let fork = fork.clone();
-    SimulatedPeer::from_function(move |_, request| {
-        let mut actions = build_honest_actions(&fork, true, request);
+    SimulatedPeer::from_prover(fork).withhold_datagram_data().alter_responses(|_, request, mut actions| {
         if matches!(request, Request::Update { .. } | Request::Ancestry { .. }) {
             actions.pop();
             actions.push(Action::StaySilent);
