@@ -1,17 +1,20 @@
 //! The seeded share of each simulation experiment, and tests that the simulator detects faults.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use indicatif::ProgressBar;
 use superblock_chain::{ChainView, MemoryChain};
-use superblock_client::decision::{HEADER_BUDGET, PeerOutcome, SyncOptions};
+use superblock_client::sync::{HEADER_BUDGET, PeerOutcome};
+use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::{Adversary, AdversaryOptions, Strategy},
     simulator::{
-        Judgement, Oracle, PeerRole, SimulatedPeer, SyncSetup, Trial, build_branch, build_history,
+        HonestFault, HonestFaultKind, Judgement, Oracle, PeerRole, SimulatedPeer, SyncSetup, Trial, TrialSync, build_branch, build_false_claim, build_history,
         experiments::{
             audit_bound::run_audit_bound,
             forks::{ForksOptions, is_preferred_by_plain_rule, run_forks},
+            delay::{DelayRow, run_delay},
+            partition::{PartitionRow, run_partition},
             proof_size::run_proof_size,
             race::{RaceOptions, run_race},
             silent_score::run_silent_score,
@@ -20,7 +23,7 @@ use superblock_testkit::{
 };
 
 #[test]
-fn random_syncs_adopt_no_wrong_tip_and_blame_no_honest_peer() {
+fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
     let options = ForksOptions { seed: 1, trial_count: 256, syncs_per_trial: 10, maximum_depth: 5000 };
     let report = run_forks(&options, &ProgressBar::hidden());
     let total = report.sum_syncs();
@@ -52,7 +55,7 @@ fn the_plain_rule_prefers_a_lighter_superblock_fork_that_the_client_rejects() {
         assert_eq!(is_preferred_by_plain_rule(&honest, adversary.prover()), is_preferred);
         let mut peers = vec![SimulatedPeer::from_adversary(&adversary); 7];
         peers.push(SimulatedPeer::from_prover(&honest));
-        assert_eq!(SyncSetup::new(&honest, peers).run_sync().outcome.result.unwrap().tip, honest.tip());
+        assert_eq!(SyncSetup::new(&honest, peers).run_sync().outcome.result.unwrap().tip(), honest.tip());
     }
 }
 
@@ -81,37 +84,59 @@ fn the_oracle_credits_only_solved_blocks_that_commit_to_their_own_chain() {
     assert_eq!(measure_extension(true, 0, false), 0.0);
 }
 
-/// Runs syncs against stale peers, with each honest peer replaced by `replacement`, and returns
-/// the judgements and the number of blamed honest peers.
-fn judge_with_replaced_peers(replacement: &SimulatedPeer) -> (Vec<Judgement>, usize) {
-    let trial_index = Strategy::ALL.iter().position(|strategy| *strategy == Strategy::Stale).unwrap();
-    let trial = Trial::build(1, trial_index as u64, 500);
-    let results = (0..20).map(|index| {
-        let mut sync = trial.build_sync(index);
-        for (peer, role) in sync.setup.peers.iter_mut().zip(&sync.roles) {
-            if !matches!(role, PeerRole::Hostile(_)) {
-                *peer = replacement.clone();
-            }
-        }
-        sync.setup.options = SyncOptions { minimum_peers: Some(1), ..SyncOptions::default() };
+/// Returns a sync of `trial` whose first peer is honest, has `fault` and sends no data. `fork_count`
+/// peers of a lighter fork follow, and then `silent_count` silent ones.
+fn plant_lighter_tip(trial: &Trial, fault: Option<HonestFault>, fork_count: usize, silent_count: usize) -> TrialSync {
+    let honest = SimulatedPeer::from_prover(&trial.honest.prover).withhold_data_from(Duration::ZERO);
+    let fork = Arc::new(Prover::new(trial.adversaries[0].adversary.prover().view().clone()).unwrap());
+    let peers = [vec![honest], vec![SimulatedPeer::from_prover(&fork); fork_count], vec![SimulatedPeer::new_silent(); silent_count]];
+    let mut roles = vec![PeerRole::Hostile(0); 1 + fork_count + silent_count];
+    roles[0] = PeerRole::Honest { initial_chain: trial.honest.facts, is_current: true, fault };
+    TrialSync { setup: SyncSetup::new(&trial.honest.prover, peers.concat()), roles, stored: None }
+}
+
+/// Returns a trial whose first adversary has a valid, lighter fork that is deeper than k.
+fn build_fork_trial() -> Trial {
+    let is_suitable = |trial: &Trial| {
+        let (honest, fork) = (trial.honest.facts, trial.adversaries[0].facts[0]);
+        trial.strategy == Strategy::PrivateFork && fork.real_work < honest.real_work && fork.fork_height + 100 < honest.tip.height
+    };
+    (0..).step_by(Strategy::ALL.len()).map(|index| Trial::build(1, index, 500)).find(is_suitable).unwrap()
+}
+
+#[test]
+fn the_judge_finds_a_planted_lighter_tip_under_either_promise() {
+    let trial = build_fork_trial();
+    let overload = Some(HonestFault { kind: HonestFaultKind::Overload, start: Duration::ZERO, duration: Duration::ZERO });
+    for (fault, fork_count, silent_count, expected) in [
+        (None, 31, 0, Judgement::WrongTip),
+        (overload, 11, 0, Judgement::UnsupportedTip),
+        (overload, 12, 0, Judgement::OverruledClaim),
+        (overload, 17, 12, Judgement::UnsupportedTip),
+        (overload, 18, 11, Judgement::OverruledClaim),
+    ] {
+        let sync = plant_lighter_tip(&trial, fault, fork_count, silent_count);
         let record = sync.setup.run_sync();
-        (trial.judge_sync(&sync, &record), sync.count_blamed_honest_peers(&record))
-    });
-    let (judgements, blamed_counts): (Vec<_>, Vec<_>) = results.unzip();
-    (judgements, blamed_counts.iter().sum())
+        let judgement = trial.judge_adoption(&sync, &record, trial.adversaries[0].facts[0].tip);
+        assert_eq!(judgement, expected, "{fault:?} with {fork_count} supporters and {silent_count} silent peers");
+        assert_eq!(trial.judge_adoption(&sync, &record, trial.honest.facts.tip), Judgement::HonestTip);
+    }
 }
 
 #[test]
-fn planted_faults_are_judged_as_wrong_tips_and_blamed_peers() {
-    let (judgements, blamed_count) = judge_with_replaced_peers(&SimulatedPeer::new_silent());
-    assert!(judgements.contains(&Judgement::WrongTip) && !judgements.contains(&Judgement::HonestTip));
-    assert_eq!(blamed_count, 0);
-    let foreign_peer = SimulatedPeer::from_prover(&build_history(100, 2));
-    assert!(judge_with_replaced_peers(&foreign_peer).1 >= 20);
+fn the_judge_does_not_take_the_word_of_the_client() {
+    let trial = build_fork_trial();
+    let mut sync = plant_lighter_tip(&trial, None, 31, 0);
+    sync.setup.peers[0] = SimulatedPeer::new_silent();
+    let record = sync.setup.run_sync();
+    assert_eq!((record.outcome.peers[0].outcome, trial.judge_sync(&sync, &record)), (PeerOutcome::Silent, Judgement::WrongTip));
+    assert_eq!(sync.count_blamed_honest_peers(&record), 0);
+    sync.setup.peers[0] = SimulatedPeer::from_prover(&build_false_claim(&trial.honest.prover, 100, 2.0));
+    assert_eq!(sync.count_blamed_honest_peers(&sync.setup.run_sync()), 1);
 }
 
 #[test]
-fn the_network_applies_round_trips_bandwidth_and_outages() {
+fn the_network_applies_round_trips_bandwidth_loss_and_outages() {
     let honest = build_history(2000, 1);
     let setup = SyncSetup::new(&honest, vec![SimulatedPeer::from_prover(&honest); 8]);
     let fast = SyncSetup { link_bits_per_second: u64::MAX, ..setup.clone() }.run_sync();
@@ -119,15 +144,29 @@ fn the_network_applies_round_trips_bandwidth_and_outages() {
 
     let slow = SyncSetup { link_bits_per_second: 400_000, ..setup.clone() }.run_sync();
     let transfer_duration = Duration::from_micros(20) * slow.count_bytes() as u32;
-    assert_eq!(slow.elapsed, fast.elapsed + transfer_duration);
+    assert!((transfer_duration..fast.elapsed + 2 * transfer_duration).contains(&slow.elapsed), "{:?}", slow.elapsed);
+
+    let lossy = SyncSetup { loss_probability: 0.3, blocks_udp: true, ..setup.clone() }.run_sync();
+    assert!(lossy.peers.iter().any(|peer| peer.retransmission_delay >= Duration::from_secs(1)));
 
     let mut faulty = setup;
-    let reset_time = Duration::from_millis(120);
-    faulty.peers[0].outages.push(reset_time..reset_time);
+    faulty.peers[0].pauses.push(Duration::ZERO..Duration::from_secs(2));
     faulty.peers[1] = SimulatedPeer::new_unreachable();
     let record = faulty.run_sync();
-    assert_eq!((record.peers[0].connection_count, record.outcome.peers[0].outcome), (2, PeerOutcome::Agreed));
+    assert_eq!(record.peers[0].claims[0].time.as_millis(), 2050);
     assert_eq!((record.peers[1].byte_count, record.outcome.peers[1].outcome), (0, PeerOutcome::Silent));
+}
+
+#[test]
+fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
+    let report = run_delay(1, 100, &ProgressBar::hidden());
+    assert!(!report.rows.iter().any(DelayRow::is_violation), "{report}");
+}
+
+#[test]
+fn a_deep_partition_costs_at_most_600_headers_in_99_percent_of_the_syncs() {
+    let report = run_partition(1, 100_000, 100, &ProgressBar::hidden());
+    assert!(!report.rows.iter().any(PartitionRow::is_violation), "{report}");
 }
 
 #[test]

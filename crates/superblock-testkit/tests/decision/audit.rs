@@ -1,8 +1,8 @@
 //! Samples, the close race and sparse proofs.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, };
 
-use superblock_client::decision::{PeerOutcome, UndecidedReason};
+use superblock_client::sync::{PeerOutcome, UndecidedReason};
 use superblock_testkit::{
     adversary::{Action, Fault, Strategy},
     simulator::{PeerRecord, SimulatedPeer, SyncSetup},
@@ -18,10 +18,6 @@ fn list_points(peer: &PeerRecord) -> Vec<u128> {
         _ => Vec::new(),
     });
     points.collect()
-}
-
-fn is_sample_request(request: &Request) -> bool {
-    matches!(request, Request::Opening(opening) if !opening.work_points.is_empty())
 }
 
 #[test]
@@ -56,20 +52,56 @@ fn an_inflated_claim_is_refuted_before_its_proof_is_downloaded() {
 }
 
 #[test]
+fn a_liar_is_exposed_within_three_requests() {
+    for strategy in [Strategy::InflatedWork, Strategy::InflatedSuperblocks, Strategy::DifficultyRaising] {
+        for seed in 0..6 {
+            let liar = SimulatedPeer::from_adversary(&build_adversary(strategy, Fault::None, seed));
+            let record = set_up_new_client([vec![liar], list_peers(&HONEST, 7)].concat()).run_sync();
+            assert_adopts_honest_tip(&record);
+            let round_count = record.peers[0].message_count + 1 - CLAIM_ROUND_TRIP_COUNT;
+            assert_eq!(record.outcome.peers[0].outcome, PeerOutcome::WrongReply);
+            assert!(round_count <= 3, "{strategy} with seed {seed}: {round_count} requests");
+        }
+    }
+}
+
+#[test]
+fn seven_liars_are_examined_in_parallel() {
+    let run_sync = |liar_count| {
+        let liars = (0..liar_count).map(|seed| SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedWork, Fault::None, seed)));
+        set_up_new_client(liars.chain(list_peers(&HONEST, 8 - liar_count as usize)).collect()).run_sync()
+    };
+    let [one, seven] = [1, 7].map(run_sync);
+    assert_adopts_honest_tip(&seven);
+    assert_ends_within(&seven, 2 * one.elapsed.as_millis() as u64);
+}
+
+#[test]
+fn a_rival_with_a_higher_score_costs_samples_and_no_refusal() {
+    for seed in 0..6 {
+        let rival = SimulatedPeer::from_adversary(&build_adversary(Strategy::SuperblockFork, Fault::None, seed));
+        let record = set_up_new_client(outnumber_honest_peer(rival)).run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::Lighter; 7]);
+    }
+}
+
+#[test]
 fn reconnecting_draws_no_new_samples() {
     let evader = replace_responses(&HONEST, is_sample_request, vec![Action::Close]);
     let record = set_up_new_client([vec![evader], list_peers(&build_fork(3000, 900), 7)].concat()).run_sync();
     let points = list_points(&record.peers[0]);
     let distinct_count = points.iter().collect::<BTreeSet<_>>().len();
-    assert_eq!((record.peers[0].connection_count, points.len()), (3, 3 * distinct_count));
-    assert!(matches!(get_reason(&record), UndecidedReason::SilentHigherClaim { .. }));
+    let connection_count = record.peers[0].connection_count;
+    assert!(connection_count >= 3 && points.len() >= (connection_count - 1) * distinct_count, "{points:?}");
+    assert_refuses(&record, "silent_higher_claim");
 }
 
 #[test]
 fn a_real_close_race_is_not_decided() {
     let rival = SimulatedPeer::from_prover(&build_fork(200, 185));
     let record = set_up_new_client(outnumber_honest_peer(rival)).run_sync();
-    assert!(matches!(get_reason(&record), UndecidedReason::CloseRace { .. }));
+    assert_refuses(&record, "close_race");
     assert_eq!(list_outcomes(&record), [PeerOutcome::Undecided; 8]);
 }
 
@@ -97,14 +129,14 @@ fn an_unopposed_sparse_proof_is_audited() {
         let adversary = build_adversary(Strategy::InflatedWork, Fault::None, seed);
         let record = set_up_new_client(vec![SimulatedPeer::from_adversary(&adversary); 8]).run_sync();
         let expected = UndecidedReason::NoVerifiableProof { tried_count: 8 };
-        assert_eq!(get_reason(&record), &expected, "{}", adversary.variant());
+        assert_eq!(assert_refuses(&record, "no_verifiable_proof"), &expected, "{}", adversary.variant());
     }
 }
 
 #[test]
 fn rivals_do_not_use_up_the_time_of_a_slow_leader() {
     let rivals = (1..8).map(|index| SimulatedPeer::from_prover(&build_fork(index * 700, index * 200)));
-    let leader = delay_responses(&Arc::clone(&HONEST), Duration::from_secs(2));
+    let leader = delay_rounds(&HONEST, to_duration(4000));
     let record = set_up_new_client(rivals.chain([leader]).collect()).run_sync();
     assert_adopts(&record, &HONEST);
     assert_eq!(record.peers[7].connection_count, 1);

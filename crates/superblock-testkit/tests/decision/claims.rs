@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use superblock_client::decision::{PeerOutcome, UndecidedReason};
+use superblock_client::sync::{PeerOutcome, UndecidedReason};
 use superblock_testkit::{
     adversary::{Action, Fault, Strategy},
     simulator::{SimulatedPeer, build_branch, build_history},
 };
-use superblock_wire::Request;
 
 use super::setup::*;
 use crate::fixture::*;
@@ -29,7 +28,7 @@ fn chains_around_the_suffix_length_are_adopted() {
         let chain = build_branch(&base, height, 0, 0);
         let peers = [list_peers(&build_branch(&base, height / 2, 0, 0), 4), list_peers(&chain, 4)].concat();
         let record = set_up_sync(&chain, peers).run_sync();
-        assert_eq!(assert_adopts(&record, &chain).stable_tip.height, height.saturating_sub(k));
+        assert_eq!(assert_adopts(&record, &chain).stable_tip().height, height.saturating_sub(k));
     }
 }
 
@@ -65,7 +64,7 @@ fn a_shallow_reorg_needs_no_audit_and_blames_nobody() {
 #[test]
 fn a_wrong_reply_eliminates_the_peer_and_not_its_tip() {
     let impostor =
-        replace_responses(&HONEST, |request| *request != Request::Claim, vec![Action::Send(vec![0xff; 9])]);
+        replace_responses(&HONEST, is_data_request, vec![Action::Send(vec![0xff; 9])]);
     let mut peers = outnumber_honest_peer(impostor);
     peers[7].round_trip *= 2;
     let record = set_up_new_client(peers).run_sync();
@@ -76,7 +75,7 @@ fn a_wrong_reply_eliminates_the_peer_and_not_its_tip() {
 #[test]
 fn impostors_that_fail_in_turn_cost_one_round_trip_each() {
     let impostor =
-        replace_responses(&HONEST, |request| *request != Request::Claim, vec![Action::Send(vec![0xff; 9])]);
+        replace_responses(&HONEST, is_data_request, vec![Action::Send(vec![0xff; 9])]);
     let record = set_up_new_client(outnumber_honest_peer(impostor)).run_sync();
     assert_adopts(&record, &HONEST);
     assert!(record.elapsed < Duration::from_millis(1050), "{:?}", record.elapsed);
@@ -87,32 +86,33 @@ fn a_tip_falls_with_its_last_peer() {
     for fault in [Fault::Thin, Fault::Truncate, Fault::Mix] {
         let peer = SimulatedPeer::from_adversary(&build_adversary(Strategy::Impostor, fault, 0));
         let record = set_up_new_client(vec![peer]).run_sync();
-        assert_eq!(get_reason(&record), &UndecidedReason::NoVerifiableProof { tried_count: 1 }, "{fault}");
+        assert_eq!(assert_refuses(&record, "no_verifiable_proof"), &UndecidedReason::NoVerifiableProof { tried_count: 1 }, "{fault}");
     }
 }
 
 #[test]
 fn a_tip_that_changes_across_a_restart_is_no_wrong_reply() {
-    let restart = DOWNLOAD_TIME..DOWNLOAD_TIME + Duration::from_millis(50);
+    let restart = CLAIMED_TIME..CLAIMED_TIME + Duration::from_millis(50);
     let changing = SimulatedPeer::from_tip_change(&build_fork(6, 5), restart.start, &HONEST);
     let record = set_up_new_client(vec![SimulatedPeer { outages: vec![restart], ..changing }]).run_sync();
     assert_adopts(&record, &HONEST);
-    assert_eq!((list_outcomes(&record), record.peers[0].connection_count), (vec![PeerOutcome::Agreed], 2));
+    assert_eq!(list_outcomes(&record), [PeerOutcome::Agreed]);
 }
 
 #[test]
-fn the_first_answers_do_not_decide() {
-    let mut peers = outnumber_honest_peer(SimulatedPeer::from_prover(&build_fork(100, 40)));
-    peers[7].first_response_delay = Duration::from_secs(2);
-    peers.extend(list_peers(&build_fork(100, 40), 12));
-    assert_adopts(&set_up_new_client(peers).run_sync(), &HONEST);
+fn a_late_claim_one_block_ahead_does_not_repeat_the_download() {
+    let peers = [list_peers(&build_fork(1, 0), 7), vec![start_late(&HONEST, to_duration(700))], list_peers(&build_fork(1, 0), 12)];
+    let record = set_up_new_client(peers.concat()).run_sync();
+    assert_adopts_honest_tip(&record);
+    let (header_count, proof_length) = (record.outcome.header_count, HONEST.proof().headers().len());
+    assert!(header_count <= proof_length + 64, "{header_count} headers for a proof of {proof_length}");
 }
 
 #[test]
 fn a_syncing_peer_defeats_lighter_forks_but_vouches_for_nothing() {
     let mut peers = outnumber_honest_peer(SimulatedPeer::from_prover(&build_fork(1000, 300)));
     peers[7] = SimulatedPeer::from_syncing_prover(&HONEST);
-    assert_eq!(get_reason(&set_up_new_client(peers.clone()).run_sync()), &UndecidedReason::NoReadyPeer);
+    assert_refuses(&set_up_new_client(peers.clone()).run_sync(), "no_ready_peer");
     peers.extend(list_peers(&HONEST, 1));
     let record = set_up_new_client(peers).run_sync();
     assert_adopts(&record, &HONEST);

@@ -1,83 +1,82 @@
 //! Peers without hash power that try to exhaust the deadline or the header budget.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::Action,
-    simulator::{SimulatedPeer, SyncSetup, build_honest_actions},
+    simulator::{SimulatedPeer, SyncSetup, build_false_claim},
 };
 use superblock_wire::Request;
 
 use super::setup::*;
-use crate::{
-    fixture::{HONEST, assert_adopts_honest_tip},
-    forgery::ForgedChain,
-};
+use crate::fixture::*;
 
-/// Returns a chain that forks `fork_depth` blocks deep, has one solved block, and commits to
-/// `work_ratio` times the honest work after the fork point.
-fn build_false_claim(fork_depth: u64, work_ratio: f64) -> Arc<Prover> {
-    let fork = HONEST.view().read_record(HONEST.tip().height - fork_depth).unwrap().header;
-    let work = fork.work + ((HONEST.tip().work - fork.work) as f64 * work_ratio) as u128;
-    let mut chain = ForgedChain::new(fork.height);
-    chain.append_padding((fork_depth / 2).min(300), 600, work);
-    chain.mine_blocks(1);
-    chain.into_prover()
-}
-
-fn has_samples(request: &Request) -> bool {
-    matches!(request, Request::Opening(opening) if !opening.work_points.is_empty())
-}
-
-/// Returns a peer that claims `chains[i]` on its i-th connection and closes that connection when it is
-/// asked for a proof or a sample. For a chain other than the honest one, it answers just in time.
+/// Returns a peer that claims `chains[i]` on its i-th connection, answers just in time, and closes the
+/// connection when it is asked for a proof or a sample.
 fn build_reconnecting_peer(chains: Vec<Arc<Prover>>) -> SimulatedPeer {
-    let peer = SimulatedPeer::from_function(move |context, request| {
-        let chain = &chains[context.connection_index.min(chains.len() - 1)];
-        let delay_milliseconds = match request {
-            _ if chain.tip() == HONEST.tip() => 0,
-            Request::Claim => 3200,
-            _ => 2300,
-        };
-        let actions = if has_samples(request) || matches!(request, Request::Proof { .. }) {
-            vec![Action::Close]
-        } else {
-            build_honest_actions(chain, true, request)
-        };
-        [vec![Action::Delay(Duration::from_millis(delay_milliseconds))], actions].concat()
+    let peer = SimulatedPeer::from_prover_sequence(chains).withhold_datagram_data();
+    let peer = peer.alter_responses(|_, request, actions| {
+        if is_sample_request(request) || matches!(request, Request::Proof { .. }) { vec![Action::Close] } else { actions }
     });
-    SimulatedPeer { round_trip: Duration::from_millis(50), ..peer }
+    let peer = peer.delay_messages(|message, _| {
+        to_duration(if matches!(message, Request::Batch { tip: None, .. }) { 3300 } else { 4700 })
+    });
+    SimulatedPeer { round_trip: to_duration(50), ..peer }
 }
 
+/// Returns `count` false claims, each heavier than the one before.
+fn list_rising_claims(depth: u64, count: u64) -> Vec<Arc<Prover>> {
+    (0..count).map(|index| build_false_claim(&HONEST, depth + 100 * index, 2.0)).collect()
+}
+
+#[track_caller]
 fn sync_with_honest_peers(hostile_peers: Vec<SimulatedPeer>, honest_count: usize) {
-    let peers = [hostile_peers, vec![SimulatedPeer::from_prover(&HONEST); honest_count]].concat();
+    let peers = [hostile_peers, list_peers(&HONEST, honest_count)].concat();
     for seed in 0..3 {
-        assert_adopts_honest_tip(&SyncSetup { seed, ..set_up_sync(&HONEST, peers.clone()) }.run_sync());
+        let record = SyncSetup { seed, ..set_up_new_client(peers.clone()) }.run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 20_000);
     }
 }
 
 #[test]
-fn impostors_that_reconnect_with_higher_claims_do_not_exhaust_the_deadline() {
+fn impostors_that_reconnect_with_higher_claims_cost_less_than_20_s() {
     for hostile_count in [1, 2, 3, 7] {
-        let build_peer = |index: u64| {
-            let [second, third] =
-                [0, 1].map(|offset| build_false_claim(3000 + 200 * index + 100 * offset, 2.0));
-            build_reconnecting_peer(vec![HONEST.clone(), second, third])
-        };
+        let build_peer = |index: u64| build_reconnecting_peer([vec![HONEST.clone()], list_rising_claims(3000 + 200 * index, 2)].concat());
         sync_with_honest_peers((0..hostile_count).map(build_peer).collect(), 25);
     }
 }
 
 #[test]
-fn slow_liars_that_change_their_claims_do_not_exhaust_the_deadline() {
-    for hostile_count in [1, 2, 7] {
-        let build_peer = |index: u64| {
-            build_reconnecting_peer(
-                (0..3).map(|offset| build_false_claim(3000 + 300 * index + 100 * offset, 2.0)).collect(),
-            )
-        };
+fn slow_liars_that_change_their_claims_cost_less_than_20_s() {
+    for hostile_count in [1, 2, 3, 7] {
+        let build_peer = |index: u64| build_reconnecting_peer(list_rising_claims(3000 + 300 * index, 3));
         sync_with_honest_peers((0..hostile_count).map(build_peer).collect(), 25);
+    }
+}
+
+#[test]
+fn new_claims_and_connections_buy_no_time() {
+    let run_sync = |claim_count| {
+        let peers = [vec![build_reconnecting_peer(list_rising_claims(3000, claim_count))], list_peers(&HONEST, 31)];
+        set_up_new_client(peers.concat()).run_sync()
+    };
+    let [one_claim, many_claims] = [1, 8].map(run_sync);
+    [&one_claim, &many_claims].into_iter().for_each(assert_adopts_honest_tip);
+    assert_ends_within(&many_claims, one_claim.elapsed.as_millis() as u64 + 500);
+}
+
+#[test]
+fn one_peer_cannot_spend_the_deadline_on_a_400_ms_link() {
+    for delay in [4400, 6000, 9000].map(to_duration) {
+        let hostile = SimulatedPeer::from_prover_sequence(list_rising_claims(3000, 3)).withhold_datagram_data();
+        let hostile = hostile.alter_responses(|_, request, actions| if is_sample_request(request) { vec![Action::Close] } else { actions });
+        let mut peers = [list_peers(&HONEST, 3), vec![hostile.delay_messages(move |_, _| delay)], list_peers(&HONEST, 28)].concat();
+        peers.iter_mut().for_each(|peer| peer.round_trip = to_duration(400));
+        let record = set_up_new_client(peers).run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 30_000);
     }
 }
 
@@ -86,7 +85,7 @@ fn unscreened_rivals_at_many_depths_do_not_exhaust_the_header_budget() {
     let (least_depth, greatest_depth) = (130.0, HONEST.tip().height as f64 * 0.99);
     let build_rival = |index| {
         let depth = least_depth * (greatest_depth / least_depth).powf(f64::from(index) / 6.0);
-        SimulatedPeer::from_prover(&build_false_claim(depth as u64, 0.56))
+        SimulatedPeer::from_prover(&build_false_claim(&HONEST, depth as u64, 0.56))
     };
     sync_with_honest_peers((0..7).map(build_rival).collect(), 1);
 }

@@ -1,6 +1,6 @@
 //! Each hostile strategy's chain, combined with each fault that withholds or delays responses.
 
-use superblock_client::decision::UndecidedReason;
+use superblock_client::sync::UndecidedReason;
 use superblock_testkit::{
     adversary::{Fault, Strategy},
     simulator::{Oracle, SimulatedPeer},
@@ -23,7 +23,7 @@ fn check_fault(fault: Fault) {
                 let peers = [first_peers, list_peers(&HONEST, replacement_count)].concat();
                 let lacks_peers = is_withholding && replacement_count == 0;
                 for setup in [set_up_new_client(peers.clone()), set_up_returning_client(&stored, peers)] {
-                    let result = setup.run_sync().outcome.result.map(|adopted| adopted.tip);
+                    let result = setup.run_sync().outcome.result.map(|adopted| adopted.tip());
                     let is_expected = match &result {
                         Ok(tip) => *tip == HONEST.tip(),
                         Err(UndecidedReason::TooFewPeers { .. }) => lacks_peers,

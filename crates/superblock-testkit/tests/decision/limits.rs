@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_client::decision::{HEADER_BUDGET, PeerOutcome, SyncOptions, UndecidedReason};
+use superblock_client::sync::{HEADER_BUDGET, PeerOutcome};
 use superblock_testkit::{
     adversary::{Fault, Strategy},
     simulator::{SimulatedPeer, SyncSetup},
@@ -21,8 +21,8 @@ fn a_wrong_clock_only_prevents_a_decision() {
         SyncSetup { clock_offset_seconds, ..set_up_new_client(peers.clone()) }.run_sync()
     };
     let [slow, fast] = [-3 * DAY_SECONDS, 3 * DAY_SECONDS].map(run_sync);
-    assert!(matches!(get_reason(&slow), UndecidedReason::FutureChain { .. }));
-    assert!(matches!(get_reason(&fast), UndecidedReason::StaleChain { .. }));
+    assert_refuses(&slow, "future_chain");
+    assert_refuses(&fast, "stale_chain");
     assert_eq!([list_outcomes(&slow), list_outcomes(&fast)], [[PeerOutcome::Undecided; 8]; 2]);
     for offset in [-DAY_SECONDS / 2, DAY_SECONDS / 2] {
         assert_adopts(&run_sync(offset), &HONEST);
@@ -38,7 +38,7 @@ fn the_only_honest_peer_is_heard_on_a_slow_link_that_others_fill() {
             outnumber_honest_peer(SimulatedPeer::from_adversary(&build_adversary(strategy, fault, seed)));
         peers.extend(list_peers(&build_fork(1000, 300), 12));
         peers.iter_mut().for_each(|peer| peer.round_trip = Duration::from_millis(400));
-        peers[7].first_response_delay = Duration::from_secs(2);
+        peers[7].pauses.push(Duration::ZERO..Duration::from_secs(2));
         let setup = SyncSetup {
             link_bits_per_second: 400_000,
             loss_probability: 0.02,
@@ -46,6 +46,50 @@ fn the_only_honest_peer_is_heard_on_a_slow_link_that_others_fill() {
             ..set_up_new_client(peers)
         };
         assert_adopts(&setup.run_sync(), &HONEST);
+    }
+}
+
+#[test]
+fn a_link_of_16_or_32_kbit_per_second_is_enough() {
+    for link_bits_per_second in [16_000, 32_000] {
+        for seed in 0..20 {
+            let peers = vec![SimulatedPeer { round_trip: to_duration(400), ..SimulatedPeer::from_prover(&HONEST) }; 20];
+            for setup in set_up_both_clients(peers) {
+                let record = SyncSetup { link_bits_per_second, loss_probability: 0.02, seed, ..setup }.run_sync();
+                assert_adopts_honest_tip(&record);
+            }
+        }
+    }
+}
+
+#[test]
+fn fast_or_slow_hostile_peers_shorten_no_timeout() {
+    for hostile_delay in [0, 1000, 3000].map(to_duration) {
+        for honest_index in [0, 7] {
+            let hostile = SimulatedPeer { round_trip: to_duration(1), response_delay: hostile_delay, ..SimulatedPeer::from_prover(&LIGHTER) };
+            let mut peers = vec![hostile; 32];
+            peers[honest_index] = delay_rounds(&HONEST, to_duration(4700)).add_pause(Duration::ZERO..to_duration(3900));
+            assert_adopts_honest_tip(&set_up_new_client(peers).run_sync());
+        }
+    }
+}
+
+#[test]
+fn the_deadline_gives_no_lighter_tip() {
+    for peer in [delay_rounds(&HONEST, to_duration(2000)), stop_after_claim(&HONEST), start_late(&HONEST, to_duration(3500))] {
+        let mut setup = set_up_new_client(oppose_peer(peer, 31));
+        setup.options.deadline = to_duration(3000);
+        let record = setup.run_sync();
+        assert_refuses(&record, "deadline");
+        assert_ends_within(&record, 3001);
+    }
+}
+
+#[test]
+fn claims_expire_during_a_suspension() {
+    for seed in 0..8 {
+        let suspensions = vec![CLAIMED_TIME..Duration::from_secs(3600)];
+        assert_refuses(&SyncSetup { suspensions, seed, ..set_up_new_client(list_peers(&HONEST, 8)) }.run_sync(), "suspended");
     }
 }
 
@@ -63,9 +107,10 @@ fn the_client_reads_only_what_it_requested() {
 fn audits_that_together_exceed_the_header_budget_are_refused() {
     let forks = (0..7).map(|index| build_fork(150 << index, 110 << index));
     let peers = forks.map(|fork| SimulatedPeer::from_prover(&fork)).chain(list_peers(&HONEST, 1));
-    let options = SyncOptions { security_bits: 128, close_race_ratio: 1.0, ..SyncOptions::default() };
-    let record = SyncSetup { options, ..set_up_new_client(peers.collect()) }.run_sync();
-    assert_eq!(get_reason(&record), &UndecidedReason::HeaderBudget);
+    let mut setup = set_up_new_client(peers.collect());
+    (setup.options.security_bits, setup.options.close_race_ratio) = (128, 1.0);
+    let record = setup.run_sync();
+    assert_refuses(&record, "header_budget");
     assert!(record.outcome.header_count <= HEADER_BUDGET);
 }
 
@@ -75,6 +120,6 @@ fn a_close_race_with_the_stored_chain_is_refused_once_its_audit_exceeds_the_budg
     let mut setup = set_up_returning_client(&stored, list_peers(&HONEST, 8));
     setup.stored.as_mut().unwrap().shown_work = HONEST.tip().work - 1;
     let record = setup.run_sync();
-    assert!(matches!(get_reason(&record), UndecidedReason::CloseRace { .. }));
+    assert_refuses(&record, "close_race");
     assert!(record.outcome.header_count <= HEADER_BUDGET);
 }

@@ -1,39 +1,32 @@
 //! One test for each rule of the client's decision in `docs/security.md`, on the simulator.
-//! `anchor` and `denial` hold the counterexamples of `journal/security-holes.md`.
-#![expect(clippy::duplicate_mod, reason = "every test runs once per transport")]
+#![expect(clippy::duplicate_mod, reason = "these tests run once per transport")]
 
 mod fixture;
-mod forgery;
 mod transport;
+mod unauthenticated;
 
-#[path = "."]
-mod datagrams {
-    const TRANSPORT: crate::Transport = crate::Transport::Datagrams;
+macro_rules! declare_tests {
+    ($name:ident, $transport:ident) => {
+        #[path = "."]
+        mod $name {
+            const TRANSPORT: superblock_client::sync::Transport = superblock_client::sync::Transport::$transport;
 
-    mod anchor;
-    mod audit;
-    mod claims;
-    mod denial;
-    mod faulty_forks;
-    mod limits;
-    mod setup;
-    mod silence;
-    mod stored_chain;
+            mod anchor;
+            mod audit;
+            mod claims;
+            mod denial;
+            mod faulty_forks;
+            mod hearing;
+            mod honest_faults;
+            mod limits;
+            mod overruling;
+            mod replicas;
+            pub mod setup;
+            mod stored_chain;
+            mod unserved_claims;
+        }
+    };
 }
 
-#[path = "."]
-mod tcp {
-    const TRANSPORT: crate::Transport = crate::Transport::Tcp;
-
-    mod anchor;
-    mod audit;
-    mod claims;
-    mod denial;
-    mod faulty_forks;
-    mod limits;
-    mod setup;
-    mod silence;
-    mod stored_chain;
-}
-
-use superblock_testkit::simulator::Transport;
+declare_tests!(datagrams, Datagrams);
+declare_tests!(streams, Streams);

@@ -1,6 +1,6 @@
 //! Returning clients: updates, reorgs and the floor.
 
-use superblock_client::decision::{StoredTipRelation, SyncOptions, UndecidedReason};
+use superblock_client::sync::{StoredTipRelation};
 use superblock_testkit::{
     adversary::{Fault, Strategy},
     simulator::{SimulatedPeer, SyncSetup, build_branch},
@@ -11,12 +11,12 @@ use super::setup::*;
 use crate::fixture::*;
 
 #[test]
-fn an_update_takes_two_round_trips() {
+fn an_update_takes_no_round_trip_after_the_claims() {
     for offline_blocks in [0, 1, 31, 32, 33, 70, 1000, 4320] {
         let record =
             set_up_returning_client(&build_fork(offline_blocks, 0), list_peers(&HONEST, 8)).run_sync();
-        let relation = assert_adopts(&record, &HONEST).stored_tip_relation;
-        assert_eq!((relation, record.outcome.round_trip_count), (Some(StoredTipRelation::Extended), 2));
+        let relation = assert_adopts(&record, &HONEST).stored_tip_relation();
+        assert_eq!((relation, record.outcome.round_trip_count), (Some(StoredTipRelation::Extended), CLAIM_ROUND_TRIP_COUNT));
         assert!(record.outcome.header_count <= 200, "{offline_blocks}: {}", record.outcome.header_count);
     }
 }
@@ -41,7 +41,7 @@ fn a_reorged_tip_is_reported_with_a_common_block() {
     {
         let stored = build_fork(depth, block_count);
         let record = set_up_returning_client(&stored, list_peers(&HONEST, 8)).run_sync();
-        let relation = assert_adopts(&record, &HONEST).stored_tip_relation;
+        let relation = assert_adopts(&record, &HONEST).stored_tip_relation();
         let Some(StoredTipRelation::Reorged { common_block }) = relation else {
             panic!("{depth}: {relation:?}")
         };
@@ -55,19 +55,20 @@ fn a_reorged_tip_is_reported_with_a_common_block() {
 fn a_lighter_chain_than_the_stored_one_is_refused() {
     for chain in [build_fork(1, 0), build_fork(1000, 300)] {
         let record = set_up_returning_client(&HONEST, list_peers(&chain, 8)).run_sync();
-        assert!(matches!(get_reason(&record), UndecidedReason::BelowStoredWork { .. }));
+        assert_refuses(&record, "below_stored_work");
     }
 }
 
 #[test]
 fn a_chain_below_the_minimum_work_is_refused() {
-    let set_up = |minimum_work| SyncSetup {
-        options: SyncOptions { minimum_work, ..SyncOptions::default() },
-        ..set_up_new_client(list_peers(&HONEST, 8))
+    let set_up = |minimum_work| {
+        let mut setup = set_up_new_client(list_peers(&HONEST, 8));
+        setup.options.minimum_work = minimum_work;
+        setup
     };
     assert_adopts(&set_up(HONEST.tip().work).run_sync(), &HONEST);
     let record = set_up(HONEST.tip().work + 1).run_sync();
-    assert!(matches!(get_reason(&record), UndecidedReason::BelowMinimumWork { .. }));
+    assert_refuses(&record, "below_minimum_work");
 }
 
 #[test]
@@ -77,7 +78,7 @@ fn an_unopposed_leader_is_audited_against_the_stored_chain() {
             let adversary = build_adversary(strategy, Fault::None, seed);
             let peers = vec![SimulatedPeer::from_adversary(&adversary); 8];
             let record = set_up_returning_client(&build_fork(100, 0), peers).run_sync();
-            assert!(record.outcome.result.is_err(), "{strategy} {}", adversary.variant());
+            assert_refuses(&record, "no_verifiable_proof");
         }
     }
 }

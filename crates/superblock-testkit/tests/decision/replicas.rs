@@ -1,0 +1,61 @@
+//! Peers on several machines, and peers that the client remembers as silent.
+
+use superblock_testkit::simulator::SimulatedPeer;
+
+use super::setup::*;
+use crate::fixture::*;
+
+fn add_replica(first: SimulatedPeer, second: SimulatedPeer) -> SimulatedPeer {
+    SimulatedPeer { replicas: vec![second], ..first }
+}
+
+#[test]
+fn a_dead_replica_costs_one_hedge() {
+    for dead in [SimulatedPeer::new_silent(), SimulatedPeer::new_unreachable()] {
+        let peer = add_replica(dead, SimulatedPeer::from_prover(&HONEST));
+        for record in run_both_clients([vec![peer], list_peers(&HONEST, 19)].concat()) {
+            assert_adopts_honest_tip(&record);
+            assert_eq!(record.outcome.peers[0].replica, 1);
+            assert_ends_within(&record, 1000);
+        }
+    }
+}
+
+#[test]
+fn another_replica_is_asked_after_an_unready_or_lighter_answer() {
+    let behind = build_fork(2000, 0);
+    for first in [SimulatedPeer::from_syncing_prover(&behind), SimulatedPeer::from_prover(&behind)] {
+        let peers = oppose_peer(add_replica(first, SimulatedPeer::from_prover(&HONEST)), 7);
+        run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
+    }
+}
+
+#[test]
+fn another_replica_serves_the_claim_of_one_that_fails() {
+    let peers = oppose_peer(add_replica(stop_after_claim(&HONEST), SimulatedPeer::from_prover(&HONEST)), 31);
+    run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
+}
+
+#[test]
+fn replicas_count_once_in_every_quorum() {
+    let replicated = SimulatedPeer { replicas: list_peers(&LIGHTER, 3), ..SimulatedPeer::from_prover(&LIGHTER) };
+    let set_up = |others| set_up_new_client([others, vec![replicated.clone(); 4]].concat());
+    assert_blocked_by(&set_up(vec![stop_after_claim(&HONEST)]).run_sync(), [0]);
+    assert_refuses(&set_up(list_silent_peers(4)).run_sync(), "too_few_peers");
+}
+
+#[test]
+fn a_remembered_peer_is_asked_beside_a_substitute_and_not_awaited() {
+    let remembered = SimulatedPeer { is_remembered: true, ..SimulatedPeer::new_silent() };
+    let record = set_up_new_client([vec![remembered], list_peers(&HONEST, 19)].concat()).run_sync();
+    assert_adopts_honest_tip(&record);
+    assert_eq!(record.count_asked_peers(), 9);
+    assert_ends_within(&record, 500);
+}
+
+#[test]
+fn the_claim_of_a_remembered_peer_stands() {
+    let set_up = |peer| set_up_new_client(oppose_peer(SimulatedPeer { is_remembered: true, ..peer }, 11));
+    assert_adopts_honest_tip(&set_up(SimulatedPeer::from_prover(&HONEST)).run_sync());
+    assert_blocked_by(&set_up(stop_after_claim(&HONEST)).run_sync(), [0]);
+}
