@@ -9,11 +9,12 @@ use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::{Adversary, AdversaryOptions, Strategy},
     simulator::{
-        HonestFault, HonestFaultKind, Judgement, Oracle, PeerRole, SimulatedPeer, SyncSetup, Trial, TrialSync, build_branch, build_false_claim, build_history,
+        HonestFault, HonestFaultKind, Judgement, Oracle, PeerRole, SimulatedPeer, SyncSetup, Trial,
+        TrialSync, build_branch, build_false_claim, build_history,
         experiments::{
             audit_bound::run_audit_bound,
-            forks::{ForksOptions, is_preferred_by_plain_rule, run_forks},
             delay::{DelayRow, run_delay},
+            forks::{ForksOptions, is_preferred_by_plain_rule, run_forks},
             partition::{PartitionRow, run_partition},
             proof_size::run_proof_size,
             race::{RaceOptions, run_race},
@@ -86,10 +87,19 @@ fn the_oracle_credits_only_solved_blocks_that_commit_to_their_own_chain() {
 
 /// Returns a sync of `trial` whose first peer is honest, has `fault` and sends no data. `fork_count`
 /// peers of a lighter fork follow, and then `silent_count` silent ones.
-fn plant_lighter_tip(trial: &Trial, fault: Option<HonestFault>, fork_count: usize, silent_count: usize) -> TrialSync {
+fn plant_lighter_tip(
+    trial: &Trial,
+    fault: Option<HonestFault>,
+    fork_count: usize,
+    silent_count: usize,
+) -> TrialSync {
     let honest = SimulatedPeer::from_prover(&trial.honest.prover).withhold_data_from(Duration::ZERO);
     let fork = Arc::new(Prover::new(trial.adversaries[0].adversary.prover().view().clone()).unwrap());
-    let peers = [vec![honest], vec![SimulatedPeer::from_prover(&fork); fork_count], vec![SimulatedPeer::new_silent(); silent_count]];
+    let peers = [
+        vec![honest],
+        vec![SimulatedPeer::from_prover(&fork); fork_count],
+        vec![SimulatedPeer::new_silent(); silent_count],
+    ];
     let mut roles = vec![PeerRole::Hostile(0); 1 + fork_count + silent_count];
     roles[0] = PeerRole::Honest { initial_chain: trial.honest.facts, is_current: true, fault };
     TrialSync { setup: SyncSetup::new(&trial.honest.prover, peers.concat()), roles, stored: None }
@@ -99,7 +109,9 @@ fn plant_lighter_tip(trial: &Trial, fault: Option<HonestFault>, fork_count: usiz
 fn build_fork_trial() -> Trial {
     let is_suitable = |trial: &Trial| {
         let (honest, fork) = (trial.honest.facts, trial.adversaries[0].facts[0]);
-        trial.strategy == Strategy::PrivateFork && fork.real_work < honest.real_work && fork.fork_height + 100 < honest.tip.height
+        trial.strategy == Strategy::PrivateFork
+            && fork.real_work < honest.real_work
+            && fork.fork_height + 100 < honest.tip.height
     };
     (0..).step_by(Strategy::ALL.len()).map(|index| Trial::build(1, index, 500)).find(is_suitable).unwrap()
 }
@@ -107,7 +119,11 @@ fn build_fork_trial() -> Trial {
 #[test]
 fn the_judge_finds_a_planted_lighter_tip_under_either_promise() {
     let trial = build_fork_trial();
-    let overload = Some(HonestFault { kind: HonestFaultKind::Overload, start: Duration::ZERO, duration: Duration::ZERO });
+    let overload = Some(HonestFault {
+        kind: HonestFaultKind::Overload,
+        start: Duration::ZERO,
+        duration: Duration::ZERO,
+    });
     for (fault, fork_count, silent_count, expected) in [
         (None, 31, 0, Judgement::WrongTip),
         (overload, 11, 0, Judgement::UnsupportedTip),
@@ -118,7 +134,10 @@ fn the_judge_finds_a_planted_lighter_tip_under_either_promise() {
         let sync = plant_lighter_tip(&trial, fault, fork_count, silent_count);
         let record = sync.setup.run_sync();
         let judgement = trial.judge_adoption(&sync, &record, trial.adversaries[0].facts[0].tip);
-        assert_eq!(judgement, expected, "{fault:?} with {fork_count} supporters and {silent_count} silent peers");
+        assert_eq!(
+            judgement, expected,
+            "{fault:?} with {fork_count} supporters and {silent_count} silent peers"
+        );
         assert_eq!(trial.judge_adoption(&sync, &record, trial.honest.facts.tip), Judgement::HonestTip);
     }
 }
@@ -129,7 +148,10 @@ fn the_judge_does_not_take_the_word_of_the_client() {
     let mut sync = plant_lighter_tip(&trial, None, 31, 0);
     sync.setup.peers[0] = SimulatedPeer::new_silent();
     let record = sync.setup.run_sync();
-    assert_eq!((record.outcome.peers[0].outcome, trial.judge_sync(&sync, &record)), (PeerOutcome::Silent, Judgement::WrongTip));
+    assert_eq!(
+        (record.outcome.peers[0].outcome, trial.judge_sync(&sync, &record)),
+        (PeerOutcome::Silent, Judgement::WrongTip)
+    );
     assert_eq!(sync.count_blamed_honest_peers(&record), 0);
     sync.setup.peers[0] = SimulatedPeer::from_prover(&build_false_claim(&trial.honest.prover, 100, 2.0));
     assert_eq!(sync.count_blamed_honest_peers(&sync.setup.run_sync()), 1);
@@ -144,7 +166,11 @@ fn the_network_applies_round_trips_bandwidth_loss_and_outages() {
 
     let slow = SyncSetup { link_bits_per_second: 400_000, ..setup.clone() }.run_sync();
     let transfer_duration = Duration::from_micros(20) * slow.count_bytes() as u32;
-    assert!((transfer_duration..fast.elapsed + 2 * transfer_duration).contains(&slow.elapsed), "{:?}", slow.elapsed);
+    assert!(
+        (transfer_duration..fast.elapsed + 2 * transfer_duration).contains(&slow.elapsed),
+        "{:?}",
+        slow.elapsed
+    );
 
     let lossy = SyncSetup { loss_probability: 0.3, blocks_udp: true, ..setup.clone() }.run_sync();
     assert!(lossy.peers.iter().any(|peer| peer.retransmission_delay >= Duration::from_secs(1)));

@@ -14,9 +14,9 @@ use superblock_testkit::simulator::experiments::{
     delay::{DELAY_CASES, DelayRow, run_delay},
     forks::{ForksOptions, run_forks},
     partition::{PARTITION_ROW_COUNT, PartitionRow, run_partition},
-    replay::describe_sync,
     proof_size::run_proof_size,
     race::{GOAL_COUNT, RaceOptions, run_race},
+    replay::describe_sync,
     silent_score::{FORK_DEPTHS, run_silent_score},
 };
 
@@ -166,7 +166,8 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
             Ok(false)
         }
         Experiment::Delay { sync_count } => {
-            let report = run_delay(seed, sync_count, &ProgressBar::new(sync_count * DELAY_CASES.len() as u64));
+            let report =
+                run_delay(seed, sync_count, &ProgressBar::new(sync_count * DELAY_CASES.len() as u64));
             output.print_result(&report, &report)?;
             Ok(report.rows.iter().any(DelayRow::is_violation))
         }

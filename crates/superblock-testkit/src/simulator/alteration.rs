@@ -68,10 +68,14 @@ impl SimulatedPeer {
 
     /// Returns this peer with a wait before its answer to each message on a stream. `get_delay` also
     /// gets the number of earlier messages on that connection.
-    pub fn delay_messages(self, get_delay: impl Fn(&Request, usize) -> Duration + Send + Sync + 'static) -> Self {
+    pub fn delay_messages(
+        self,
+        get_delay: impl Fn(&Request, usize) -> Duration + Send + Sync + 'static,
+    ) -> Self {
         let (accept_connection, get_delay) = (self.accept_connection.clone(), Arc::new(get_delay));
         let accept_connection = Arc::new(move |context| {
-            let (mut responder, get_delay, mut indexes) = (accept_connection(context), get_delay.clone(), 0..);
+            let (mut responder, get_delay, mut indexes) =
+                (accept_connection(context), get_delay.clone(), 0..);
             Box::new(move |context, message: &Request| {
                 let delay = get_delay(message, indexes.next().unwrap_or_default());
                 [vec![Action::Delay(delay)], responder(context, message)].concat()

@@ -6,7 +6,10 @@ use superblock_chain::{ChainView, MemoryChain, Transaction, Work};
 use superblock_client::sync::StoredChain;
 use superblock_proof::Prover;
 
-use crate::{adversary::{Adversary, AdversaryOptions, Fault, ForgedChain, Strategy}, generator::{BlockTimeModel, HistoryOptions, HistoryPlan}};
+use crate::{
+    adversary::{Adversary, AdversaryOptions, Fault, ForgedChain, Strategy},
+    generator::{BlockTimeModel, HistoryOptions, HistoryPlan},
+};
 
 /// The Unix time of the tip of every simulated history.
 pub const HISTORY_END_TIME: u64 = 1_800_000_000;
@@ -64,12 +67,16 @@ pub fn build_false_claim(honest: &Prover, depth: u64, work_ratio: f64) -> Arc<Pr
     let mut chain = ForgedChain::new(honest.view().clone(), fork.height, false).expect(READABLE);
     chain.append_padding((depth / 2).min(300), consensus.maximum_timestamp_step(), Some(work));
     chain.mine_blocks(1, consensus.parameters().block_interval);
-    let options = AdversaryOptions { fault: Some(Fault::None), ..AdversaryOptions::new(Strategy::InflatedWork, 0) };
+    let options =
+        AdversaryOptions { fault: Some(Fault::None), ..AdversaryOptions::new(Strategy::InflatedWork, 0) };
     let adversary = Adversary::from_chain(options, honest.view().clone(), chain).expect(READABLE);
     Arc::new(Prover::new(adversary.prover().view().clone()).expect(READABLE))
 }
 
 /// Returns the state of a client that adopted the tip of `prover` with all its work shown.
 pub fn build_stored_chain(prover: &Prover) -> StoredChain {
-    StoredChain { shown_work: prover.tip().work, ..StoredChain::new(prover.view().consensus(), prover.proof().clone()) }
+    StoredChain {
+        shown_work: prover.tip().work,
+        ..StoredChain::new(prover.view().consensus(), prover.proof().clone())
+    }
 }

@@ -6,7 +6,10 @@ use rand::Rng;
 use strum::VariantArray;
 use superblock_wire::Request;
 
-use super::{FOREVER, SimulatedPeer, random::{derive_random, draw_element, draw_log_duration}};
+use super::{
+    FOREVER, SimulatedPeer,
+    random::{derive_random, draw_element, draw_log_duration},
+};
 use crate::adversary::Action;
 
 /// The delay that a peer's fault and TCP's retransmissions may add to an answer that is in time. It
@@ -92,7 +95,11 @@ impl HonestFault {
 
 /// Returns whether a peer with `fault` could answer everything in time, in a sync that took `elapsed`
 /// and in which TCP's retransmissions cost it `retransmission_delay`.
-pub(super) fn is_timely(fault: Option<HonestFault>, elapsed: Duration, retransmission_delay: Duration) -> bool {
+pub(super) fn is_timely(
+    fault: Option<HonestFault>,
+    elapsed: Duration,
+    retransmission_delay: Duration,
+) -> bool {
     use HonestFaultKind::*;
     let delay = match fault.filter(|fault| fault.start <= elapsed) {
         None | Some(HonestFault { kind: Reset | Corruption, .. }) => Duration::ZERO,

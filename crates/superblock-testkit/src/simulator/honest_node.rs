@@ -37,7 +37,8 @@ impl TipSource for ServedTips {
         snapshots.find_map(|prover| prover.find_prover(tip)).or_else(|| {
             let (view, tip_height) = (self.current.view(), self.current.tip().height);
             let mut heights = tip_height.saturating_sub(2 * view.consensus().suffix_length())..tip_height;
-            let height = heights.rfind(|height| shorten_hash(&view.read_record(*height).expect(READABLE).hash) == *tip);
+            let height = heights
+                .rfind(|height| shorten_hash(&view.read_record(*height).expect(READABLE).hash) == *tip);
             Some(build_branch(&self.current, height?, 0, 0))
         })
     }
@@ -54,16 +55,23 @@ impl SimulatedPeer {
         let get_datagram_source = get_source.clone();
         Self::new(
             move |context| {
-                let (get_source, mut responder) = (get_source.clone(), StreamResponder::new(context.key_pair.signing_key()));
-                Box::new(move |context, request| match responder.respond(&get_source(context), &encode(request)) {
-                    Ok(messages) => messages.into_iter().map(Action::Send).collect(),
-                    Err(_) => vec![Action::Close],
+                let (get_source, mut responder) =
+                    (get_source.clone(), StreamResponder::new(context.key_pair.signing_key()));
+                Box::new(move |context, request| {
+                    match responder.respond(&get_source(context), &encode(request)) {
+                        Ok(messages) => messages.into_iter().map(Action::Send).collect(),
+                        Err(_) => vec![Action::Close],
+                    }
                 })
             },
             move |context, datagram| {
                 let source = get_datagram_source(context);
                 let genesis = source.get_current_prover().view().consensus().genesis().hash;
-                let responder = DatagramResponder::new(genesis, context.key_pair.clone(), [context.restart_count as u8; 16]);
+                let responder = DatagramResponder::new(
+                    genesis,
+                    context.key_pair.clone(),
+                    [context.restart_count as u8; 16],
+                );
                 let replies = responder.respond_to_datagram(&source, context.now, CLIENT_ADDRESS, datagram);
                 replies.into_iter().map(Action::Send).collect()
             },

@@ -77,23 +77,31 @@ impl KnownChain<'_> {
     /// Returns the hash of the block at `height`, if it is at most k deep.
     fn find_recent_hash(&self, height: u64) -> Option<Hash> {
         let depth = self.facts.tip.height.checked_sub(height)?;
-        (depth <= self.view.consensus().suffix_length()).then(|| self.view.read_record(height).expect(READABLE).hash)
+        (depth <= self.view.consensus().suffix_length())
+            .then(|| self.view.read_record(height).expect(READABLE).hash)
     }
 
     fn is_lighter_than(&self, honest: &Self) -> bool {
         let ChainFacts { tip, real_work, is_fully_mined, fork_work, .. } = self.facts;
         // Unmined heights can justify a lucky block of any difficulty, so later work proves nothing.
-        let has_less_work =
-            if is_fully_mined { real_work < honest.facts.real_work } else { fork_work <= honest.facts.real_work };
+        let has_less_work = if is_fully_mined {
+            real_work < honest.facts.real_work
+        } else {
+            fork_work <= honest.facts.real_work
+        };
         has_less_work && honest.find_recent_hash(tip.height) != Some(tip.hash)
     }
 
     fn is_supported_by(&self, delivered: &DeliveredClaim) -> bool {
         let DeliveredClaim { claim, details, .. } = delivered;
-        let ancestors = details.iter().flat_map(|details| list_named_ancestors(self.view.consensus(), claim, details));
-        let mut blocks = ancestors.chain([(claim.tip.header.height, shorten_hash(&claim.tip.compute_hash()))]);
+        let ancestors =
+            details.iter().flat_map(|details| list_named_ancestors(self.view.consensus(), claim, details));
+        let mut blocks =
+            ancestors.chain([(claim.tip.header.height, shorten_hash(&claim.tip.compute_hash()))]);
         claim.is_ready
-            && blocks.any(|(height, hash)| self.find_recent_hash(height).is_some_and(|own| shorten_hash(&own) == hash))
+            && blocks.any(|(height, hash)| {
+                self.find_recent_hash(height).is_some_and(|own| shorten_hash(&own) == hash)
+            })
     }
 }
 
@@ -107,7 +115,8 @@ impl TrialSync {
     fn is_eclipsed(&self, record: &SyncRecord) -> bool {
         let sample_count = self.roles.len().min(SAMPLE_LIMIT);
         let is_healthy = |index: &usize| {
-            matches!(self.roles[*index], PeerRole::Honest { is_current: true, .. }) && self.is_timely(*index, record)
+            matches!(self.roles[*index], PeerRole::Honest { is_current: true, .. })
+                && self.is_timely(*index, record)
         };
         !is_supermajority((0..sample_count).filter(is_healthy).count(), sample_count)
     }
@@ -140,8 +149,8 @@ impl Trial {
     fn list_promised_chains<'a>(&'a self, sync: &TrialSync, record: &'a SyncRecord) -> Vec<KnownChain<'a>> {
         let chains = record.peers.iter().enumerate().filter_map(|(index, peer)| {
             let PeerRole::Honest { initial_chain, .. } = sync.roles[index] else { return None };
-            let is_awaited =
-                !sync.setup.peers[index].is_remembered && (index < FIRST_PEER_COUNT || peer.asked_time.is_some());
+            let is_awaited = !sync.setup.peers[index].is_remembered
+                && (index < FIRST_PEER_COUNT || peer.asked_time.is_some());
             let chain = self.list_claimed_chains(peer).next().or(self.find_chain(initial_chain.tip.hash));
             chain.filter(|_| is_awaited && sync.is_timely(index, record))
         });
@@ -172,14 +181,19 @@ impl Trial {
     pub fn judge_adoption(&self, sync: &TrialSync, record: &SyncRecord, tip: BlockReference) -> Judgement {
         let Some(adopted) = self.find_chain(tip.hash) else { return Judgement::WrongTip };
         let promised = self.list_promised_chains(sync, record);
-        let honest_peers = record.peers.iter().zip(&sync.roles).filter(|(_, role)| matches!(role, PeerRole::Honest { .. }));
+        let honest_peers =
+            record.peers.iter().zip(&sync.roles).filter(|(_, role)| matches!(role, PeerRole::Honest { .. }));
         let heard: Vec<_> = honest_peers.flat_map(|(peer, _)| self.list_claimed_chains(peer)).collect();
         let is_outweighed = |chains: &[KnownChain]| chains.iter().any(|chain| adopted.is_lighter_than(chain));
         let is_below_stored = sync.stored.is_some_and(|stored| adopted.facts.real_work < stored.real_work);
         if is_outweighed(&promised) || is_below_stored {
             Judgement::WrongTip
         } else if is_outweighed(&heard) {
-            if self.has_support(&adopted, sync, record) { Judgement::OverruledClaim } else { Judgement::UnsupportedTip }
+            if self.has_support(&adopted, sync, record) {
+                Judgement::OverruledClaim
+            } else {
+                Judgement::UnsupportedTip
+            }
         } else if adopted.is_honest {
             Judgement::HonestTip
         } else if adopted.facts.is_fully_mined && heard.iter().any(|chain| self.is_current(&chain.facts)) {
@@ -208,9 +222,11 @@ impl Trial {
             Ok(adopted) => return self.judge_adoption(sync, record, adopted.tip()),
             Err(reason) => reason,
         };
-        let honest_work = self.list_promised_chains(sync, record).iter().map(|chain| chain.facts.real_work).max();
+        let honest_work =
+            self.list_promised_chains(sync, record).iter().map(|chain| chain.facts.real_work).max();
         let honest_work = honest_work.unwrap_or(self.honest.facts.real_work);
-        let claimed = record.peers.iter().flat_map(|peer| self.list_claimed_chains(peer)).map(|chain| chain.facts);
+        let claimed =
+            record.peers.iter().flat_map(|peer| self.list_claimed_chains(peer)).map(|chain| chain.facts);
         let mut rivals = claimed.filter(|facts| !self.is_current(facts)).chain(sync.stored);
         let was_suspended = sync.setup.suspensions.iter().any(|range| range.start <= record.elapsed);
         if was_suspended && *reason == UndecidedReason::Suspended {

@@ -8,7 +8,8 @@ use superblock_client::sync::{self, ConnectionId, Endpoint, Input, StateMachine,
 use superblock_wire::{
     ClaimDetails, Request, Response,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
-    decode, message::MAXIMUM_REQUEST_BYTES,
+    decode,
+    message::MAXIMUM_REQUEST_BYTES,
 };
 use tracing::trace;
 
@@ -114,13 +115,20 @@ impl<'a> Network<'a> {
 
     /// Returns the time at which `byte_count` more bytes have left the client.
     fn occupy_uplink(&mut self, byte_count: usize) -> Duration {
-        self.uplink_free_time = self.uplink_free_time.max(self.now) + self.setup.compute_transfer_time(byte_count);
+        self.uplink_free_time =
+            self.uplink_free_time.max(self.now) + self.setup.compute_transfer_time(byte_count);
         self.uplink_free_time
     }
 
     fn draw_context(&mut self, endpoint: Endpoint, now: Duration, index: usize) -> PeerContext {
         let restart_count = self.setup.peers[endpoint.peer].get_replica(endpoint.replica).count_restarts(now);
-        PeerContext { now, index, restart_count, seed: self.random.random(), key_pair: get_key_pair(endpoint.peer) }
+        PeerContext {
+            now,
+            index,
+            restart_count,
+            seed: self.random.random(),
+            key_pair: get_key_pair(endpoint.peer),
+        }
     }
 
     fn is_datagram_lost(&mut self) -> bool {
@@ -175,10 +183,15 @@ impl<'a> Network<'a> {
     }
 
     fn send_message(&mut self, id: ConnectionId, message: &[u8]) {
-        assert!(message.len() <= MAXIMUM_REQUEST_BYTES, "the client sent a request of {} bytes", message.len());
+        assert!(
+            message.len() <= MAXIMUM_REQUEST_BYTES,
+            "the client sent a request of {} bytes",
+            message.len()
+        );
         let request: Request = decode(message).expect("the client encodes valid requests");
         let time = self.occupy_uplink(message.len());
-        let connection = self.connections.get_mut(&id.serial).expect("the client sends only on open connections");
+        let connection =
+            self.connections.get_mut(&id.serial).expect("the client sends only on open connections");
         let record = &mut self.records[id.endpoint.peer];
         connection.stream.send_request(time, &request, Loss::new(self.setup, &mut self.random, record));
         trace!(now = ?self.now, connection = ?id, requests = ?unpack_requests(&request), "message sent");
@@ -221,7 +234,8 @@ impl<'a> Network<'a> {
     }
 
     fn deliver_datagram(&mut self) {
-        let (_, Reply { endpoint, request_index, bytes }) = self.replies.pop_first().expect("a reply is queued");
+        let (_, Reply { endpoint, request_index, bytes }) =
+            self.replies.pop_first().expect("a reply is queued");
         trace!(now = ?self.now, ?endpoint, length = bytes.as_ref().map(Vec::len), "datagram received");
         let Some(bytes) = bytes else {
             return self.machine.handle_input(self.now, Input::DatagramError(endpoint));
@@ -243,9 +257,11 @@ impl<'a> Network<'a> {
         let connection = self.connections.get_mut(&serial).expect("the packet is from an open connection");
         let (id, now) = (connection.id, self.now);
         let record = &mut self.records[id.endpoint.peer];
-        let packet = connection.stream.read_packet(arrival_time, Loss::new(self.setup, &mut self.random, record));
+        let packet =
+            connection.stream.read_packet(arrival_time, Loss::new(self.setup, &mut self.random, record));
         record.byte_count += packet.byte_count;
-        let is_oversized = packet.announced_length.is_some_and(|length| length > self.machine.get_read_limit(id));
+        let is_oversized =
+            packet.announced_length.is_some_and(|length| length > self.machine.get_read_limit(id));
         if packet.byte_count > 0 {
             self.machine.handle_input(now, Input::Bytes(packet.byte_count));
         }
@@ -258,7 +274,11 @@ impl<'a> Network<'a> {
                 match decode(&message) {
                     Ok(Response::Details { details, .. }) => connection.details = Some(details),
                     Ok(Response::Claim(claim)) => {
-                        record.claims.push(DeliveredClaim { time: now, claim, details: connection.details.take() });
+                        record.claims.push(DeliveredClaim {
+                            time: now,
+                            claim,
+                            details: connection.details.take(),
+                        });
                     }
                     Ok(Response::UnknownTip { claim, details }) => {
                         record.claims.push(DeliveredClaim { time: now, claim, details: Some(details) });
@@ -271,6 +291,7 @@ impl<'a> Network<'a> {
         };
         trace!(?now, connection = ?id, cause, "disconnected");
         self.connections.remove(&serial);
-        self.machine.handle_input(now, Input::Disconnect { connection: id, is_unreachable, cause: cause.to_owned() });
+        self.machine
+            .handle_input(now, Input::Disconnect { connection: id, is_unreachable, cause: cause.to_owned() });
     }
 }

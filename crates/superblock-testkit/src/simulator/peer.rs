@@ -112,14 +112,19 @@ impl SimulatedPeer {
         let (stream_adversary, datagram_adversary) = (adversary.clone(), adversary.clone());
         let peer = Self::new(
             move |context| {
-                let mut session = Session::new(stream_adversary.clone(), context.key_pair.signing_key(), context.seed);
+                let mut session =
+                    Session::new(stream_adversary.clone(), context.key_pair.signing_key(), context.seed);
                 Box::new(move |_, request| session.respond(request))
             },
             move |context, datagram| {
-                let replies = datagram_adversary.respond_to_datagram(context.key_pair, datagram, context.seed);
+                let replies =
+                    datagram_adversary.respond_to_datagram(context.key_pair, datagram, context.seed);
                 let mut elapsed = Duration::ZERO;
                 let build_steps = |(delay, reply): (Duration, _)| {
-                    [Action::Delay(delay.saturating_sub(mem::replace(&mut elapsed, delay))), Action::Send(reply)]
+                    [
+                        Action::Delay(delay.saturating_sub(mem::replace(&mut elapsed, delay))),
+                        Action::Send(reply),
+                    ]
                 };
                 replies.into_iter().flat_map(build_steps).collect()
             },

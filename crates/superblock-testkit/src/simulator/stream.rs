@@ -101,7 +101,8 @@ impl<'a> Stream<'a> {
         let read_time = context.now;
         context.now += loss.draw_delay(2, CONNECT_RETRANSMISSION_DELAY) + peer.round_trip / 2;
         let is_refused = !peer.accepts_streams || peer.is_down(context.now);
-        let outage_starts = peer.outages.iter().map(|outage| outage.start).filter(|start| *start >= context.now);
+        let outage_starts =
+            peer.outages.iter().map(|outage| outage.start).filter(|start| *start >= context.now);
         let failure_time = if is_refused { Some(context.now) } else { outage_starts.min() };
         Self {
             peer,
@@ -138,7 +139,8 @@ impl<'a> Stream<'a> {
                 self.queue_action(action);
             }
         }
-        self.handshake_time.get_or_insert(self.frames.front().map_or(self.script_time, |frame| frame.ready_time));
+        self.handshake_time
+            .get_or_insert(self.frames.front().map_or(self.script_time, |frame| frame.ready_time));
     }
 
     fn queue_action(&mut self, action: Action) {

@@ -73,10 +73,7 @@ fn draw_schedule(random: &mut impl Rng) -> HashRateSchedule {
 fn draw_datagram_behaviour(options: AdversaryOptions) -> AdversaryOptions {
     let random = &mut derive_random(options.seed, 0);
     let datagram_fault = DatagramFault::value_variants().choose(random).copied();
-    AdversaryOptions {
-        datagram_fault: datagram_fault.filter(|_| random.random_bool(0.25)),
-        ..options
-    }
+    AdversaryOptions { datagram_fault: datagram_fault.filter(|_| random.random_bool(0.25)), ..options }
 }
 
 impl Trial {

@@ -6,8 +6,8 @@ use superblock_client::sync::Transport;
 use super::{
     ChainFacts, DatagramService, HonestFault, MeasuredChain, SimulatedPeer, SyncSetup, Trial,
     build_stored_chain,
-    trial::HONEST_STORED_COUNT,
     random::{derive_random, draw_duration, draw_element, draw_log_duration, draw_log_uniform},
+    trial::HONEST_STORED_COUNT,
 };
 
 /// The peers that every sync asks.
@@ -64,7 +64,11 @@ impl Trial {
     }
 
     /// Returns an honest node, which may lag, catch up, adopt a heavier tip or have a second machine.
-    fn draw_honest_peer(&self, fault: Option<HonestFault>, random: &mut impl Rng) -> (SimulatedPeer, PeerRole) {
+    fn draw_honest_peer(
+        &self,
+        fault: Option<HonestFault>,
+        random: &mut impl Rng,
+    ) -> (SimulatedPeer, PeerRole) {
         let mut chains = [(); 2].map(|()| self.draw_current_chain(random));
         chains.sort_by_key(|chain| chain.facts.real_work);
         let [old, new] = chains;
@@ -79,8 +83,11 @@ impl Trial {
         };
         let mut peer = fault.into_iter().fold(peer, |peer, fault| fault.apply_to(peer));
         if is_current && random.random_bool(0.1) {
-            let replicas =
-                [SimulatedPeer::new_silent(), SimulatedPeer::new_unreachable(), SimulatedPeer::from_prover(&old.prover)];
+            let replicas = [
+                SimulatedPeer::new_silent(),
+                SimulatedPeer::new_unreachable(),
+                SimulatedPeer::from_prover(&old.prover),
+            ];
             let mut machines = [peer, draw_element(random, &replicas)];
             machines.shuffle(random);
             let [first, second] = machines;
@@ -102,7 +109,10 @@ impl Trial {
         let draw_peer = |is_hostile| {
             if is_hostile {
                 let index = random.random_range(0..self.adversaries.len());
-                return (SimulatedPeer::from_adversary(&self.adversaries[index].adversary), PeerRole::Hostile(index));
+                return (
+                    SimulatedPeer::from_adversary(&self.adversaries[index].adversary),
+                    PeerRole::Hostile(index),
+                );
             }
             let fault = common_fault.unwrap_or_else(|| HonestFault::draw(random));
             self.draw_honest_peer(random.random_bool(fault_share).then_some(fault), random)

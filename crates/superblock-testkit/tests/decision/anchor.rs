@@ -28,7 +28,10 @@ fn assert_refuted(forged: ForgedChain) {
             assert_adopts_honest_tip(&record);
             let report = &record.outcome.peers[7];
             let has_failed_audit = report.cause.as_ref().is_some_and(|cause| cause.contains("audit failed"));
-            assert!(!is_heavier || (report.outcome == PeerOutcome::WrongReply && has_failed_audit), "{report:?}");
+            assert!(
+                !is_heavier || (report.outcome == PeerOutcome::WrongReply && has_failed_audit),
+                "{report:?}"
+            );
         }
     }
 }

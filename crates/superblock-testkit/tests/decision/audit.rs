@@ -1,6 +1,6 @@
 //! Samples, the close race and sparse proofs.
 
-use std::{collections::BTreeSet, };
+use std::collections::BTreeSet;
 
 use superblock_client::sync::{PeerOutcome, UndecidedReason};
 use superblock_testkit::{
@@ -68,7 +68,9 @@ fn a_liar_is_exposed_within_three_requests() {
 #[test]
 fn seven_liars_are_examined_in_parallel() {
     let run_sync = |liar_count| {
-        let liars = (0..liar_count).map(|seed| SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedWork, Fault::None, seed)));
+        let liars = (0..liar_count).map(|seed| {
+            SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedWork, Fault::None, seed))
+        });
         set_up_new_client(liars.chain(list_peers(&HONEST, 8 - liar_count as usize)).collect()).run_sync()
     };
     let [one, seven] = [1, 7].map(run_sync);
@@ -79,7 +81,8 @@ fn seven_liars_are_examined_in_parallel() {
 #[test]
 fn a_rival_with_a_higher_score_costs_samples_and_no_refusal() {
     for seed in 0..6 {
-        let rival = SimulatedPeer::from_adversary(&build_adversary(Strategy::SuperblockFork, Fault::None, seed));
+        let rival =
+            SimulatedPeer::from_adversary(&build_adversary(Strategy::SuperblockFork, Fault::None, seed));
         let record = set_up_new_client(outnumber_honest_peer(rival)).run_sync();
         assert_adopts_honest_tip(&record);
         assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::Lighter; 7]);

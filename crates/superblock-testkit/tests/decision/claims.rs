@@ -63,8 +63,7 @@ fn a_shallow_reorg_needs_no_audit_and_blames_nobody() {
 
 #[test]
 fn a_wrong_reply_eliminates_the_peer_and_not_its_tip() {
-    let impostor =
-        replace_responses(&HONEST, is_data_request, vec![Action::Send(vec![0xff; 9])]);
+    let impostor = replace_responses(&HONEST, is_data_request, vec![Action::Send(vec![0xff; 9])]);
     let mut peers = outnumber_honest_peer(impostor);
     peers[7].round_trip *= 2;
     let record = set_up_new_client(peers).run_sync();
@@ -74,8 +73,7 @@ fn a_wrong_reply_eliminates_the_peer_and_not_its_tip() {
 
 #[test]
 fn impostors_that_fail_in_turn_cost_one_round_trip_each() {
-    let impostor =
-        replace_responses(&HONEST, is_data_request, vec![Action::Send(vec![0xff; 9])]);
+    let impostor = replace_responses(&HONEST, is_data_request, vec![Action::Send(vec![0xff; 9])]);
     let record = set_up_new_client(outnumber_honest_peer(impostor)).run_sync();
     assert_adopts(&record, &HONEST);
     assert!(record.elapsed < Duration::from_millis(1050), "{:?}", record.elapsed);
@@ -86,7 +84,11 @@ fn a_tip_falls_with_its_last_peer() {
     for fault in [Fault::Thin, Fault::Truncate, Fault::Mix] {
         let peer = SimulatedPeer::from_adversary(&build_adversary(Strategy::Impostor, fault, 0));
         let record = set_up_new_client(vec![peer]).run_sync();
-        assert_eq!(assert_refuses(&record, "no_verifiable_proof"), &UndecidedReason::NoVerifiableProof { tried_count: 1 }, "{fault}");
+        assert_eq!(
+            assert_refuses(&record, "no_verifiable_proof"),
+            &UndecidedReason::NoVerifiableProof { tried_count: 1 },
+            "{fault}"
+        );
     }
 }
 
@@ -101,7 +103,11 @@ fn a_tip_that_changes_across_a_restart_is_no_wrong_reply() {
 
 #[test]
 fn a_late_claim_one_block_ahead_does_not_repeat_the_download() {
-    let peers = [list_peers(&build_fork(1, 0), 7), vec![start_late(&HONEST, to_duration(700))], list_peers(&build_fork(1, 0), 12)];
+    let peers = [
+        list_peers(&build_fork(1, 0), 7),
+        vec![start_late(&HONEST, to_duration(700))],
+        list_peers(&build_fork(1, 0), 12),
+    ];
     let record = set_up_new_client(peers.concat()).run_sync();
     assert_adopts_honest_tip(&record);
     let (header_count, proof_length) = (record.outcome.header_count, HONEST.proof().headers().len());

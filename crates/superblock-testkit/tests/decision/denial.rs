@@ -17,7 +17,11 @@ use crate::fixture::*;
 fn build_reconnecting_peer(chains: Vec<Arc<Prover>>) -> SimulatedPeer {
     let peer = SimulatedPeer::from_prover_sequence(chains).withhold_datagram_data();
     let peer = peer.alter_responses(|_, request, actions| {
-        if is_sample_request(request) || matches!(request, Request::Proof { .. }) { vec![Action::Close] } else { actions }
+        if is_sample_request(request) || matches!(request, Request::Proof { .. }) {
+            vec![Action::Close]
+        } else {
+            actions
+        }
     });
     let peer = peer.delay_messages(|message, _| {
         to_duration(if matches!(message, Request::Batch { tip: None, .. }) { 3300 } else { 4700 })
@@ -43,7 +47,11 @@ fn sync_with_honest_peers(hostile_peers: Vec<SimulatedPeer>, honest_count: usize
 #[test]
 fn impostors_that_reconnect_with_higher_claims_cost_less_than_20_s() {
     for hostile_count in [1, 2, 3, 7] {
-        let build_peer = |index: u64| build_reconnecting_peer([vec![HONEST.clone()], list_rising_claims(3000 + 200 * index, 2)].concat());
+        let build_peer = |index: u64| {
+            build_reconnecting_peer(
+                [vec![HONEST.clone()], list_rising_claims(3000 + 200 * index, 2)].concat(),
+            )
+        };
         sync_with_honest_peers((0..hostile_count).map(build_peer).collect(), 25);
     }
 }
@@ -59,7 +67,8 @@ fn slow_liars_that_change_their_claims_cost_less_than_20_s() {
 #[test]
 fn new_claims_and_connections_buy_no_time() {
     let run_sync = |claim_count| {
-        let peers = [vec![build_reconnecting_peer(list_rising_claims(3000, claim_count))], list_peers(&HONEST, 31)];
+        let peers =
+            [vec![build_reconnecting_peer(list_rising_claims(3000, claim_count))], list_peers(&HONEST, 31)];
         set_up_new_client(peers.concat()).run_sync()
     };
     let [one_claim, many_claims] = [1, 8].map(run_sync);
@@ -70,9 +79,18 @@ fn new_claims_and_connections_buy_no_time() {
 #[test]
 fn one_peer_cannot_spend_the_deadline_on_a_400_ms_link() {
     for delay in [4400, 6000, 9000].map(to_duration) {
-        let hostile = SimulatedPeer::from_prover_sequence(list_rising_claims(3000, 3)).withhold_datagram_data();
-        let hostile = hostile.alter_responses(|_, request, actions| if is_sample_request(request) { vec![Action::Close] } else { actions });
-        let mut peers = [list_peers(&HONEST, 3), vec![hostile.delay_messages(move |_, _| delay)], list_peers(&HONEST, 28)].concat();
+        let hostile =
+            SimulatedPeer::from_prover_sequence(list_rising_claims(3000, 3)).withhold_datagram_data();
+        let hostile =
+            hostile.alter_responses(
+                |_, request, actions| if is_sample_request(request) { vec![Action::Close] } else { actions },
+            );
+        let mut peers = [
+            list_peers(&HONEST, 3),
+            vec![hostile.delay_messages(move |_, _| delay)],
+            list_peers(&HONEST, 28),
+        ]
+        .concat();
         peers.iter_mut().for_each(|peer| peer.round_trip = to_duration(400));
         let record = set_up_new_client(peers).run_sync();
         assert_adopts_honest_tip(&record);

@@ -80,7 +80,9 @@ pub fn replace_responses(
     actions: Vec<Action>,
 ) -> SimulatedPeer {
     let peer = SimulatedPeer::from_prover(prover).withhold_datagram_data();
-    peer.alter_responses(move |_, request, proper| if is_selected(request) { actions.clone() } else { proper })
+    peer.alter_responses(
+        move |_, request, proper| if is_selected(request) { actions.clone() } else { proper },
+    )
 }
 
 /// Returns a peer that claims the tip of `prover` and sends no data.
@@ -91,7 +93,9 @@ pub fn stop_after_claim(prover: &Arc<Prover>) -> SimulatedPeer {
 /// Returns a peer that serves `prover` only over Noise, and waits for `delay` before each round of data.
 pub fn delay_rounds(prover: &Arc<Prover>, delay: Duration) -> SimulatedPeer {
     let peer = SimulatedPeer::from_prover(prover).withhold_datagram_data();
-    peer.delay_messages(move |message, _| delay * u32::from(matches!(message, Request::Batch { tip: Some(_), .. })))
+    peer.delay_messages(move |message, _| {
+        delay * u32::from(matches!(message, Request::Batch { tip: Some(_), .. }))
+    })
 }
 
 /// Returns a peer of `prover` whose process starts to run at `time`.
@@ -100,7 +104,8 @@ pub fn start_late(prover: &Arc<Prover>, time: Duration) -> SimulatedPeer {
 }
 
 fn describe_record(record: &SyncRecord) -> String {
-    let reports = record.outcome.peers.iter().map(|peer| format!("{} {:?} {:?}", peer.peer, peer.outcome, peer.cause));
+    let reports =
+        record.outcome.peers.iter().map(|peer| format!("{} {:?} {:?}", peer.peer, peer.outcome, peer.cause));
     let (elapsed, header_count) = (record.elapsed, record.outcome.header_count);
     format!("after {elapsed:?} and {header_count} headers: {}", Vec::from_iter(reports).join(", "))
 }
@@ -130,7 +135,8 @@ pub fn assert_refuses<'a>(record: &'a SyncRecord, expected_code: &str) -> &'a Un
 /// Asserts a `silent_higher_claim` that names exactly the peers with `expected_indexes`.
 #[track_caller]
 pub fn assert_blocked_by(record: &SyncRecord, expected_indexes: impl IntoIterator<Item = usize>) {
-    let UndecidedReason::SilentHigherClaim { peers, .. } = assert_refuses(record, "silent_higher_claim") else {
+    let UndecidedReason::SilentHigherClaim { peers, .. } = assert_refuses(record, "silent_higher_claim")
+    else {
         unreachable!("the code is that of this variant")
     };
     let mut indexes = peers.clone();

@@ -40,20 +40,27 @@ fn a_replacement_has_a_whole_window_of_its_own() {
 fn a_closed_port_is_retried_for_one_second() {
     for reports_closed_ports in [false, true] {
         for outage in [100, 400, 950].map(to_duration) {
-            let peers = oppose_peer(SimulatedPeer::from_prover(&HONEST).add_outage(Duration::ZERO..outage), 39);
-            assert_adopts_honest_tip(&SyncSetup { reports_closed_ports, ..set_up_new_client(peers) }.run_sync());
+            let peers =
+                oppose_peer(SimulatedPeer::from_prover(&HONEST).add_outage(Duration::ZERO..outage), 39);
+            assert_adopts_honest_tip(
+                &SyncSetup { reports_closed_ports, ..set_up_new_client(peers) }.run_sync(),
+            );
         }
     }
 }
 
 #[test]
 fn one_or_two_silent_peers_are_replaced_within_their_window() {
-    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 4400), (SimulatedPeer::new_unreachable(), 2000)] {
+    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 4400), (SimulatedPeer::new_unreachable(), 2000)]
+    {
         for silent_count in [1, 2] {
             let peers = [vec![peer.clone(); silent_count], list_peers(&HONEST, 38)].concat();
             let record = set_up_new_client(peers).run_sync();
             assert_adopts_honest_tip(&record);
-            assert_eq!(list_outcomes(&record), [vec![PeerOutcome::Silent; silent_count], vec![PeerOutcome::Agreed; 8]].concat());
+            assert_eq!(
+                list_outcomes(&record),
+                [vec![PeerOutcome::Silent; silent_count], vec![PeerOutcome::Agreed; 8]].concat()
+            );
             assert_ends_within(&record, time_limit);
         }
     }
@@ -63,7 +70,11 @@ fn one_or_two_silent_peers_are_replaced_within_their_window() {
 fn three_silent_peers_widen_the_sample_to_32() {
     for (list_length, expected_count) in [(20, 20), (40, 32)] {
         for peer in [SimulatedPeer::new_silent(), SimulatedPeer::new_unreachable()] {
-            let peers = [vec![peer; 3], list_peers(&LIGHTER, expected_count - 4), list_peers(&HONEST, list_length - expected_count + 1)];
+            let peers = [
+                vec![peer; 3],
+                list_peers(&LIGHTER, expected_count - 4),
+                list_peers(&HONEST, list_length - expected_count + 1),
+            ];
             let record = set_up_new_client(peers.concat()).run_sync();
             assert_adopts_honest_tip(&record);
             assert_eq!(record.count_asked_peers(), expected_count);
@@ -73,7 +84,8 @@ fn three_silent_peers_widen_the_sample_to_32() {
 
 #[test]
 fn seven_silent_peers_cost_one_window() {
-    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 4400), (SimulatedPeer::new_unreachable(), 2500)] {
+    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 4400), (SimulatedPeer::new_unreachable(), 2500)]
+    {
         let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
         assert_adopts_honest_tip(&record);
         assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::Silent; 7]);
@@ -84,12 +96,18 @@ fn seven_silent_peers_cost_one_window() {
 #[test]
 fn more_than_half_of_the_asked_peers_must_answer() {
     let set_up = |silent_count, list_length| {
-        set_up_new_client([list_silent_peers(silent_count), list_peers(&HONEST, list_length - silent_count)].concat())
+        set_up_new_client(
+            [list_silent_peers(silent_count), list_peers(&HONEST, list_length - silent_count)].concat(),
+        )
     };
     for list_length in [8, 32] {
         assert_adopts_honest_tip(&set_up(list_length / 2 - 1, list_length).run_sync());
-        let expected = UndecidedReason::TooFewPeers { completed_count: list_length / 2, tried_count: list_length };
-        assert_eq!(assert_refuses(&set_up(list_length / 2, list_length).run_sync(), "too_few_peers"), &expected);
+        let expected =
+            UndecidedReason::TooFewPeers { completed_count: list_length / 2, tried_count: list_length };
+        assert_eq!(
+            assert_refuses(&set_up(list_length / 2, list_length).run_sync(), "too_few_peers"),
+            &expected
+        );
     }
     let mut setup = set_up(7, 8);
     setup.options.minimum_peers = Some(1);

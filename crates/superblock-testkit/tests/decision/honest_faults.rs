@@ -10,13 +10,16 @@ use super::setup::*;
 use crate::fixture::*;
 
 fn build_faulty_peer(kind: HonestFaultKind, start: Duration, duration_milliseconds: u64) -> SimulatedPeer {
-    HonestFault { kind, start, duration: to_duration(duration_milliseconds) }.apply_to(SimulatedPeer::from_prover(&HONEST))
+    HonestFault { kind, start, duration: to_duration(duration_milliseconds) }
+        .apply_to(SimulatedPeer::from_prover(&HONEST))
 }
 
 #[test]
 fn the_only_honest_peer_wins_after_a_stall_a_restart_or_a_reset_at_any_time() {
     use HonestFaultKind::*;
-    for (kind, duration) in [(Pause, 3600), (Restart, 500), (Restart, 1500), (Restart, 3500), (Reset, 0), (Latency, 1900)] {
+    for (kind, duration) in
+        [(Pause, 3600), (Restart, 500), (Restart, 1500), (Restart, 3500), (Reset, 0), (Latency, 1900)]
+    {
         for start in (0..1000).step_by(40).map(|offset| CLAIMED_TIME + to_duration(offset)) {
             for record in run_both_clients(oppose_peer(build_faulty_peer(kind, start, duration), 31)) {
                 let tip = record.outcome.result.map(|adopted| adopted.tip());
@@ -71,15 +74,23 @@ fn overloaded_honest_peers_with_heavier_claims_prevent_a_lighter_tip() {
     for seed in 0..100 {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let is_hostile: Vec<bool> = (0..64).map(|index| index > 0 && random.random_bool(0.3)).collect();
-        let build_peer = |is_hostile: &bool| if *is_hostile { SimulatedPeer::from_prover(&LIGHTER) } else { stop_after_claim(&HONEST) };
-        let record = SyncSetup { seed, ..set_up_new_client(is_hostile.iter().map(build_peer).collect()) }.run_sync();
-        assert_blocked_by(&record, (0..64).filter(|index| !is_hostile[*index] && !record.peers[*index].claims.is_empty()));
+        let build_peer = |is_hostile: &bool| {
+            if *is_hostile { SimulatedPeer::from_prover(&LIGHTER) } else { stop_after_claim(&HONEST) }
+        };
+        let record =
+            SyncSetup { seed, ..set_up_new_client(is_hostile.iter().map(build_peer).collect()) }.run_sync();
+        assert_blocked_by(
+            &record,
+            (0..64).filter(|index| !is_hostile[*index] && !record.peers[*index].claims.is_empty()),
+        );
     }
 }
 
 #[test]
 fn a_damaged_honest_peer_that_closes_on_every_audit_is_not_blamed_and_blocks_a_lighter_tip() {
-    for record in run_both_clients(oppose_peer(build_faulty_peer(HonestFaultKind::Damage, Duration::ZERO, 0), 11)) {
+    for record in
+        run_both_clients(oppose_peer(build_faulty_peer(HonestFaultKind::Damage, Duration::ZERO, 0), 11))
+    {
         assert_blocked_by(&record, [0]);
         assert_eq!(record.outcome.peers[0].outcome, superblock_client::sync::PeerOutcome::Silent);
     }

@@ -53,9 +53,14 @@ fn the_only_honest_peer_is_heard_on_a_slow_link_that_others_fill() {
 fn a_link_of_16_or_32_kbit_per_second_is_enough() {
     for link_bits_per_second in [16_000, 32_000] {
         for seed in 0..20 {
-            let peers = vec![SimulatedPeer { round_trip: to_duration(400), ..SimulatedPeer::from_prover(&HONEST) }; 20];
+            let peers =
+                vec![
+                    SimulatedPeer { round_trip: to_duration(400), ..SimulatedPeer::from_prover(&HONEST) };
+                    20
+                ];
             for setup in set_up_both_clients(peers) {
-                let record = SyncSetup { link_bits_per_second, loss_probability: 0.02, seed, ..setup }.run_sync();
+                let record =
+                    SyncSetup { link_bits_per_second, loss_probability: 0.02, seed, ..setup }.run_sync();
                 assert_adopts_honest_tip(&record);
             }
         }
@@ -66,9 +71,14 @@ fn a_link_of_16_or_32_kbit_per_second_is_enough() {
 fn fast_or_slow_hostile_peers_shorten_no_timeout() {
     for hostile_delay in [0, 1000, 3000].map(to_duration) {
         for honest_index in [0, 7] {
-            let hostile = SimulatedPeer { round_trip: to_duration(1), response_delay: hostile_delay, ..SimulatedPeer::from_prover(&LIGHTER) };
+            let hostile = SimulatedPeer {
+                round_trip: to_duration(1),
+                response_delay: hostile_delay,
+                ..SimulatedPeer::from_prover(&LIGHTER)
+            };
             let mut peers = vec![hostile; 32];
-            peers[honest_index] = delay_rounds(&HONEST, to_duration(4700)).add_pause(Duration::ZERO..to_duration(3900));
+            peers[honest_index] =
+                delay_rounds(&HONEST, to_duration(4700)).add_pause(Duration::ZERO..to_duration(3900));
             assert_adopts_honest_tip(&set_up_new_client(peers).run_sync());
         }
     }
@@ -76,7 +86,11 @@ fn fast_or_slow_hostile_peers_shorten_no_timeout() {
 
 #[test]
 fn the_deadline_gives_no_lighter_tip() {
-    for peer in [delay_rounds(&HONEST, to_duration(2000)), stop_after_claim(&HONEST), start_late(&HONEST, to_duration(3500))] {
+    for peer in [
+        delay_rounds(&HONEST, to_duration(2000)),
+        stop_after_claim(&HONEST),
+        start_late(&HONEST, to_duration(3500)),
+    ] {
         let mut setup = set_up_new_client(oppose_peer(peer, 31));
         setup.options.deadline = to_duration(3000);
         let record = setup.run_sync();
@@ -89,7 +103,10 @@ fn the_deadline_gives_no_lighter_tip() {
 fn claims_expire_during_a_suspension() {
     for seed in 0..8 {
         let suspensions = vec![CLAIMED_TIME..Duration::from_secs(3600)];
-        assert_refuses(&SyncSetup { suspensions, seed, ..set_up_new_client(list_peers(&HONEST, 8)) }.run_sync(), "suspended");
+        assert_refuses(
+            &SyncSetup { suspensions, seed, ..set_up_new_client(list_peers(&HONEST, 8)) }.run_sync(),
+            "suspended",
+        );
     }
 }
 

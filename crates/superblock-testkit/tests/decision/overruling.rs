@@ -22,7 +22,8 @@ fn twelve_supporters_are_needed() {
 
 #[test]
 fn supporters_must_be_three_fifths_of_a_sample_that_includes_silent_peers() {
-    let run_sync = |count| run_against_silent_claim(&[list_peers(&LIGHTER, count), list_silent_peers(29 - count)]);
+    let run_sync =
+        |count| run_against_silent_claim(&[list_peers(&LIGHTER, count), list_silent_peers(29 - count)]);
     assert_blocked_by(&run_sync(17), [0]);
     assert_adopts(&run_sync(18), &LIGHTER);
 }
@@ -31,7 +32,10 @@ fn supporters_must_be_three_fifths_of_a_sample_that_includes_silent_peers() {
 fn seven_stallers_block_a_list_of_20_with_two_honest_peers_down() {
     let run_sync = |down_count| {
         let stallers = vec![stop_after_claim(&build_fork(1, 3)); 7];
-        set_up_new_client([stallers, list_silent_peers(down_count), list_peers(&HONEST, 13 - down_count)].concat()).run_sync()
+        set_up_new_client(
+            [stallers, list_silent_peers(down_count), list_peers(&HONEST, 13 - down_count)].concat(),
+        )
+        .run_sync()
     };
     assert_adopts_honest_tip(&run_sync(1));
     let record = run_sync(2);
@@ -60,11 +64,18 @@ fn a_supporter_is_ready_and_within_k_blocks() {
 
 #[test]
 fn refuted_unready_and_third_chain_peers_are_replaced_up_to_96_in_all() {
-    let refuted = SimulatedPeer::from_prover(&LIGHTER).alter_responses(|_, _, _| vec![Action::Send(vec![0xff; 9])]);
+    let refuted =
+        SimulatedPeer::from_prover(&LIGHTER).alter_responses(|_, _, _| vec![Action::Send(vec![0xff; 9])]);
     let refuted = SimulatedPeer { is_signing_key_known: false, ..refuted };
     let third = SimulatedPeer::from_prover(&build_fork(2000, 100));
     for peer in [refuted, SimulatedPeer::from_syncing_prover(&LIGHTER), third] {
-        let run_sync = |count| run_against_silent_claim(&[list_peers(&LIGHTER, 7), vec![peer.clone(); count], list_peers(&LIGHTER, 20)]);
+        let run_sync = |count| {
+            run_against_silent_claim(&[
+                list_peers(&LIGHTER, 7),
+                vec![peer.clone(); count],
+                list_peers(&LIGHTER, 20),
+            ])
+        };
         assert_adopts(&run_sync(83), &LIGHTER);
         let record = run_sync(84);
         assert_blocked_by(&record, [0]);
@@ -74,7 +85,9 @@ fn refuted_unready_and_third_chain_peers_are_replaced_up_to_96_in_all() {
 
 #[test]
 fn a_wallet_may_raise_the_supporter_count_up_to_never_but_not_lower_it() {
-    for (supporter_count, peer_count, is_overruled) in [(20, 19, false), (20, 20, true), (usize::MAX, 60, false), (1, 11, false)] {
+    for (supporter_count, peer_count, is_overruled) in
+        [(20, 19, false), (20, 20, true), (usize::MAX, 60, false), (1, 11, false)]
+    {
         let mut setup = set_up_new_client(oppose_peer(stop_after_claim(&HONEST), peer_count));
         setup.options.supporter_count = supporter_count;
         let record = setup.run_sync();
@@ -88,7 +101,8 @@ fn a_wallet_may_raise_the_supporter_count_up_to_never_but_not_lower_it() {
 
 #[test]
 fn supporters_never_select_a_tip_that_is_not_served() {
-    let peers = [vec![stop_after_claim(&HONEST); 7], list_peers(&LIGHTER, 1), vec![stop_after_claim(&HONEST); 24]];
+    let peers =
+        [vec![stop_after_claim(&HONEST); 7], list_peers(&LIGHTER, 1), vec![stop_after_claim(&HONEST); 24]];
     assert_blocked_by(&set_up_new_client(peers.concat()).run_sync(), (0..32).filter(|index| *index != 7));
 }
 
@@ -117,7 +131,8 @@ fn a_private_lead_buys_a_veto_only_with_more_than_half_of_k_blocks() {
             }
             actions
         });
-        set_up_returning_client(&build_fork(1000, 0), [vec![miner], list_peers(&HONEST, 19)].concat()).run_sync()
+        set_up_returning_client(&build_fork(1000, 0), [vec![miner], list_peers(&HONEST, 19)].concat())
+            .run_sync()
     };
     assert_adopts_honest_tip(&run_sync(2));
     assert_adopts_honest_tip(&run_sync(8));
@@ -136,6 +151,8 @@ fn neither_cheap_blocks_nor_one_lucky_block_buy_a_veto() {
         let peer = serve_forgery(chain).withhold_datagram_data().alter_responses(|_, request, actions| {
             if matches!(request, Request::Opening(_)) { vec![Action::StaySilent] } else { actions }
         });
-        run_both_clients([vec![peer], list_peers(&HONEST, 19)].concat()).iter().for_each(assert_adopts_honest_tip);
+        run_both_clients([vec![peer], list_peers(&HONEST, 19)].concat())
+            .iter()
+            .for_each(assert_adopts_honest_tip);
     }
 }

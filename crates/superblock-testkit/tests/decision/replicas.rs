@@ -38,7 +38,8 @@ fn another_replica_serves_the_claim_of_one_that_fails() {
 
 #[test]
 fn replicas_count_once_in_every_quorum() {
-    let replicated = SimulatedPeer { replicas: list_peers(&LIGHTER, 3), ..SimulatedPeer::from_prover(&LIGHTER) };
+    let replicated =
+        SimulatedPeer { replicas: list_peers(&LIGHTER, 3), ..SimulatedPeer::from_prover(&LIGHTER) };
     let set_up = |others| set_up_new_client([others, vec![replicated.clone(); 4]].concat());
     assert_blocked_by(&set_up(vec![stop_after_claim(&HONEST)]).run_sync(), [0]);
     assert_refuses(&set_up(list_silent_peers(4)).run_sync(), "too_few_peers");

@@ -1,6 +1,6 @@
 //! Returning clients: updates, reorgs and the floor.
 
-use superblock_client::sync::{StoredTipRelation};
+use superblock_client::sync::StoredTipRelation;
 use superblock_testkit::{
     adversary::{Fault, Strategy},
     simulator::{SimulatedPeer, SyncSetup, build_branch},
@@ -16,7 +16,10 @@ fn an_update_takes_no_round_trip_after_the_claims() {
         let record =
             set_up_returning_client(&build_fork(offline_blocks, 0), list_peers(&HONEST, 8)).run_sync();
         let relation = assert_adopts(&record, &HONEST).stored_tip_relation();
-        assert_eq!((relation, record.outcome.round_trip_count), (Some(StoredTipRelation::Extended), CLAIM_ROUND_TRIP_COUNT));
+        assert_eq!(
+            (relation, record.outcome.round_trip_count),
+            (Some(StoredTipRelation::Extended), CLAIM_ROUND_TRIP_COUNT)
+        );
         assert!(record.outcome.header_count <= 200, "{offline_blocks}: {}", record.outcome.header_count);
     }
 }

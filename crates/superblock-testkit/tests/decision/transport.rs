@@ -33,7 +33,10 @@ fn the_only_honest_peer_is_heard_without_udp_or_its_signing_key() {
     ] {
         for record in run_both_clients(oppose_peer(peer, 7)) {
             assert_adopts_honest_tip(&record);
-            assert_eq!((record.outcome.peers[0].outcome, record.peers[0].connection_count), (PeerOutcome::Agreed, 1));
+            assert_eq!(
+                (record.outcome.peers[0].outcome, record.peers[0].connection_count),
+                (PeerOutcome::Agreed, 1)
+            );
         }
     }
 }
@@ -50,7 +53,8 @@ fn a_client_whose_network_blocks_udp_syncs_within_two_seconds() {
 
 #[test]
 fn lost_datagrams_are_retransmitted_within_the_window() {
-    let lossy = SimulatedPeer::from_prover(&HONEST).alter_datagrams(|context, _, actions| if context.index < 2 { Vec::new() } else { actions });
+    let lossy = SimulatedPeer::from_prover(&HONEST)
+        .alter_datagrams(|context, _, actions| if context.index < 2 { Vec::new() } else { actions });
     let peers = [list_peers(&build_fork(1, 0), 7), vec![SimulatedPeer { accepts_streams: false, ..lossy }]];
     for record in run_both_clients(peers.concat()) {
         assert_adopts_honest_tip(&record);
@@ -60,19 +64,22 @@ fn lost_datagrams_are_retransmitted_within_the_window() {
 
 #[test]
 fn a_peer_that_drops_datagrams_has_the_rest_of_its_window_over_tcp() {
-    let peer = SimulatedPeer { datagrams: DatagramService::Dropped, ..start_late(&HONEST, to_duration(3900)) };
+    let peer =
+        SimulatedPeer { datagrams: DatagramService::Dropped, ..start_late(&HONEST, to_duration(3900)) };
     run_both_clients(oppose_peer(peer, 31)).iter().for_each(assert_adopts_honest_tip);
 }
 
 #[test]
 fn a_late_stream_has_time_for_the_rest_of_its_first_response() {
-    let peer = SimulatedPeer::from_prover(&HONEST).withhold_datagram_data().alter_responses(|_, request, mut actions| {
-        if matches!(request, Request::Proof { .. }) {
-            actions.insert(1, Action::Delay(to_duration(600)));
-            actions.insert(0, Action::Delay(to_duration(4000)));
-        }
-        actions
-    });
+    let peer = SimulatedPeer::from_prover(&HONEST).withhold_datagram_data().alter_responses(
+        |_, request, mut actions| {
+            if matches!(request, Request::Proof { .. }) {
+                actions.insert(1, Action::Delay(to_duration(600)));
+                actions.insert(0, Action::Delay(to_duration(4000)));
+            }
+            actions
+        },
+    );
     let peers = [vec![peer], list_peers(&build_fork(5, 4), 19)].concat();
     assert_adopts_honest_tip(&SyncSetup::new(&HONEST, peers).run_sync());
 }
@@ -99,7 +106,8 @@ fn no_datagram_fault_prevents_the_honest_tip() {
                 datagram_fault: Some(fault),
                 ..AdversaryOptions::new(strategy, seed)
             };
-            let peer = SimulatedPeer::from_adversary(&Adversary::build(options, HONEST.view().clone()).unwrap());
+            let peer =
+                SimulatedPeer::from_adversary(&Adversary::build(options, HONEST.view().clone()).unwrap());
             for record in run_both_clients([outnumber_honest_peer(peer), list_peers(&HONEST, 12)].concat()) {
                 let tip = record.outcome.result.map(|adopted| adopted.tip());
                 assert_eq!(tip, Ok(HONEST.tip()), "{strategy} with {fault}");

@@ -20,7 +20,9 @@ use crate::{
 };
 
 /// Returns an honest peer each of whose replies is replaced by the result of `forge`.
-fn forge_replies(forge: impl Fn(&DatagramRequest, DatagramReply) -> Vec<DatagramReply> + Send + Sync + 'static) -> SimulatedPeer {
+fn forge_replies(
+    forge: impl Fn(&DatagramRequest, DatagramReply) -> Vec<DatagramReply> + Send + Sync + 'static,
+) -> SimulatedPeer {
     SimulatedPeer::from_prover(&HONEST).alter_datagrams(move |_, request, actions| {
         let replies = actions.iter().filter_map(|action| DatagramReply::decode(action.get_message()?));
         replies.flat_map(|reply| forge(request, reply)).map(|reply| Action::Send(reply.encode())).collect()
@@ -30,8 +32,10 @@ fn forge_replies(forge: impl Fn(&DatagramRequest, DatagramReply) -> Vec<Datagram
 /// Returns an honest peer whose stripes and chunks are changed by `forge`, which gets the rounded height.
 fn forge_chunks(forge: impl Fn(&mut Chunk, u64) + Send + Sync + 'static) -> SimulatedPeer {
     forge_replies(move |request, mut reply| {
-        if let DatagramReply::Claim { stripe: Some(chunk), .. } | DatagramReply::Data { chunk, .. } = &mut reply
-            && let DatagramRequest::Claim { stripe: Some(range), .. } | DatagramRequest::Data { range, .. } = request
+        if let DatagramReply::Claim { stripe: Some(chunk), .. } | DatagramReply::Data { chunk, .. } =
+            &mut reply
+            && let DatagramRequest::Claim { stripe: Some(range), .. } | DatagramRequest::Data { range, .. } =
+                request
         {
             forge(chunk, range.rounded_height);
         }
@@ -58,8 +62,12 @@ fn assert_harmless(peer: &SimulatedPeer) {
         for (record, clean_record) in run_both_clients(peers).iter().zip(run_both_clients(clean_peers)) {
             assert_adopts_honest_tip(record);
             assert_eq!(list_outcomes(record), list_outcomes(&clean_record));
-            let [header_count, clean_count] = [record, &clean_record].map(|record| record.outcome.header_count);
-            assert!(header_count <= clean_count + 64, "{header_count} headers, and {clean_count} without forgeries");
+            let [header_count, clean_count] =
+                [record, &clean_record].map(|record| record.outcome.header_count);
+            assert!(
+                header_count <= clean_count + 64,
+                "{header_count} headers, and {clean_count} without forgeries"
+            );
             assert_ends_within(record, 2500);
         }
     }
@@ -79,12 +87,15 @@ fn a_changed_bit_anywhere_in_the_data_is_harmless() {
 fn a_false_length_is_harmless() {
     assert_harmless(&forge_chunks(|chunk, _| chunk.update_length = MAXIMUM_UPDATE_LENGTH));
     assert_harmless(&forge_chunks(|chunk, _| chunk.update_length = chunk.offset + chunk.bytes.len() as u32));
-    assert_harmless(&forge_chunks(|chunk, _| *chunk = Chunk { update_length: 0, offset: 0, bytes: Vec::new() }));
+    assert_harmless(&forge_chunks(|chunk, _| {
+        *chunk = Chunk { update_length: 0, offset: 0, bytes: Vec::new() }
+    }));
 }
 
 #[test]
 fn the_data_of_another_tip_is_harmless() {
-    let large = Prover::new(build_adversary(Strategy::Garbage, Fault::None, 0).prover().view().clone()).unwrap();
+    let large =
+        Prover::new(build_adversary(Strategy::Garbage, Fault::None, 0).prover().view().clone()).unwrap();
     for other in [build_fork(1, 0), build_fork(1, 1), LIGHTER.clone(), Arc::new(large)] {
         assert_harmless(&substitute_update(other));
     }
@@ -101,11 +112,14 @@ fn forged_refusals_and_repeated_replies_are_harmless() {
 
 #[test]
 fn a_claim_that_another_key_signed_is_not_heard() {
-    let (key_pair, genesis) = (KeyPair::from_private_key([0xee; 32]), HONEST.view().consensus().genesis().hash);
+    let (key_pair, genesis) =
+        (KeyPair::from_private_key([0xee; 32]), HONEST.view().consensus().genesis().hash);
     for forged in [LIGHTER.clone(), build_false_claim(&HONEST, 1000, 2.0)] {
         let key_pair = key_pair.clone();
         assert_harmless(&forge_replies(move |request, mut reply| {
-            if let (DatagramRequest::Claim { nonce, .. }, DatagramReply::Claim { signed, .. }) = (request, &mut reply) {
+            if let (DatagramRequest::Claim { nonce, .. }, DatagramReply::Claim { signed, .. }) =
+                (request, &mut reply)
+            {
                 let (claim, details) = superblock_wire::TipSource::get_claim(&forged);
                 *signed = SignedClaim::sign_batch(&genesis, &key_pair, claim, details, &[*nonce]).remove(0);
             }
@@ -120,7 +134,9 @@ fn a_claim_from_an_earlier_sync_is_not_heard() {
     let replay_first_claim = |prover| {
         let recorded = recorded.clone();
         SimulatedPeer::from_prover(prover).alter_datagrams(move |_, _, actions| {
-            let Some(DatagramReply::Claim { tag, signed, cookie, .. }) = DatagramReply::decode(actions[0].get_message().unwrap()) else {
+            let Some(DatagramReply::Claim { tag, signed, cookie, .. }) =
+                DatagramReply::decode(actions[0].get_message().unwrap())
+            else {
                 return actions;
             };
             let signed = recorded.get_or_init(|| signed).clone();
@@ -138,7 +154,10 @@ fn a_claim_from_an_earlier_sync_is_not_heard() {
 fn a_flood_of_datagrams_does_not_stop_the_timeouts() {
     let flooder = stop_after_claim(&build_fork(1, 3)).alter_datagrams(|context, _, actions| {
         let noise = [Action::Delay(to_duration(5)), Action::Send(vec![0x92; 1200])];
-        actions.into_iter().chain(noise.into_iter().cycle().take(if context.index == 0 { 20_000 } else { 0 })).collect()
+        actions
+            .into_iter()
+            .chain(noise.into_iter().cycle().take(if context.index == 0 { 20_000 } else { 0 }))
+            .collect()
     });
     for setup in set_up_both_clients([vec![flooder], list_peers(&HONEST, 19)].concat()) {
         let record = setup.run_sync();

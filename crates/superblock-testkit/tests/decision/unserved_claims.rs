@@ -29,7 +29,11 @@ fn any_claimant_of_a_tip_can_serve_it() {
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 1000);
 
-    let peers = [vec![stop_after_claim(&HONEST); 6], list_peers(&LIGHTER, 1), vec![start_late(&HONEST, to_duration(300))]];
+    let peers = [
+        vec![stop_after_claim(&HONEST); 6],
+        list_peers(&LIGHTER, 1),
+        vec![start_late(&HONEST, to_duration(300))],
+    ];
     run_both_clients(peers.concat()).iter().for_each(assert_adopts_honest_tip);
 }
 
@@ -38,7 +42,8 @@ fn a_claimed_tip_is_served_after_its_node_has_moved_on_and_restarted() {
     let (claimed, restart) = (build_fork(2, 0), CLAIMED_TIME..CLAIMED_TIME + to_duration(10));
     let peer = SimulatedPeer::from_tip_change(&claimed, restart.start, &HONEST).add_outage(restart);
     let record = set_up_new_client(oppose_peer(peer, 7)).run_sync();
-    let has_new_claim = record.peers[0].claims.iter().any(|delivered| delivered.claim.tip == *HONEST.sealed_tip());
+    let has_new_claim =
+        record.peers[0].claims.iter().any(|delivered| delivered.claim.tip == *HONEST.sealed_tip());
     assert_adopts(&record, if has_new_claim { &HONEST } else { &claimed });
 }
 
@@ -50,7 +55,8 @@ fn the_client_widens_until_a_peer_serves_the_claim() {
 
 #[test]
 fn a_claimant_is_overruled_only_after_it_has_owed_a_reply_over_noise_for_5_s() {
-    let closed = SimulatedPeer::from_prover(&HONEST).withhold_datagram_data().add_outage(CLAIMED_TIME..FOREVER);
+    let closed =
+        SimulatedPeer::from_prover(&HONEST).withhold_datagram_data().add_outage(CLAIMED_TIME..FOREVER);
     let resetting = replace_responses(&HONEST, is_data_request, vec![Action::Close]);
     for peer in [stop_after_claim(&HONEST), closed, resetting] {
         let record = set_up_new_client(oppose_peer(peer, 31)).run_sync();
@@ -63,7 +69,11 @@ fn a_claimant_is_overruled_only_after_it_has_owed_a_reply_over_noise_for_5_s() {
 
 #[test]
 fn every_claimant_of_a_tip_is_asked_before_it_is_overruled() {
-    let peers = [vec![stop_after_claim(&HONEST); 7], vec![delay_rounds(&HONEST, to_duration(4500))], list_peers(&LIGHTER, 24)];
+    let peers = [
+        vec![stop_after_claim(&HONEST); 7],
+        vec![delay_rounds(&HONEST, to_duration(4500))],
+        list_peers(&LIGHTER, 24),
+    ];
     assert_adopts_honest_tip(&set_up_new_client(peers.concat()).run_sync());
 }
 
@@ -76,7 +86,9 @@ fn a_claimant_that_meets_its_timeouts_is_never_overruled() {
 #[test]
 fn time_on_a_busy_link_is_not_owed() {
     let peers = oppose_peer(delay_rounds(&HONEST, to_duration(2000)), 31);
-    assert_adopts_honest_tip(&SyncSetup { link_bits_per_second: 64_000, ..set_up_new_client(peers) }.run_sync());
+    assert_adopts_honest_tip(
+        &SyncSetup { link_bits_per_second: 64_000, ..set_up_new_client(peers) }.run_sync(),
+    );
 }
 
 #[test]
@@ -98,7 +110,10 @@ fn a_late_claim_needs_supporters_and_gets_no_allowance() {
     // The second peer keeps the sync running until the first one's claim arrives.
     let late = stop_after_claim(&HONEST).add_pause(Duration::ZERO..to_duration(4600));
     let set_up = |count| {
-        set_up_new_client([vec![late.clone(), stop_after_claim(&build_fork(1000, 400))], list_peers(&LIGHTER, count)].concat())
+        set_up_new_client(
+            [vec![late.clone(), stop_after_claim(&build_fork(1000, 400))], list_peers(&LIGHTER, count)]
+                .concat(),
+        )
     };
     let record = set_up(30).run_sync();
     assert_adopts(&record, &LIGHTER);
@@ -109,7 +124,8 @@ fn a_late_claim_needs_supporters_and_gets_no_allowance() {
 #[test]
 fn a_claim_that_names_the_winner_as_an_ancestor_is_waived() {
     for lead in 1..=3 {
-        let peers = [vec![stop_after_claim(&build_branch(&HONEST, HONEST_HEIGHT, lead, 1))], list_peers(&HONEST, 7)];
+        let peers =
+            [vec![stop_after_claim(&build_branch(&HONEST, HONEST_HEIGHT, lead, 1))], list_peers(&HONEST, 7)];
         let record = set_up_new_client(peers.concat()).run_sync();
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, 2000);
@@ -123,7 +139,8 @@ fn one_claimant_cannot_waive_a_claim_for_another() {
     let claimed = build_fork(1, 3);
     let liar = stop_after_claim(&claimed).alter_responses(|_, request, actions| {
         let Request::Details = request else { return actions };
-        let Ok(Response::Details { mut details, signing_key }) = decode(actions[0].get_message().unwrap()) else {
+        let Ok(Response::Details { mut details, signing_key }) = decode(actions[0].get_message().unwrap())
+        else {
             panic!("the answer to {request:?} is {actions:?}")
         };
         details.parents[1] = superblock_wire::message::shorten_hash(&HONEST.tip().hash);
@@ -148,9 +165,13 @@ fn silent_claims_are_owed_in_parallel() {
 
 #[test]
 fn closed_idle_connections_never_set_a_claim_aside() {
-    let honest = SimulatedPeer::from_prover_sequence(vec![build_fork(2, 0), build_fork(1, 0), HONEST.clone()]);
+    let honest =
+        SimulatedPeer::from_prover_sequence(vec![build_fork(2, 0), build_fork(1, 0), HONEST.clone()]);
     let outages = [250, 700, 10_000].map(to_duration).map(|time| time..time).to_vec();
-    let peers = [vec![SimulatedPeer { outages, ..honest }, start_late(&LIGHTER, to_duration(15_000))], list_peers(&LIGHTER, 18)];
+    let peers = [
+        vec![SimulatedPeer { outages, ..honest }, start_late(&LIGHTER, to_duration(15_000))],
+        list_peers(&LIGHTER, 18),
+    ];
     let mut setup = set_up_new_client(peers.concat());
     setup.options.claim_timeout = Duration::from_secs(20);
     let record = setup.run_sync();

@@ -13,8 +13,7 @@ use superblock_proof::Prover;
 use super::{compute_fraction, format_percent};
 use crate::{
     simulator::{
-        Oracle, SimulatedPeer, SyncSetup, build_history, chains::build_prover,
-        random::derive_random,
+        Oracle, SimulatedPeer, SyncSetup, build_history, chains::build_prover, random::derive_random,
     },
     table::format_markdown_table,
 };
@@ -94,11 +93,14 @@ fn run_liar(work_ratio: f64, security_bits: u32, sync_count: u64, random: &mut i
     let options =
         SyncOptions { peer_count: 2, security_bits, close_race_ratio: 1.0, ..SyncOptions::default() };
     let peers = [&liar, &honest].map(SimulatedPeer::from_prover).to_vec();
-    let mut setup = SyncSetup { options,  ..SyncSetup::new(&honest, peers) };
+    let mut setup = SyncSetup { options, ..SyncSetup::new(&honest, peers) };
     let sample_counts = (0..sync_count).filter_map(|_| {
         setup.seed = random.random();
         let outcome = setup.run_sync().outcome;
-        outcome.result.is_ok_and(|adopted| adopted.tip() == liar.tip()).then_some(outcome.peers[0].sample_count)
+        outcome
+            .result
+            .is_ok_and(|adopted| adopted.tip() == liar.tip())
+            .then_some(outcome.peers[0].sample_count)
     });
     sample_counts.collect()
 }

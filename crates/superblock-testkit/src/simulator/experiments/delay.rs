@@ -55,7 +55,8 @@ struct Timing {
 /// Returns no delay, any delay below `timeout`, one that almost reaches it, or one of up to three times it.
 fn draw_delay(random: &mut impl Rng, timeout: Duration) -> Duration {
     let limit = timeout.as_millis() as u64;
-    let range = draw_element(random, &[0..=0, 0..=limit, limit - 1200..=limit, limit - 400..=limit, 0..=3 * limit]);
+    let range =
+        draw_element(random, &[0..=0, 0..=limit, limit - 1200..=limit, limit - 400..=limit, 0..=3 * limit]);
     draw_duration(random, range)
 }
 
@@ -101,15 +102,18 @@ impl DelaySearch {
     /// Mines the chains: every strategy, and false claims that a peer makes alone or in turn.
     pub fn build(seed: u64) -> Self {
         let (honest, random) = (build_history(BLOCK_COUNT, seed), &mut derive_random(seed, 0));
-        let variants = Strategy::ALL.iter().flat_map(|strategy| (0..SEEDS_PER_STRATEGY).map(|index| (*strategy, index)));
+        let variants =
+            Strategy::ALL.iter().flat_map(|strategy| (0..SEEDS_PER_STRATEGY).map(|index| (*strategy, index)));
         let options = variants.map(|(strategy, index)| AdversaryOptions {
             fork_depth: draw_log_uniform(random, 100..=10_000),
             fault: (index % 2 == 0).then_some(Fault::None),
             ..AdversaryOptions::new(strategy, random.random())
         });
         let adversaries = Vec::from_iter(options).into_par_iter().map(|options| {
-            let adversary = Adversary::build(options, honest.view().clone()).expect("the options are in range");
-            let description = format!("{} at depth {} {}", options.strategy, options.fork_depth, adversary.variant());
+            let adversary =
+                Adversary::build(options, honest.view().clone()).expect("the options are in range");
+            let description =
+                format!("{} at depth {} {}", options.strategy, options.fork_depth, adversary.variant());
             (SimulatedPeer::from_adversary(&adversary), description)
         });
         let mut hostile_peers: Vec<_> = adversaries.collect();
@@ -133,7 +137,8 @@ impl DelaySearch {
         let common_peer = random.random_bool(0.3).then(|| draw_element(random, &self.hostile_peers));
         let common_timing = random.random_bool(0.5).then(|| Timing::draw(random));
         let hostile_round_trip = draw_element(random, &[round_trip, round_trip / 10]);
-        let mut is_hostile: Vec<bool> = (0..list_length).map(|index| (1..=hostile_count).contains(&index)).collect();
+        let mut is_hostile: Vec<bool> =
+            (0..list_length).map(|index| (1..=hostile_count).contains(&index)).collect();
         if random.random() {
             is_hostile[2..].shuffle(random);
         }
@@ -143,13 +148,17 @@ impl DelaySearch {
             if !is_hostile {
                 return SimulatedPeer { round_trip, ..SimulatedPeer::from_prover(&self.honest) };
             }
-            let (peer, description) = common_peer.clone().unwrap_or_else(|| draw_element(random, &self.hostile_peers));
+            let (peer, description) =
+                common_peer.clone().unwrap_or_else(|| draw_element(random, &self.hostile_peers));
             let timing = common_timing.unwrap_or_else(|| Timing::draw(random));
-            descriptions.extend((descriptions.len() < 7).then(|| format!("peer {index}: {description}, {timing:?}")));
+            descriptions
+                .extend((descriptions.len() < 7).then(|| format!("peer {index}: {description}, {timing:?}")));
             SimulatedPeer { round_trip: hostile_round_trip, ..timing.apply_to(peer) }
         });
         let setup = SyncSetup::new(&self.honest, peers.collect());
-        let stored = random.random_bool(0.5).then(|| build_stored_chain(&build_branch(&self.honest, BLOCK_COUNT - 4320, 0, 0)));
+        let stored = random
+            .random_bool(0.5)
+            .then(|| build_stored_chain(&build_branch(&self.honest, BLOCK_COUNT - 4320, 0, 0)));
         (SyncSetup { stored, seed: random.random(), ..setup }, descriptions.join("\n"))
     }
 }
@@ -191,7 +200,12 @@ pub fn run_delay(seed: u64, sync_count: u64, progress: &ProgressBar) -> DelayRep
             progress.inc(1);
             Outcome::new(&record, &[search.honest.tip()], record.elapsed.as_secs_f64())
         });
-        DelayRow { round_trip_ms, hostile_count, list_length, seconds: OutcomeSummary::new(outcomes.collect()) }
+        DelayRow {
+            round_trip_ms,
+            hostile_count,
+            list_length,
+            seconds: OutcomeSummary::new(outcomes.collect()),
+        }
     });
     DelayReport { rows: rows.to_vec() }
 }
@@ -199,10 +213,22 @@ pub fn run_delay(seed: u64, sync_count: u64, progress: &ProgressBar) -> DelayRep
 impl fmt::Display for DelayReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let rows = self.rows.iter().map(|row| {
-            let names = [format!("{} ms", row.round_trip_ms), format!("{} of {}", row.hostile_count, row.list_length)];
+            let names = [
+                format!("{} ms", row.round_trip_ms),
+                format!("{} of {}", row.hostile_count, row.list_length),
+            ];
             row.seconds.format_row(names, 1)
         });
-        let header = ["round trip", "hostile", "wrong tips", "median s", "p99 s", "longest s", "its index", "refusals"];
+        let header = [
+            "round trip",
+            "hostile",
+            "wrong tips",
+            "median s",
+            "p99 s",
+            "longest s",
+            "its index",
+            "refusals",
+        ];
         formatter.write_str(&format_markdown_table(header, rows))
     }
 }

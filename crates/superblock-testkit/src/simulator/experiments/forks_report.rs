@@ -13,8 +13,12 @@ use crate::{
     table::format_markdown_table,
 };
 
-const REFUSALS: [Judgement; 4] =
-    [Judgement::ContestedRefusal, Judgement::EclipsedRefusal, Judgement::SuspendedRefusal, Judgement::NeedlessRefusal];
+const REFUSALS: [Judgement; 4] = [
+    Judgement::ContestedRefusal,
+    Judgement::EclipsedRefusal,
+    Judgement::SuspendedRefusal,
+    Judgement::NeedlessRefusal,
+];
 
 fn sum_tallies<'a>(tallies: impl IntoIterator<Item = &'a ForkTally>) -> ForkTally {
     let mut total = ForkTally::default();
@@ -120,7 +124,10 @@ impl fmt::Display for ForksReport {
         writeln!(
             formatter,
             "{}\n",
-            format_markdown_table(["reason for refusal", "contested", "eclipsed", "suspended", "needless"], rows)
+            format_markdown_table(
+                ["reason for refusal", "contested", "eclipsed", "suspended", "needless"],
+                rows
+            )
         )?;
 
         let rows = self

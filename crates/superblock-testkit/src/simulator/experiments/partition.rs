@@ -94,7 +94,8 @@ impl Partition {
             Phase::After => (1.0, 0),
         };
         let chains = [0, 1].map(|side| self.build_earlier_chain(side, progress));
-        let mut peer_sides: Vec<usize> = (0..PEER_COUNT).map(|index| usize::from(index >= losing_count)).collect();
+        let mut peer_sides: Vec<usize> =
+            (0..PEER_COUNT).map(|index| usize::from(index >= losing_count)).collect();
         peer_sides.shuffle(random);
         let stored = match random.random_range(0..4) {
             side @ 0..2 => Some(self.build_earlier_chain(side, progress * random.random::<f64>())),
@@ -109,7 +110,9 @@ impl Partition {
             ..SimulatedPeer::from_prover(&chains[*side])
         });
         let setup = SyncSetup::new(&chains[1], peers.collect());
-        let record = SyncSetup { stored: stored.as_deref().map(build_stored_chain), seed: random.random(), ..setup }.run_sync();
+        let record =
+            SyncSetup { stored: stored.as_deref().map(build_stored_chain), seed: random.random(), ..setup }
+                .run_sync();
         let asked_sides = peer_sides.iter().zip(&record.peers).filter(|(_, peer)| peer.asked_time.is_some());
         let asked_tips: Vec<_> = asked_sides.map(|(side, _)| chains[*side].tip()).collect();
         let most_work = asked_tips.iter().map(|tip| tip.work).max();
@@ -120,11 +123,17 @@ impl Partition {
 
 /// Runs `sync_count` syncs for each ratio and phase on a chain of `block_count` blocks, and advances
 /// `progress` by one for each sync.
-pub fn run_partition(seed: u64, block_count: u64, sync_count: u64, progress: &ProgressBar) -> PartitionReport {
+pub fn run_partition(
+    seed: u64,
+    block_count: u64,
+    sync_count: u64,
+    progress: &ProgressBar,
+) -> PartitionReport {
     let loser = build_history(block_count, seed);
     let rows = WORK_RATIOS.into_iter().flat_map(|work_ratio| {
         let branch = mine_branch(loser.view().clone(), LOSING_BLOCK_COUNT, work_ratio, seed).expect(READABLE);
-        let partition = Partition { sides: [loser.clone(), build_prover(branch.chain)], fork_height: branch.fork_height };
+        let partition =
+            Partition { sides: [loser.clone(), build_prover(branch.chain)], fork_height: branch.fork_height };
         Phase::VARIANTS.iter().map(move |&phase| {
             let outcomes = (0..sync_count).into_par_iter().map(|index| {
                 progress.inc(1);
@@ -138,8 +147,12 @@ pub fn run_partition(seed: u64, block_count: u64, sync_count: u64, progress: &Pr
 
 impl fmt::Display for PartitionReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let rows = self.rows.iter().map(|row| row.headers.format_row([row.work_ratio.to_string(), row.phase.to_string()], 0));
-        let header = ["work ratio", "phase", "wrong tips", "median headers", "p99", "most", "its index", "refusals"];
+        let rows = self
+            .rows
+            .iter()
+            .map(|row| row.headers.format_row([row.work_ratio.to_string(), row.phase.to_string()], 0));
+        let header =
+            ["work ratio", "phase", "wrong tips", "median headers", "p99", "most", "its index", "refusals"];
         formatter.write_str(&format_markdown_table(header, rows))
     }
 }

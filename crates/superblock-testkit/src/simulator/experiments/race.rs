@@ -143,7 +143,7 @@ impl Race {
         let setup = SyncSetup {
             options: SyncOptions { close_race_ratio: self.close_race_ratio, ..SyncOptions::default() },
             stored: Some(build_stored_chain(stored)),
-            
+
             seed: random.random(),
             ..SyncSetup::new(&honest, peers)
         };

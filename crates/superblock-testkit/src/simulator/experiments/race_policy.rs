@@ -53,7 +53,7 @@ impl RacePolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::simulator::trial::derive_random;
+    use crate::simulator::random::derive_random;
 
     #[test]
     fn the_longest_time_in_the_lead_is_that_of_a_reflected_random_walk() {

@@ -45,7 +45,12 @@ fn describe_peers(text: &mut String, sync: &TrialSync, record: &SyncRecord) -> f
 }
 
 /// Repeats one sync and describes its chains, its peers and its outcome.
-pub fn describe_sync(seed: u64, maximum_depth: u64, trial_index: u64, sync_index: u64) -> Result<String, fmt::Error> {
+pub fn describe_sync(
+    seed: u64,
+    maximum_depth: u64,
+    trial_index: u64,
+    sync_index: u64,
+) -> Result<String, fmt::Error> {
     let trial = Trial::build(seed, trial_index, maximum_depth);
     let sync = trial.build_sync(sync_index);
     let (setup, record) = (&sync.setup, sync.setup.run_sync());
@@ -71,7 +76,11 @@ pub fn describe_sync(seed: u64, maximum_depth: u64, trial_index: u64, sync_index
     for (index, hostile) in trial.adversaries.iter().enumerate() {
         let (adversary, options) = (&hostile.adversary, hostile.adversary.options());
         let variant = adversary.variant();
-        writeln!(text, "adversary {index}: {} hash_share={:.2} {variant}", options.strategy, options.hash_share)?;
+        writeln!(
+            text,
+            "adversary {index}: {} hash_share={:.2} {variant}",
+            options.strategy, options.hash_share
+        )?;
         writeln!(text, "  {:?}", hostile.facts[0])?;
     }
     describe_peers(&mut text, &sync, &record)?;

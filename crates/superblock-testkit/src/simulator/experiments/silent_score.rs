@@ -56,7 +56,7 @@ fn run_fork(fork_depth: u64, hash_share: f64, random: &mut impl Rng) -> [bool; 2
         let adversary = Adversary::build(options, honest.view().clone()).expect("the options are in range");
         let mut peers = vec![SimulatedPeer::from_prover(&honest); 20];
         peers[random.random_range(0..8)] = SimulatedPeer::from_adversary(&adversary);
-        SyncSetup {  seed: random.random(), ..SyncSetup::new(&honest, peers) }
+        SyncSetup { seed: random.random(), ..SyncSetup::new(&honest, peers) }
             .run_sync()
             .outcome
             .result

@@ -17,7 +17,8 @@ pub(super) struct Outcome {
 impl Outcome {
     pub fn new(record: &SyncRecord, expected_tips: &[BlockReference], value: f64) -> Self {
         let result = record.outcome.result.as_ref();
-        let result = result.map(|adopted| expected_tips.contains(&adopted.tip())).map_err(|reason| reason.get_code());
+        let result =
+            result.map(|adopted| expected_tips.contains(&adopted.tip())).map_err(|reason| reason.get_code());
         Self { result, value }
     }
 }
@@ -42,7 +43,8 @@ pub struct OutcomeSummary {
 impl OutcomeSummary {
     /// `outcomes` is not empty.
     pub(super) fn new(outcomes: Vec<Outcome>) -> Self {
-        let [median, p99, maximum] = compute_percentiles(outcomes.iter().map(|outcome| outcome.value), [50, 99, 100]);
+        let [median, p99, maximum] =
+            compute_percentiles(outcomes.iter().map(|outcome| outcome.value), [50, 99, 100]);
         let mut refusal_counts = BTreeMap::new();
         for code in outcomes.iter().filter_map(|outcome| outcome.result.err()) {
             *refusal_counts.entry(code).or_default() += 1;
@@ -53,8 +55,10 @@ impl OutcomeSummary {
     }
 
     pub(super) fn format_row(&self, [first_name, second_name]: [String; 2], precision: usize) -> [String; 8] {
-        let [median, p99, maximum] = [self.median, self.p99, self.maximum].map(|value| format!("{value:.precision$}"));
-        let refusals = Vec::from_iter(self.refusal_counts.iter().map(|(code, count)| format!("{count} {code}")));
+        let [median, p99, maximum] =
+            [self.median, self.p99, self.maximum].map(|value| format!("{value:.precision$}"));
+        let refusals =
+            Vec::from_iter(self.refusal_counts.iter().map(|(code, count)| format!("{count} {code}")));
         let (wrong_tips, index) = (self.wrong_tip_count.to_string(), self.maximum_index.to_string());
         [first_name, second_name, wrong_tips, median, p99, maximum, index, refusals.join(", ")]
     }
