@@ -25,7 +25,7 @@ def fetch_json(url: str, body: bytes | None = None, timeout: float = 30) -> Json
 
 
 def get_key(peer: str) -> str:
-    return peer.partition("@")[0]
+    return peer[:64]
 
 
 def encode_payment(body: str) -> bytes:

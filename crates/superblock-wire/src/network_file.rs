@@ -1,10 +1,10 @@
 //! `network.toml`: all that a node or a wallet must know in advance.
 
-use std::path::Path;
+use std::{num::NonZeroU128, path::Path};
 
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
-use superblock_chain::{Consensus, Hash, Parameters, Work};
+use superblock_chain::{ChainView, Consensus, Hash, Parameters, ReadError, Work};
 use toml::Spanned;
 
 use crate::{FileAccess, FileError, PeerAddress, SigningKey, TextFile, write_atomically};
@@ -43,7 +43,7 @@ struct Fields {
     minimum_work: Work,
     #[serde_as(as = "Option<DisplayFromStr>")]
     #[serde(default)]
-    reference_difficulty: Option<Work>,
+    reference_difficulty: Option<NonZeroU128>,
     publisher: Option<SigningKey>,
     #[serde(default)]
     peers: Vec<PeerAddress>,
@@ -59,6 +59,17 @@ impl NetworkFile {
     /// Returns the hash of the genesis block, which identifies the network.
     pub fn genesis_hash(&self) -> Hash {
         self.consensus.genesis().hash
+    }
+
+    /// Raises `minimum_work` to that of the block of `view` at `height`, and takes
+    /// `reference_difficulty` from the block at the result, if `view` reaches it.
+    pub fn raise_minimum_work(&mut self, view: &dyn ChainView, height: u64) -> Result<(), ReadError> {
+        self.minimum_work = self.minimum_work.max(view.read_record(height)?.header.work);
+        let header = view.read_record(view.find_height_by_work(self.minimum_work)?)?.header;
+        if header.height > 0 && header.work >= self.minimum_work {
+            self.reference_difficulty = Some(self.consensus.compute_block_work(&header));
+        }
+        Ok(())
     }
 
     /// Reads and validates the file at `path`.
@@ -89,6 +100,7 @@ impl NetworkFile {
             );
             return Err(file.create_error(genesis_hash.span(), cause));
         }
+        let reference_difficulty = reference_difficulty.map(NonZeroU128::get);
         Ok(Self { consensus, minimum_work, reference_difficulty, publisher, peers })
     }
 
@@ -98,7 +110,7 @@ impl NetworkFile {
             format_version: FORMAT_VERSION,
             genesis_hash: Spanned::new(0..0, self.genesis_hash()),
             minimum_work: self.minimum_work,
-            reference_difficulty: self.reference_difficulty,
+            reference_difficulty: self.reference_difficulty.and_then(NonZeroU128::new),
             publisher: self.publisher,
             peers: self.peers.clone(),
             parameters: Spanned::new(0..0, self.consensus.parameters().clone()),

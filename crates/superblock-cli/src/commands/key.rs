@@ -7,7 +7,7 @@ use superblock_wire::KeyPair;
 
 use crate::output::{ExitStatus, Output};
 
-/// Create a node's key file, or print its public key.
+/// Create a node's key file, or print its public keys.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  superblock key generate node.key\n  superblock key show node.key")]
 pub struct Arguments {
@@ -17,13 +17,13 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Write a new private key that only its owner can read, and print the public key.
+    /// Write a new private key that only its owner can read, and print the public keys.
     #[command(after_help = "Example:\n  superblock key generate node.key")]
     Generate {
         /// The key file, which must not exist.
         file: PathBuf,
     },
-    /// Print the public key of a key file.
+    /// Print the public keys of a key file, as they stand before the @ of a peer.
     #[command(after_help = "Example:\n  superblock key show node.key")]
     Show {
         /// The key file.
@@ -40,7 +40,10 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         }
         Action::Show { file } => KeyPair::load(&file)?,
     };
-    let key = key_pair.public_key();
-    output.print_result(&json!({ "key": key }), key)?;
+    let keys = key_pair.format_public_keys();
+    output.print_result(
+        &json!({ "key": key_pair.public_key(), "signing_key": key_pair.signing_key(), "keys": keys }),
+        &keys,
+    )?;
     Ok(ExitStatus::Success)
 }

@@ -16,6 +16,7 @@ mod measure_adversaries;
 mod measure_forgeries;
 mod network_file;
 mod node;
+mod peer_list;
 mod reorg;
 mod scenario;
 mod simulate;
@@ -34,6 +35,7 @@ pub enum Command {
     Node(node::Arguments),
     Key(key::Arguments),
     NetworkFile(network_file::Arguments),
+    PeerList(peer_list::Arguments),
     VerifyStore(verify_store::Arguments),
     Generate(generate::Arguments),
     Devnet(devnet::Arguments),
@@ -62,6 +64,7 @@ impl Command {
             Self::Key(arguments) => key::run(arguments, output),
             Self::NetworkFile(arguments) => network_file::run(arguments, output),
             Self::Node(arguments) => node::run(arguments, output),
+            Self::PeerList(arguments) => peer_list::run(arguments, output),
             Self::Verify(arguments) => verify::run(arguments, output),
             Self::VerifyStore(arguments) => verify_store::run(arguments, output),
             Self::Load(arguments) => load::run(arguments, output),

@@ -1,16 +1,12 @@
 //! `superblock network-file`.
 
-use std::{
-    collections::{HashMap, HashSet},
-    fs,
-    path::PathBuf,
-};
+use std::{collections::HashMap, fs, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
-use superblock_wire::{NetworkFile, NetworkGroup, PeerAddress};
+use superblock_wire::{NetworkFile, PeerAddress, SigningKey, parse_keys};
 
 use crate::output::{ExitStatus, Output};
 
@@ -23,10 +19,13 @@ pub struct Arguments {
     /// The network file to start from. Its peers are kept.
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// Add a node, as key@host:port, or change the address of a listed key.
+    /// Add a node, as key@host:port, or replace the addresses of a listed key. Repeat a key for its replicas.
     #[arg(long = "peer", value_name = "PEER")]
     peers: Vec<PeerAddress>,
-    /// Raise minimum_work to the work of this directory's chain at --depth. Its node may be running.
+    /// Let wallets and nodes accept lists of peers that this key signs, as `superblock key show` prints it.
+    #[arg(long, value_name = "KEY", value_parser = parse_publisher)]
+    publisher: Option<SigningKey>,
+    /// Raise minimum_work to the work of this directory's chain at --depth, and set reference_difficulty. Its node may be running.
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
     /// The number of blocks below the tip at which minimum_work is read.
@@ -37,17 +36,34 @@ pub struct Arguments {
     output: PathBuf,
 }
 
-fn warn_about_shared_groups(peers: &[PeerAddress]) {
-    let mut hosts_by_group = HashMap::new();
-    for peer in peers {
-        let group = peer.to_socket_address().and_then(|address| NetworkGroup::from_ip_address(address.ip()));
-        if let Some(other_host) = group.and_then(|group| hosts_by_group.insert(group, &peer.host)) {
-            tracing::warn!(
-                "{other_host} and {} are in one network group, so a sync asks only one of them",
-                peer.host
-            );
-        }
+fn parse_publisher(text: &str) -> anyhow::Result<SigningKey> {
+    let signing_key = parse_keys(text.trim()).ok().and_then(|(_, signing_key)| signing_key);
+    signing_key.context("expected the 128 hexadecimal digits that `superblock key show` prints")
+}
+
+/// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key.
+pub(super) fn complete_peers(
+    peers: &[PeerAddress],
+    known_peers: &[PeerAddress],
+) -> anyhow::Result<Vec<PeerAddress>> {
+    let mut signing_keys = HashMap::new();
+    for (key, signing_key) in peers.iter().filter_map(|peer| Some((peer.key, peer.signing_key?))) {
+        let other_key = signing_keys.insert(key, signing_key);
+        ensure!(
+            other_key.is_none_or(|other| other == signing_key),
+            "--peer has the key {key} with two signing keys"
+        );
     }
+    let mut completed_peers = Vec::new();
+    for peer in peers {
+        let known_key =
+            known_peers.iter().filter(|known| known.key == peer.key).find_map(|known| known.signing_key);
+        let completed =
+            PeerAddress { signing_key: signing_keys.get(&peer.key).copied().or(known_key), ..peer.clone() };
+        ensure!(!completed_peers.contains(&completed), "--peer has {peer} twice");
+        completed_peers.push(completed);
+    }
+    Ok(completed_peers)
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
@@ -55,18 +71,14 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     if fs::metadata(&arguments.output).is_ok_and(|metadata| metadata.len() > 0) {
         NetworkFile::load(&arguments.output).context("--output exists and is not a network file")?;
     }
-    let mut keys = HashSet::new();
-    for peer in &arguments.peers {
-        ensure!(keys.insert(peer.key), "--peer has the key {} twice; every node needs its own key", peer.key);
-    }
-    network.peers.retain(|peer| !keys.contains(&peer.key));
-    network.peers.extend(arguments.peers);
+    let new_peers = complete_peers(&arguments.peers, &network.peers)?;
+    network.peers.retain(|peer| new_peers.iter().all(|new_peer| new_peer.key != peer.key));
+    network.peers.extend(new_peers);
+    network.publisher = arguments.publisher.or(network.publisher);
     if let Some(directory) = &arguments.data_directory {
         let view = StoreView::open_for_network(directory, &network.consensus)?;
-        let record = view.read_record(view.tip_height().saturating_sub(arguments.depth))?;
-        network.minimum_work = network.minimum_work.max(record.header.work);
+        network.raise_minimum_work(&*view, view.tip_height().saturating_sub(arguments.depth))?;
     }
-    warn_about_shared_groups(&network.peers);
     network.save(&arguments.output)?;
     let (path, peer_count, minimum_work) = (&arguments.output, network.peers.len(), network.minimum_work);
     output.print_result(

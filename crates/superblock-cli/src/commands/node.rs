@@ -3,7 +3,6 @@
 use std::{
     fs,
     net::{IpAddr, SocketAddr},
-    num::NonZeroU32,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -11,7 +10,7 @@ use std::{
 use anyhow::Context;
 use serde::Deserialize;
 use serde_json::json;
-use superblock_node::{MinerConfig, Node, NodeConfig, PeerConfig, server::ServerLimits};
+use superblock_node::{MinerConfig, Node, NodeConfig, PeerConfig};
 use superblock_wire::{KeyPair, NetworkFile, PeerAddress, TextFile};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -64,10 +63,6 @@ struct Settings {
     /// Dial only the seeds, and exchange no addresses.
     #[arg(long)]
     no_discovery: bool,
-    /// Admit at most this many syncs per second, and tell other phones to wait. For N nodes, use the
-    /// load that the network should carry divided by N [default: only the node's queues limit it].
-    #[arg(long, value_name = "RATE")]
-    admission_rate: Option<NonZeroU32>,
     /// Mine while the node is ready.
     #[arg(long)]
     mine: bool,
@@ -93,7 +88,6 @@ impl Settings {
             advertise: self.advertise.or(file.advertise),
             source_ip: self.source_ip.or(file.source_ip),
             no_discovery: self.no_discovery || file.no_discovery,
-            admission_rate: self.admission_rate.or(file.admission_rate),
             mine: self.mine || file.mine,
             mining_interval: self.mining_interval.or(file.mining_interval),
         })
@@ -129,7 +123,6 @@ fn load_config(Arguments { config, settings }: Arguments) -> anyhow::Result<Node
         key_pair,
         listen_address,
         http_address: settings.http,
-        server_limits: ServerLimits { admission_rate: settings.admission_rate, ..ServerLimits::default() },
         peers: PeerConfig {
             is_discovery_enabled: !settings.no_discovery,
             advertised_address: settings.advertise,

@@ -24,10 +24,6 @@ fn network_file_updates_addresses_and_never_lowers_the_minimum_work() {
     workspace.run_command(&format!("{command} history/network.toml --depth 0 {peers}"), 0);
     workspace.run_command(&format!("{command} wallet.toml --peer {first_key}@c.example:3"), 0);
     workspace.assert_error(&format!("{command} wallet.toml {peers} {peers}"), &[&first_key, "twice"]);
-    let peers = format!("--peer {first_key}@192.0.2.1:1 --peer {second_key}@192.0.2.2:1");
-    let output =
-        workspace.run_command(&format!("network-file --network wallet.toml --output other.toml {peers}"), 0);
-    assert!(output.stderr.contains("192.0.2.1 and 192.0.2.2 are in one network group"), "{}", output.stderr);
     let network = NetworkFile::load(&workspace.get_path("wallet.toml")).unwrap();
     let addresses = Vec::from_iter(network.peers.iter().map(ToString::to_string));
     assert_eq!(addresses, [format!("{second_key}@b.example:2"), format!("{first_key}@c.example:3")]);

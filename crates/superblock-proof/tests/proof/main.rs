@@ -7,4 +7,5 @@ mod inclusion;
 mod opening;
 mod prover;
 mod rejection;
+mod update;
 mod vectors;

@@ -82,14 +82,14 @@ impl DevnetNode {
     ) -> anyhow::Result<Self> {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let key_path = directory.join("node.key");
-        let key = KeyPair::load_or_generate(&key_path)?.public_key();
+        let key_pair = KeyPair::load_or_generate(&key_path)?;
         let reserve_port = || ReservedPort::reserve().context("cannot reserve a loopback port");
         let ports = [reserve_port()?, reserve_port()?];
         arguments.extend(["--key-file".to_owned(), key_path.display().to_string()]);
         for (flag, port) in ["--listen", "--http"].into_iter().zip(&ports) {
             arguments.extend([flag.to_owned(), port.address().to_string()]);
         }
-        let peer_address = PeerAddress::new(key, ports[0].address());
+        let peer_address = PeerAddress::from_key_pair(&key_pair, ports[0].address());
         Ok(Self {
             role,
             arguments,

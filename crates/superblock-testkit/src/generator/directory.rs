@@ -82,9 +82,8 @@ fn fill_store(
 fn save_network(store: &Store, directory: &Path) -> anyhow::Result<BlockReference> {
     let view = store.view();
     let tip = view.read_tip()?.to_reference();
-    let minimum_work =
-        view.read_record(tip.height - MINIMUM_WORK_DEPTH.min(tip.height.div_ceil(2)))?.header.work;
-    let network = NetworkFile { minimum_work, ..NetworkFile::new(view.consensus().clone()) };
+    let mut network = NetworkFile::new(view.consensus().clone());
+    network.raise_minimum_work(&*view, tip.height - MINIMUM_WORK_DEPTH.min(tip.height.div_ceil(2)))?;
     network.save(&directory.join(NETWORK_FILE_NAME))?;
     Ok(tip)
 }

@@ -24,7 +24,10 @@ impl LinkProxy {
     /// Listens on a free loopback port and forwards as [`Link::connect`] does.
     pub async fn start(target: PeerAddress, link: Link, extra_delay: Duration) -> io::Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-        let peer = PeerAddress::new(target.key, listener.local_addr()?);
+        let peer = PeerAddress {
+            signing_key: target.signing_key,
+            ..PeerAddress::new(target.key, listener.local_addr()?)
+        };
         let (is_blocked, receiver) = watch::channel(false);
         let task = tokio::spawn(async move {
             let mut connections = JoinSet::new();

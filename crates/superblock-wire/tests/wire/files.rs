@@ -1,7 +1,9 @@
 use std::{fs, path::Path};
 
 use superblock_chain::{Consensus, Parameters};
-use superblock_wire::{FileError, KeyPair, NetworkFile, PeerAddress, TextFile};
+use superblock_wire::{FileError, KeyPair, NetworkFile, PeerAddress, PeerList, PeerListError, TextFile};
+
+use crate::fixture::create_key_pair;
 
 fn create_peer_text(endpoint: &str) -> String {
     format!("{}@{endpoint}", "ab".repeat(32))
@@ -9,8 +11,8 @@ fn create_peer_text(endpoint: &str) -> String {
 
 fn create_network_file() -> NetworkFile {
     NetworkFile {
-        reference_difficulty: None,
-        publisher: None,
+        reference_difficulty: Some(1 << 80),
+        publisher: Some(create_key_pair(1).signing_key()),
         consensus: Consensus::new(Parameters::default()).unwrap(),
         minimum_work: 1 << 100,
         peers: ["node.example:7000", "[::1]:7001"].map(|text| create_peer_text(text).parse().unwrap()).into(),
@@ -101,4 +103,47 @@ fn a_key_file_is_private_and_never_replaced() {
     fs::write(&path, "abcd").unwrap();
     assert!(KeyPair::load_or_generate(&path).unwrap_err().to_string().contains("64 hexadecimal digits"));
     assert_eq!(fs::read_to_string(&path).unwrap(), "abcd");
+}
+
+#[test]
+fn a_peer_address_keeps_its_signing_key() {
+    let key_pair = create_key_pair(1);
+    let text = format!("{}@127.0.0.1:1", key_pair.format_public_keys());
+    let peer: PeerAddress = text.parse().unwrap();
+    assert_eq!(peer, PeerAddress::from_key_pair(&key_pair, ([127, 0, 0, 1], 1).into()));
+    assert_eq!(peer.to_string(), text);
+    for keys in ["a".repeat(127), "a".repeat(130), format!("{}é{}", "a".repeat(63), "a".repeat(63))] {
+        let message = format!("{keys}@127.0.0.1:1").parse::<PeerAddress>().unwrap_err().to_string();
+        assert!(message.contains("128 with the signing key"), "{message}");
+    }
+}
+
+#[test]
+fn a_network_file_may_omit_the_publisher_and_the_reference_difficulty_but_not_set_it_to_zero() {
+    let network = NetworkFile { publisher: None, reference_difficulty: None, ..create_network_file() };
+    assert!(!network.to_toml().contains("publisher") && !network.to_toml().contains("reference"));
+    assert_eq!(parse_network_file(network.to_toml()).unwrap(), network);
+    let error =
+        parse_network_file(format!("reference_difficulty = \"0\"\n{}", network.to_toml())).unwrap_err();
+    assert!(error.to_string().contains("zero"), "{error}");
+}
+
+#[test]
+fn a_signed_list_survives_reformatting_and_no_other_change() {
+    let (list, publisher) = (PeerList { version: 7, peers: create_network_file().peers }, create_key_pair(1));
+    let (bytes, key) = (list.sign(&publisher), publisher.signing_key());
+    let reformatted = format!("\u{feff}# note\n{}", String::from_utf8_lossy(&bytes)).replace('\n', "\r\n");
+    assert_eq!(PeerList::verify(reformatted.as_bytes(), &key), Ok(list.clone()));
+    assert_eq!(PeerList::normalize(reformatted.as_bytes()), Ok(bytes.clone()));
+    for index in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[index] ^= 1;
+        assert!(PeerList::verify(&changed, &key).is_err(), "{index}");
+    }
+    let other_key = create_key_pair(2).signing_key();
+    assert_eq!(PeerList::verify(&bytes, &other_key), Err(PeerListError::WrongSignature(other_key)));
+    assert_eq!(
+        PeerList::verify(&PeerList { peers: Vec::new(), ..list }.sign(&publisher), &key),
+        Err(PeerListError::Empty)
+    );
 }

@@ -1,0 +1,105 @@
+use superblock_chain::{ChainView, MemoryChain};
+use superblock_proof::{MAXIMUM_UPDATE_LENGTH, Proof, ProofError, Update};
+
+use crate::fixture::{
+    append_block, build_proof, build_prover, create_chain, extend_chain, fork_chain, mutate_value,
+};
+
+fn verify_update(
+    chain: &MemoryChain,
+    proof: &Proof,
+    update: &Update,
+    stored: &Proof,
+) -> Result<bool, ProofError> {
+    let rounded_height = Update::round_height(chain.consensus(), stored.tip().header.height);
+    let ancestry = update.ancestry.as_ref().ok_or(ProofError::Encoding("no ancestry".to_owned()))?;
+    ancestry.verify_window(chain.consensus(), proof, stored, rounded_height, &update.later_hashes)
+}
+
+#[test]
+fn one_update_serves_every_stored_tip_of_its_window() {
+    for (k, window_length) in [(1, 1), (5, 4), (16, 16), (40, 16)] {
+        let chain = extend_chain(create_chain(2, k), 130, 1);
+        let (consensus, prover) = (chain.consensus(), build_prover(&chain));
+        for height in window_length..=130 {
+            let rounded_height = Update::round_height(consensus, height);
+            assert_eq!(rounded_height, height / window_length * window_length);
+            let update = Update::build(&prover, rounded_height).unwrap();
+            let headers = update.segment.decode(consensus).unwrap();
+            assert_eq!(
+                headers,
+                prover.proof().get_headers_after(consensus.get_stable_height(rounded_height))
+            );
+            let orphan = extend_chain(fork_chain(&chain, height - 1), 1, 2);
+            let results = [fork_chain(&chain, height), orphan]
+                .map(|stored| verify_update(&chain, prover.proof(), &update, &build_proof(&stored)).ok());
+            let is_covered = height < consensus.get_stable_height(130);
+            assert_eq!(
+                results,
+                [true, false].map(|result| is_covered.then_some(result)),
+                "k {k}, height {height}"
+            );
+        }
+    }
+}
+
+#[test]
+fn every_mutation_of_a_window_is_rejected() {
+    let chain = extend_chain(create_chain(2, 8), 100, 1);
+    let (prover, stored) = (build_prover(&chain), build_proof(&fork_chain(&chain, 43)));
+    let update = Update::build(&prover, 40).unwrap();
+    for (ancestry, later_hashes) in mutate_value(&(update.ancestry.clone(), update.later_hashes.clone())) {
+        let changed = Update { ancestry, later_hashes, ..update.clone() };
+        assert!(verify_update(&chain, prover.proof(), &changed, &stored).is_err());
+    }
+    let ancestry = update.ancestry.unwrap();
+    for rounded_height in [0, 32, 39, 41, 44, u64::MAX] {
+        let result = ancestry.verify_window(
+            chain.consensus(),
+            prover.proof(),
+            &stored,
+            rounded_height,
+            &update.later_hashes,
+        );
+        assert!(result.is_err(), "{rounded_height}");
+    }
+}
+
+/// The forger copies the stored blocks from `first_height` on into a chain with another past.
+#[test]
+fn stored_blocks_on_another_history_are_rejected() {
+    for first_height in 40..=43 {
+        let mut stored = extend_chain(create_chain(2, 8), first_height - 1, 2);
+        let mut forgery = extend_chain(create_chain(2, 8), first_height - 1, 1);
+        for _ in first_height..=43 {
+            let state = stored.state().clone();
+            append_block(&mut stored, |_, _| (), |_, is_solved| is_solved);
+            let header = stored.state().tip().header;
+            let mut template = state.build_template(header.timestamp, Default::default());
+            template.header = header;
+            forgery.append_unchecked(&template, Vec::new());
+        }
+        let (forgery, stored) = (extend_chain(forgery, 50, 1), build_proof(&stored));
+        let prover = build_prover(&forgery);
+        let result = verify_update(&forgery, prover.proof(), &Update::build(&prover, 40).unwrap(), &stored);
+        assert_eq!(result, Err(ProofError::WrongHistory { hash: stored.tip().hash }));
+    }
+}
+
+#[test]
+fn a_new_client_gets_the_whole_proof_or_the_newest_headers_that_fit() {
+    for (m, is_complete) in [(15, true), (64, false)] {
+        let chain = extend_chain(create_chain(m, 32), 20_000, 1);
+        let prover = build_prover(&chain);
+        let update = Update::build(&prover, 0).unwrap();
+        let (headers, expected) =
+            (update.segment.decode(chain.consensus()).unwrap(), &prover.proof().headers()[1..]);
+        assert!(expected.ends_with(&headers) && update.ancestry.is_none());
+        assert_eq!(headers.len() == expected.len(), is_complete);
+        let length = postcard::to_stdvec(&update).unwrap().len() as u32;
+        assert!(
+            length <= MAXIMUM_UPDATE_LENGTH && (is_complete || length > MAXIMUM_UPDATE_LENGTH - 200),
+            "{length}"
+        );
+    }
+}

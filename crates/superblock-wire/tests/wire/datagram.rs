@@ -1,0 +1,191 @@
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use superblock_chain::{Hash, Header};
+use superblock_proof::Prover;
+use superblock_wire::{
+    Claim, ClaimDetails, SigningKey, TipSource, datagram::*, decode, encode, encode_update,
+};
+
+use crate::fixture::{PROVER, create_key_pair, get_genesis_hash};
+
+const TAG: Tag = Tag { session: 0x0102_0304, request: 5 };
+const WHOLE_PROOF: ByteRange = ByteRange { rounded_height: 0, offset: 0, length: u32::MAX };
+
+fn create_address(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+fn create_responder(secret_byte: u8) -> DatagramResponder {
+    DatagramResponder::new(get_genesis_hash(), create_key_pair(1), [secret_byte; 16])
+}
+
+fn sign_claims(count: u8) -> Vec<SignedClaim> {
+    let (claim, details) = PROVER.get_claim();
+    let nonces: Vec<Nonce> = (0..count).map(|index| [index; 16]).collect();
+    SignedClaim::sign_batch(&get_genesis_hash(), &create_key_pair(1), claim, details, &nonces)
+}
+
+fn verify_claim(signed: &SignedClaim, nonce_byte: u8) -> Option<(Claim, ClaimDetails)> {
+    let key_pair = create_key_pair(1);
+    signed.verify(&get_genesis_hash(), &key_pair.public_key(), &key_pair.signing_key(), &[nonce_byte; 16])
+}
+
+fn request_cookie(responder: &DatagramResponder, now: Duration) -> Cookie {
+    let request = DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: None }.encode();
+    match DatagramReply::decode(&responder.respond_to_datagram(&*PROVER, now, create_address(1), &request)[0])
+    {
+        Some(DatagramReply::Claim { cookie, .. }) => cookie,
+        reply => panic!("{reply:?}"),
+    }
+}
+
+#[test]
+fn each_claim_of_a_batch_verifies_only_for_its_own_nonce() {
+    for count in [1, 2, 3, 5, 31, 32, 33, 70] {
+        let signed_claims = sign_claims(count);
+        assert_eq!(signed_claims.len(), usize::from(count));
+        for (index, signed) in (0..).zip(&signed_claims) {
+            assert_eq!(verify_claim(signed, index), Some(PROVER.get_claim()));
+            assert_eq!([index ^ 1, 200].map(|nonce_byte| verify_claim(signed, nonce_byte)), [None; 2]);
+        }
+    }
+}
+
+#[test]
+fn a_claim_is_bound_to_its_network_and_both_keys() {
+    let (signed, own, other) = (&sign_claims(1)[0], create_key_pair(1), create_key_pair(2));
+    for (genesis, key, signing_key) in [
+        (Hash::ZERO, own.public_key(), own.signing_key()),
+        (get_genesis_hash(), other.public_key(), own.signing_key()),
+        (get_genesis_hash(), own.public_key(), other.signing_key()),
+    ] {
+        assert_eq!(signed.verify(&genesis, &key, &signing_key, &[0; 16]), None);
+    }
+}
+
+#[test]
+fn every_changed_bit_of_a_signed_claim_is_rejected() {
+    let bytes = encode(&sign_claims(7)[5]);
+    for bit in 0..8 * bytes.len() {
+        let mut changed = bytes.clone();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(decode(&changed).ok().and_then(|signed| verify_claim(&signed, 5)), None, "bit {bit}");
+    }
+}
+
+/// Under the neutral element as the key, this signature satisfies the equation for any message.
+#[test]
+fn a_signing_key_of_small_order_verifies_nothing() {
+    let neutral_element: [u8; 32] = std::array::from_fn(|index| u8::from(index == 0));
+    let signed: SignedClaim =
+        decode(&encode(&(PROVER.get_claim(), neutral_element, [0_u8; 32], 0_u8, 0_u8))).unwrap();
+    assert_eq!(
+        signed.verify(&Hash::ZERO, &create_key_pair(1).public_key(), &SigningKey(neutral_element), &[0; 16]),
+        None
+    );
+}
+
+/// The longest encoding of every integer, and an update of the largest size.
+struct LargestSource;
+
+impl TipSource for LargestSource {
+    fn get_current_prover(&self) -> Arc<Prover> {
+        PROVER.clone()
+    }
+
+    fn get_claim(&self) -> (Claim, ClaimDetails) {
+        let (mut claim, details) = PROVER.get_claim();
+        let limit = u64::MAX;
+        claim.tip.header = Header {
+            height: limit,
+            timestamp: limit,
+            parent_timestamp: limit,
+            work: u128::MAX,
+            nonce: limit,
+        };
+        (claim, ClaimDetails { list_version: limit, ..details })
+    }
+
+    fn find_update(&self, _: &[u8; 20], _: u64) -> Option<Arc<[u8]>> {
+        Some(vec![0; MAXIMUM_UPDATE_LENGTH as usize].into())
+    }
+}
+
+#[test]
+fn no_request_without_a_cookie_is_amplified_and_the_largest_replies_fill_a_datagram() {
+    let mut requests = vec![DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: None }];
+    for length in (0..=PADDED_RANGE_LENGTH + 1).chain([u32::MAX]) {
+        let range = ByteRange { length, ..WHOLE_PROOF };
+        requests.push(DatagramRequest::Data { tag: TAG, tip: None, range, cookie: None });
+        if !(STRIPE_LENGTH + 2..u32::MAX).contains(&length) {
+            requests.push(DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: Some(range) });
+        }
+    }
+    let mut largest_sizes = [0; 2];
+    for request in requests {
+        let datagram = request.encode();
+        assert_eq!(
+            (DatagramRequest::decode(&datagram), read_session(&datagram)),
+            (Some(request), Some(TAG.session))
+        );
+        assert_eq!(DatagramRequest::decode(&datagram[..datagram.len() - 1]), None);
+        let (batch, mut sizes) = ([(create_address(1), request); MAXIMUM_SIGNED_BATCH_LENGTH], Vec::new());
+        create_responder(0).respond(&LargestSource, Duration::ZERO, &batch, |index, reply| {
+            let bytes = reply.encode();
+            assert_eq!((DatagramReply::decode(&bytes), DatagramRequest::decode(&bytes)), (Some(reply), None));
+            sizes.extend((index == 0).then_some(bytes.len()));
+        });
+        assert!(sizes.iter().sum::<usize>() <= AMPLIFICATION_LIMIT * datagram.len(), "{request:?}");
+        let largest_size = &mut largest_sizes[usize::from(matches!(request, DatagramRequest::Data { .. }))];
+        *largest_size = sizes[0].max(*largest_size);
+    }
+    assert_eq!(largest_sizes, [MAXIMUM_DATAGRAM_SIZE; 2]);
+}
+
+#[test]
+fn a_range_is_clipped_to_its_update() {
+    let (responder, update) = (create_responder(0), encode_update(&PROVER, 0).unwrap());
+    let (cookie, update_length) = (Some(request_cookie(&responder, Duration::ZERO)), update.len() as u32);
+    for (offset, length) in
+        [(0, u32::MAX), (5, CHUNK_LENGTH), (7, 0), (update_length - 1, 9), (u32::MAX, u32::MAX)]
+    {
+        let range = ByteRange { offset, length, ..WHOLE_PROOF };
+        let request = DatagramRequest::Data { tag: TAG, tip: None, range, cookie }.encode();
+        let mut next_offset = offset.min(update_length);
+        let replies = responder.respond_to_datagram(&*PROVER, Duration::ZERO, create_address(1), &request);
+        assert!(replies[..replies.len() - 1].iter().all(|reply| reply.len() == MAXIMUM_DATAGRAM_SIZE));
+        for reply in replies {
+            let Some(DatagramReply::Data { tag: TAG, chunk }) = DatagramReply::decode(&reply) else {
+                panic!("expected data")
+            };
+            assert_eq!((chunk.offset, chunk.update_length), (next_offset, update_length));
+            assert!(update[next_offset as usize..].starts_with(&chunk.bytes));
+            next_offset += chunk.bytes.len() as u32;
+        }
+        assert_eq!(next_offset, offset.saturating_add(length).min(update_length));
+    }
+}
+
+#[test]
+fn a_chunk_outside_its_update_does_not_decode() {
+    for (update_length, offset) in [(10, 9), (10, u32::MAX), (MAXIMUM_UPDATE_LENGTH + 1, 0)] {
+        let chunk = Chunk { update_length, offset, bytes: vec![0; 2] };
+        assert_eq!(DatagramReply::decode(&DatagramReply::Data { tag: TAG, chunk }.encode()), None);
+    }
+}
+
+#[test]
+fn a_cookie_binds_the_address_and_the_machine_and_expires() {
+    let cookie = Some(request_cookie(&create_responder(0), COOKIE_EPOCH * 3 / 2));
+    let request = DatagramRequest::Data { tag: TAG, tip: None, range: WHOLE_PROOF, cookie }.encode();
+    for (secret_byte, address, now, is_valid) in [
+        (0, create_address(1), COOKIE_EPOCH * 3 - Duration::from_secs(1), true),
+        (0, create_address(1), COOKIE_EPOCH * 3, false),
+        (0, create_address(2), COOKIE_EPOCH * 2, false),
+        (0, ([127, 0, 0, 2], 1).into(), COOKIE_EPOCH * 2, false),
+        (1, create_address(1), COOKIE_EPOCH * 2, false),
+    ] {
+        let replies = create_responder(secret_byte).respond_to_datagram(&*PROVER, now, address, &request);
+        assert_eq!(replies != [DatagramReply::Unavailable { tag: TAG }.encode()], is_valid);
+    }
+}

@@ -1,0 +1,44 @@
+use superblock_wire::{
+    Request, build_claim, build_details, decode, encode,
+    message::{
+        MAXIMUM_BATCH_LENGTH, MAXIMUM_REQUEST_BYTES, encode_batch, list_named_ancestors, shorten_hash,
+    },
+};
+
+use crate::fixture::PROVER;
+
+#[test]
+fn batches_keep_the_order_of_requests_within_both_limits() {
+    for (length, expected_counts) in [(1, vec![MAXIMUM_BATCH_LENGTH, 36]), (50, vec![39, 39, 22])] {
+        let requests: Vec<Vec<u8>> = (0..100).map(|index| vec![index; length]).collect();
+        let (mut remaining, mut batches) = (requests.clone(), Vec::new());
+        while !remaining.is_empty() {
+            let message = encode_batch(Some([7; 20]), &mut remaining);
+            assert!(message.len() <= MAXIMUM_REQUEST_BYTES);
+            let Ok(Request::Batch { tip: Some([7, ..]), requests }) = decode(&message) else {
+                panic!("expected a batch")
+            };
+            batches.push(requests);
+        }
+        assert_eq!(Vec::from_iter(batches.iter().map(Vec::len)), expected_counts);
+        assert_eq!(batches.concat(), requests);
+    }
+}
+
+#[test]
+fn a_claim_names_five_blocks_of_its_chain() {
+    let view = PROVER.view();
+    let expected = [999, 998, 997, 990, 980]
+        .map(|height| (height, shorten_hash(&view.read_record(height).unwrap().hash)));
+    assert_eq!(
+        list_named_ancestors(view.consensus(), &build_claim(&PROVER, true), &build_details(&PROVER, 0)),
+        expected
+    );
+}
+
+#[test]
+fn requests_keep_their_documented_numbers() {
+    let batch = Request::Batch { tip: None, requests: Vec::new() };
+    let requests = [Request::Claim, Request::PeerList, Request::JoinPeerNetwork, batch, Request::Details];
+    assert_eq!(requests.map(|request| encode(&request)[0]), [0, 7, 8, 9, 10]);
+}

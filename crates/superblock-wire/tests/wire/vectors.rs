@@ -1,0 +1,62 @@
+//! The published test vectors of the section "Datagrams" of `docs/protocol.md`.
+
+use std::{fs, path::Path, time::Duration};
+
+use serde_json::{Value, json};
+use superblock_wire::{PeerAddress, PeerList, TipSource, datagram::*};
+
+use crate::fixture::{PROVER, create_key_pair, get_genesis_hash};
+
+fn describe_batch(length: u8) -> Vec<Value> {
+    let address = ([127, 0, 0, 1], 1).into();
+    let create_request = |index: u8| {
+        let stripe = (index % 2 == 1).then_some(ByteRange { rounded_height: 512, offset: 3, length: 10 });
+        (
+            address,
+            DatagramRequest::Claim {
+                tag: Tag { session: 1, request: index.into() },
+                nonce: [index; 16],
+                stripe,
+            },
+        )
+    };
+    let (requests, mut exchanges) = (Vec::from_iter((0..length).map(create_request)), Vec::new());
+    let responder = DatagramResponder::new(get_genesis_hash(), create_key_pair(1), [0; 16]);
+    responder.respond(&*PROVER, Duration::ZERO, &requests, |index, mut reply| {
+        // Only its node interprets a cookie.
+        if let DatagramReply::Claim { cookie, .. } = &mut reply {
+            *cookie = Cookie::default();
+        }
+        exchanges.push(
+            json!({"request": hex::encode(requests[index].1.encode()), "reply": hex::encode(reply.encode())}),
+        );
+    });
+    exchanges.split_off(exchanges.len().saturating_sub(3))
+}
+
+fn build_vectors() -> Value {
+    let (key_pair, (claim, details)) = (create_key_pair(1), PROVER.get_claim());
+    let peers = vec![PeerAddress::from_key_pair(&key_pair, ([127, 0, 0, 1], 7400).into())];
+    json!({
+        "private_key": hex::encode([1; 32]),
+        "key": key_pair.public_key(),
+        "signing_key": key_pair.signing_key(),
+        "genesis_hash": get_genesis_hash(),
+        "tip": PROVER.tip(),
+        "ancestors": claim.ancestors.map(hex::encode),
+        "parents": details.parents.map(hex::encode),
+        "claims": ([1, 3, 32].map(describe_batch).concat()),
+        "peer_list": String::from_utf8(PeerList { version: 1_800_000_000_000, peers }.sign(&key_pair)).unwrap(),
+    })
+}
+
+#[test]
+fn published_datagrams_are_unchanged() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/vectors.json");
+    let text = format!("{:#}\n", build_vectors());
+    assert!(
+        fs::read_to_string(&path).is_ok_and(|published| published == text),
+        "{} should be:\n{text}",
+        path.display()
+    );
+}
