@@ -4,14 +4,17 @@ use std::{fmt::Debug, fs, path::Path, str::FromStr, time::Duration};
 
 use sha2::{Digest, Sha256};
 use superblock_chain::Hash;
-use superblock_client::{decision::StoredChain, import_chain};
+use superblock_client::{import_chain, sync::StoredChain};
 use superblock_testkit::{
     checker::{Evidence, check_history},
     scenario::Scenario,
 };
-use superblock_wire::{KeyPair, NetworkFile, PeerAddress, PublicKey, TextFile};
+use superblock_wire::{KeyPair, NetworkFile, PeerAddress, PeerList, PublicKey, TextFile};
 
-use crate::fixture::{CONSENSUS, RIVALS, write_file};
+use crate::{
+    fixture::{CONSENSUS, RIVALS, write_file},
+    messages::KEY_PAIR,
+};
 
 fn check_text_round_trip<T: FromStr + ToString + PartialEq + Debug>(text: &str) {
     if let Ok(value) = text.parse::<T>() {
@@ -33,6 +36,21 @@ pub fn check_network_file(bytes: &[u8]) {
         let text = network.to_toml();
         let copy = NetworkFile::parse(&TextFile::new(Path::new("copy.toml"), text.clone())).unwrap();
         assert_eq!((copy.genesis_hash(), copy.to_toml()), (network.genesis_hash(), text));
+    }
+}
+
+/// The only list that the publisher signs.
+pub(crate) fn create_peer_list() -> PeerList {
+    let peers = ["127.0.0.1", "[::1]", "node.example"]
+        .map(|host| format!("{}@{host}:7400", KEY_PAIR.format_public_keys()));
+    PeerList { version: 7, peers: peers.iter().map(|peer| peer.parse().unwrap()).collect() }
+}
+
+/// Only the signed values verify, and a node passes on exactly what the publisher wrote.
+pub fn check_peer_list(bytes: &[u8]) {
+    if let Ok(list) = PeerList::verify(bytes, &KEY_PAIR.signing_key()) {
+        assert_eq!(list, create_peer_list());
+        assert_eq!(PeerList::normalize(bytes), Ok(list.sign(&KEY_PAIR)));
     }
 }
 
@@ -61,6 +79,6 @@ pub fn check_wallet_state(bytes: &[u8]) {
 }
 
 pub(crate) fn save_wallet_state(path: &Path) -> bool {
-    let chain = StoredChain { proof: RIVALS[0].proof().clone(), shown_work: RIVALS[0].tip().work };
+    let chain = StoredChain::new(&CONSENSUS, RIVALS[0].proof().clone());
     import_chain(path, &CONSENSUS, chain).is_ok()
 }

@@ -19,11 +19,11 @@ pub static CONSENSUS: LazyLock<Consensus> = LazyLock::new(|| {
 });
 
 /// The heaviest chain.
-pub static HONEST: LazyLock<Prover> =
+pub static HONEST: LazyLock<Arc<Prover>> =
     LazyLock::new(|| extend_chain(MemoryChain::new(CONSENSUS.clone()), TIP_HEIGHT, 0));
 
 /// Two ancestors of [`HONEST`], a deep fork, a close race and a shallow fork.
-pub static RIVALS: LazyLock<[Prover; 5]> = LazyLock::new(|| {
+pub static RIVALS: LazyLock<[Arc<Prover>; 5]> = LazyLock::new(|| {
     [(300, 300), (398, 398), (200, 280), (100, 390), (397, 399)].map(|(fork_height, tip_height)| {
         extend_chain(MemoryChain::fork(HONEST.view().clone(), fork_height).unwrap(), tip_height, 1)
     })
@@ -31,13 +31,13 @@ pub static RIVALS: LazyLock<[Prover; 5]> = LazyLock::new(|| {
 
 pub static DIRECTORY: LazyLock<TempDir> = LazyLock::new(|| TempDir::new().unwrap());
 
-fn extend_chain(mut chain: MemoryChain, tip_height: u64, marker: u8) -> Prover {
+fn extend_chain(mut chain: MemoryChain, tip_height: u64, marker: u8) -> Arc<Prover> {
     for height in chain.tip_height() + 1..=tip_height {
         let transactions =
             (0..height % 6).map(|index| Transaction(format!("{marker} {height} {index}").into_bytes()));
         chain.mine_block(GENESIS_TIMESTAMP + 60 * height, transactions.collect());
     }
-    Prover::new(Arc::new(chain)).unwrap()
+    Arc::new(Prover::new(Arc::new(chain)).unwrap())
 }
 
 pub fn write_file(name: &str, bytes: &[u8]) -> PathBuf {

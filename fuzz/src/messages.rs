@@ -1,18 +1,17 @@
 //! The client protocol, the peer protocol and the transport.
 
-use std::{fmt::Debug, sync::LazyLock};
+use std::{fmt::Debug, sync::LazyLock, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
 use superblock_chain::Hash;
 use superblock_node::peer::{protocol::Message, respond_from_chain};
 use superblock_wire::{
-    KeyPair, Request, Response, decode, encode,
-    message::{FirstRequests, MAXIMUM_REQUEST_BYTES, encode_resumption},
-    respond,
-    transport::{
-        ByteCounter, accept, connect,
-        datagram::{Admission, ClaimRequest, DatagramRequest},
+    KeyPair, Request, Response, StreamResponder, TipSource,
+    datagram::{
+        AMPLIFICATION_LIMIT, DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_DATAGRAM_SIZE,
     },
+    decode, encode,
+    transport::{ByteCounter, accept, connect},
 };
 use tokio::{io, runtime::Runtime};
 
@@ -26,26 +25,15 @@ pub(crate) fn decode_checked<T: Serialize + DeserializeOwned + PartialEq + Debug
     Some(value)
 }
 
-static KEY_PAIR: LazyLock<KeyPair> = LazyLock::new(|| KeyPair::from_private_key([1; 32]));
+pub(crate) static KEY_PAIR: LazyLock<KeyPair> = LazyLock::new(|| KeyPair::from_private_key([1; 32]));
+/// The only nonce that the `datagram` target's seeds are signed for.
+pub(crate) const NONCE: [u8; 16] = [9; 16];
 
-/// A node answers or refuses every request, alone or in a resumption, and its answers decode.
+/// A node answers or refuses every request, alone or in a batch, and its answers decode.
 pub fn check_request(bytes: &[u8]) {
     let Some(request) = decode_checked::<Request>(bytes) else { return };
-    check_answers(&request);
-    let Ok(first_requests) = FirstRequests::decode(bytes) else { return };
-    let Some(tip) = first_requests.resumed_tip else {
-        return assert_eq!((first_requests.first, first_requests.rest.len()), (request, 0));
-    };
-    if bytes.len() <= MAXIMUM_REQUEST_BYTES {
-        let requests = [&first_requests.first].into_iter().chain(&first_requests.rest);
-        let mut messages = requests.inspect(|request| check_answers(request)).map(encode).collect();
-        assert_eq!(FirstRequests::decode(&encode_resumption(tip, &mut messages)), Ok(first_requests));
-    }
-}
-
-fn check_answers(request: &Request) {
-    for message in respond(&HONEST, true, request).unwrap_or_default() {
-        match (decode(&message).unwrap(), request) {
+    for message in StreamResponder::new(KEY_PAIR.signing_key()).respond(&*HONEST, bytes).unwrap_or_default() {
+        match (decode(&message).unwrap(), &request) {
             (Response::Segment { segment, .. }, _) => drop(segment.decode(&CONSENSUS).unwrap()),
             (Response::Inclusion(Some(_)), Request::Inclusion { id, .. }) => {
                 assert!(HONEST.view().find_transaction(id).unwrap().is_some());
@@ -72,25 +60,30 @@ pub fn check_peer_message(bytes: &[u8]) {
     }
 }
 
-/// Decodes `bytes` as each kind of datagram, sends them as a claim, and alters that reply with them.
+pub(crate) fn respond_to_datagram(source: &dyn TipSource, datagram: &[u8]) -> Vec<Vec<u8>> {
+    let responder = DatagramResponder::new(CONSENSUS.genesis().hash, KEY_PAIR.clone(), [0; 16]);
+    responder.respond_to_datagram(source, Duration::ZERO, ([127, 0, 0, 1], 1).into(), datagram)
+}
+
+/// Sends `bytes` to a node as a request, and to a client as a reply.
 pub fn check_datagram(bytes: &[u8]) {
-    match DatagramRequest::decode(bytes) {
-        Some(DatagramRequest::Probe(probe)) => assert_eq!(probe.encode(), bytes),
-        Some(DatagramRequest::Claim(request)) => {
-            assert_eq!(request.encode(), bytes);
-            assert!(request.encrypt_reply(&Hash::ZERO, &KEY_PAIR, &[]).is_err());
-        }
-        None => {}
+    let (request, replies) = (DatagramRequest::decode(bytes), respond_to_datagram(&*HONEST, bytes));
+    assert_eq!(request.and_then(|request| DatagramRequest::decode(&request.encode())), request);
+    assert_eq!(replies.is_empty(), request.is_none());
+    for reply in &replies {
+        assert!(reply.len() <= MAXIMUM_DATAGRAM_SIZE && DatagramRequest::decode(reply).is_none());
+        assert_eq!(DatagramReply::decode(reply).unwrap().encode(), *reply);
     }
-    assert!(Admission::decode(bytes).is_none_or(|admission| admission.encode() == bytes));
-    let (request, reply_key) = ClaimRequest::create(&Hash::ZERO, &KEY_PAIR.public_key()).unwrap();
-    assert_eq!(reply_key.decrypt_reply(bytes), None);
-    let reply = request.encrypt_reply(&Hash::ZERO, &KEY_PAIR, bytes).unwrap();
-    assert_eq!(DatagramRequest::decode(&reply), None);
-    let mut altered_reply = reply.clone();
-    altered_reply.iter_mut().zip(bytes).for_each(|(byte, mask)| *byte ^= mask);
-    assert_eq!(reply_key.decrypt_reply(&reply).as_deref(), Some(bytes));
-    assert_eq!(reply_key.decrypt_reply(&altered_reply).is_some(), altered_reply == reply);
+    if !matches!(request, Some(DatagramRequest::Data { cookie: Some(_), .. })) {
+        assert!(replies.concat().len() <= AMPLIFICATION_LIMIT * bytes.len());
+    }
+    if let Some(DatagramReply::Claim { signed, .. }) = DatagramReply::decode(bytes) {
+        let verify_claim = |nonce| {
+            signed.verify(&CONSENSUS.genesis().hash, &KEY_PAIR.public_key(), &KEY_PAIR.signing_key(), nonce)
+        };
+        assert!(verify_claim(&NONCE).is_none_or(|claim| claim == HONEST.get_claim()));
+        assert_eq!(verify_claim(&[0; 16]), None);
+    }
 }
 
 /// Sends `bytes` as either handshake message, and after a real handshake and one real message.

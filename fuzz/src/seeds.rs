@@ -8,11 +8,17 @@ use superblock_node::peer::{
     respond_from_chain,
 };
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Proof, ProofHeader};
-use superblock_wire::{NetworkFile, PublicKey, Request, encode, message::encode_resumption, respond};
+use superblock_wire::{
+    NetworkFile, PublicKey, Request, StreamResponder,
+    datagram::{ByteRange, DatagramReply, DatagramRequest, Tag},
+    encode, encode_update,
+    message::encode_batch,
+};
 
 use crate::{
-    files::save_wallet_state,
+    files::{create_peer_list, save_wallet_state},
     fixture::{CONSENSUS, DIRECTORY, HONEST, RIVALS, TIP_HEIGHT},
+    messages::{KEY_PAIR, NONCE, respond_to_datagram},
     store::{FIXTURE_PATH, SEGMENT_NAME, split_frames},
     verifiers::{HeaderPlan, mine_proof_file},
 };
@@ -23,6 +29,7 @@ type AddSeed<'a> = &'a mut dyn FnMut(&str, &[u8]);
 /// Passes every seed to `add_seed`, except the recorded history that `fuzz/run` makes.
 pub fn generate_seeds(add_seed: AddSeed) {
     add_message_seeds(add_seed);
+    add_datagram_seeds(add_seed);
     add_peer_seeds(add_seed);
     add_proof_seeds(add_seed);
     add_file_seeds(add_seed);
@@ -30,7 +37,7 @@ pub fn generate_seeds(add_seed: AddSeed) {
 
 fn add_message_seeds(add_seed: AddSeed) {
     let view = &**HONEST.view();
-    let mut requests = vec![Request::Claim, Request::Addresses];
+    let mut requests = vec![Request::Claim, Request::Details, Request::PeerList];
     for height in [1, 65, 203, TIP_HEIGHT - 5, TIP_HEIGHT - 1] {
         let (id, stable_height) = (view.read_transactions(height).unwrap()[0].compute_id(), TIP_HEIGHT - 4);
         let inclusion = InclusionProof::build(view, &id, stable_height).unwrap().unwrap();
@@ -51,16 +58,35 @@ fn add_message_seeds(add_seed: AddSeed) {
         ]);
     }
     for chunk in requests.chunks(3) {
-        add_seed("request", &encode_resumption(Default::default(), &mut chunk.iter().map(encode).collect()));
+        add_seed("request", &encode_batch(None, &mut chunk.iter().map(encode).collect()));
     }
     for request in requests {
         add_seed("request", &encode(&request));
-        respond(&HONEST, true, &request).unwrap().iter().for_each(|response| add_seed("response", response));
+        StreamResponder::new(KEY_PAIR.signing_key())
+            .respond(&*HONEST, &encode(&request))
+            .unwrap()
+            .iter()
+            .for_each(|response| add_seed("response", response));
     }
     add_seed("transport", &[&[0, 64], &[9; 64][..]].concat());
-    for first_byte in [0x01, 0x03, 0x81, 0x83] {
-        add_seed("datagram", &[first_byte]);
-        add_seed("datagram", &[&[first_byte], &[9; 80][..]].concat());
+}
+
+fn add_datagram_seeds(add_seed: AddSeed) {
+    let (tag, range) = (Tag::default(), ByteRange { rounded_height: 200, offset: 1, length: 2000 });
+    let mut requests = vec![
+        DatagramRequest::Claim { tag, nonce: NONCE, stripe: None },
+        DatagramRequest::Claim { tag, nonce: NONCE, stripe: Some(range) },
+        DatagramRequest::Data { tag, tip: None, range, cookie: None },
+        DatagramRequest::Data { tag, tip: Some([0; 20]), range, cookie: None },
+    ];
+    while let Some(request) = requests.pop() {
+        add_seed("datagram", &request.encode());
+        for reply in respond_to_datagram(&*HONEST, &request.encode()) {
+            add_seed("datagram", &reply);
+            if let Some(DatagramReply::Claim { cookie, .. }) = DatagramReply::decode(&reply) {
+                requests.push(DatagramRequest::Data { tag, tip: None, range, cookie: Some(cookie) });
+            }
+        }
     }
 }
 
@@ -98,6 +124,7 @@ fn plan_header(pair: &[ProofHeader]) -> HeaderPlan {
 fn add_proof_seeds(add_seed: AddSeed) {
     for (index, rival) in RIVALS.iter().enumerate() {
         add_seed("proof_file", &rival.proof().encode_file());
+        add_seed("update", &encode_update(&HONEST, rival.tip().height).unwrap());
         let plans: Vec<_> = rival.proof().headers().windows(2).map(plan_header).collect();
         Proof::verify_file(&CONSENSUS, &mine_proof_file(&plans).unwrap()).unwrap();
         add_seed("mined_proof", &encode(&plans));
@@ -106,7 +133,7 @@ fn add_proof_seeds(add_seed: AddSeed) {
             add_seed("ancestry", &encode(&(index, ancestry)));
         }
         for stored_index in 0..6 {
-            // Peer 3 is honest, without an early peer and with peer 0 as that.
+            // Peer 3 is honest, with datagrams and without.
             for first_byte in [3, 7] {
                 add_seed("sync", &[&[first_byte, stored_index], &[index as u8; 4][..], &[0; 32]].concat());
             }
@@ -115,13 +142,17 @@ fn add_proof_seeds(add_seed: AddSeed) {
 }
 
 fn add_file_seeds(add_seed: AddSeed) {
-    let (mut network, key) = (NetworkFile::new(CONSENSUS.clone()), PublicKey([0xab; 32]));
-    add_seed("peer_address", key.to_string().as_bytes());
-    for host in ["127.0.0.1", "[::1]", "node.example"] {
-        let address = format!("{key}@{host}:7400");
-        add_seed("peer_address", address.as_bytes());
-        network.peers.push(address.parse().unwrap());
-    }
+    let list = create_peer_list();
+    add_seed("peer_list", &list.sign(&KEY_PAIR));
+    add_seed("peer_address", KEY_PAIR.public_key().to_string().as_bytes());
+    list.peers.iter().for_each(|peer| add_seed("peer_address", peer.to_string().as_bytes()));
+    let (publisher, reference_difficulty) = (Some(KEY_PAIR.signing_key()), Some(4));
+    let network = NetworkFile {
+        peers: list.peers,
+        publisher,
+        reference_difficulty,
+        ..NetworkFile::new(CONSENSUS.clone())
+    };
     add_seed("network_file", network.to_toml().as_bytes());
     for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../scenarios")).unwrap() {
         add_seed("scenario_file", &fs::read(entry.unwrap().path()).unwrap());

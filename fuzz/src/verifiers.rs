@@ -2,7 +2,8 @@
 
 use superblock_chain::{Hash, Header, Level, Work};
 use superblock_proof::{
-    AncestryProof, InclusionProof, Opening, OpeningRequest, Proof, ProofHeader, Segment, compare_proofs,
+    AncestryProof, InclusionProof, Opening, OpeningRequest, Proof, ProofHeader, Segment, Update,
+    compare_proofs,
 };
 use superblock_wire::{decode, encode};
 
@@ -72,9 +73,25 @@ pub fn check_ancestry(bytes: &[u8]) {
     let Ok((rival_index, ancestry)) = decode::<(usize, AncestryProof)>(bytes) else { return };
     let stored_tip = RIVALS[rival_index % RIVALS.len()].proof().tip();
     if let Ok(is_ancestor) = ancestry.verify(&CONSENSUS, HONEST.proof(), stored_tip) {
-        let record = HONEST.view().read_record(stored_tip.header.height).unwrap();
-        assert_eq!(is_ancestor, record.hash == stored_tip.hash);
+        assert_eq!(is_ancestor, is_honest_block(stored_tip));
     }
+}
+
+/// The segment decodes or is refused, and a verified window tells the truth about each stored chain.
+pub fn check_update(bytes: &[u8]) {
+    let Ok(Update { segment, ancestry, later_hashes }) = decode(bytes) else { return };
+    assert!(segment.decode(&CONSENSUS).iter().all(|headers| headers.len() == segment.header_count as usize));
+    let Some(ancestry) = ancestry else { return };
+    for rival in &*RIVALS {
+        let rounded_height = Update::round_height(&CONSENSUS, rival.tip().height);
+        let result =
+            ancestry.verify_window(&CONSENSUS, HONEST.proof(), rival.proof(), rounded_height, &later_hashes);
+        assert!(result.iter().all(|is_ancestor| *is_ancestor == is_honest_block(rival.proof().tip())));
+    }
+}
+
+fn is_honest_block(block: &ProofHeader) -> bool {
+    HONEST.view().read_record(block.header.height).unwrap().hash == block.hash
 }
 
 pub fn check_inclusion(bytes: &[u8]) {

@@ -1,1 +1,1 @@
-"""A second verifier of proof files, written from docs/protocol.md alone to test that page."""
+"""A second verifier of proof files and signatures, written from docs/protocol.md alone to test that page."""

@@ -21,16 +21,22 @@ class Record:
     witness: bytes
 
 
+def encode_varint(value: int, is_padded: bool = False) -> bytes:
+    if value < 0x80 and not is_padded:
+        return bytes([value])
+    return bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7, is_padded and value >= 0x80)
+
+
 class Reader:
     def __init__(self, data: bytes) -> None:
         self._data = data
-        self._offset = 0
+        self.offset = 0
 
     def read_bytes(self, length: int) -> bytes:
-        if self._offset + length > len(self._data):
-            raise InvalidProofError("encoding", f"{length} bytes at offset {self._offset} exceed the input")
-        self._offset += length
-        return self._data[self._offset - length : self._offset]
+        if self.offset + length > len(self._data):
+            raise InvalidProofError("encoding", f"{length} bytes at offset {self.offset} exceed the input")
+        self.offset += length
+        return self._data[self.offset - length : self.offset]
 
     def read_varint(self, bit_count: int) -> int:
         value = 0
@@ -41,11 +47,11 @@ class Reader:
                 return value
             if byte < 0x80:
                 break
-        raise InvalidProofError("encoding", f"the v{bit_count} before offset {self._offset} is padded or too large")
+        raise InvalidProofError("encoding", f"the v{bit_count} before offset {self.offset} is padded or too large")
 
     def check_end(self) -> None:
-        if self._offset < len(self._data):
-            raise InvalidProofError("encoding", f"{len(self._data) - self._offset} trailing bytes")
+        if self.offset < len(self._data):
+            raise InvalidProofError("encoding", f"{len(self._data) - self.offset} trailing bytes")
 
     def read_record(self) -> Record:
         (tag,) = self.read_bytes(1)

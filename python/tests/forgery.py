@@ -4,14 +4,8 @@ from dataclasses import dataclass, replace
 from itertools import count
 
 from superblock_verifier.consensus import Network
-from superblock_verifier.encoding import MAGIC_AND_VERSION, Record
+from superblock_verifier.encoding import MAGIC_AND_VERSION, Record, encode_varint
 from superblock_verifier.proof import expand_record
-
-
-def encode_varint(value: int, is_padded: bool = False) -> bytes:
-    if value < 0x80 and not is_padded:
-        return bytes([value])
-    return bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7, is_padded and value >= 0x80)
 
 
 def encode_file(network: Network, records: list[Record], padded_index: int = -1, body_suffix: bytes = b"") -> bytes:
