@@ -19,7 +19,7 @@
 
 mod address_book;
 mod client;
-pub mod decision;
+pub mod sync;
 pub mod driver;
 mod environment;
 mod error;
@@ -27,7 +27,7 @@ mod report;
 mod state;
 
 pub use client::{Client, ClientOptions, Follower, ProgressListener};
-pub use decision::{PeerOutcome, UndecidedReason};
+pub use sync::{PeerOutcome, UndecidedReason};
 pub use environment::{Clock, DatagramExchange, Dialer, Environment, Resolver, Stream, SystemClock};
 pub use error::ClientError;
 pub use report::{Confirmation, PaymentReport, PeerSummary, Phase, Progress, Reorg, SyncReport, VerifiedTip};

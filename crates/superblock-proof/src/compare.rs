@@ -31,8 +31,20 @@ impl Score {
 
 /// Returns the best argument of `headers`: the heaviest level that has m superblocks, or level 0.
 pub fn compute_score(consensus: &Consensus, headers: &[ProofHeader], committed_work: Work) -> Score {
+    compute_limited_score(consensus, headers, committed_work, Work::MAX)
+}
+
+/// Like [`compute_score`], but no header's own work counts for more than `block_work_limit`.
+pub fn compute_limited_score(
+    consensus: &Consensus,
+    headers: &[ProofHeader],
+    committed_work: Work,
+    block_work_limit: Work,
+) -> Score {
+    let compute_own_work =
+        |header: &ProofHeader| consensus.compute_block_work(&header.header).min(block_work_limit);
     let mut blocks: Vec<(Level, Work)> =
-        headers.iter().map(|header| (header.level, consensus.compute_block_work(&header.header))).collect();
+        headers.iter().map(|header| (header.level, compute_own_work(header))).collect();
     let mut best = Score { level: 0, count: 0, weight: 0, committed_work };
     for level in 0..=Level::MAX {
         blocks.retain(|(block_level, _)| *block_level >= level);

@@ -21,7 +21,7 @@ mod walk;
 mod windows;
 
 pub use audit::{KnownHeaders, MINIMUM_SAMPLE_COUNT, SampleLog};
-pub use compare::{Comparison, Score, compare_proofs, compute_score};
+pub use compare::{Comparison, Score, compare_proofs, compute_limited_score, compute_score};
 pub use error::ProofError;
 pub use inclusion::{AncestryProof, BlockLocation, HistoryPath, InclusionProof};
 pub use opening::{

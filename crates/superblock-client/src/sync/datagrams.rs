@@ -1,0 +1,93 @@
+//! Matches each datagram with its request.
+
+use std::time::Duration;
+
+use rand::Rng;
+use superblock_wire::datagram::{ByteRange, DatagramReply, DatagramRequest, Tag};
+
+use super::{Action, Endpoint, SyncMachine};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// A claim, perhaps with a stripe. A probe has the number of answers that it still needs.
+    Claim { is_first: bool, probe_count: u32 },
+    /// Data of the tip that the peer is about to claim.
+    EarlyData,
+    /// Data of the download with this index.
+    Download(usize),
+}
+
+/// A request that can still be answered.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SentDatagram {
+    tag: Tag,
+    pub(super) endpoint: Endpoint,
+    pub(super) purpose: Purpose,
+    pub(super) range: Option<ByteRange>,
+    /// The driver's time at which it was sent.
+    pub(super) elapsed: Duration,
+    /// The number of round trips that its reply completes.
+    round_trip_count: usize,
+    /// The bytes that it may still deliver, so that a flood of replies cannot fill the memory.
+    remaining_length: usize,
+}
+
+impl SyncMachine {
+    pub(super) fn send_datagram(
+        &mut self,
+        endpoint: Endpoint,
+        purpose: Purpose,
+        range: Option<ByteRange>,
+        build_request: impl FnOnce(Tag) -> DatagramRequest,
+    ) {
+        let tag = Tag { session: self.session, request: self.generator.random() };
+        self.actions.push_back(Action::SendDatagram { endpoint, datagram: build_request(tag).encode() });
+        self.sent_datagrams.push(SentDatagram {
+            tag,
+            endpoint,
+            purpose,
+            range,
+            elapsed: self.clock.elapsed(),
+            round_trip_count: self.round_trip_count + 1,
+            remaining_length: range.map_or(0, |range| range.length as usize),
+        });
+    }
+
+    /// A datagram that answers no request is ignored, and blames nobody.
+    pub(super) fn receive_datagram(&mut self, datagram: &[u8]) {
+        let Some(reply) = DatagramReply::decode(datagram) else { return };
+        let (DatagramReply::Claim { tag, .. }
+        | DatagramReply::Data { tag, .. }
+        | DatagramReply::Unavailable { tag }) = reply;
+        let Some(index) = self.sent_datagrams.iter().position(|sent| sent.tag == tag) else { return };
+        let sent = self.sent_datagrams[index];
+        let round_trip_count = self.round_trip_count.max(sent.round_trip_count);
+        let (chunk, is_final) = match (reply, sent.purpose) {
+            (DatagramReply::Claim { signed, cookie, stripe, .. }, _)
+                if self.accept_signed_claim(&sent, &signed, cookie) =>
+            {
+                (stripe, true)
+            }
+            (DatagramReply::Data { chunk, .. }, Purpose::EarlyData | Purpose::Download(_)) => {
+                let is_final = chunk.bytes.is_empty() || chunk.bytes.len() >= sent.remaining_length;
+                (Some(chunk), is_final)
+            }
+            (DatagramReply::Unavailable { .. }, Purpose::Download(download)) => {
+                self.downloads[download].expire_request();
+                (None, true)
+            }
+            _ => return,
+        };
+        self.round_trip_count = round_trip_count;
+        self.clock.record_read(datagram.len());
+        if let Some(chunk) =
+            chunk.filter(|chunk| sent.range.is_some() && chunk.bytes.len() <= sent.remaining_length)
+        {
+            self.sent_datagrams[index].remaining_length -= chunk.bytes.len();
+            self.accept_chunk(&sent, chunk);
+        }
+        if is_final {
+            self.sent_datagrams.swap_remove(index);
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! Proof data by datagram. It is unauthenticated, so bad or missing bytes only move the download to Noise.
+
+use std::{ops::Range, time::Duration};
+
+use superblock_proof::Update;
+use superblock_verifier::{Needs, PeerIndex, ProofExtent, TipIndex};
+use superblock_wire::{
+    datagram::{
+        ByteRange, Chunk, DatagramRequest, MAXIMUM_UPDATE_LENGTH, PADDED_RANGE_LENGTH, STRIPE_LENGTH,
+    },
+    decode,
+    message::shorten_hash,
+};
+
+use super::{
+    Carrier, Endpoint, SyncMachine,
+    datagrams::{Purpose, SentDatagram},
+};
+
+/// Bounds the bytes that bad updates can cost.
+const DOWNLOAD_LIMIT: usize = 3;
+/// The rounds of requests of one download, without pacing and with it.
+const ATTEMPT_LIMITS: [u32; 2] = [3, 8];
+/// The bytes of a proof header, and of the rest of an update, for estimates.
+const HEADER_LENGTH: f64 = 43.0;
+const UPDATE_OVERHEAD: f64 = 1500.0;
+
+/// The download of one tip's update.
+#[derive(Debug)]
+pub(super) struct Download {
+    tip: TipIndex,
+    rounded_height: u64,
+    chunks: Vec<(PeerIndex, Chunk)>,
+    /// Whether it takes the data that came with the claims, which any claimant can corrupt.
+    uses_early_chunks: bool,
+    attempt_count: u32,
+    next_attempt_at: Duration,
+    has_ended: bool,
+}
+
+impl Download {
+    pub(super) fn expire_request(&mut self) {
+        self.next_attempt_at = Duration::ZERO;
+    }
+
+    /// Returns the ranges that are missing. The first chunk tells the update's length.
+    fn list_gaps(&self) -> Vec<Range<u32>> {
+        let length = self.chunks.first().map_or(MAXIMUM_UPDATE_LENGTH, |(_, chunk)| chunk.update_length);
+        let mut ranges: Vec<_> = self
+            .chunks
+            .iter()
+            .map(|(_, chunk)| (chunk.offset, chunk.offset + chunk.bytes.len() as u32))
+            .collect();
+        ranges.push((length, length));
+        ranges.sort_unstable();
+        let mut covered = 0;
+        let gaps = ranges.into_iter().map(|(start, end)| {
+            let gap = covered..start.min(length);
+            covered = covered.max(end);
+            gap
+        });
+        gaps.filter(|gap| !gap.is_empty()).collect()
+    }
+
+    fn decode_update(&self) -> Option<Update> {
+        let mut bytes = vec![0; self.chunks.first()?.1.update_length as usize];
+        for (_, chunk) in &self.chunks {
+            bytes
+                .get_mut(chunk.offset as usize..)?
+                .get_mut(..chunk.bytes.len())?
+                .copy_from_slice(&chunk.bytes);
+        }
+        decode(&bytes).ok()
+    }
+}
+
+impl SyncMachine {
+    fn round_stored_height(&self) -> u64 {
+        Update::round_height(self.evidence.consensus(), self.get_stored_height().unwrap_or(0))
+    }
+
+    /// Estimates the length of the update from the age of the stored tip.
+    fn estimate_update_length(&self) -> u32 {
+        let (parameters, Some(stored)) = (self.evidence.consensus().parameters(), self.evidence.stored())
+        else {
+            return MAXIMUM_UPDATE_LENGTH;
+        };
+        let block_count = self.start_unix_time.saturating_sub(stored.proof.tip().header.timestamp)
+            / parameters.block_interval;
+        let known_count =
+            stored.proof.tip().header.height - self.round_stored_height() + u64::from(parameters.k);
+        let (span, contiguous_count) =
+            ((block_count + known_count + 1) as f64, f64::from(parameters.k + 2 * parameters.m));
+        let header_count =
+            span.min(contiguous_count) + f64::from(parameters.m) * (span / contiguous_count).max(1.0).log2();
+        (UPDATE_OVERHEAD + HEADER_LENGTH * header_count) as u32
+    }
+
+    /// Returns the part of the update that the claim of `peer` carries.
+    pub(super) fn select_stripe(&self, peer: usize) -> Option<ByteRange> {
+        let offset = u32::try_from(peer).ok()? * STRIPE_LENGTH;
+        let has_stripes = matches!(self.options.carrier, Carrier::Stripes | Carrier::PaddedStripes);
+        (has_stripes
+            && self.downloads.is_empty()
+            && peer < self.options.peer_count
+            && offset < self.estimate_update_length())
+        .then(|| ByteRange { rounded_height: self.round_stored_height(), offset, length: STRIPE_LENGTH })
+    }
+
+    /// Asks the first peer of a returning client for the part of the update that no stripe covers.
+    pub(super) fn request_padded_data(&mut self, peer: usize) {
+        let start = match self.options.carrier {
+            _ if peer > 0 || self.evidence.stored().is_none() => return,
+            Carrier::Padded => 0,
+            Carrier::PaddedStripes => self.options.peer_count as u32 * STRIPE_LENGTH,
+            _ => return,
+        };
+        let (end, rounded_height) = (self.estimate_update_length(), self.round_stored_height());
+        for offset in (start..end).step_by(PADDED_RANGE_LENGTH as usize) {
+            let range = ByteRange { rounded_height, offset, length: PADDED_RANGE_LENGTH.min(end - offset) };
+            let build_request = |tag| DatagramRequest::Data { tag, tip: None, range, cookie: None };
+            self.send_datagram(Endpoint { peer, replica: 0 }, Purpose::EarlyData, Some(range), build_request);
+        }
+    }
+
+    pub(super) fn accept_chunk(&mut self, sent: &SentDatagram, chunk: Chunk) {
+        let chunks = match sent.purpose {
+            Purpose::Download(index) => &mut self.downloads[index].chunks,
+            Purpose::Claim { .. } | Purpose::EarlyData => &mut self.early_chunks,
+        };
+        chunks.push((PeerIndex(sent.endpoint.peer), chunk));
+    }
+
+    /// Returns whether a download is under way that brings all or most of the proof of `tip`.
+    pub(super) fn is_downloading(&self, tip: TipIndex) -> bool {
+        self.downloads
+            .last()
+            .is_some_and(|download| !download.has_ended && self.evidence.is_settled(tip, download.tip))
+    }
+
+    /// Returns whether the first attempt of a download is under way.
+    pub(super) fn is_download_imminent(&self) -> bool {
+        self.downloads.last().is_some_and(|download| !download.has_ended && download.attempt_count <= 1)
+    }
+
+    /// Starts and continues downloads. Returns true if that added evidence.
+    pub(super) fn advance_downloads(&mut self, needs: &Needs) -> bool {
+        if self.downloads.last().is_none_or(|download| download.has_ended)
+            && let Some(tip) = self.select_download_tip(needs)
+        {
+            let rounded_height =
+                Update::round_height(self.evidence.consensus(), self.find_shared_height(tip));
+            self.start_download(tip, rounded_height, rounded_height == self.round_stored_height());
+        }
+        let Some(download) = self.downloads.last_mut().filter(|download| !download.has_ended) else {
+            return false;
+        };
+        let Download { tip, rounded_height, uses_early_chunks, .. } = *download;
+        let is_from_claimant = |(peer, _): &mut (PeerIndex, Chunk)| {
+            self.evidence.list_claims(tip).any(|heard| heard.peer == *peer)
+        };
+        download
+            .chunks
+            .extend(self.early_chunks.extract_if(.., |chunk| uses_early_chunks && is_from_claimant(chunk)));
+        let gaps = download.list_gaps();
+        if !gaps.is_empty() {
+            self.request_gaps(gaps);
+            return false;
+        }
+        download.has_ended = true;
+        let peer = download.chunks[download.chunks.len() - 1].0;
+        let has_one_source = download.chunks.iter().all(|(source, _)| *source == peer);
+        let is_accepted =
+            download.decode_update().is_some_and(|update| self.evidence.add_update(peer, tip, update));
+        if !is_accepted && !has_one_source && self.downloads.len() < DOWNLOAD_LIMIT {
+            self.start_download(tip, rounded_height, false);
+        }
+        true
+    }
+
+    /// Returns a tip whose proof the rule needs. Before that, once the first claims are in, it returns the
+    /// heaviest tip if a third of them are near it: a lone liar's proof must wait for its screen.
+    fn select_download_tip(&mut self, needs: &Needs) -> Option<TipIndex> {
+        if !self.has_datagram_answer
+            || self.options.carrier == Carrier::Stream
+            || self.downloads.len() >= DOWNLOAD_LIMIT
+        {
+            return None;
+        }
+        let mut needed = needs
+            .queries
+            .iter()
+            .filter(|(_, query)| query.proof == Some(ProofExtent::Whole))
+            .map(|(tip, _)| *tip);
+        if let Some(tip) = needed.find(|tip| self.is_downloadable(*tip)) {
+            return Some(tip);
+        }
+        if !self.downloads.is_empty()
+            || (0..self.contacts.len().min(self.options.peer_count)).any(|peer| self.is_answer_imminent(peer))
+        {
+            return None;
+        }
+        let (leader, claims) = (*self.evidence.rank_tips().first()?, self.evidence.claims());
+        let near_count = claims.iter().filter(|heard| self.evidence.is_settled(leader, heard.tip)).count();
+        let is_stored = self
+            .evidence
+            .stored()
+            .is_some_and(|stored| stored.proof.tip().hash == self.evidence.get_tip(leader).block().hash);
+        (3 * near_count >= claims.len().max(self.options.peer_count.min(self.candidates.len()))
+            && !is_stored
+            && self.is_downloadable(leader))
+        .then_some(leader)
+    }
+
+    fn is_downloadable(&self, tip: TipIndex) -> bool {
+        let walk = self.evidence.get_tip(tip).walk();
+        !walk.is_complete()
+            && walk.headers().len() as u64 <= self.evidence.consensus().suffix_length() + 1
+            && self.downloads.iter().all(|download| download.tip != tip)
+            && !self.is_streaming_proof()
+    }
+
+    fn start_download(&mut self, tip: TipIndex, rounded_height: u64, uses_early_chunks: bool) {
+        let (chunks, next_attempt_at) = (Vec::new(), Duration::ZERO);
+        self.downloads.push(Download {
+            tip,
+            rounded_height,
+            chunks,
+            uses_early_chunks,
+            attempt_count: 0,
+            next_attempt_at,
+            has_ended: false,
+        });
+    }
+
+    /// Asks the fastest claimant for `gaps`, and after each timeout the next one.
+    fn request_gaps(&mut self, gaps: Vec<Range<u32>>) {
+        let index = self.downloads.len() - 1;
+        let Download { tip, rounded_height, attempt_count, next_attempt_at, .. } = self.downloads[index];
+        let early_end = self
+            .sent_datagrams
+            .iter()
+            .find(|sent| sent.purpose == Purpose::EarlyData)
+            .filter(|_| index == 0 && attempt_count == 0);
+        let is_early_data_imminent = early_end.is_some_and(|sent| {
+            self.evidence.list_claims(tip).any(|heard| heard.peer.0 == sent.endpoint.peer)
+        }) && self.downloads[index]
+            .chunks
+            .iter()
+            .all(|(_, chunk)| chunk.update_length <= self.estimate_update_length())
+            && !self.clock.has_reached(self.timing.get_retransmission_delay());
+        if is_early_data_imminent || !self.clock.has_reached(next_attempt_at) {
+            return;
+        }
+        let sources: Vec<_> = (self.evidence.list_claims(tip).map(|heard| heard.peer.0))
+            .filter_map(|peer| {
+                self.contacts[peer].cookie.map(|(replica, cookie)| (Endpoint { peer, replica }, cookie))
+            })
+            .collect();
+        let download = &mut self.downloads[index];
+        if sources.is_empty() || attempt_count >= ATTEMPT_LIMITS[usize::from(self.pacer.has_begun())] {
+            download.has_ended = true;
+            return;
+        }
+        let (endpoint, cookie) = sources[(index + attempt_count as usize) % sources.len()];
+        download.attempt_count += 1;
+        download.next_attempt_at = self.clock.now()
+            + self.timing.get_retransmission_delay() * (1 << attempt_count.saturating_sub(2).min(4));
+        let (tip, cookie) = (Some(shorten_hash(&self.evidence.get_tip(tip).block().hash)), Some(cookie));
+        for gap in gaps.into_iter().take(self.options.peer_count) {
+            let range = ByteRange { rounded_height, offset: gap.start, length: gap.end - gap.start };
+            self.send_datagram(endpoint, Purpose::Download(index), Some(range), |tag| {
+                DatagramRequest::Data { tag, tip, range, cookie }
+            });
+        }
+    }
+}

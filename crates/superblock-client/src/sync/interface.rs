@@ -1,0 +1,97 @@
+//! What a driver exchanges with a state machine. The wallet's sockets, the simulator and the load
+//! generator are all drivers.
+
+use std::time::Duration;
+
+use superblock_wire::{PublicKey, SigningKey};
+
+/// One peer of the list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// Its identity.
+    pub key: PublicKey,
+    /// The key of its signed claims. Without it, the claim is requested over Noise.
+    pub signing_key: Option<SigningKey>,
+    /// The number of its machines.
+    pub replica_count: usize,
+    /// Whether an earlier sync found it silent or overruled it, so that nobody waits for it.
+    pub is_remembered: bool,
+}
+
+/// One machine of one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Endpoint {
+    /// The index among the candidates.
+    pub peer: usize,
+    /// The index among that peer's machines.
+    pub replica: usize,
+}
+
+/// One Noise connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId {
+    /// Its remote end.
+    pub endpoint: Endpoint,
+    /// Unique within a state machine.
+    pub serial: u32,
+}
+
+/// I/O that the driver must perform, in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum Action {
+    /// Send `datagram` to `endpoint`.
+    SendDatagram { endpoint: Endpoint, datagram: Vec<u8> },
+    /// Start the TCP or proxy connect of `connection`.
+    Connect { connection: ConnectionId },
+    /// Send `request`. The first is the payload of the handshake, and later ones wait for its end.
+    Send { connection: ConnectionId, request: Vec<u8> },
+    /// Close `connection`, and read nothing more from it.
+    Close { connection: ConnectionId },
+}
+
+/// What the driver has observed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum Input<'a> {
+    /// A datagram from anyone.
+    Datagram(&'a [u8]),
+    /// A datagram could not be sent, or its port is closed.
+    DatagramError(Endpoint),
+    /// A message that Noise has authenticated.
+    Message(ConnectionId, &'a [u8]),
+    /// `connection` has ended for `cause`. `is_unreachable` if its connect was refused or had no route.
+    Disconnect { connection: ConnectionId, is_unreachable: bool, cause: String },
+    /// This many bytes arrived on a connection, as part of a message or not.
+    Bytes(usize),
+    /// The names of `peer` have resolved to `count` machines.
+    ReplicaCount { peer: usize, count: usize },
+    /// The time of [`StateMachine::poll_timeout`] has come.
+    Timeout,
+}
+
+/// A protocol run without I/O.
+///
+/// After creation and after each input, drain [`Self::poll_action`], check [`Self::poll_outcome`], and
+/// wait for input until [`Self::poll_timeout`]. Times are monotonic, start at the creation, and include
+/// any time that the process was suspended.
+pub trait StateMachine {
+    /// The result.
+    type Outcome;
+
+    /// Handles one input.
+    fn handle_input(&mut self, now: Duration, input: Input<'_>);
+
+    /// Returns the next I/O to perform. Connections that owe nothing stay open at the end.
+    fn poll_action(&mut self) -> Option<Action>;
+
+    /// Returns the time of the next [`Input::Timeout`]. A later input counts as a stall of the process.
+    fn poll_timeout(&self) -> Duration;
+
+    /// Returns the outcome, once.
+    fn poll_outcome(&mut self) -> Option<Self::Outcome>;
+
+    /// Returns the size of the largest message that `connection` may deliver next; 0 if it owes nothing.
+    /// A longer one is an [`Input::Disconnect`], because its length is not authenticated.
+    fn get_read_limit(&self, connection: ConnectionId) -> usize;
+}

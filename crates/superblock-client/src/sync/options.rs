@@ -1,0 +1,107 @@
+//! The settings of one sync.
+
+use std::time::Duration;
+
+use superblock_chain::Work;
+use superblock_verifier::Policy;
+
+/// How peers are reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Transport {
+    /// Datagrams, and Noise connections for disputes and as the fallback.
+    #[default]
+    Datagrams,
+    /// Only Noise connections.
+    Streams,
+    /// Only Noise connections, with the longer timeouts that a proxy such as Tor needs.
+    Proxy,
+}
+
+/// How proof data travels when datagrams are in use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Carrier {
+    /// Over Noise.
+    Stream,
+    /// In datagrams, after a cookie.
+    Cookie,
+    /// In datagrams from one peer, paid for by padding.
+    Padded,
+    /// In stripes across the claims, and the rest after a cookie.
+    #[default]
+    Stripes,
+    /// In stripes across the claims, and the rest paid for by padding.
+    PaddedStripes,
+}
+
+/// The settings of one sync. The defaults give the promises in `docs/security.md`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SyncOptions {
+    /// The number of peers to draw.
+    pub peer_count: usize,
+    /// The answers that make a quorum. By default, more than half of the asked peers.
+    pub minimum_peers: Option<usize>,
+    /// The supporters without which no unserved claim is overruled: at least 12, or `usize::MAX` for never.
+    pub supporter_count: usize,
+    /// No tip with less work is adopted.
+    pub minimum_work: Work,
+    /// The difficulty of the block at `minimum_work`. By default, the mean up to that work.
+    pub reference_difficulty: Option<Work>,
+    /// The limit on the whole sync.
+    pub deadline: Duration,
+    /// The window in which a peer is awaited. A slow link or a proxy lengthens it.
+    pub claim_timeout: Duration,
+    /// The time for a peer to answer one round of requests. A slow link or a proxy lengthens it.
+    pub request_timeout: Duration,
+    /// The time after which a round is repeated to other peers, or four round trips if that is longer.
+    pub hedge_delay: Duration,
+    /// A tip with less real work than an honest peer's is adopted with probability at most
+    /// `2^-security_bits` per sync.
+    pub security_bits: u32,
+    /// A rival that forks deeper than k with more than this share of the leader's work after the
+    /// fork point prevents a decision.
+    pub close_race_ratio: f64,
+    /// The largest accepted difference between the clock and the timestamp of the block k deep.
+    pub clock_tolerance: Duration,
+    /// How peers are reached.
+    pub transport: Transport,
+    /// How proof data travels when datagrams are in use.
+    pub carrier: Carrier,
+}
+
+impl Default for SyncOptions {
+    fn default() -> Self {
+        let policy = Policy::default();
+        Self {
+            peer_count: policy.peer_count,
+            minimum_peers: policy.minimum_peers,
+            supporter_count: policy.supporter_count,
+            minimum_work: policy.minimum_work,
+            reference_difficulty: policy.reference_difficulty,
+            deadline: Duration::from_secs(45),
+            claim_timeout: Duration::from_secs(4),
+            request_timeout: Duration::from_secs(5),
+            hedge_delay: Duration::from_millis(400),
+            security_bits: policy.security_bits,
+            close_race_ratio: policy.close_race_ratio,
+            clock_tolerance: Duration::from_secs(policy.clock_tolerance_seconds),
+            transport: Transport::default(),
+            carrier: Carrier::default(),
+        }
+    }
+}
+
+impl SyncOptions {
+    pub(super) fn to_policy(&self) -> Policy {
+        Policy {
+            peer_count: self.peer_count,
+            minimum_peers: self.minimum_peers,
+            supporter_count: self.supporter_count,
+            minimum_work: self.minimum_work,
+            reference_difficulty: self.reference_difficulty,
+            security_bits: self.security_bits,
+            close_race_ratio: self.close_race_ratio,
+            clock_tolerance_seconds: self.clock_tolerance.as_secs(),
+        }
+    }
+}

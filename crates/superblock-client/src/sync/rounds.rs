@@ -1,0 +1,271 @@
+//! The choice of the claimants that are asked, with hedging, retries and each claim's timeout.
+//!
+//! A claimant gets one *round* at a time: all that the rule needs about its tip, in one batch. Its
+//! timeout runs from the round's start until the round is answered, across any number of connections.
+
+use std::time::Duration;
+
+use superblock_verifier::{Needs, PeerIndex, ProofExtent, Query, Service, TipIndex};
+use superblock_wire::{Request, message::shorten_hash};
+
+use super::{
+    Endpoint, SyncMachine,
+    streams::{Expected, Pending},
+    timing::Timing,
+};
+
+/// The state of the requests about one claim.
+#[derive(Debug, Default)]
+pub(super) struct Assignment {
+    replica: usize,
+    /// The start of the round that it has not answered.
+    owed_since: Option<Duration>,
+    /// The time of the last attempt at that round.
+    sent_at: Duration,
+    failure_count: u32,
+    retry_at: Duration,
+    answered_round_count: u32,
+    /// Whether its current round asks for the whole proof, and the number of such rounds that it has answered.
+    is_proof_round: bool,
+    proof_round_count: u32,
+}
+
+impl Assignment {
+    pub(super) fn new(replica: usize) -> Self {
+        Self { replica, ..Self::default() }
+    }
+
+    pub(super) fn start_round(&mut self, now: Duration) {
+        self.owed_since.get_or_insert(now);
+        self.sent_at = now;
+    }
+}
+
+impl SyncMachine {
+    fn list_pending(&self, claim: usize) -> impl Iterator<Item = &Pending> {
+        self.streams
+            .iter()
+            .flat_map(|stream| &stream.pending)
+            .filter(move |pending| pending.claim == Some(claim))
+    }
+
+    fn is_busy(&self, claim: usize) -> bool {
+        self.list_pending(claim).next().is_some()
+    }
+
+    fn is_on_time(&self, claim: usize) -> bool {
+        let is_recent = |start| self.clock.now() < start + self.timing.get_hedge_delay();
+        self.is_busy(claim) && self.assignments[claim].owed_since.is_some_and(is_recent)
+    }
+
+    /// Returns whether any claimant is sending proof headers, and is on time.
+    pub(super) fn is_streaming_proof(&self) -> bool {
+        (0..self.assignments.len()).any(|claim| {
+            let is_whole = |pending: &Pending| matches!(pending.expected, Expected::Segment { minimum_length, .. } if minimum_length == 0 || self.assignments[claim].is_proof_round);
+            self.is_on_time(claim) && self.list_pending(claim).any(is_whole)
+        })
+    }
+
+    fn list_claim_indexes(&self, tip: TipIndex) -> Vec<usize> {
+        (0..self.assignments.len()).filter(|claim| self.evidence.claims()[*claim].tip == tip).collect()
+    }
+
+    fn is_refuted(&self, claim: usize) -> bool {
+        self.evidence.get_wrong_reply(self.evidence.claims()[claim].peer).is_some()
+    }
+
+    fn get_endpoint(&self, claim: usize) -> Endpoint {
+        Endpoint { peer: self.evidence.claims()[claim].peer.0, replica: self.assignments[claim].replica }
+    }
+
+    fn close_round_stream(&mut self, claim: usize) {
+        self.close_streams(|stream| stream.pending.iter().any(|pending| pending.claim == Some(claim)));
+    }
+
+    /// Lowers the service of the claims whose rounds are late, and retries a connection that seems dead.
+    pub(super) fn expire_rounds(&mut self) {
+        for claim in 0..self.assignments.len() {
+            let Assignment { owed_since: Some(start), sent_at, failure_count, .. } = self.assignments[claim]
+            else {
+                continue;
+            };
+            let (hedge_delay, timeout) = (self.timing.get_hedge_delay(), self.timing.get_request_timeout());
+            for (delay, service) in [(hedge_delay, Service::Slow), (timeout, Service::Stalled)] {
+                if self.clock.has_reached(start + delay) {
+                    self.evidence.lower_service(claim, service);
+                }
+            }
+            let has_untried_replica =
+                failure_count as usize + 1 < self.candidates[self.get_endpoint(claim).peer].replica_count;
+            if self.is_busy(claim)
+                && self
+                    .clock
+                    .has_reached(sent_at + 2 * if has_untried_replica { hedge_delay } else { timeout })
+            {
+                self.close_round_stream(claim);
+                self.fail_round(claim);
+            }
+        }
+        let refuted_peers: Vec<_> = (0..self.contacts.len())
+            .filter(|peer| self.evidence.get_wrong_reply(PeerIndex(*peer)).is_some())
+            .collect();
+        self.close_streams(|stream| refuted_peers.contains(&stream.id.endpoint.peer));
+    }
+
+    /// The round is repeated after a backoff, on the peer's next machine. Its timeout keeps running.
+    pub(super) fn fail_round(&mut self, claim: usize) {
+        let replica_count = self.candidates[self.get_endpoint(claim).peer].replica_count.max(1);
+        let assignment = &mut self.assignments[claim];
+        assignment.failure_count += 1;
+        assignment.retry_at = self.clock.now() + Timing::get_backoff(assignment.failure_count);
+        assignment.replica = (assignment.replica + 1) % replica_count;
+        self.evidence.lower_service(claim, Service::Slow);
+    }
+
+    /// Ends the round of `claim` if it is answered, and cancels what its answer has made redundant.
+    pub(super) fn record_progress(&mut self, claim: usize) {
+        if self.is_refuted(claim) {
+            return;
+        }
+        let tip = self.evidence.claims()[claim].tip;
+        for other in (0..self.assignments.len()).filter(|other| *other != claim) {
+            let is_behind = |pending: &Pending| {
+                matches!(pending.expected, Expected::Segment { .. }) && self.is_redundant(other, pending)
+            };
+            if self.list_pending(other).next().is_some_and(is_behind) {
+                self.cancel_round(other);
+            }
+        }
+        if !self.is_busy(claim) {
+            let assignment = &mut self.assignments[claim];
+            assignment.answered_round_count += 1;
+            assignment.proof_round_count += u32::from(assignment.is_proof_round);
+            self.forgive_idle_claims(tip);
+        }
+    }
+
+    fn cancel_round(&mut self, claim: usize) {
+        self.close_round_stream(claim);
+        self.assignments[claim].owed_since = None;
+    }
+
+    fn forgive_idle_claims(&mut self, tip: TipIndex) {
+        for claim in self.list_claim_indexes(tip) {
+            if !self.is_busy(claim) {
+                self.assignments[claim].owed_since = None;
+            }
+        }
+    }
+
+    /// Returns whether the evidence already has all that `pending` would add.
+    fn is_redundant(&self, claim: usize, pending: &Pending) -> bool {
+        let tip = self.evidence.get_tip(self.evidence.claims()[claim].tip);
+        match &pending.expected {
+            Expected::Segment { position, .. } => {
+                tip.walk().is_complete() || *position < tip.walk().headers().len()
+            }
+            Expected::Opening(request) => tip.has_answered(request),
+            Expected::Ancestry => tip.has_ancestry(),
+            Expected::Details | Expected::Claim(_) => false,
+        }
+    }
+
+    /// Sends the rounds that `needs` calls for.
+    pub(super) fn dispatch_rounds(&mut self, needs: &Needs) {
+        for claim in 0..self.assignments.len() {
+            let (tip, is_proof_round) =
+                (self.evidence.claims()[claim].tip, self.assignments[claim].is_proof_round);
+            let query = needs.queries.get(&tip);
+            // The proof of a tip that must first pass a screen, or is over its allowance, costs too many headers.
+            let is_withdrawn = is_proof_round
+                && query.is_some_and(|query| query.proof.is_none())
+                && self.evidence.get_tip(tip).proof().is_none();
+            if self.is_busy(claim)
+                && (is_withdrawn || self.list_pending(claim).all(|pending| self.is_redundant(claim, pending)))
+            {
+                self.cancel_round(claim);
+            } else if query.is_none() && !self.is_busy(claim) {
+                self.assignments[claim].owed_since = None;
+            }
+        }
+        let mut queries: Vec<_> = needs.queries.iter().collect();
+        queries.sort_by_key(|(tip, _)| self.evidence.list_claims(**tip).map(|heard| heard.service).min());
+        queries.into_iter().for_each(|(tip, query)| self.dispatch_query(*tip, query));
+    }
+
+    fn dispatch_query(&mut self, tip: TipIndex, query: &Query) {
+        let openings = self.build_openings(tip, query);
+        let is_downloading = self.is_downloading(tip)
+            || (query.proof == Some(ProofExtent::Whole) && self.is_streaming_proof());
+        let (proof, needs_ancestry) =
+            (query.proof.filter(|_| !is_downloading), query.needs_ancestry && !is_downloading);
+        if openings.is_empty() && proof.is_none() && !needs_ancestry {
+            return self.forgive_idle_claims(tip);
+        }
+        for (position, claim) in self.select_claims(tip).into_iter().enumerate() {
+            let endpoint = self.get_endpoint(claim);
+            if self.is_download_imminent() {
+                // The leader's proof makes the search for a fork shorter, and often needless.
+                self.open_stream(endpoint);
+                continue;
+            }
+            let mut requests: Vec<_> =
+                openings.iter().take(if position == 0 { usize::MAX } else { 1 }).cloned().collect();
+            let assignment = &mut self.assignments[claim];
+            assignment.start_round(self.clock.now());
+            assignment.is_proof_round = proof == Some(ProofExtent::Whole);
+            let proof_round_count = assignment.proof_round_count;
+            requests.extend(proof.map(|extent| self.build_proof_request(tip, extent, proof_round_count)));
+            let stored_height = self.get_stored_height().filter(|_| needs_ancestry);
+            requests.extend(
+                stored_height
+                    .map(|stored_height| (Request::Ancestry { stored_height }, vec![Expected::Ancestry])),
+            );
+            self.send_batch(
+                endpoint,
+                Some((claim, shorten_hash(&self.evidence.get_tip(tip).block().hash))),
+                requests,
+            );
+        }
+    }
+
+    /// Returns the claims of `tip` to ask now: none while one is on time, one at first, and two for each
+    /// that has been slow or wrong. A claim whose timeout is running is always asked.
+    fn select_claims(&mut self, tip: TipIndex) -> Vec<usize> {
+        let claims = self.list_claim_indexes(tip);
+        if claims.iter().any(|claim| self.is_on_time(*claim)) {
+            return Vec::new();
+        }
+        let has_failed = |claim: &usize| {
+            self.is_refuted(*claim) || self.evidence.claims()[*claim].service > Service::Prompt
+        };
+        let failed_count = claims.iter().filter(|claim| has_failed(claim)).count();
+        let mut idle: Vec<_> = claims
+            .iter()
+            .copied()
+            .filter(|claim| !self.is_refuted(*claim) && !self.is_busy(*claim))
+            .collect();
+        idle.sort_by_key(|claim| {
+            let is_connected = self.find_stream(self.get_endpoint(*claim)).is_some();
+            (has_failed(claim), self.assignments[*claim].answered_round_count == 0, !is_connected)
+        });
+        let request_count = match idle.first() {
+            Some(best) if !has_failed(best) && self.assignments[*best].answered_round_count > 0 => 1,
+            // Each round has its own timeout, so a slow claimant waits for what prompt ones will add to it.
+            Some(best) if has_failed(best) && self.is_prompt_round_pending() => 0,
+            _ => (2 * failed_count).max(1),
+        };
+        let mut positions = 0..;
+        idle.retain(|claim| {
+            let Assignment { owed_since, retry_at, .. } = self.assignments[*claim];
+            (positions.next() < Some(request_count) || owed_since.is_some())
+                && self.clock.has_reached(retry_at)
+        });
+        idle
+    }
+
+    fn is_prompt_round_pending(&self) -> bool {
+        (0..self.assignments.len())
+            .any(|claim| self.evidence.claims()[claim].service == Service::Prompt && self.is_busy(claim))
+    }
+}

@@ -1,0 +1,97 @@
+//! Every delay and timeout of a sync, as a function of the link's round-trip time.
+
+use std::time::Duration;
+
+use super::{SyncOptions, Transport};
+
+/// Timeouts grow in proportion to a round-trip time above this.
+const NOMINAL_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// The circuits of a proxy differ, so a fast peer shows nothing about the others.
+const PROXY_ROUND_TRIP: Duration = Duration::from_millis(2500);
+const SHORTEST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
+const FIRST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(300);
+/// A closed port is retried for this long.
+pub(super) const CLOSED_PORT_DURATION: Duration = Duration::from_secs(1);
+
+/// The delays of one sync. No peer can shorten a timeout below its option.
+#[derive(Debug)]
+pub(super) struct Timing {
+    claim_timeout: Duration,
+    request_timeout: Duration,
+    hedge_delay: Duration,
+    transport: Transport,
+    /// The lowest that any peer has shown, so that slow peers cannot lengthen their own timeouts.
+    round_trip: Option<Duration>,
+}
+
+impl Timing {
+    pub(super) fn new(options: &SyncOptions) -> Self {
+        let SyncOptions { claim_timeout, request_timeout, hedge_delay, transport, .. } = *options;
+        Self { claim_timeout, request_timeout, hedge_delay, transport, round_trip: None }
+    }
+
+    pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(round_trip, |known| known.min(round_trip)));
+    }
+
+    /// Before any answer, the link is assumed to be slow.
+    fn get_round_trip(&self) -> Duration {
+        let minimum = if self.transport == Transport::Proxy { PROXY_ROUND_TRIP } else { Duration::ZERO };
+        self.round_trip.unwrap_or(2 * NOMINAL_ROUND_TRIP).max(minimum)
+    }
+
+    fn scale_timeout(&self, timeout: Duration) -> Duration {
+        let factor = self.get_round_trip().div_duration_f64(NOMINAL_ROUND_TRIP).max(1.0);
+        Duration::try_from_secs_f64(timeout.as_secs_f64() * factor)
+            .unwrap_or(Duration::MAX)
+            .min(Duration::from_secs(u32::MAX.into()))
+    }
+
+    /// The wait for a datagram before the next attempt.
+    pub(super) fn get_retransmission_delay(&self) -> Duration {
+        self.round_trip.map_or(FIRST_RETRANSMISSION_DELAY, |round_trip| {
+            (2 * round_trip).max(SHORTEST_RETRANSMISSION_DELAY)
+        })
+    }
+
+    /// The wait for a claim before its peer is replaced.
+    pub(super) fn get_replacement_delay(&self) -> Duration {
+        let is_paced = self.transport == Transport::Datagrams;
+        (3 * self.get_retransmission_delay()).max(if is_paced {
+            Duration::ZERO
+        } else {
+            6 * self.get_round_trip()
+        })
+    }
+
+    /// The time from the first request for a claim until its peer is silent.
+    pub(super) fn get_window(&self) -> Duration {
+        self.scale_timeout(self.claim_timeout)
+    }
+
+    /// The part of the window that must follow the first attempt over Noise.
+    pub(super) fn get_stream_window(&self) -> Duration {
+        self.get_window().mul_f64(0.85)
+    }
+
+    /// The wait for a round, its connect included, before its claimant is slow.
+    pub(super) fn get_hedge_delay(&self) -> Duration {
+        self.hedge_delay.max(4 * self.get_round_trip())
+    }
+
+    /// The wait for a round before its claimant has stalled.
+    pub(super) fn get_request_timeout(&self) -> Duration {
+        self.scale_timeout(self.request_timeout)
+    }
+
+    /// The age of a sync at which it refuses for claims that block it: 12 s by default if they have all
+    /// stalled, and 19.5 s if they meet their timeouts.
+    pub(super) fn get_refusal_time(&self, has_stalled: bool) -> Duration {
+        self.get_request_timeout().mul_f64(if has_stalled { 2.4 } else { 3.9 })
+    }
+
+    /// The wait before a connection is tried again after `failure_count` failures.
+    pub(super) fn get_backoff(failure_count: u32) -> Duration {
+        Duration::from_millis(50 << failure_count.min(4))
+    }
+}

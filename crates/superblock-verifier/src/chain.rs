@@ -1,0 +1,170 @@
+//! An adopted chain, and what its verified headers are worth.
+
+use superblock_chain::{BlockReference, Consensus, Work};
+use superblock_proof::{Proof, compute_score};
+
+use crate::{Evidence, PeerIndex, Policy};
+
+/// An audit's result: the tip has at least `work`, given that the blocks up to `anchor` are real.
+/// It serves the tip's descendants against rivals that contain `anchor` and are no heavier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RememberedAudit {
+    /// The block after which the samples were drawn.
+    pub anchor: BlockReference,
+    /// The cumulative work that they show.
+    pub work: Work,
+}
+
+/// What a client keeps between syncs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredChain {
+    /// The proof of the last adopted tip.
+    pub proof: Proof,
+    /// No later sync adopts less work.
+    pub shown_work: Work,
+    /// The work of one honest block, in which confirmations are counted.
+    pub reference_difficulty: Work,
+    /// The last costly audit of this chain.
+    pub audit: Option<RememberedAudit>,
+}
+
+/// Returns the work of the tip, or of the start of a span with too few superblocks for its work.
+pub(crate) fn compute_dense_work(consensus: &Consensus, proof: &Proof) -> Work {
+    proof.find_sparse_span(consensus, 0).unwrap_or(proof.tip()).header.work
+}
+
+/// Returns the lowest difficulty among the last k blocks.
+pub(crate) fn compute_recent_difficulty(consensus: &Consensus, proof: &Proof) -> Work {
+    let headers = proof.get_headers_after(consensus.get_stable_height(proof.tip().header.height));
+    headers.iter().map(|header| consensus.compute_block_work(&header.header)).min().unwrap_or(0)
+}
+
+/// Returns the hashes that the proof's headers above `height` cost in expectation. The best of several
+/// levels overestimates them, so an estimate from superblocks is reduced by an eighth.
+fn compute_shown_work(consensus: &Consensus, proof: &Proof, height: u64) -> Work {
+    let headers = proof.get_headers_after(height);
+    let committed_work = proof.tip().header.work - proof.find_at_or_below(height).header.work;
+    let score = compute_score(consensus, headers, committed_work).get_capped_weight();
+    let own_work: Work = headers.iter().map(|header| consensus.compute_block_work(&header.header)).sum();
+    own_work.max(score - score / 8)
+}
+
+/// Returns the most blocks that may be counted above `height`: two for each `difficulty` of shown work.
+fn count_shown_blocks(consensus: &Consensus, proof: &Proof, height: u64, difficulty: Work) -> u64 {
+    let doubled_work = compute_shown_work(consensus, proof, height).saturating_mul(2);
+    doubled_work.checked_div(difficulty).and_then(|count| count.try_into().ok()).unwrap_or(u64::MAX)
+}
+
+impl StoredChain {
+    /// Returns the state of a client that has adopted only `proof`.
+    pub fn new(consensus: &Consensus, proof: Proof) -> Self {
+        Self {
+            shown_work: compute_dense_work(consensus, &proof),
+            reference_difficulty: compute_recent_difficulty(consensus, &proof),
+            audit: None,
+            proof,
+        }
+    }
+}
+
+/// What became of the stored tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoredTipRelation {
+    /// The adopted chain contains it.
+    Extended,
+    /// The adopted chain does not contain it.
+    Reorged {
+        /// A block that both chains contain, not necessarily the last one.
+        common_block: BlockReference,
+    },
+}
+
+/// A chain that [`decide`](crate::decide) has adopted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedChain {
+    chain: StoredChain,
+    stable_tip: BlockReference,
+    stored_tip_relation: Option<StoredTipRelation>,
+    /// The reference difficulty with which the sync began, which the tip's miner cannot have chosen.
+    difficulty: Work,
+    pub(crate) overruled_peers: Vec<PeerIndex>,
+}
+
+impl VerifiedChain {
+    pub(crate) fn new(
+        evidence: &Evidence,
+        policy: &Policy,
+        unix_time: u64,
+        proof: &Proof,
+        stored_tip_relation: Option<StoredTipRelation>,
+        audit: Option<RememberedAudit>,
+    ) -> Self {
+        let (consensus, stored) = (evidence.consensus(), evidence.stored());
+        let (difficulty, known_height) = match stored
+            .filter(|stored| stored.shown_work >= policy.minimum_work)
+        {
+            Some(stored) => (stored.reference_difficulty, stored.proof.tip().header.height),
+            None => {
+                let parameters = consensus.parameters();
+                let block_count =
+                    unix_time.saturating_sub(parameters.genesis_timestamp) / parameters.block_interval;
+                let mean = policy.minimum_work / Work::from(block_count.max(1));
+                let known = proof.headers().iter().find(|header| header.header.work >= policy.minimum_work);
+                (policy.reference_difficulty.unwrap_or(mean), known.unwrap_or(proof.tip()).header.height)
+            }
+        };
+        let stable_height = consensus.get_stable_height(proof.tip().header.height);
+        let mut headers =
+            proof.headers().iter().rev().skip_while(|header| header.header.height > stable_height);
+        let stable_header = headers.find(|header| {
+            count_shown_blocks(consensus, proof, header.header.height, difficulty)
+                >= consensus.suffix_length()
+        });
+        let mut chain = StoredChain { audit, ..StoredChain::new(consensus, proof.clone()) };
+        chain.shown_work = chain.shown_work.max(stored.map_or(0, |stored| stored.shown_work));
+        // The reference follows a rising difficulty at once. Halving it takes a half-life of shown work.
+        let decay = compute_shown_work(consensus, proof, known_height)
+            / Work::from(2 * consensus.parameters().half_life);
+        chain.reference_difficulty = chain.reference_difficulty.max(difficulty.saturating_sub(decay));
+        let stable_tip = stable_header.unwrap_or(&proof.headers()[0]).to_reference();
+        Self { chain, stable_tip, stored_tip_relation, difficulty, overruled_peers: Vec::new() }
+    }
+
+    /// Returns the state to store.
+    pub fn chain(&self) -> &StoredChain {
+        &self.chain
+    }
+
+    /// Returns the tip's proof.
+    pub fn proof(&self) -> &Proof {
+        &self.chain.proof
+    }
+
+    /// Returns the tip.
+    pub fn tip(&self) -> BlockReference {
+        self.proof().tip().to_reference()
+    }
+
+    /// Returns the block k deep, or a deeper one if the blocks above it show too little work.
+    pub fn stable_tip(&self) -> BlockReference {
+        self.stable_tip
+    }
+
+    /// Returns what became of the stored tip, if the sync had one.
+    pub fn stored_tip_relation(&self) -> Option<StoredTipRelation> {
+        self.stored_tip_relation
+    }
+
+    /// Returns the peers whose unserved claims were overruled by supporters.
+    pub fn overruled_peers(&self) -> &[PeerIndex] {
+        &self.overruled_peers
+    }
+
+    /// Returns the confirmations of the block at `block_height`: its depth, limited to twice the honest
+    /// blocks that the headers from `root_height` on cost. The caller must have verified that the proof
+    /// header at `root_height` is that block or commits to it.
+    pub fn count_confirmations(&self, consensus: &Consensus, block_height: u64, root_height: u64) -> u64 {
+        let depth = (self.tip().height + 1).saturating_sub(block_height);
+        depth.min(count_shown_blocks(consensus, self.proof(), root_height.saturating_sub(1), self.difficulty))
+    }
+}
