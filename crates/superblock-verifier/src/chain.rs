@@ -55,6 +55,29 @@ fn count_shown_blocks(consensus: &Consensus, proof: &Proof, height: u64, difficu
     doubled_work.checked_div(difficulty).and_then(|count| count.try_into().ok()).unwrap_or(u64::MAX)
 }
 
+/// Returns the reference difficulty after a sync that began with `reference`, which held at `known_height`.
+///
+/// It follows a rising difficulty at once. It falls only with the work that is shown after the blocks that
+/// had the higher difficulty, by half for a half-life of them, so honest work cannot pay for a forger's fall.
+fn compute_next_reference(consensus: &Consensus, proof: &Proof, reference: Work, known_height: u64) -> Work {
+    let headers = proof.get_headers_after(known_height).iter().rev();
+    let difficulties =
+        headers.map(|header| (header.header.height, consensus.compute_block_work(&header.header)));
+    let mut next_reference = compute_recent_difficulty(consensus, proof);
+    let mut highest = next_reference;
+    for (height, difficulty) in difficulties.chain([(known_height, reference)]) {
+        let difficulty = difficulty.min(reference);
+        // Steps below a sixteenth are skipped, because each costs a score.
+        if difficulty > highest + highest / 16 || (height == known_height && difficulty > highest) {
+            highest = difficulty;
+            let decay = compute_shown_work(consensus, proof, height)
+                / Work::from(2 * consensus.parameters().half_life);
+            next_reference = next_reference.max(difficulty.saturating_sub(decay));
+        }
+    }
+    next_reference
+}
+
 impl StoredChain {
     /// Returns the state of a client that has adopted only `proof`.
     pub fn new(consensus: &Consensus, proof: Proof) -> Self {
@@ -122,10 +145,7 @@ impl VerifiedChain {
         });
         let mut chain = StoredChain { audit, ..StoredChain::new(consensus, proof.clone()) };
         chain.shown_work = chain.shown_work.max(stored.map_or(0, |stored| stored.shown_work));
-        // The reference follows a rising difficulty at once. Halving it takes a half-life of shown work.
-        let decay = compute_shown_work(consensus, proof, known_height)
-            / Work::from(2 * consensus.parameters().half_life);
-        chain.reference_difficulty = chain.reference_difficulty.max(difficulty.saturating_sub(decay));
+        chain.reference_difficulty = compute_next_reference(consensus, proof, difficulty, known_height);
         let stable_tip = stable_header.unwrap_or(&proof.headers()[0]).to_reference();
         Self { chain, stable_tip, stored_tip_relation, difficulty, overruled_peers: Vec::new() }
     }
