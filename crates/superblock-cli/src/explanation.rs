@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 use superblock_client::{
-    BlockReference, PeerOutcome, PeerSummary, SyncReport, VerifiedTip, decision::ForkReport,
+    BlockReference, PeerOutcome, PeerSummary, SyncReport, VerifiedTip, sync::ForkReport,
 };
 use superblock_proof::Score;
 
@@ -133,7 +133,8 @@ impl Display for SyncVerdict<'_> {
             Err(reason) => {
                 let advice =
                     if reason.can_retry() { "A retry can help." } else { "Check the clock before a retry." };
-                writeln!(formatter, "Cannot decide ({}): {reason}. {advice}", reason.get_code())?;
+                let message = report.describe_refusal().unwrap_or_default();
+                writeln!(formatter, "Cannot decide ({}): {message}. {advice}", reason.get_code())?;
             }
         }
         writeln!(

@@ -1,17 +1,38 @@
-//! What the client takes from the operating system: clocks, name resolution and streams.
+//! What the client takes from the operating system: clocks, random bytes, name resolution and sockets.
 
 use std::{
     io,
-    net::{IpAddr, SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     sync::Arc,
+    task::{Context, Poll},
     time::{Duration, SystemTime},
 };
 
 use futures_util::future::BoxFuture;
-use superblock_wire::PeerAddress;
+use rand::{
+    SeedableRng, TryRngCore,
+    rngs::{OsRng, StdRng},
+};
+use superblock_wire::{
+    PeerAddress,
+    dial::{Resolver, get_system_resolver},
+};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::driver::exchange_udp;
+use crate::{io::UdpSockets, sync::Transport};
+
+/// Asks the operating system each time. A generator that the process keeps would give the children of
+/// a fork the same nonces and audit samples.
+pub(crate) fn draw_seed() -> [u8; 32] {
+    let mut seed = [0; 32];
+    OsRng.try_fill_bytes(&mut seed).expect("the operating system provides random bytes");
+    seed
+}
+
+/// Returns a generator for one use.
+pub(crate) fn create_generator() -> StdRng {
+    StdRng::from_seed(draw_seed())
+}
 
 /// A byte stream to a peer.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -21,10 +42,17 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 /// Opens a stream to a peer. The client authenticates and encrypts what it carries.
 pub type Dialer = Arc<dyn Fn(&PeerAddress) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> + Send + Sync>;
 
-/// Sends one datagram to a peer and returns the first reply, which the client authenticates. The
-/// future may never end; the client repeats the request and drops it.
-pub type DatagramExchange =
-    Arc<dyn Fn(&PeerAddress, &[u8]) -> BoxFuture<'static, io::Result<Vec<u8>>> + Send + Sync>;
+/// Carries the datagrams of one sync. A request can have several replies, or none.
+pub trait DatagramSocket: Send {
+    /// Sends `datagram` to `peer`, or loses it. Must not block. After an error the peer is asked by TCP.
+    fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()>;
+    /// Returns the next received datagram with its source. The client ignores the source, and
+    /// authenticates the contents.
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)>;
+}
+
+/// Returns a new [`DatagramSocket`] for each sync.
+pub type DatagramSocketFactory = Arc<dyn Fn() -> Box<dyn DatagramSocket> + Send + Sync>;
 
 /// A source of time.
 pub trait Clock: Send + Sync {
@@ -60,22 +88,19 @@ impl Clock for SystemClock {
     }
 }
 
-/// Resolves a host name. It may block: it runs on a thread of its own, which no caller waits for.
-pub type Resolver = Arc<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>;
-
 /// The client's access to the outside. Clones are cheap.
 #[derive(Clone)]
 pub struct Environment {
     /// The clocks.
     pub clock: Arc<dyn Clock>,
-    /// Resolves the host names of peers. It is never called while `socks5_proxy` is set.
+    /// Resolves the host names of peers. It is never called while `socks5_proxy` or `dialer` is set.
     pub resolver: Resolver,
     /// A SOCKS5 proxy, such as Tor's, that carries every connection and resolves every name.
     pub socks5_proxy: Option<SocketAddr>,
     /// Replaces TCP and `socks5_proxy`, for example with a simulated link.
     pub dialer: Option<Dialer>,
     /// Replaces UDP. Without it, no datagram is sent while `socks5_proxy` or `dialer` is set.
-    pub datagram_exchange: Option<DatagramExchange>,
+    pub datagram_socket: Option<DatagramSocketFactory>,
 }
 
 impl Environment {
@@ -83,10 +108,10 @@ impl Environment {
     pub fn with_clock_offset(offset_seconds: i64) -> Self {
         Self {
             clock: Arc::new(SystemClock::with_offset(offset_seconds)),
-            resolver: Arc::new(|name| Ok((name, 0).to_socket_addrs()?.map(|address| address.ip()).collect())),
+            resolver: get_system_resolver(),
             socks5_proxy: None,
             dialer: None,
-            datagram_exchange: None,
+            datagram_socket: None,
         }
     }
 
@@ -95,27 +120,22 @@ impl Environment {
         self.socks5_proxy.is_none() && self.dialer.is_none()
     }
 
-    /// Returns the carrier of datagrams, if any may be sent.
-    pub(crate) fn find_datagram_exchange(&self) -> Option<DatagramExchange> {
-        if self.datagram_exchange.is_some() || !self.is_direct() {
-            return self.datagram_exchange.clone();
+    /// Returns `preferred`, unless the proxy or the dialer rules it out.
+    pub(crate) fn select_transport(&self, preferred: Transport) -> Transport {
+        match preferred {
+            Transport::Datagrams if self.datagram_socket.is_some() || self.is_direct() => preferred,
+            _ if self.socks5_proxy.is_some() => Transport::Proxy,
+            Transport::Datagrams => Transport::Streams,
+            _ => preferred,
         }
-        let environment = self.clone();
-        Some(Arc::new(move |peer, request| {
-            let (environment, peer, request) = (environment.clone(), peer.clone(), request.to_vec());
-            Box::pin(async move { exchange_udp(&environment, &peer, &request).await })
-        }))
     }
 
-    /// Resolves `name`. Dropping the future does not wait for the resolver.
-    pub(crate) async fn resolve_name(&self, name: &str) -> io::Result<Vec<IpAddr>> {
-        let (resolver, name) = (self.resolver.clone(), name.to_owned());
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        // A runtime waits for its own blocking threads when it shuts down, so this one is detached.
-        std::thread::Builder::new()
-            .name("superblock-dns".to_owned())
-            .spawn(move || sender.send(resolver(&name)))?;
-        receiver.await.map_err(io::Error::other)?
+    /// Returns `None` if a datagram would bypass the proxy or the dialer.
+    pub(crate) fn open_datagram_socket(&self) -> Option<Box<dyn DatagramSocket>> {
+        match &self.datagram_socket {
+            Some(open_socket) => Some(open_socket()),
+            None => self.is_direct().then(|| Box::new(UdpSockets::default()) as _),
+        }
     }
 }
 

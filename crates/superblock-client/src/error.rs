@@ -19,7 +19,7 @@ pub enum ClientError {
     #[error("cannot access state file {}: {cause}", path.display())]
     StateAccess { path: PathBuf, cause: io::Error },
     #[error(
-        "state file {} has format version {version}, but this release reads only version {supported_version}",
+        "state file {} has format version {version}, but this release reads only versions up to {supported_version}",
         path.display()
     )]
     StateVersion { path: PathBuf, version: u8, supported_version: u8 },

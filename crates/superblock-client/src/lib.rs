@@ -14,23 +14,28 @@
 //! }
 //! ```
 //!
-//! A wallet needs only [`Client`]. Below it, [`driver`] runs one sync over real connections, and
-//! [`decision`] is the rule itself, without I/O.
+//! A wallet needs only [`Client`]. Below it, [`io`] runs a state machine over sockets, and [`sync`] is
+//! the machine of one sync, without I/O.
 
-mod address_book;
 mod client;
-pub mod sync;
-pub mod driver;
 mod environment;
 mod error;
+pub mod io;
+mod peers;
+mod query;
 mod report;
 mod state;
+pub mod sync;
 
 pub use client::{Client, ClientOptions, Follower, ProgressListener};
-pub use sync::{PeerOutcome, UndecidedReason};
-pub use environment::{Clock, DatagramExchange, Dialer, Environment, Resolver, Stream, SystemClock};
+pub use environment::{
+    Clock, DatagramSocket, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock,
+};
 pub use error::ClientError;
-pub use report::{Confirmation, PaymentReport, PeerSummary, Phase, Progress, Reorg, SyncReport, VerifiedTip};
+pub use report::{
+    Confirmation, PaymentReport, PaymentStatus, PeerSummary, Phase, Progress, Reorg, SyncReport, VerifiedTip,
+};
 pub use state::import_chain;
 pub use superblock_chain::{BlockReference, Hash};
-pub use superblock_wire::{NetworkFile, PeerAddress};
+pub use superblock_wire::{NetworkFile, PeerAddress, dial::Resolver};
+pub use sync::{PeerOutcome, UndecidedReason};

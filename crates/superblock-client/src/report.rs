@@ -6,14 +6,19 @@ use serde::{Serialize, Serializer};
 use superblock_chain::BlockReference;
 use superblock_wire::PeerAddress;
 
-use crate::decision::{ForkReport, PeerOutcome, PeerReport, UndecidedReason};
+use crate::{
+    io::Session,
+    sync::{Endpoint, ForkReport, PeerOutcome, PeerReport, UndecidedReason},
+};
 
 /// A tip that this sync verified. A stored tip is never returned without a new verification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VerifiedTip {
     /// The newest block.
     pub tip: BlockReference,
-    /// The block k deep.
+    /// The Unix time that the miner of `tip` stated.
+    pub tip_timestamp: u64,
+    /// The block k deep, or a deeper one after a steep fall of the difficulty.
     pub stable_tip: BlockReference,
     /// The tip that this client returned last, or else the one that was stored when it opened.
     pub previous_tip: Option<BlockReference>,
@@ -33,7 +38,7 @@ pub struct Reorg {
 /// One contacted peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct PeerSummary {
-    /// Its address.
+    /// Its address. For a peer with replicas, that of the one that answered.
     pub peer: PeerAddress,
     /// How its part ended.
     pub outcome: PeerOutcome,
@@ -50,9 +55,10 @@ pub struct PeerSummary {
 }
 
 impl PeerSummary {
-    pub(crate) fn new(report: PeerReport, candidates: &[PeerAddress]) -> Self {
-        let PeerReport { peer, tip, outcome, cause, fork, sample_count, header_count } = report;
-        Self { peer: candidates[peer].clone(), outcome, tip, cause, fork, sample_count, header_count }
+    pub(crate) fn new(report: &PeerReport, session: &Session) -> Self {
+        let PeerReport { peer, replica, tip, outcome, fork, sample_count, header_count, .. } = *report;
+        let peer = session.get_address(Endpoint { peer, replica }).clone();
+        Self { peer, outcome, tip, cause: report.cause.clone(), fork, sample_count, header_count }
     }
 }
 
@@ -67,6 +73,8 @@ pub struct SyncReport {
     pub state_recovery: Option<String>,
     /// Set if the state could not be written. The tip is valid, and the next sync writes again.
     pub save_error: Option<String>,
+    /// The peers whose unserved claims caused `silent_higher_claim`. Report them to the list's publisher.
+    pub stalled_peers: Vec<PeerAddress>,
     /// The contacted peers.
     pub peers: Vec<PeerSummary>,
     /// The headers downloaded from all peers, duplicates included.
@@ -79,13 +87,28 @@ pub struct SyncReport {
     pub elapsed: Duration,
 }
 
+impl SyncReport {
+    /// Returns why the client cannot decide, in English, with the addresses of `stalled_peers`.
+    pub fn describe_refusal(&self) -> Option<String> {
+        let reason = self.result.as_ref().err()?;
+        let addresses: Vec<_> =
+            self.stalled_peers.iter().map(|peer| format!("{}:{}", peer.host, peer.port)).collect();
+        Some(match addresses.is_empty() {
+            true => reason.to_string(),
+            false => format!("{reason}; stalled: {}", addresses.join(", ")),
+        })
+    }
+}
+
 #[derive(Serialize)]
 struct SyncJson<'a> {
     status: &'static str,
     reason: Option<&'static str>,
     message: Option<String>,
     can_retry: Option<bool>,
+    stalled_peers: &'a [PeerAddress],
     tip: Option<BlockReference>,
+    tip_timestamp: Option<u64>,
     stable_tip: Option<BlockReference>,
     previous_tip: Option<BlockReference>,
     reorg: Option<Reorg>,
@@ -104,9 +127,11 @@ impl Serialize for SyncReport {
         let json = SyncJson {
             status: if verified.is_some() { "verified" } else { "undecided" },
             reason: reason.map(UndecidedReason::get_code),
-            message: reason.map(ToString::to_string),
+            message: self.describe_refusal(),
             can_retry: reason.map(UndecidedReason::can_retry),
+            stalled_peers: &self.stalled_peers,
             tip: verified.map(|verified| verified.tip),
+            tip_timestamp: verified.map(|verified| verified.tip_timestamp),
             stable_tip: verified.map(|verified| verified.stable_tip),
             previous_tip: verified.and_then(|verified| verified.previous_tip),
             reorg: verified.and_then(|verified| verified.reorg),
@@ -127,7 +152,10 @@ impl Serialize for SyncReport {
 pub struct Confirmation {
     /// The block that contains it.
     pub block: BlockReference,
-    /// The number of blocks from `block` to the tip, both included.
+    /// The Unix time that the miner of `block` stated.
+    pub block_timestamp: u64,
+    /// The number of blocks from `block` to the tip, both included. It is lower if they show less than
+    /// half the usual work.
     pub confirmation_count: u64,
     /// The size of the payment proof.
     pub proof_byte_count: usize,
@@ -138,7 +166,7 @@ pub struct Confirmation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "the report may carry a reorg notice"]
 pub struct PaymentReport {
-    /// `None` means that no peer proved the payment. That is no proof of its absence.
+    /// If this is `None`, [`Self::get_status`] tells whether the peers lack the payment or failed.
     pub confirmation: Option<Confirmation>,
     /// The peers that were asked for a proof; 0 if the sync was undecided.
     pub asked_peer_count: usize,
@@ -148,11 +176,58 @@ pub struct PaymentReport {
     pub sync: SyncReport,
 }
 
+/// What a call found out about a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentStatus {
+    /// A peer proved it.
+    Confirmed,
+    /// More than half of the asked peers answered, and none proved it. That is no proof of its absence.
+    NotFound,
+    /// The sync was undecided, or too few peers answered. Keep what an earlier call found.
+    Unknown,
+}
+
+impl PaymentReport {
+    pub(crate) fn new_undecided(reason: UndecidedReason) -> Self {
+        let sync = SyncReport {
+            result: Err(reason),
+            state_recovery: None,
+            save_error: None,
+            stalled_peers: Vec::new(),
+            peers: Vec::new(),
+            header_count: 0,
+            byte_count: 0,
+            round_trip_count: 0,
+            elapsed: Duration::ZERO,
+        };
+        Self { confirmation: None, asked_peer_count: 0, answered_peer_count: 0, sync }
+    }
+
+    pub(crate) fn discard_result(&mut self, reason: UndecidedReason) {
+        (self.sync.result, self.confirmation) = (Err(reason), None);
+        self.sync.stalled_peers.clear();
+    }
+
+    /// Returns whether the payment is confirmed, not found or unknown.
+    pub fn get_status(&self) -> PaymentStatus {
+        if self.confirmation.is_some() {
+            PaymentStatus::Confirmed
+        } else if self.sync.result.is_ok() && 2 * self.answered_peer_count > self.asked_peer_count {
+            PaymentStatus::NotFound
+        } else {
+            PaymentStatus::Unknown
+        }
+    }
+}
+
 #[derive(Serialize)]
 struct PaymentJson<'a> {
     status: &'static str,
+    payment_status: PaymentStatus,
     reason: Option<&'static str>,
     block: Option<BlockReference>,
+    block_timestamp: Option<u64>,
     confirmation_count: Option<u64>,
     proof_byte_count: Option<usize>,
     asked_peer_count: usize,
@@ -162,11 +237,19 @@ struct PaymentJson<'a> {
 
 impl Serialize for PaymentReport {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let reason = self.sync.result.as_ref().err().map_or("no_payment_proof", UndecidedReason::get_code);
+        let payment_status = self.get_status();
+        let reason = match (&self.sync.result, payment_status) {
+            (_, PaymentStatus::Confirmed) => None,
+            (_, PaymentStatus::NotFound) => Some("no_payment_proof"),
+            (Ok(_), PaymentStatus::Unknown) => Some("too_few_payment_answers"),
+            (Err(reason), PaymentStatus::Unknown) => Some(reason.get_code()),
+        };
         let json = PaymentJson {
             status: if self.confirmation.is_some() { "confirmed" } else { "unconfirmed" },
-            reason: self.confirmation.is_none().then_some(reason),
+            payment_status,
+            reason,
             block: self.confirmation.map(|confirmation| confirmation.block),
+            block_timestamp: self.confirmation.map(|confirmation| confirmation.block_timestamp),
             confirmation_count: self.confirmation.map(|confirmation| confirmation.confirmation_count),
             proof_byte_count: self.confirmation.map(|confirmation| confirmation.proof_byte_count),
             asked_peer_count: self.asked_peer_count,

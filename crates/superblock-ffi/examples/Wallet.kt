@@ -10,7 +10,7 @@ fun main(arguments: Array<String>) {
         val tip = result.verified?.tip ?: return println("cannot decide: ${result.undecided?.message}")
         println("tip ${tip.hash} at height ${tip.height}")
 
-        val confirmation = client.confirm(transactionId).confirmation
-        println(confirmation?.let { "${it.confirmationCount} confirmations" } ?: "unconfirmed")
+        val payment = client.confirm(transactionId)
+        println(payment.confirmation?.let { "${it.confirmationCount} confirmations" } ?: payment.status)
     }
 }

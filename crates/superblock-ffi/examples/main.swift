@@ -11,8 +11,9 @@ if let tip = result.verified?.tip {
   print("cannot decide: \(undecided.message)")
 }
 
-if let confirmation = try client.confirm(transactionId: arguments[3]).confirmation {
+let payment = try client.confirm(transactionId: arguments[3])
+if let confirmation = payment.confirmation {
   print("\(confirmation.confirmationCount) confirmations")
 } else {
-  print("unconfirmed")
+  print(payment.status)
 }

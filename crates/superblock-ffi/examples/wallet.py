@@ -15,5 +15,5 @@ if not result.verified:
     sys.exit(f"cannot decide: {result.undecided}")
 print(f"tip {result.verified.tip.hash} at height {result.verified.tip.height}")
 
-confirmation = client.confirm(transaction_id).confirmation
-print(f"{confirmation.confirmation_count} confirmations" if confirmation else "unconfirmed")
+payment = client.confirm(transaction_id)
+print(f"{payment.confirmation.confirmation_count} confirmations" if payment.confirmation else payment.status.name)

@@ -8,7 +8,7 @@ mod results;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use superblock_client::{Client, Environment, decision::SyncOptions};
+use superblock_client::{Client, Environment, sync::SyncOptions};
 use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 

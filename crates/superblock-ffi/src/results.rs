@@ -1,6 +1,6 @@
 //! The results in types that every language has.
 
-use superblock_client::{BlockReference, PaymentReport, Phase, Progress, SyncReport};
+use superblock_client::{BlockReference, PaymentReport, PaymentStatus, Phase, Progress, SyncReport};
 
 /// Identifies a block.
 #[derive(uniffi::Record)]
@@ -33,6 +33,8 @@ pub struct Reorg {
 pub struct VerifiedTip {
     /// The newest block.
     tip: Block,
+    /// The Unix time that the miner of `tip` stated.
+    tip_timestamp: u64,
     /// The block k deep.
     stable_tip: Block,
     /// The tip that this client returned last, or else the one that was stored when it opened.
@@ -77,6 +79,7 @@ impl From<SyncReport> for SyncResult {
         Self {
             verified: report.result.as_ref().ok().map(|verified| VerifiedTip {
                 tip: verified.tip.into(),
+                tip_timestamp: verified.tip_timestamp,
                 stable_tip: verified.stable_tip.into(),
                 previous_tip: verified.previous_tip.map(Block::from),
                 reorg: verified.reorg.map(|reorg| Reorg {
@@ -84,9 +87,9 @@ impl From<SyncReport> for SyncResult {
                     common_block: reorg.common_block.into(),
                 }),
             }),
-            undecided: report.result.err().map(|reason| Undecided {
+            undecided: report.result.as_ref().err().map(|reason| Undecided {
                 reason: reason.get_code().to_owned(),
-                message: reason.to_string(),
+                message: report.describe_refusal().unwrap_or_default(),
                 can_retry: reason.can_retry(),
             }),
             state_recovery: report.state_recovery,
@@ -103,26 +106,42 @@ impl From<SyncReport> for SyncResult {
 pub struct Confirmation {
     /// The block that contains it.
     block: Block,
+    /// The Unix time that the miner of `block` stated.
+    block_timestamp: u64,
     /// The number of blocks from `block` to the tip, both included.
     confirmation_count: u64,
+}
+
+/// What a call found out about a payment.
+#[uniffi::remote(Enum)]
+pub enum PaymentStatus {
+    /// A peer proved it.
+    Confirmed,
+    /// Most peers answered, and none proved it. That is no proof of its absence.
+    NotFound,
+    /// The sync was undecided, or too few peers answered. Keep what an earlier call found.
+    Unknown,
 }
 
 /// The result of `confirm`.
 #[derive(uniffi::Record)]
 pub struct PaymentResult {
-    /// Missing if no peer proved the payment. That is no proof of its absence.
+    /// Set if `status` is confirmed.
     confirmation: Option<Confirmation>,
     /// The sync that the confirmation refers to.
     sync: SyncResult,
+    /// Whether the payment is confirmed, not found or unknown.
+    status: PaymentStatus,
 }
 
 impl From<PaymentReport> for PaymentResult {
     fn from(report: PaymentReport) -> Self {
         let confirmation = report.confirmation.map(|confirmation| Confirmation {
             block: confirmation.block.into(),
+            block_timestamp: confirmation.block_timestamp,
             confirmation_count: confirmation.confirmation_count,
         });
-        Self { confirmation, sync: report.sync.into() }
+        Self { confirmation, status: report.get_status(), sync: report.sync.into() }
     }
 }
 

@@ -19,6 +19,7 @@ import pytest
 from superblock import (
     Cancellation,
     FollowListener,
+    PaymentStatus,
     Phase,
     ProgressListener,
     SyncProgress,
@@ -159,6 +160,30 @@ def test_cancellation_from_another_thread_closes_the_connection(devnet: Devnet, 
                 connection.recv(1000)
         message = "the deadline passed before a tip was verified"
         assert client.sync(timeout_ms=50).undecided == Undecided(reason="deadline", message=message, can_retry=True)
+
+
+def test_forked_children_draw_their_own_nonces(devnet: Devnet, state_path: str) -> None:
+    with socket.socket(type=socket.SOCK_DGRAM) as silent_peer:
+        silent_peer.bind(("127.0.0.1", 0))
+        silent_peer.settimeout(TIMEOUT_SECONDS)
+        options = WalletOptions(peers=[f"{'ab' * 64}@127.0.0.1:{silent_peer.getsockname()[1]}"])
+        client = WalletClient(devnet.network_path, state_path, options)
+        client.sync(timeout_ms=200)
+        for _ in range(3):
+            if (process_id := os.fork()) == 0:
+                client.sync(timeout_ms=200)
+                os._exit(0)
+            os.waitpid(process_id, 0)
+        silent_peer.sendto(b"end", silent_peer.getsockname())
+        # The nonce follows the type byte and the tag. A sync's audit samples come from the same seed.
+        nonces = {datagram[9:25] for datagram in iter(lambda: silent_peer.recv(2000), b"end")}
+        assert len(nonces) == 4
+
+
+def test_failed_confirm_differs_from_an_absent_payment(devnet: Devnet, state_path: str) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    assert client.confirm("00" * 32).status == PaymentStatus.NOT_FOUND
+    assert client.confirm("00" * 32, timeout_ms=0).status == PaymentStatus.UNKNOWN
 
 
 def test_follow_sees_a_new_payment_confirmed(mining_devnet: Devnet, state_path: str) -> None:

@@ -1,7 +1,7 @@
 //! `superblock confirm`.
 
 use indicatif::HumanCount;
-use superblock_client::{Confirmation, Hash, PaymentReport};
+use superblock_client::{Confirmation, Hash, PaymentReport, PaymentStatus};
 
 use super::sync::ClientArguments;
 use crate::{
@@ -39,14 +39,20 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
 
 fn describe_payment(report: &PaymentReport) -> String {
     match report.confirmation {
-        Some(Confirmation { block, confirmation_count, proof_byte_count }) => format!(
+        Some(Confirmation { block, confirmation_count, proof_byte_count, .. }) => format!(
             "Confirmed in block {} at height {}. Confirmations: {}. The proof has {proof_byte_count} bytes.",
             block.hash,
             HumanCount(block.height),
             HumanCount(confirmation_count)
         ),
         None if report.sync.result.is_err() => {
-            "Unconfirmed: there is no verified chain to check against.".to_owned()
+            "Unknown: there is no verified chain to check against.".to_owned()
+        }
+        None if report.get_status() == PaymentStatus::Unknown => {
+            format!(
+                "Unknown: only {} of {} peers answered.",
+                report.answered_peer_count, report.asked_peer_count
+            )
         }
         None => format!(
             "Unconfirmed: {} of {} peers answered, and none proved the transaction. This does not prove that it is absent.",

@@ -10,7 +10,7 @@ use anyhow::Context;
 use indicatif::HumanCount;
 use serde_json::json;
 use superblock_chain::ChainView;
-use superblock_client::{Client, ClientOptions, SyncReport, decision::SyncOptions};
+use superblock_client::{Client, ClientOptions, SyncReport, sync::SyncOptions};
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy},
@@ -145,7 +145,8 @@ async fn sync_phone(
     peers: &[PeerAddress],
 ) -> anyhow::Result<SyncReport> {
     let options = ClientOptions { peers: peers.to_vec(), ..ClientOptions::default() };
-    Ok(Client::new(devnet.network.clone(), state_path, options)?
-        .sync(SyncOptions::default().deadline)
-        .await?)
+    let client = Client::new(devnet.network.clone(), state_path, options)?;
+    let mut report = client.sync(SyncOptions::default().deadline).await?;
+    client.explain_forks(&mut report).await;
+    Ok(report)
 }

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use superblock_client::{Client, ClientOptions, Environment, PeerAddress, decision::SyncOptions};
+use superblock_client::{Client, ClientOptions, Environment, PeerAddress, sync::SyncOptions};
 
 use crate::{
     explanation::{SyncExplanation, SyncVerdict},
@@ -20,6 +20,9 @@ pub struct Arguments {
     /// Keep running, and print each new tip and each undecided sync.
     #[arg(long)]
     follow: bool,
+    /// With --json, also fetch the score of each lighter fork, as the text output does.
+    #[arg(long, conflicts_with = "follow")]
+    explain: bool,
     /// The time between two syncs of --follow.
     #[arg(long, value_name = "DURATION", default_value = "5s", requires = "follow")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -75,7 +78,10 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
             output.print_result(&report, SyncVerdict(&report))?;
         }
     }
-    let report = client.sync(timeout).await?;
+    let mut report = client.sync(timeout).await?;
+    if arguments.explain || !output.is_json {
+        client.explain_forks(&mut report).await;
+    }
     output.print_result(&report, SyncExplanation(&report))?;
     match (report.save_error, report.result) {
         (Some(cause), _) => anyhow::bail!(cause),

@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use indicatif::HumanCount;
 use serde::Serialize;
 use superblock_chain::{BlockReference, Consensus};
-use superblock_client::decision::SyncOptions;
+use superblock_client::sync::SyncOptions;
 use superblock_node::drawing::{ForkMarker, ProofDrawing, draw_proofs};
 use superblock_proof::{Comparison, MAXIMUM_FILE_BYTES, Proof, Score, compare_proofs};
 use superblock_wire::NetworkFile;

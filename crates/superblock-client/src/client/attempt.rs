@@ -1,197 +1,204 @@
-//! One attempt of a call: choose peers, sync, query and save.
+//! One attempt of a call: draw peers, sync, query and save.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use futures_util::future::join_all;
-use rand::seq::IndexedRandom;
 use superblock_proof::Proof;
-use superblock_wire::{Host, PeerAddress};
-
-use super::{Call, Client, Memory, queries::Queries};
-use crate::{
-    ClientError, Environment, PaymentReport, PeerSummary, Phase, Progress, SyncReport, UndecidedReason,
-    VerifiedTip,
-    address_book::{PeerMemory, ResolvedNames},
-    decision::{PeerOutcome, SyncOptions, SyncOutcome},
-    driver::{Reply, Session},
+use superblock_wire::{
+    PeerAddress,
+    datagram::{DatagramReply, DatagramRequest, Tag},
 };
 
-/// A uniform sample of this many shipped peers bounds the names that one sync resolves.
-const SHIPPED_SAMPLE_COUNT: usize = 64;
-/// A name that takes longer forms a network group of its own, and is resolved again when dialed.
-const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A longer time between the decision and the return shows a suspension, so the tip is not fresh.
-const MAXIMUM_RESULT_AGE: Duration = Duration::from_secs(30);
+use super::{Call, Client, Memory, progress::ProgressMachine, queries::Queries};
+use crate::{
+    ClientError, PaymentReport, PeerSummary, Phase, Progress, UndecidedReason, VerifiedTip,
+    environment::create_generator,
+    io::Session,
+    peers::draw_peers,
+    query::Suspended,
+    state::State,
+    sync::{Action, Candidate, Endpoint, Input, SyncOptions, SyncOutcome, Transport, VerifiedChain},
+};
 
-pub(super) fn create_undecided_report(reason: UndecidedReason, elapsed: Duration) -> PaymentReport {
-    let sync = SyncReport {
-        result: Err(reason),
-        state_recovery: None,
-        save_error: None,
-        peers: Vec::new(),
-        header_count: 0,
-        byte_count: 0,
-        round_trip_count: 0,
-        elapsed,
-    };
-    PaymentReport { confirmation: None, asked_peer_count: 0, answered_peer_count: 0, sync }
+/// More time than this between the decision and the return, queries aside, shows a suspension.
+const MAXIMUM_RESULT_AGE: Duration = Duration::from_secs(30);
+/// The peers that get a datagram while UDP is believed to be blocked.
+const UDP_PROBE_COUNT: usize = 2;
+
+pub(super) struct Attempt {
+    pub(super) report: PaymentReport,
+    /// The proof of the report's tip.
+    pub(super) proof: Option<Proof>,
+    /// Whether a newer signed list was fetched.
+    pub(super) has_new_list: bool,
 }
 
 impl Client {
-    /// Returns the report, with the proof of its tip if it has one. `deadline` is a clock reading.
+    /// `deadline` is a clock reading.
     pub(super) async fn run_attempt(
         &self,
         memory: &mut Memory,
         call: Call,
         deadline: Duration,
-    ) -> Result<(PaymentReport, Option<Proof>), ClientError> {
+    ) -> Result<Attempt, ClientError> {
         let clock = &*self.options.environment.clock;
         let mut progress =
             Progress { phase: Phase::Connecting, answered_peer_count: 0, received_byte_count: 0 };
         self.report_progress(progress);
         memory.load_state(self.state_file.as_deref())?;
-        let (candidates, environment) = self.select_candidates(&memory.state.peer_memory, deadline).await;
-        let now = clock.get_elapsed_time();
-        if now >= deadline {
-            let was_suspended = now - deadline > RESOLUTION_TIMEOUT;
-            let reason = if was_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
-            return Ok((create_undecided_report(reason, Duration::ZERO), None));
-        }
-        let options = SyncOptions {
-            deadline: deadline - now,
-            minimum_work: self.network.minimum_work.max(self.options.sync.minimum_work),
-            ..self.options.sync.clone()
-        };
-        let mut session = Session::new(&self.network.consensus, &candidates, environment);
-        if call.transaction_id.is_some() {
-            // Every peer is asked for the payment, so each needs a connection anyway.
-            session.disable_datagrams();
-        }
-        let mut answered_peers = BTreeSet::new();
-        let on_reply = |reply: Reply<'_>| {
-            answered_peers.insert(reply.connection.peer);
-            progress.phase = Phase::Verifying;
-            progress.answered_peer_count = answered_peers.len();
-            progress.received_byte_count += reply.message.len() as u64;
-            self.report_progress(progress);
-        };
-        let outcome = session.run_sync(options, memory.state.chain.clone(), on_reply).await;
-        let decision_time = clock.get_elapsed_time();
         let mut state = memory.state.clone();
-        self.record_peer_outcomes(&mut state.peer_memory, &outcome, &candidates);
+        let list = self.select_list(&state);
+        let mut session = self.create_session(&list.peers, &state);
+        let mut candidates = session.list_candidates();
+        state.peer_memory.annotate_candidates(&mut candidates, clock.get_unix_time());
+        let outcome = self.run_sync(&mut session, &candidates, &mut state, deadline, &mut progress).await;
+        let decision_time = clock.get_elapsed_time();
+        self.record_peers(&mut state, &list.peers, &candidates, &outcome);
 
-        let mut report = create_undecided_report(UndecidedReason::Suspended, Duration::ZERO);
-        report.sync.round_trip_count = outcome.round_trip_count;
-        match &outcome.result {
-            Err(reason) => report.sync.result = Err(reason.clone()),
-            Ok(adopted) => {
-                let (session, peers) = (&mut session, &outcome.peers[..]);
-                let mut queries =
-                    Queries { client: self, session, peers, adopted, deadline, round_trip_count: 0 };
-                let previous_proof = memory.reported_proof.as_ref();
-                report.sync.result = Ok(VerifiedTip {
-                    tip: adopted.tip,
-                    stable_tip: adopted.stable_tip,
-                    previous_tip: previous_proof.map(|proof| proof.tip().to_reference()),
-                    reorg: queries.find_reorg(previous_proof, state.chain.as_ref()).await,
-                });
-                if let Some(id) = call.transaction_id {
-                    self.report_progress(Progress { phase: Phase::Confirming, ..progress });
-                    queries.find_payment(id, &mut report).await;
-                }
-                queries.discover_peers(&mut state.peer_memory, &candidates, call.is_background).await;
-                report.sync.round_trip_count += queries.round_trip_count;
-                state.chain = Some(adopted.chain.clone());
+        let mut report = PaymentReport::new_undecided(UndecidedReason::Suspended);
+        let mut queries = Queries::new(self, &mut session, &outcome.peers, deadline);
+        let queried = async {
+            report.sync.result = match &outcome.result {
+                Ok(verified) => Ok(queries.describe_tip(verified, memory).await?),
+                Err(UndecidedReason::Suspended) => return Err(Suspended),
+                Err(reason) => Err(reason.clone()),
+            };
+            if let (Ok(verified), Some(id)) = (&outcome.result, call.transaction_id) {
+                self.report_progress(Progress { phase: Phase::Confirming, ..progress });
+                queries.find_payment(verified, id, &mut report).await?;
             }
+            queries.update_list(&mut state, &list, outcome.result.is_ok()).await
         }
+        .await;
+        let (query_duration, query_round_trip_count) = (queries.duration, queries.round_trip_count);
+        let has_new_list = state.peer_list != memory.state.peer_list;
         report.sync.header_count = outcome.header_count;
         report.sync.byte_count = session.count_bytes();
-        drop(session);
-        report.sync.peers =
-            outcome.peers.into_iter().map(|peer| PeerSummary::new(peer, &candidates)).collect();
-
-        memory.needs_save |= state != memory.state;
-        memory.state = state;
-        report.sync.save_error = self.save_state(memory, progress).await.err();
-        if clock.get_elapsed_time().saturating_sub(decision_time) > MAXIMUM_RESULT_AGE {
-            (report.sync.result, report.confirmation) = (Err(UndecidedReason::Suspended), None);
+        report.sync.round_trip_count = outcome.round_trip_count + query_round_trip_count;
+        report.sync.peers = outcome.peers.iter().map(|peer| PeerSummary::new(peer, &session)).collect();
+        if let Err(UndecidedReason::SilentHigherClaim { peers, .. }) = &outcome.result {
+            let stalled = outcome.peers.iter().filter(|report| peers.contains(&report.peer));
+            report.sync.stalled_peers =
+                stalled.map(|report| PeerSummary::new(report, &session).peer).collect();
         }
-        let adopted = outcome.result.ok().filter(|_| report.sync.result.is_ok());
-        Ok((report, adopted.map(|adopted| adopted.chain.proof)))
+        drop(session);
+
+        let chain = outcome.result.as_ref().ok().map(VerifiedChain::chain);
+        memory.state = State { chain: chain.cloned().or(state.chain), ..state };
+        report.sync.save_error = self.save_state(memory, progress).await.err();
+        let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
+        if queried.is_err() || age > MAXIMUM_RESULT_AGE {
+            report.discard_result(UndecidedReason::Suspended);
+        }
+        let proof = chain.filter(|_| report.sync.result.is_ok()).map(|chain| chain.proof.clone());
+        Ok(Attempt { report, proof, has_new_list })
     }
 
-    fn report_progress(&self, progress: Progress) {
+    pub(super) fn report_progress(&self, progress: Progress) {
         if let Some(listener) = &self.options.on_progress {
             listener(progress);
         }
     }
 
-    /// Returns the candidates, and an environment that dials the addresses by which they were grouped.
-    async fn select_candidates(
-        &self,
-        peer_memory: &PeerMemory,
-        deadline: Duration,
-    ) -> (Vec<PeerAddress>, Environment) {
-        let uses_address_book = self.options.peers.is_empty();
-        let shipped_peers = if uses_address_book { &self.network.peers } else { &self.options.peers };
-        let sample: Vec<_> =
-            shipped_peers.choose_multiple(&mut rand::rng(), SHIPPED_SAMPLE_COUNT).cloned().collect();
-        let mut environment = self.options.environment.clone();
-        let timeout = RESOLUTION_TIMEOUT.min(deadline.saturating_sub(environment.clock.get_elapsed_time()));
-        let resolved_names = resolve_names(&environment, &sample, timeout).await;
+    /// Returns a session with all of `list` in draw order.
+    fn create_session(&self, list: &[PeerAddress], state: &State) -> Session {
+        let environment = self.options.environment.clone();
         let unix_time = environment.clock.get_unix_time();
-        let candidates = peer_memory.select_candidates(
-            &sample,
-            uses_address_book,
-            &resolved_names,
-            unix_time,
-            &mut rand::rng(),
-        );
-        let resolver = environment.resolver;
-        environment.resolver =
-            Arc::new(move |name| resolved_names.get(name).cloned().map_or_else(|| resolver(name), Ok));
-        (candidates, environment)
+        let is_avoided = |key: &_| state.peer_memory.has_wrong_reply(key, unix_time);
+        Session::new(
+            &self.network.consensus,
+            &draw_peers(list, is_avoided, &mut create_generator()),
+            environment,
+        )
     }
 
-    fn record_peer_outcomes(
+    /// On a network that blocks UDP the sync uses streams at once. A reply to a datagram that is sent
+    /// beside it shows that the phone has left that network.
+    async fn run_sync(
         &self,
-        peer_memory: &mut PeerMemory,
-        outcome: &SyncOutcome,
-        candidates: &[PeerAddress],
-    ) {
-        for report in &outcome.peers {
-            let key = candidates[report.peer].key;
-            match report.outcome {
-                PeerOutcome::WrongReply => {
-                    peer_memory.record_wrong_reply(key, self.options.environment.clock.get_unix_time());
-                }
-                // Without a verified tip, the silence may be the phone's own network.
-                PeerOutcome::Silent if outcome.result.is_ok() => peer_memory.forget_learned_peer(key),
-                _ => {}
+        session: &mut Session,
+        candidates: &[Candidate],
+        state: &mut State,
+        deadline: Duration,
+        progress: &mut Progress,
+    ) -> SyncOutcome {
+        let environment = &self.options.environment;
+        let mut options = SyncOptions {
+            deadline: deadline.saturating_sub(environment.clock.get_elapsed_time()),
+            minimum_work: self.network.minimum_work.max(self.options.sync.minimum_work),
+            reference_difficulty: self
+                .options
+                .sync
+                .reference_difficulty
+                .or(self.network.reference_difficulty),
+            ..self.options.sync.clone()
+        };
+        let uses_datagrams = environment.select_transport(options.transport) == Transport::Datagrams;
+        let is_probing = uses_datagrams && state.is_udp_blocked;
+        if is_probing {
+            options.transport = Transport::Streams;
+            let datagram =
+                DatagramRequest::Claim { tag: Tag::default(), nonce: [0; 16], stripe: None }.encode();
+            for peer in 0..UDP_PROBE_COUNT.min(candidates.len()) {
+                let endpoint = Endpoint { peer, replica: 0 };
+                session.perform_action(Action::SendDatagram { endpoint, datagram: datagram.clone() });
             }
         }
+        let machine = session.create_sync(options, candidates.to_vec(), state.chain.clone());
+        let on_input = |input: &Input<'_>| {
+            if is_probing && matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some())
+            {
+                state.is_udp_blocked = false;
+            }
+        };
+        let outcome =
+            session.run_machine(ProgressMachine { client: self, machine, progress }, on_input).await;
+        if !is_probing && session.has_sent_datagram() && outcome.result.is_ok() {
+            state.is_udp_blocked = !outcome.has_datagram_answer;
+        }
+        outcome
+    }
+
+    fn record_peers(
+        &self,
+        state: &mut State,
+        list: &[PeerAddress],
+        candidates: &[Candidate],
+        outcome: &SyncOutcome,
+    ) {
+        let (unix_time, is_verified) =
+            (self.options.environment.clock.get_unix_time(), outcome.result.is_ok());
+        for report in &outcome.peers {
+            state.peer_memory.record_report(&candidates[report.peer], report, is_verified, unix_time);
+        }
+        state
+            .peer_memory
+            .prune_records(|key| list.iter().chain(&self.network.peers).any(|peer| peer.key == *key));
     }
 
     async fn save_state(&self, memory: &mut Memory, progress: Progress) -> Result<(), String> {
-        let Some(state_file) = self.state_file.clone().filter(|_| memory.needs_save) else { return Ok(()) };
+        let Some(state_file) = self.state_file.clone().filter(|_| memory.needs_save()) else { return Ok(()) };
         self.report_progress(Progress { phase: Phase::Saving, ..progress });
-        let state = memory.state.clone();
-        let write = tokio::task::spawn_blocking(move || state_file.save_state(state));
-        write.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
-        memory.needs_save = false;
+        let (state, base) = (memory.state.clone(), memory.file_state.clone().unwrap_or_default());
+        let write = tokio::task::spawn_blocking(move || state_file.save_state(state, &base));
+        memory.state = write.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
+        memory.file_state = Some(memory.state.clone());
         Ok(())
     }
 }
 
-/// Resolves nothing locally when a proxy or a dialer carries the connections.
-async fn resolve_names(environment: &Environment, peers: &[PeerAddress], timeout: Duration) -> ResolvedNames {
-    let names = peers.iter().filter_map(|peer| match &peer.host {
-        Host::Name(name) if environment.is_direct() => Some(name.clone()),
-        _ => None,
-    });
-    let lookups = names.collect::<BTreeSet<_>>().into_iter().map(|name| async move {
-        let addresses = tokio::time::timeout(timeout, environment.resolve_name(&name)).await.ok()?.ok()?;
-        Some((name, addresses))
-    });
-    join_all(lookups).await.into_iter().flatten().collect()
+impl Queries<'_> {
+    async fn describe_tip(
+        &mut self,
+        verified: &VerifiedChain,
+        memory: &Memory,
+    ) -> Result<VerifiedTip, Suspended> {
+        let previous = memory.reported_proof.as_ref();
+        Ok(VerifiedTip {
+            tip: verified.tip(),
+            tip_timestamp: verified.proof().tip().header.timestamp,
+            stable_tip: verified.stable_tip(),
+            previous_tip: previous.map(|proof| proof.tip().to_reference()),
+            reorg: self.find_reorg(verified, previous, memory.state.chain.as_ref()).await?,
+        })
+    }
 }

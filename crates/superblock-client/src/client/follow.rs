@@ -6,7 +6,7 @@ use rand::Rng;
 use superblock_chain::Hash;
 
 use super::{Call, Client};
-use crate::{ClientError, SyncReport, driver::CLOCK_POLL_INTERVAL};
+use crate::{ClientError, SyncReport, environment::create_generator, sync::CLOCK_POLL_INTERVAL};
 
 /// Bounds the load that a mistaken interval puts on the peers.
 const MINIMUM_INTERVAL: Duration = Duration::from_millis(100);
@@ -21,20 +21,12 @@ pub struct Follower<'a> {
     next_sync_time: Duration,
     /// `None` at the start and after an undecided sync.
     last_tip_hash: Option<Hash>,
-    has_synced: bool,
 }
 
 impl<'a> Follower<'a> {
     pub(super) fn new(client: &'a Client, interval: Duration, timeout: Duration) -> Self {
         let interval = interval.max(MINIMUM_INTERVAL);
-        Self {
-            client,
-            interval,
-            timeout,
-            next_sync_time: Duration::ZERO,
-            last_tip_hash: None,
-            has_synced: false,
-        }
+        Self { client, interval, timeout, next_sync_time: Duration::ZERO, last_tip_hash: None }
     }
 
     /// Returns the next report that the wallet must act on: the first one, a new tip, every
@@ -42,14 +34,13 @@ impl<'a> Follower<'a> {
     pub async fn wait_for_update(&mut self) -> Result<SyncReport, ClientError> {
         loop {
             self.wait_for_next_sync().await;
-            let call = Call { is_background: self.has_synced, ..Call::default() };
-            let result = self.client.run_call(call, self.timeout).await;
+            let result = self.client.run_call(Call::default(), self.timeout).await;
             // The jitter keeps phones that woke together from syncing together ever after.
-            let delay =
-                self.interval.saturating_sub(self.interval.mul_f64(rand::rng().random_range(0.0..0.2)));
+            let delay = self
+                .interval
+                .saturating_sub(self.interval.mul_f64(create_generator().random_range(0.0..0.2)));
             self.next_sync_time =
                 self.client.options.environment.clock.get_elapsed_time().saturating_add(delay);
-            self.has_synced = true;
             let report = result?.sync;
             let tip_hash = report.result.as_ref().ok().map(|verified| verified.tip.hash);
             let is_unchanged = std::mem::replace(&mut self.last_tip_hash, tip_hash) == tip_hash;

@@ -1,8 +1,11 @@
 //! The wallet API.
 
 mod attempt;
+mod explanation;
 mod follow;
 mod payment;
+mod peer_list;
+mod progress;
 mod queries;
 
 use std::{fs, path::Path, pin::pin, sync::Arc, time::Duration};
@@ -15,12 +18,14 @@ use tokio::sync::{Mutex, Notify};
 
 use crate::{
     ClientError, Environment, PaymentReport, Progress, SyncReport, UndecidedReason,
-    decision::SyncOptions,
     state::{FileContents, State, StateFile},
+    sync::SyncOptions,
 };
 
 /// A call starts again after a suspension at most this many times.
 const MAXIMUM_SUSPENSION_RESTARTS: usize = 2;
+/// A call syncs again with a newer list at most this many times.
+const MAXIMUM_LIST_RESTARTS: usize = 3;
 
 /// Receives the progress of every call. It runs inside the sync, so it must return quickly.
 pub type ProgressListener = Arc<dyn Fn(Progress) + Send + Sync>;
@@ -43,8 +48,8 @@ pub struct ClientOptions {
 struct Memory {
     /// The state of this client merged with the file's.
     state: State,
-    /// Whether the file lacks part of `state`.
-    needs_save: bool,
+    /// What the file held when it was last read or written; `None` if it was corrupt.
+    file_state: Option<State>,
     /// The cause of a corruption that no report has carried yet.
     state_recovery: Option<String>,
     /// The proof of the tip that the wallet knows. Another process may have stored a later one.
@@ -68,8 +73,6 @@ pub struct Client {
 #[derive(Clone, Copy, Default)]
 struct Call {
     transaction_id: Option<Hash>,
-    /// Whether nobody is waiting for the result, so that it can afford another round trip.
-    is_background: bool,
 }
 
 impl Client {
@@ -124,7 +127,7 @@ impl Client {
         transaction_id: Hash,
         timeout: Duration,
     ) -> Result<PaymentReport, ClientError> {
-        self.run_call(Call { transaction_id: Some(transaction_id), ..Call::default() }, timeout).await
+        self.run_call(Call { transaction_id: Some(transaction_id) }, timeout).await
     }
 
     /// Returns a follower that syncs every `interval`, each time within `timeout`.
@@ -143,16 +146,19 @@ impl Client {
         let start = clock.get_elapsed_time();
         let mut deadline = start.saturating_add(timeout);
         let Ok(mut memory) = tokio::time::timeout(timeout, self.memory.lock()).await else {
-            return Ok(attempt::create_undecided_report(UndecidedReason::Deadline, timeout));
+            let mut report = PaymentReport::new_undecided(UndecidedReason::Deadline);
+            report.sync.elapsed = timeout;
+            return Ok(report);
         };
-        let mut restart_count = 0;
+        let (mut restart_count, mut list_restart_count, mut byte_count) = (0, 0, 0);
         loop {
             let network_change = pin!(self.network_change.notified());
-            let (mut report, proof) = tokio::select! {
+            let attempt::Attempt { mut report, proof, has_new_list } = tokio::select! {
                 biased;
                 () = network_change => continue,
                 result = self.run_attempt(&mut memory, call, deadline) => result?,
             };
+            byte_count += report.sync.byte_count;
             if report.sync.result == Err(UndecidedReason::Suspended)
                 && restart_count < MAXIMUM_SUSPENSION_RESTARTS
             {
@@ -160,9 +166,14 @@ impl Client {
                 deadline = clock.get_elapsed_time().saturating_add(timeout);
                 continue;
             }
+            if report.sync.result.is_err() && has_new_list && list_restart_count < MAXIMUM_LIST_RESTARTS {
+                list_restart_count += 1;
+                continue;
+            }
             // Nothing is awaited from here on, so a cancelled call consumes no notice.
             memory.reported_proof = proof.or(memory.reported_proof.take());
             report.sync.state_recovery = memory.state_recovery.take();
+            report.sync.byte_count = byte_count;
             report.sync.elapsed = clock.get_elapsed_time().saturating_sub(start);
             return Ok(report);
         }
@@ -172,17 +183,21 @@ impl Client {
 impl Memory {
     /// Takes what other processes have stored.
     fn load_state(&mut self, state_file: Option<&StateFile>) -> Result<(), ClientError> {
-        match state_file.map_or(Ok(FileContents::Missing), StateFile::read_contents)? {
-            FileContents::Valid(stored) => {
-                self.state.merge_chain(stored.chain.clone());
-                if !self.needs_save {
-                    self.state.peer_memory = stored.peer_memory.clone();
-                }
-                self.needs_save = self.state != stored;
+        self.file_state = match state_file.map_or(Ok(FileContents::Missing), StateFile::read_contents)? {
+            FileContents::Valid(current) => {
+                self.state.merge_changes(&self.file_state.take().unwrap_or_default(), &current);
+                Some(*current)
             }
-            FileContents::Corrupt(cause) => (self.state_recovery, self.needs_save) = (Some(cause), true),
-            FileContents::Missing => self.needs_save = self.state != State::default(),
-        }
+            FileContents::Corrupt(cause) => {
+                self.state_recovery = Some(cause);
+                None
+            }
+            FileContents::Missing => Some(State::default()),
+        };
         Ok(())
+    }
+
+    fn needs_save(&self) -> bool {
+        self.file_state.as_ref() != Some(&self.state)
     }
 }

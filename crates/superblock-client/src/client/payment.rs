@@ -1,143 +1,154 @@
 //! The search for a payment proof.
+//!
+//! A block's confirmations are limited by the work of the headers that commit to it. An inclusion
+//! proof's path ends at the block k deep, which shows only the work above that block. So a deep
+//! payment's block is then opened together with the first proof header above it, its anchor.
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::collections::BTreeMap;
 
-use superblock_chain::{BlockReference, Hash, SealedHeader, payload::compute_path_root};
+use superblock_chain::{BlockReference, Consensus, Hash, Header, SealedHeader, payload::compute_path_root};
 use superblock_proof::{BlockLocation, InclusionProof, Opening, OpeningRequest};
-use superblock_wire::{Request, Response, encode};
+use superblock_wire::{Claim, Request, Response, encode};
 
-use super::queries::{QUERY_TIMEOUT, Queries};
-use crate::{Confirmation, PaymentReport, decision::AdoptedChain};
+use super::queries::{MAXIMUM_RESPONSE_BYTES, QUERY_TIMEOUT, Queries};
+use crate::{
+    Confirmation, PaymentReport,
+    query::{Step, Suspended},
+    sync::VerifiedChain,
+};
 
-/// A peer's statement that the transaction is below a block that both chains contain.
-struct SharedInclusion {
+/// A peer's statement that the transaction is in a block of the anchor's history.
+struct DeepInclusion {
     height: u64,
     /// The root that the peer's path from the transaction leads to.
     payload_root: Hash,
-    /// A header of the adopted proof, at least k deep and below the peer's tip.
     anchor: BlockReference,
     path_byte_count: usize,
 }
 
-impl SharedInclusion {
+impl DeepInclusion {
     fn build_request(&self) -> OpeningRequest {
         OpeningRequest { heights: vec![self.height, self.anchor.height], ..OpeningRequest::default() }
     }
-}
 
-/// Keeps the lowest block, because a hostile miner can repeat a transaction in a later one. Breaks
-/// once that block is k deep.
-fn record_confirmation(
-    report: &mut PaymentReport,
-    adopted: &AdoptedChain,
-    block: BlockReference,
-    proof_byte_count: usize,
-) -> ControlFlow<()> {
-    if report.confirmation.is_none_or(|best| block.height < best.block.height) {
-        let confirmation_count = adopted.tip.height - block.height + 1;
-        report.confirmation = Some(Confirmation { block, confirmation_count, proof_byte_count });
+    /// Returns the payment's block. An opened block's hash covers the tree before it, so the anchor's
+    /// hash fixes that block, whichever tip the peer answers for.
+    fn verify_opening(
+        &self,
+        consensus: &Consensus,
+        tip: &SealedHeader,
+        opening: &Opening,
+    ) -> Option<(Header, Hash)> {
+        let tip_hash = tip.compute_hash();
+        consensus.check_header(&tip.header, &tip_hash).ok()?;
+        let mut blocks = opening.verify(consensus, &tip.header, tip_hash, &self.build_request()).ok()?.blocks;
+        blocks.push((tip.header, tip_hash));
+        let has_anchor = blocks.iter().any(|(_, hash)| *hash == self.anchor.hash);
+        let has_payment = opening.blocks.first()?.content.payload_root == self.payload_root;
+        (has_anchor && has_payment).then(|| blocks[0])
     }
-    if block.height <= adopted.stable_tip.height { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }
 
-impl Queries<'_, '_> {
+struct PaymentSearch<'a> {
+    consensus: &'a Consensus,
+    verified: &'a VerifiedChain,
+    id: Hash,
+    /// By peer, while the opening is awaited.
+    inclusions: BTreeMap<usize, DeepInclusion>,
+    report: &'a mut PaymentReport,
+}
+
+impl PaymentSearch<'_> {
+    fn get_stable_height(&self) -> u64 {
+        self.consensus.get_stable_height(self.verified.tip().height)
+    }
+
     /// Only a proof that verifies counts, and a denial ends nothing. A proof that fails blames no
     /// peer: an honest one may hold the transaction on another branch.
-    pub(super) async fn find_payment(&mut self, id: Hash, report: &mut PaymentReport) {
-        let (consensus, adopted) = (&self.client.network.consensus, self.adopted);
-        let mut failed_proofs = Vec::new();
-        let on_response = |peer, response| {
-            if let Response::Inclusion(Some(inclusion)) = response {
-                match inclusion.verify(consensus, &adopted.chain.proof, &id) {
-                    Ok(block) => {
-                        return record_confirmation(report, adopted, block, encode(&inclusion).len());
-                    }
-                    Err(_) => failed_proofs.push((peer, inclusion)),
-                }
+    fn handle_response(&mut self, peer: usize, claim: &Claim, response: Response) -> Step {
+        let step = match (self.inclusions.remove(&peer), response) {
+            (None, Response::Inclusion(None)) => Step::FinishPeer,
+            (None, Response::Inclusion(Some(inclusion))) => self.handle_inclusion(peer, claim, &inclusion),
+            (Some(inclusion), Response::Opening(opening)) => {
+                let byte_count = inclusion.path_byte_count + encode(&opening).len();
+                (inclusion.verify_opening(self.consensus, &claim.tip, &opening))
+                    .map_or(Step::FinishPeer, |block| {
+                        self.record_confirmation(block, inclusion.anchor.height, byte_count)
+                    })
             }
-            ControlFlow::Continue(())
+            _ => return Step::FinishPeer,
         };
-        let request = Request::Inclusion { id, stable_height: adopted.stable_tip.height };
-        let counts = self.run_query(self.address_answering_peers(&request), QUERY_TIMEOUT, on_response).await;
-        (report.asked_peer_count, report.answered_peer_count) = (counts.asked_count, counts.answered_count);
-        if report.confirmation.is_none_or(|found| found.block.height > adopted.stable_tip.height) {
-            let find_shared =
-                |(peer, inclusion)| Some((peer, self.find_shared_inclusion(peer, &inclusion, &id)?));
-            let inclusions = failed_proofs.into_iter().filter_map(find_shared).collect();
-            self.open_shared_inclusions(&inclusions, report).await;
-        }
+        self.report.answered_peer_count += usize::from(!matches!(step, Step::Ask(_)));
+        step
     }
 
-    fn find_shared_inclusion(
-        &self,
-        peer: usize,
-        inclusion: &InclusionProof,
-        id: &Hash,
-    ) -> Option<SharedInclusion> {
-        let BlockLocation::History { block, .. } = &inclusion.location else { return None };
-        let report = self.peers.iter().find(|report| report.peer == peer)?;
-        let height_limit = report.fork?.fork_point.height.min(report.tip?.height.checked_sub(1)?);
+    /// A peer that is far behind or on a deep fork has no path to the adopted chain's newest blocks, but
+    /// can open an anchor that it shares. So the other peers cannot hide a payment that it has.
+    fn handle_inclusion(&mut self, peer: usize, claim: &Claim, inclusion: &InclusionProof) -> Step {
+        let (proof, byte_count) = (self.verified.proof(), encode(inclusion).len());
+        let block = inclusion.verify(self.consensus, proof, &self.id).ok();
+        if let Some(header) =
+            block.and_then(|block| proof.find_header(block.height).filter(|header| header.hash == block.hash))
+        {
+            return self.record_confirmation((header.header, header.hash), header.header.height, byte_count);
+        }
+        let BlockLocation::History { block: opened, path } = &inclusion.location else {
+            return Step::FinishPeer;
+        };
+        if let Some(block) = block {
+            // This lower count stands if no peer opens the anchor.
+            self.record_confirmation((opened.header, block.hash), path.root_height, byte_count);
+        }
+        let height = opened.header.height;
+        let height_limit = self.get_stable_height().min(claim.tip.header.height);
         let anchor =
-            self.adopted.chain.proof.find_at_or_below(height_limit.min(self.adopted.stable_tip.height));
-        (1..=anchor.header.height).contains(&block.header.height).then(|| SharedInclusion {
-            height: block.header.height,
-            payload_root: compute_path_root(id, &inclusion.payload_path),
+            height.checked_sub(1).and_then(|parent_height| proof.get_headers_after(parent_height).first());
+        let Some(anchor) = anchor.filter(|anchor| anchor.header.height <= height_limit) else {
+            return Step::FinishPeer;
+        };
+        let inclusion = DeepInclusion {
+            height,
+            payload_root: compute_path_root(&self.id, &inclusion.payload_path),
             anchor: anchor.to_reference(),
             path_byte_count: encode(&inclusion.payload_path).len(),
-        })
+        };
+        let request = Request::Opening(inclusion.build_request());
+        self.inclusions.insert(peer, inclusion);
+        Step::Ask(request)
     }
 
-    /// A peer that is far behind or on a deep fork has no path to the adopted chain's newest blocks.
-    /// It opens the payment's block and the anchor in its own history instead, so that the other
-    /// peers cannot hide a payment that it has.
-    async fn open_shared_inclusions(
+    /// Keeps the most confirmations, because a hostile miner can repeat a transaction in a later block.
+    /// The search ends once the block is k deep.
+    fn record_confirmation(
         &mut self,
-        inclusions: &BTreeMap<usize, SharedInclusion>,
-        report: &mut PaymentReport,
-    ) {
-        let (consensus, adopted) = (&self.client.network.consensus, self.adopted);
-        let mut tips = BTreeMap::<usize, SealedHeader>::new();
-        let on_claim = |peer, response| {
-            if let Response::Claim(claim) = response
-                && claim.tip.header.height > inclusions[&peer].anchor.height
-                && consensus.check_header(&claim.tip.header, &claim.tip.compute_hash()).is_ok()
-            {
-                tips.insert(peer, claim.tip);
-            }
-            ControlFlow::Continue(())
-        };
-        self.run_query(
-            inclusions.keys().map(|peer| (*peer, Request::Claim)).collect(),
-            QUERY_TIMEOUT,
-            on_claim,
-        )
-        .await;
+        (header, hash): (Header, Hash),
+        root_height: u64,
+        proof_byte_count: usize,
+    ) -> Step {
+        let confirmation_count =
+            self.verified.count_confirmations(self.consensus, header.height, root_height);
+        if self.report.confirmation.is_none_or(|best| confirmation_count > best.confirmation_count) {
+            let (block, block_timestamp) = (header.to_reference(hash), header.timestamp);
+            self.report.confirmation =
+                Some(Confirmation { block, block_timestamp, confirmation_count, proof_byte_count });
+        }
+        if header.height <= self.get_stable_height() { Step::FinishAll } else { Step::FinishPeer }
+    }
+}
 
-        // An opened block's hash covers the tree before it, so the anchor's hash fixes the payment's block.
-        let verify_opening = |inclusion: &SharedInclusion, tip: &SealedHeader, opening: &Opening| {
-            let verified = opening
-                .verify(consensus, &tip.header, tip.compute_hash(), &inclusion.build_request())
-                .ok()?;
-            let (header, hash) = verified.blocks.first()?;
-            let has_anchor = verified.blocks.last()?.1 == inclusion.anchor.hash;
-            let has_payment = opening.blocks.first()?.content.payload_root == inclusion.payload_root;
-            (has_anchor && has_payment).then(|| header.to_reference(*hash))
-        };
-        let on_opening = |peer, response| {
-            let (Response::Opening(opening), inclusion) = (response, &inclusions[&peer]) else {
-                return ControlFlow::Continue(());
-            };
-            verify_opening(inclusion, &tips[&peer], &opening).map_or(ControlFlow::Continue(()), |block| {
-                record_confirmation(
-                    report,
-                    adopted,
-                    block,
-                    inclusion.path_byte_count + encode(&opening).len(),
-                )
-            })
-        };
-        let requests =
-            tips.keys().map(|peer| (*peer, Request::Opening(inclusions[peer].build_request()))).collect();
-        self.run_query(requests, QUERY_TIMEOUT, on_opening).await;
+impl Queries<'_> {
+    pub(super) async fn find_payment(
+        &mut self,
+        verified: &VerifiedChain,
+        id: Hash,
+        report: &mut PaymentReport,
+    ) -> Result<(), Suspended> {
+        let consensus = &self.client.network.consensus;
+        let mut search = PaymentSearch { consensus, verified, id, inclusions: BTreeMap::new(), report };
+        let request = Request::Inclusion { id, stable_height: search.get_stable_height() };
+        let queries = self.address_answering_peers(verified, &request);
+        search.report.asked_peer_count = queries.len();
+        let on_response = |peer, claim: &Claim, response| search.handle_response(peer, claim, response);
+        self.run_queries(queries, QUERY_TIMEOUT, MAXIMUM_RESPONSE_BYTES, on_response).await
     }
 }

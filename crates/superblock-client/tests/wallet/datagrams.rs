@@ -1,18 +1,12 @@
-//! Claims by datagram, resumed connections and the fallback to TCP.
+//! Claims by datagram, the fallback to TCP, and the memory of a blocked network.
 
 use std::{
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
 use superblock_client::PeerOutcome;
-use superblock_wire::{
-    Request,
-    transport::datagram::{ClaimRequest, DatagramRequest},
-};
+use superblock_wire::datagram::{DatagramRequest, Tag};
 
 use crate::support::*;
 
@@ -20,7 +14,7 @@ const ROUND_TRIP: Duration = Duration::from_millis(100);
 
 fn create_network() -> TestNetwork {
     let network = TestNetwork::new(8);
-    network.peers.iter().for_each(|peer| *peer.round_trip.lock().unwrap() = ROUND_TRIP);
+    network.set_round_trip(ROUND_TRIP);
     network
 }
 
@@ -80,7 +74,8 @@ async fn lost_datagram_is_repeated_without_another_stream() {
         let first_requests = first_requests.clone();
         peer.set_datagram_filter(move |request, reply| {
             let mut first_requests = first_requests.lock().unwrap();
-            let is_lost = matches!(request, DatagramRequest::Claim(_)) && !first_requests.contains(request);
+            let is_lost =
+                matches!(request, DatagramRequest::Claim { .. }) && !first_requests.contains(request);
             first_requests.push(*request);
             (!is_lost).then_some(reply)
         });
@@ -92,16 +87,16 @@ async fn lost_datagram_is_repeated_without_another_stream() {
 #[tokio::test(start_paused = true)]
 async fn forged_replayed_and_malformed_replies_fall_back_to_tcp_and_blame_no_peer() {
     let recorded_network = TestNetwork::new(1);
-    let (genesis_hash, peer) = (build_consensus("test").genesis().hash, &recorded_network.peers[0]);
-    let (request, _) = ClaimRequest::create(&genesis_hash, &peer.key_pair.public_key()).unwrap();
-    let recorded_reply = peer.answer_datagram(&request.encode()).await.unwrap();
+    let request = DatagramRequest::Claim { tag: Tag::default(), nonce: [7; 16], stripe: None };
+    let recorded_reply = recorded_network.peers[0].answer_datagram(&request.encode()).await.remove(0);
     /// Maps the honest reply and a recorded one to the delivered reply.
     type Mutation = fn(Vec<u8>, &[u8]) -> Vec<u8>;
     let mutations: [Mutation; 4] = [
         |_, _| Vec::new(),
         |_, _| vec![0x83; 2000],
-        |reply, _| [&reply[..reply.len() - 1], &[!reply[reply.len() - 1]]].concat(),
-        |_, recorded_reply| recorded_reply.to_vec(),
+        |reply, _| [&reply[..20], &[!reply[20]], &reply[21..]].concat(),
+        // The first 9 bytes are the type and the tag.
+        |reply, recorded_reply| [&reply[..9], &recorded_reply[9..]].concat(),
     ];
     for mutate in mutations {
         let network = create_network();
@@ -119,13 +114,12 @@ fn create_reorganizing_network(loses_claimed_tip: bool) -> TestNetwork {
     let network = create_network();
     let fork_prover = build_prover(build_branch("fork", TIP_HEIGHT - 3, TIP_HEIGHT + 1));
     for peer in &network.peers {
-        let (shared_peer, fork_prover, has_claimed) =
-            (peer.clone(), fork_prover.clone(), AtomicBool::new(false));
+        if !loses_claimed_tip {
+            peer.retained_provers.lock().unwrap().push(build_main_prover(TIP_HEIGHT));
+        }
+        let (shared_peer, fork_prover) = (peer.clone(), fork_prover.clone());
         peer.set_datagram_filter(move |_, reply| {
             shared_peer.set_prover(&fork_prover);
-            if loses_claimed_tip && !has_claimed.swap(true, Ordering::Relaxed) {
-                shared_peer.claimed_provers.lock().unwrap().clear();
-            }
             Some(reply)
         });
     }
@@ -146,29 +140,44 @@ async fn reorg_after_the_claims_changes_the_result_only_if_the_peers_lost_the_ti
     }
 }
 
-/// The first message of a handshake has no forward secrecy.
 #[tokio::test(start_paused = true)]
-async fn transaction_id_is_never_in_the_first_message_of_a_handshake() {
+async fn blocked_network_is_remembered_until_a_datagram_is_answered() {
     let network = create_network();
-    let client = network.open_client();
-    for peer in &network.peers {
-        // The disconnect makes the client send the id on a second connection too.
-        let should_disconnect = AtomicBool::new(true);
-        peer.set_behavior(move |request| match request {
-            Request::Inclusion { .. } if should_disconnect.fetch_not(Ordering::Relaxed) => {
-                Reaction::Disconnect
-            }
-            _ => Reaction::Answer,
-        });
-    }
-    for _ in 0..2 {
-        let report = client.confirm(build_transaction("absent", 7).compute_id(), TIMEOUT).await.unwrap();
-        assert_eq!(report.answered_peer_count, 8);
-    }
-    assert_eq!((network.count_connections(), network.list_datagrams().len()), (32, 0));
-    for handshake in network.peers.iter().flat_map(|peer| peer.handshakes.lock().unwrap().clone()) {
-        assert!(
-            matches!(handshake.first, Request::Claim | Request::Update { .. }) && handshake.rest.is_empty()
-        );
+    network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
+    let sync_phone = async || {
+        let connection_count = network.count_connections();
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert!(report.result.is_ok(), "{report:?}");
+        (report.elapsed.as_millis(), network.count_connections() - connection_count)
+    };
+    assert!(sync_phone().await.0 > 400);
+    assert_eq!(sync_phone().await, (200, 8));
+    network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, reply| Some(reply)));
+    assert_eq!([sync_phone().await, sync_phone().await], [(200, 8), (100, 0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_is_not_taken_for_blocked_udp() {
+    let network = create_network();
+    expect_verified(&network.open_client()).await;
+    network.set_behavior(|_| Reaction::Ignore);
+    assert_eq!(
+        network.open_client().sync(TIMEOUT).await.unwrap().result.unwrap_err().get_code(),
+        "no_verifiable_proof"
+    );
+    network.set_behavior(|_| Reaction::Answer);
+    assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().elapsed, ROUND_TRIP);
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_or_wrong_signing_key_is_learned_and_stored() {
+    for signing_key in [None, Some(superblock_wire::KeyPair::from_private_key([99; 32]).signing_key())] {
+        let mut network = create_network();
+        network.network_file.peers.iter_mut().for_each(|peer| peer.signing_key = signing_key);
+        expect_verified(&network.open_client()).await;
+        let connection_count = network.count_connections();
+        assert!(connection_count >= 8);
+        expect_verified(&network.open_client()).await;
+        assert_eq!(network.count_connections(), connection_count);
     }
 }

@@ -1,10 +1,11 @@
 //! Tests of the wallet API against mock peers that speak the real protocol.
 
-mod admission;
 mod datagrams;
 mod follow;
 mod mock_peer;
 mod payment;
+mod peer_list;
+mod peers;
 mod phone;
 mod sockets;
 mod state;

@@ -1,8 +1,7 @@
 //! A peer with scripted reactions, which records what it receives.
 
 use std::{
-    future::pending,
-    io,
+    net::SocketAddr,
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
@@ -13,25 +12,26 @@ use std::{
 use superblock_client::Stream;
 use superblock_proof::Prover;
 use superblock_wire::{
-    KeyPair, Request, Response, build_responses, decode, encode,
-    message::{FirstRequests, MAXIMUM_REQUEST_BYTES, shorten_hash},
-    transport::{
-        self, ByteCounter,
-        datagram::{Admission, DatagramRequest},
-    },
+    KeyPair, Request, Response, StreamResponder, TipSource, build_unknown_tip,
+    datagram::{DatagramRequest, DatagramResponder},
+    decode, encode,
+    message::{MAXIMUM_REQUEST_BYTES, ShortHash, shorten_hash},
+    transport::{self, ByteCounter},
 };
 use tokio::time::sleep;
 
 pub enum Reaction {
     Answer,
     AnswerAfter(Duration),
+    /// By datagram, this is silence.
     Replace(Box<Response>),
     Ignore,
+    /// By datagram, this is silence.
     Disconnect,
 }
 
 type Behavior = Arc<dyn Fn(&Request) -> Reaction + Send + Sync>;
-/// Maps a request and its honest reply to the delivered reply, or to `None` for a loss.
+/// Maps a request and an honest reply to the delivered reply, or to `None` for a loss.
 type DatagramFilter = Arc<dyn Fn(&DatagramRequest, Vec<u8>) -> Option<Vec<u8>> + Send + Sync>;
 
 pub struct MockPeer {
@@ -41,48 +41,65 @@ pub struct MockPeer {
     datagram_filter: Mutex<DatagramFilter>,
     /// The delay of a connect, and of the response to each message or datagram.
     pub round_trip: Mutex<Duration>,
-    /// The chains whose tips a client can resume.
-    pub claimed_provers: Mutex<Vec<Arc<Prover>>>,
-    /// The requests in the first message of each handshake.
-    pub handshakes: Mutex<Vec<FirstRequests>>,
+    /// The earlier tips that it still serves.
+    pub retained_provers: Mutex<Vec<Arc<Prover>>>,
+    /// The version that its claims name, and the list that it serves.
+    pub peer_list: Mutex<(u64, Option<Vec<u8>>)>,
+    /// The first message of each handshake.
+    pub handshakes: Mutex<Vec<Vec<u8>>>,
+    /// The requests on streams, with batches unpacked.
+    pub requests: Mutex<Vec<Request>>,
     pub datagrams: Mutex<Vec<DatagramRequest>>,
     pub connection_count: AtomicU64,
     pub open_connection_count: AtomicU64,
 }
 
-/// Returns no message for [`Reaction::Ignore`], and `None` for [`Reaction::Disconnect`].
-async fn build_messages(prover: &Prover, behavior: &Behavior, request: &Request) -> Option<Vec<Vec<u8>>> {
-    match behavior(request) {
-        Reaction::Answer => {}
-        Reaction::AnswerAfter(delay) => sleep(delay).await,
-        Reaction::Replace(response) => return Some(vec![encode(&response)]),
-        Reaction::Ignore => return Some(Vec::new()),
-        Reaction::Disconnect => return None,
+impl TipSource for MockPeer {
+    fn get_current_prover(&self) -> Arc<Prover> {
+        self.prover.lock().unwrap().clone()
     }
-    Some(build_responses(prover, true, request).unwrap().iter().map(encode).collect())
+
+    fn find_prover(&self, tip: &ShortHash) -> Option<Arc<Prover>> {
+        let provers = self.retained_provers.lock().unwrap().clone();
+        provers
+            .into_iter()
+            .chain([self.get_current_prover()])
+            .find(|prover| shorten_hash(&prover.tip().hash) == *tip)
+    }
+
+    fn get_list_version(&self) -> u64 {
+        self.peer_list.lock().unwrap().0
+    }
+
+    fn get_peer_list(&self) -> Option<Vec<u8>> {
+        self.peer_list.lock().unwrap().1.clone()
+    }
 }
 
 impl MockPeer {
-    pub fn new(index: u8, prover: &Arc<Prover>) -> Self {
+    pub fn new(key_byte: u8, prover: &Arc<Prover>) -> Self {
         Self {
-            key_pair: KeyPair::from_private_key([index; 32]),
+            key_pair: KeyPair::from_private_key([key_byte; 32]),
             prover: Mutex::new(prover.clone()),
             behavior: Mutex::new(Arc::new(|_| Reaction::Answer)),
             datagram_filter: Mutex::new(Arc::new(|_, reply| Some(reply))),
             round_trip: Mutex::default(),
-            claimed_provers: Mutex::default(),
+            retained_provers: Mutex::default(),
+            peer_list: Mutex::default(),
             handshakes: Mutex::default(),
+            requests: Mutex::default(),
             datagrams: Mutex::default(),
             connection_count: AtomicU64::new(0),
             open_connection_count: AtomicU64::new(0),
         }
     }
 
+    /// The peer stops serving its earlier tip.
     pub fn set_prover(&self, prover: &Arc<Prover>) {
         *self.prover.lock().unwrap() = prover.clone();
     }
 
-    /// Affects only later connections, and claim requests in later datagrams.
+    /// Affects only later connections and datagrams. A datagram counts as a claim or an update.
     pub fn set_behavior(&self, behavior: impl Fn(&Request) -> Reaction + Send + Sync + 'static) {
         *self.behavior.lock().unwrap() = Arc::new(behavior);
     }
@@ -101,27 +118,30 @@ impl MockPeer {
         }
     }
 
-    /// Never returns if the request is ignored or the reply is lost.
-    pub async fn answer_datagram(&self, datagram: &[u8]) -> io::Result<Vec<u8>> {
-        let (prover, behavior) = (self.prover.lock().unwrap().clone(), self.behavior.lock().unwrap().clone());
-        let request = DatagramRequest::decode(datagram).unwrap();
+    pub async fn answer_datagram(&self, datagram: &[u8]) -> Vec<Vec<u8>> {
+        let (behavior, request) =
+            (self.behavior.lock().unwrap().clone(), DatagramRequest::decode(datagram).unwrap());
         self.datagrams.lock().unwrap().push(request);
-        let reply = match request {
-            DatagramRequest::Probe(_) => Admission::Admitted.encode().to_vec(),
-            DatagramRequest::Claim(request) => {
-                let messages = build_messages(&prover, &behavior, &Request::Claim).await;
-                let Some(claim) = messages.ok_or(io::ErrorKind::ConnectionRefused)?.pop() else {
-                    return pending().await;
-                };
-                let genesis_hash = prover.view().consensus().genesis().hash;
-                self.claimed_provers.lock().unwrap().push(prover);
-                request.encrypt_reply(&genesis_hash, &self.key_pair, &claim).map_err(io::Error::other)?
-            }
-        };
+        match behavior(&match request {
+            DatagramRequest::Claim { .. } => Request::Claim,
+            DatagramRequest::Data { range, .. } => Request::Update { stored_height: range.rounded_height },
+        }) {
+            Reaction::Answer => {}
+            Reaction::AnswerAfter(delay) => sleep(delay).await,
+            _ => return Vec::new(),
+        }
+        let genesis_hash = self.get_current_prover().view().consensus().genesis().hash;
+        let responder = DatagramResponder::new(genesis_hash, self.key_pair.clone(), [0; 16]);
+        let replies = responder.respond_to_datagram(
+            self,
+            Duration::ZERO,
+            SocketAddr::from(([127, 0, 0, 1], 1)),
+            datagram,
+        );
         let filter = self.datagram_filter.lock().unwrap().clone();
-        let Some(reply) = filter(&request, reply) else { return pending().await };
+        let replies = replies.into_iter().filter_map(|reply| filter(&request, reply)).collect();
         self.wait_for_round_trip().await;
-        Ok(reply)
+        replies
     }
 
     pub async fn serve_stream(self: Arc<Self>, stream: impl Stream) {
@@ -131,41 +151,62 @@ impl MockPeer {
         self.open_connection_count.fetch_sub(1, Ordering::Relaxed);
     }
 
-    async fn answer_requests(&self, mut stream: impl Stream) -> Option<()> {
-        let (mut prover, behavior) =
-            (self.prover.lock().unwrap().clone(), self.behavior.lock().unwrap().clone());
-        let (genesis_hash, counter) = (prover.view().consensus().genesis().hash, ByteCounter::default());
-        let (incoming, message) =
-            transport::accept(&mut stream, &genesis_hash, &self.key_pair, MAXIMUM_REQUEST_BYTES, counter)
-                .await
-                .ok()?;
-        let mut requests = FirstRequests::decode(&message).unwrap();
-        self.handshakes.lock().unwrap().push(requests.clone());
+    /// Returns the responses up to an ignored request, and whether there was one. `None` is a disconnect.
+    async fn build_messages(
+        &self,
+        responder: &mut StreamResponder,
+        behavior: &Behavior,
+        message: &[u8],
+    ) -> Option<(Vec<Vec<u8>>, bool)> {
         self.wait_for_round_trip().await;
-        if let Some(tip) = requests.resumed_tip {
-            let claimed_provers = self.claimed_provers.lock().unwrap();
-            prover = claimed_provers.iter().find(|prover| shorten_hash(&prover.tip().hash) == tip)?.clone();
+        let Some(requests) = responder.unpack_request(self, decode(message).unwrap()).unwrap() else {
+            return Some((vec![encode(&build_unknown_tip(self))], false));
+        };
+        let (mut messages, mut longest_delay, mut is_stalled) = (Vec::new(), Duration::ZERO, false);
+        for request in requests {
+            self.requests.lock().unwrap().push(request.clone());
+            let mut responses = responder.build_responses(self, &request).unwrap();
+            match behavior(&request) {
+                Reaction::Answer => {}
+                Reaction::AnswerAfter(delay) => longest_delay = longest_delay.max(delay),
+                Reaction::Replace(response) => responses = vec![*response],
+                Reaction::Ignore => is_stalled = true,
+                Reaction::Disconnect => return None,
+            }
+            messages.extend(responses.iter().filter(|_| !is_stalled).map(encode));
         }
-        let messages = build_messages(&prover, &behavior, &requests.first).await?;
+        if !longest_delay.is_zero() {
+            sleep(longest_delay).await;
+        }
+        Some((messages, is_stalled))
+    }
+
+    async fn answer_requests(&self, mut stream: impl Stream) -> Option<()> {
+        let behavior = self.behavior.lock().unwrap().clone();
+        let genesis_hash = self.get_current_prover().view().consensus().genesis().hash;
+        let mut responder = StreamResponder::new(self.key_pair.signing_key());
+        let accept = transport::accept(
+            &mut stream,
+            &genesis_hash,
+            &self.key_pair,
+            MAXIMUM_REQUEST_BYTES,
+            ByteCounter::default(),
+        );
+        let (incoming, message) = accept.await.ok()?;
+        self.handshakes.lock().unwrap().push(message.clone());
+        let (messages, mut is_stalled) = self.build_messages(&mut responder, &behavior, &message).await?;
         if messages.is_empty() {
             drop(incoming);
             return tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok().map(drop);
         }
         let mut connection = incoming.respond(&messages).await.ok()?;
         loop {
-            let request = match requests.rest.pop_front() {
-                Some(request) => request,
-                None => {
-                    let message = connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await.ok()?;
-                    self.wait_for_round_trip().await;
-                    decode(&message).unwrap()
-                }
-            };
-            connection
-                .writer
-                .write_messages(&build_messages(&prover, &behavior, &request).await?)
-                .await
-                .ok()?;
+            let message = connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await.ok()?;
+            if !is_stalled {
+                let messages;
+                (messages, is_stalled) = self.build_messages(&mut responder, &behavior, &message).await?;
+                connection.writer.write_messages(&messages).await.ok()?;
+            }
         }
     }
 }

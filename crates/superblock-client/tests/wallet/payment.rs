@@ -1,12 +1,15 @@
 //! Payment proofs.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
 use superblock_chain::{ChainView, Hash, MemoryChain};
-use superblock_client::Confirmation;
+use superblock_client::{Confirmation, PaymentStatus};
 use superblock_proof::InclusionProof;
 use superblock_wire::{Request, Response};
 
@@ -39,7 +42,11 @@ async fn payment_at_any_depth_has_the_right_block_and_count() {
         let height = TIP_HEIGHT + 1 - depth;
         let confirmation =
             find_confirmation(&network, build_transaction("main", height).compute_id()).await.unwrap();
-        assert_eq!(confirmation.block, chain.read_record(height).unwrap().to_reference());
+        let record = chain.read_record(height).unwrap();
+        assert_eq!(
+            (confirmation.block, confirmation.block_timestamp),
+            (record.to_reference(), record.header.timestamp)
+        );
         assert_eq!(confirmation.confirmation_count, depth);
         assert!(confirmation.proof_byte_count < 3000);
     }
@@ -80,7 +87,7 @@ async fn seven_peers_cannot_hide_what_a_slow_lagging_peer_proves() {
     set_inclusion_reaction(&network.peers[5], || Reaction::Ignore);
     set_inclusion_reaction(&network.peers[6], || Reaction::Disconnect);
     set_inclusion_reaction(&network.peers[7], || {
-        Reaction::Replace(Response::Addresses(vec!["x".repeat(50_000)]).into())
+        Reaction::Replace(Response::PeerList(Some(vec![0; 50_000])).into())
     });
     for lag in [0, 2, SUFFIX_LENGTH + 25, 500] {
         network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - lag));
@@ -145,4 +152,99 @@ async fn repeated_transaction_counts_from_its_first_block() {
     assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, 1);
     set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(1)));
     assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, TIP_HEIGHT - 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failure_is_never_reported_as_not_found() {
+    let id = build_transaction("absent", 5).compute_id();
+    for (silent_count, expected_status, expected_reason) in [
+        (0, "not_found", "no_payment_proof"),
+        (3, "not_found", "no_payment_proof"),
+        (4, "unknown", "too_few_payment_answers"),
+        (8, "unknown", "too_few_payment_answers"),
+    ] {
+        let network = TestNetwork::new(8);
+        network.peers[..silent_count]
+            .iter()
+            .for_each(|peer| set_inclusion_reaction(peer, || Reaction::Ignore));
+        let json = serde_json::to_value(network.open_client().confirm(id, TIMEOUT).await.unwrap()).unwrap();
+        assert_eq!(
+            [&json["status"], &json["payment_status"], &json["reason"]],
+            ["unconfirmed", expected_status, expected_reason]
+        );
+    }
+    let network = TestNetwork::new(8);
+    network.set_behavior(|_| Reaction::Disconnect);
+    assert_eq!(
+        network.open_client().confirm(id, TIMEOUT).await.unwrap().get_status(),
+        PaymentStatus::Unknown
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspension_during_either_payment_request_does_not_lose_the_payment() {
+    let filters: [fn(&Request) -> bool; 2] = [
+        |request| matches!(request, Request::Inclusion { .. }),
+        |request| matches!(request, Request::Opening(_)),
+    ];
+    for (is_interrupted, seconds) in
+        filters.into_iter().flat_map(|filter| [3, 9, 12, 25, 3600].map(|seconds| (filter, seconds)))
+    {
+        let network = TestNetwork::new(8);
+        let (clock, has_suspended) = (network.clock.clone(), Arc::new(AtomicBool::new(false)));
+        network.set_round_trip(Duration::from_millis(100));
+        network.set_behavior(move |request| match is_interrupted(request) {
+            true => {
+                clock.suspend_for(if has_suspended.swap(true, Ordering::Relaxed) { 0 } else { seconds });
+                Reaction::AnswerAfter(Duration::from_millis(600))
+            }
+            false => Reaction::Answer,
+        });
+        let confirmation = find_confirmation(&network, build_transaction("main", 1001).compute_id()).await;
+        assert_eq!(
+            confirmation.map(|found| found.confirmation_count),
+            Some(TIP_HEIGHT - 1000),
+            "{seconds} s"
+        );
+    }
+}
+
+/// A path to the block k deep shows only the work above that block, whatever height it states.
+#[tokio::test(start_paused = true)]
+async fn depth_counts_only_once_the_first_proof_header_above_the_block_is_opened() {
+    let (network, height) = (TestNetwork::new(8), 1001);
+    let (id, prover) = (build_transaction("main", height).compute_id(), build_main_prover(TIP_HEIGHT));
+    let anchor_height = prover.proof().get_headers_after(height - 1)[0].header.height;
+    assert!(anchor_height > height);
+    assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, TIP_HEIGHT + 1 - height);
+    let is_opening = |request: &Request| matches!(request, Request::Opening(opening) if opening.heights == [height, anchor_height]);
+    assert!(network.count_requests(is_opening) > 0);
+
+    network.set_behavior(|request| {
+        if matches!(request, Request::Opening(_)) { Reaction::Disconnect } else { Reaction::Answer }
+    });
+    let count = find_confirmation(&network, id).await.unwrap().confirmation_count;
+    assert!((SUFFIX_LENGTH..=4 * SUFFIX_LENGTH).contains(&count), "{count}");
+}
+
+/// The first message of a handshake has no forward secrecy.
+#[tokio::test(start_paused = true)]
+async fn transaction_id_is_never_in_the_first_message_of_a_handshake() {
+    let (network, id) = (TestNetwork::new(8), build_transaction("absent", 7).compute_id());
+    for peer in &network.peers {
+        // The disconnect makes the client send the id on a second connection too.
+        let should_disconnect = AtomicBool::new(true);
+        set_inclusion_reaction(peer, move || match should_disconnect.fetch_not(Ordering::Relaxed) {
+            true => Reaction::Disconnect,
+            false => Reaction::Answer,
+        });
+    }
+    for build_options in TRANSPORTS {
+        let report = network.open_with_options(build_options(&network)).confirm(id, TIMEOUT).await.unwrap();
+        assert_eq!(report.answered_peer_count, 8);
+    }
+    assert_eq!(network.count_requests(|request| matches!(request, Request::Inclusion { .. })), 32);
+    for handshake in network.peers.iter().flat_map(|peer| peer.handshakes.lock().unwrap().clone()) {
+        assert!(handshake.windows(32).all(|window| window != id.0));
+    }
 }

@@ -111,3 +111,23 @@ async fn short_stall_expires_no_peer_whose_reply_is_waiting() {
         assert_eq!(network.count_connections(), expected_connection_count);
     }
 }
+
+/// A new Tor circuit can take this long.
+#[tokio::test(start_paused = true)]
+async fn proxy_that_needs_eight_seconds_for_each_connect_confirms_a_payment() {
+    let network = TestNetwork::new(8);
+    let mut options = network.build_tcp_options();
+    let dialer = options.environment.dialer.take().unwrap();
+    options.environment.dialer = Some(Arc::new(move |address| {
+        let stream = dialer(address);
+        Box::pin(async move {
+            sleep(Duration::from_secs(8)).await;
+            stream.await
+        })
+    }));
+    options.sync.transport = superblock_client::sync::Transport::Proxy;
+    let id = build_transaction("main", 7).compute_id();
+    let report = network.open_with_options(options).confirm(id, TIMEOUT).await.unwrap();
+    assert!(report.sync.peers.iter().all(|peer| peer.outcome == PeerOutcome::Agreed), "{report:?}");
+    assert_eq!(report.confirmation.unwrap().confirmation_count, TIP_HEIGHT - 6);
+}

@@ -3,11 +3,14 @@
 use std::{
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering},
+        mpsc,
+    },
 };
 
-use superblock_client::{ClientOptions, Environment, PeerOutcome, driver::exchange_udp};
-use superblock_wire::transport::datagram::{Admission, DatagramRequest, Probe};
+use superblock_client::{Client, ClientOptions, Environment, PeerOutcome, io::dial_tcp};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream, UdpSocket},
@@ -58,8 +61,9 @@ fn listen_as(
             tokio::select! {
                 Ok((stream, _)) = listener.accept() => drop(tokio::spawn(peer.clone().serve_stream(stream))),
                 Ok((length, client)) = socket.recv_from(&mut request) => {
-                    let reply = peer.answer_datagram(&request[..length]).await.unwrap();
-                    socket.send_to(&reply, client).await.unwrap();
+                    for reply in peer.answer_datagram(&request[..length]).await {
+                        socket.send_to(&reply, client).await.unwrap();
+                    }
                 }
             }
         }
@@ -71,11 +75,25 @@ fn assert_no_datagram(socket: UdpSocket) {
     assert_eq!(socket.into_std().unwrap().recv(&mut [0]).unwrap_err().kind(), io::ErrorKind::WouldBlock);
 }
 
-/// Runs the server's side of a SOCKS5 CONNECT, and returns the requested address bytes and port.
-async fn accept_socks5(stream: &mut TcpStream) -> io::Result<(Vec<u8>, u16)> {
-    let mut greeting = [0; 3];
-    stream.read_exact(&mut greeting).await?;
-    stream.write_all(&[5, 0]).await?;
+async fn read_field(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let mut field = vec![0; stream.read_u8().await?.into()];
+    stream.read_exact(&mut field).await.map(|_| field)
+}
+
+/// Runs the server's side of a SOCKS5 CONNECT, and returns the user name, the address bytes and the port.
+async fn accept_socks5(
+    stream: &mut TcpStream,
+    asks_for_password: bool,
+) -> io::Result<(Vec<u8>, Vec<u8>, u16)> {
+    let method = if asks_for_password { 2 } else { 0 };
+    assert!(stream.read_u8().await? == 5 && read_field(stream).await?.contains(&method));
+    stream.write_all(&[5, method]).await?;
+    let mut user_name = Vec::new();
+    if asks_for_password {
+        stream.read_u8().await?;
+        (user_name, _) = (read_field(stream).await?, read_field(stream).await?);
+        stream.write_all(&[1, 0]).await?;
+    }
     let length = match stream.read_u32().await? {
         0x0501_0001 => 4,
         0x0501_0003 => stream.read_u8().await?,
@@ -85,7 +103,7 @@ async fn accept_socks5(stream: &mut TcpStream) -> io::Result<(Vec<u8>, u16)> {
     stream.read_exact(&mut host).await?;
     let port = stream.read_u16().await?;
     stream.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
-    Ok((host, port))
+    Ok((user_name, host, port))
 }
 
 #[tokio::test]
@@ -102,20 +120,18 @@ async fn host_name_and_ipv6_peers_answer() {
     let outcomes: Vec<_> = report.peers.iter().map(|peer| peer.outcome).collect();
     assert_eq!(outcomes, vec![PeerOutcome::Agreed; network.network_file.peers.len()]);
     assert!(names.lock().unwrap().contains(&"node.test".to_owned()));
-
-    let environment = build_socket_options(&network, None).0.environment;
-    for address in &network.network_file.peers {
-        let reply = exchange_udp(&environment, address, &Probe::First.encode()).await.unwrap();
-        assert_eq!(Admission::decode(&reply), Some(Admission::Admitted));
-    }
-    assert!(network.list_datagrams().iter().any(|datagram| matches!(datagram, DatagramRequest::Claim(_))));
+    assert!(network.peers[..outcomes.len()].iter().all(|peer| !peer.datagrams.lock().unwrap().is_empty()));
 }
 
 #[tokio::test(start_paused = true)]
 async fn custom_dialer_sends_no_datagram() {
     let (mut network, socket) = (TestNetwork::new(8), UdpSocket::bind("127.0.0.1:0").await.unwrap());
+    let (mut options, listed) = (network.build_tcp_options(), network.network_file.peers.clone());
+    let dialer = options.environment.dialer.take().unwrap();
+    options.environment.dialer =
+        Some(Arc::new(move |address| dialer(listed.iter().find(|peer| peer.key == address.key).unwrap())));
     network.network_file.peers.iter_mut().for_each(|peer| peer.port = socket.local_addr().unwrap().port());
-    let client = network.open_with_options(network.build_tcp_options());
+    let client = network.open_with_options(options);
     for expected_round_trip_count in [3, 2] {
         let report = client.sync(TIMEOUT).await.unwrap();
         assert_eq!((report.result.is_ok(), report.round_trip_count), (true, expected_round_trip_count));
@@ -135,12 +151,20 @@ async fn proxy_carries_everything_and_its_failure_causes_no_direct_connection() 
     let client = network.open_with_options(options);
 
     let serve_proxy = async {
-        loop {
+        for asks_for_password in [true, true, false].into_iter().cycle() {
             let mut stream = proxy.accept().await.unwrap().0;
-            let (host, requested_port) = accept_socks5(&mut stream).await.unwrap();
+            let Ok((user_name, host, requested_port)) = accept_socks5(&mut stream, asks_for_password).await
+            else {
+                continue;
+            };
             assert_eq!(requested_port, port);
             let index =
                 [&b"node.test"[..], &[127, 0, 0, 1]].iter().position(|expected| *expected == host).unwrap();
+            // Tor isolates streams by this name.
+            assert_eq!(
+                user_name == network.network_file.peers[index].key.to_string().as_bytes(),
+                asks_for_password
+            );
             tokio::spawn(network.peers[index].clone().serve_stream(stream));
         }
     };
@@ -162,4 +186,76 @@ async fn proxy_carries_everything_and_its_failure_causes_no_direct_connection() 
     assert_no_datagram(direct_socket);
     assert_eq!(direct_listener.into_std().unwrap().accept().unwrap_err().kind(), io::ErrorKind::WouldBlock);
     assert!(names.lock().unwrap().is_empty());
+}
+
+/// A carrier's NAT64 maps every name into one prefix, and a hostile resolver can do the same.
+#[tokio::test]
+async fn names_with_one_address_are_all_asked() {
+    let mut network = TestNetwork::new(8);
+    network.peers[1..].iter().for_each(|peer| {
+        peer.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 600, TIP_HEIGHT - 500)))
+    });
+    for index in 0..8 {
+        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), "same.test");
+    }
+    let report =
+        network.open_with_options(build_socket_options(&network, None).0).sync(TIMEOUT).await.unwrap();
+    assert_eq!((report.peers.len(), report.result.unwrap().tip.height), (8, TIP_HEIGHT));
+}
+
+/// Only Linux has all of 127.0.0.0/8.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn name_with_a_dead_address_answers_at_its_other_one() {
+    let mut network = TestNetwork::new(1);
+    listen_as(&mut network, 0, bind_sockets("127.0.0.1").await.unwrap(), "node.test");
+    let dead_address = (Ipv4Addr::new(127, 0, 0, 2), network.network_file.peers[0].port);
+    let _dead_sockets =
+        (TcpListener::bind(dead_address).await.unwrap(), UdpSocket::bind(dead_address).await.unwrap());
+    let mut options = build_socket_options(&network, None).0;
+    options.environment.resolver =
+        Arc::new(move |_| Ok(vec![dead_address.0.into(), Ipv4Addr::LOCALHOST.into()]));
+    // The addresses are tried in random order.
+    for _ in 0..8 {
+        let client = Client::new(network.network_file.clone(), None, options.clone()).unwrap();
+        let report = client.confirm(build_transaction("main", 7).compute_id(), TIMEOUT).await.unwrap();
+        assert!(report.confirmation.is_some(), "{report:?}");
+    }
+    assert!(network.list_datagrams().len() >= 8);
+}
+
+#[tokio::test]
+async fn name_that_never_resolves_is_a_silent_peer_with_one_lookup_thread() {
+    let mut network = TestNetwork::new(9);
+    for index in 1..9 {
+        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), "127.0.0.1");
+    }
+    network.network_file.peers[0].host = "dead.test".parse().unwrap();
+    let (mut options, lookup_count) = (build_socket_options(&network, None).0, Arc::new(AtomicUsize::new(0)));
+    // The lookup ends with the test, when `_sender` is dropped.
+    let (_sender, receiver) = mpsc::channel::<()>();
+    let shared = (lookup_count.clone(), Mutex::new(receiver));
+    options.environment.resolver = Arc::new(move |_| {
+        shared.0.fetch_add(1, Ordering::Relaxed);
+        shared.1.lock().unwrap().recv().map(|()| Vec::new()).map_err(io::Error::other)
+    });
+    options.sync.peer_count = 9;
+    let client = network.open_with_options(options);
+    for _ in 0..3 {
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert!(report.result.is_ok());
+        assert_eq!(report.peers.iter().filter(|peer| peer.outcome == PeerOutcome::Silent).count(), 1);
+    }
+    assert_eq!(lookup_count.load(Ordering::Relaxed), 1);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn peer_sends_no_segment_above_the_smallest_path() {
+    let mut network = TestNetwork::new(1);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    network.network_file.peers[0].port = listener.local_addr().unwrap().port();
+    let _stream = dial_tcp(&Environment::default(), &network.network_file.peers[0]).await.unwrap();
+    let accepted = listener.accept().await.unwrap().0;
+    assert!(socket2::SockRef::from(&accepted).tcp_mss().unwrap() <= 1280 - 60);
 }

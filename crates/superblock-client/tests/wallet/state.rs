@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 
 use sha2::{Digest, Sha256};
-use superblock_client::{Client, ClientError, NetworkFile, decision::StoredChain, import_chain};
+use superblock_client::{Client, ClientError, NetworkFile, import_chain, sync::StoredChain};
 
 use crate::support::*;
 
@@ -21,17 +21,20 @@ async fn version_1_opens() {
     network.network_file.peers.truncate(3);
     fs::write(network.get_state_path(), VERSION_1).unwrap();
     let report = network.open_client().sync(TIMEOUT).await.unwrap();
-    assert_eq!((report.state_recovery, report.peers.len()), (None, 4));
-    // The peer with the wrong reply is contacted last.
-    assert_eq!(report.peers[3].peer, network.network_file.peers[0]);
+    assert_eq!((report.state_recovery, report.peers.len()), (None, 3));
+    // The learned peer is dropped, and the one with the wrong reply is contacted last.
+    assert_eq!(report.peers[2].peer, network.network_file.peers[0]);
     assert_eq!(report.result.unwrap().previous_tip, Some(build_main_prover(TIP_HEIGHT).tip()));
+    network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+    expect_verified(&network.open_client()).await;
+    assert_eq!(fs::read(network.get_state_path()).unwrap()[..5], *b"SBWS\x02");
 }
 
 #[tokio::test(start_paused = true)]
 async fn newer_version_and_other_network_are_refused_and_kept() {
     let network = TestNetwork::new(8);
     let client = network.open_client();
-    let content = b"SBWS\x02any later layout";
+    let content = b"SBWS\x03any later layout";
     let newer_file = [&content[..], &Sha256::digest(content)].concat();
     fs::write(network.get_state_path(), &newer_file).unwrap();
     for error in [try_open(&network, network.network_file.clone()).err(), client.sync(TIMEOUT).await.err()] {
@@ -39,7 +42,7 @@ async fn newer_version_and_other_network_are_refused_and_kept() {
             error
                 .unwrap()
                 .to_string()
-                .ends_with("has format version 2, but this release reads only version 1")
+                .ends_with("has format version 3, but this release reads only versions up to 2")
         );
     }
     assert_eq!(fs::read(network.get_state_path()).unwrap(), newer_file);
@@ -95,7 +98,7 @@ async fn writer_killed_before_its_rename_leaves_the_old_state() {
 async fn held_lock_delays_only_the_write_and_the_floor_stays_in_memory() {
     let network = TestNetwork::new(8);
     let lock = File::create(network.get_state_path().with_added_extension("lock")).unwrap();
-    lock.lock().unwrap();
+    fs4::FileExt::lock(&lock).unwrap();
     let client = network.open_client();
     let report = client.sync(TIMEOUT).await.unwrap();
     assert!(report.result.is_ok() && report.save_error.unwrap().contains("held its lock"));
@@ -112,7 +115,7 @@ async fn slower_writer_keeps_the_heavier_chain() {
     let network = TestNetwork::new(8);
     let tip = expect_verified(&network.open_client()).await.tip;
     let lighter = build_main_prover(TIP_HEIGHT - 1);
-    let chain = StoredChain { proof: lighter.proof().clone(), shown_work: lighter.tip().work };
+    let chain = StoredChain::new(&network.network_file.consensus, lighter.proof().clone());
     import_chain(&network.get_state_path(), &network.network_file.consensus, chain).unwrap();
     assert_eq!(expect_verified(&network.open_client()).await.previous_tip, Some(tip));
 }
@@ -129,5 +132,22 @@ async fn each_of_two_clients_on_one_file_learns_the_fate_of_its_own_tip() {
             let verified = expect_verified(client).await;
             assert_eq!((verified.previous_tip, verified.reorg.is_some()), (Some(first.tip), fork_depth > 0));
         }
+    }
+}
+
+#[cfg(unix)]
+#[tokio::test(start_paused = true)]
+async fn saved_file_keeps_its_symbolic_link_and_its_mode() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+    let network = TestNetwork::new(8);
+    let target = network.directory.path().join("shared/real.state");
+    symlink("shared/real.state", network.get_state_path()).unwrap();
+    expect_verified(&network.open_client()).await;
+    for (mode, height) in [0o600, 0o400, 0o664].into_iter().zip(TIP_HEIGHT + 1..) {
+        fs::set_permissions(&target, fs::Permissions::from_mode(mode)).unwrap();
+        network.set_prover(&build_main_prover(height));
+        assert_eq!(expect_verified(&network.open_client()).await.previous_tip.unwrap().height, height - 1);
+        assert_eq!(fs::metadata(&target).unwrap().permissions().mode() & 0o777, mode);
+        assert!(network.get_state_path().is_symlink());
     }
 }

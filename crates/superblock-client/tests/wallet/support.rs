@@ -1,21 +1,25 @@
 //! A network of mock peers behind in-memory streams and datagrams, on the runtime's virtual clock.
 
 use std::{
+    io,
+    net::SocketAddr,
     path::PathBuf,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicI64, AtomicU64, Ordering},
     },
+    task::{Context, Poll},
     time::Duration,
 };
 
 use superblock_chain::{ChainView, Consensus, MemoryChain, Parameters, Transaction};
 use superblock_client::{
-    Client, ClientOptions, Clock, Dialer, Environment, NetworkFile, PeerAddress, Stream, VerifiedTip,
+    Client, ClientOptions, Clock, DatagramSocket, Dialer, Environment, NetworkFile, PeerAddress, Stream,
+    VerifiedTip,
 };
 use superblock_proof::Prover;
-use superblock_wire::{Request, transport::datagram::DatagramRequest};
-use tokio::time::Instant;
+use superblock_wire::{Request, datagram::DatagramRequest};
+use tokio::{sync::mpsc, time::Instant};
 
 pub use crate::mock_peer::*;
 
@@ -110,7 +114,7 @@ impl TestNetwork {
         let prover = build_main_prover(TIP_HEIGHT);
         let peers: Vec<_> = (0..peer_count).map(|index| Arc::new(MockPeer::new(index, &prover))).collect();
         let build_address = |(peer, port): (&Arc<MockPeer>, u16)| {
-            PeerAddress::new(peer.key_pair.public_key(), ([127, 0, 0, 1], port).into())
+            PeerAddress::from_key_pair(&peer.key_pair, ([127, 0, 0, 1], port).into())
         };
         let addresses = peers.iter().zip(1..).map(build_address).collect();
         let clock =
@@ -121,6 +125,25 @@ impl TestNetwork {
             clock: Arc::new(clock),
             directory: tempfile::tempdir().unwrap(),
         }
+    }
+
+    /// Lists another machine with the key of the peer at `index`.
+    pub fn add_replica(&mut self, index: u8) {
+        let peer = Arc::new(MockPeer::new(index, &build_main_prover(TIP_HEIGHT)));
+        let address = ([127, 0, 0, 1], self.peers.len() as u16 + 1).into();
+        self.network_file.peers.push(PeerAddress::from_key_pair(&peer.key_pair, address));
+        self.peers.push(peer);
+    }
+
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        self.peers.iter().for_each(|peer| *peer.round_trip.lock().unwrap() = round_trip);
+    }
+
+    pub fn count_requests(&self, is_counted: impl Fn(&Request) -> bool) -> usize {
+        let count = |peer: &Arc<MockPeer>| {
+            peer.requests.lock().unwrap().iter().filter(|request| is_counted(request)).count()
+        };
+        self.peers.iter().map(count).sum()
     }
 
     pub fn set_prover(&self, prover: &Arc<Prover>) {
@@ -151,9 +174,9 @@ impl TestNetwork {
     pub fn build_options(&self) -> ClientOptions {
         let peers = self.peers.clone();
         let mut options = self.build_tcp_options();
-        options.environment.datagram_exchange = Some(Arc::new(move |address, request| {
-            let (peer, request) = (find_peer(&peers, address), request.to_vec());
-            Box::pin(async move { peer.answer_datagram(&request).await })
+        options.environment.datagram_socket = Some(Arc::new(move || {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            Box::new(MemorySocket { peers: peers.clone(), sender, receiver })
         }));
         options
     }
@@ -183,8 +206,34 @@ impl TestNetwork {
     }
 }
 
+/// A peer's port is its index plus one.
 fn find_peer(peers: &[Arc<MockPeer>], address: &PeerAddress) -> Arc<MockPeer> {
-    peers.iter().find(|peer| peer.key_pair.public_key() == address.key).unwrap().clone()
+    peers[usize::from(address.port) - 1].clone()
+}
+
+struct MemorySocket {
+    peers: Vec<Arc<MockPeer>>,
+    sender: mpsc::UnboundedSender<(SocketAddr, Vec<u8>)>,
+    receiver: mpsc::UnboundedReceiver<(SocketAddr, Vec<u8>)>,
+}
+
+impl DatagramSocket for MemorySocket {
+    fn send_datagram(&mut self, address: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
+        let (peer, sender, datagram) =
+            (find_peer(&self.peers, address), self.sender.clone(), datagram.to_vec());
+        let source = address.to_socket_address().unwrap();
+        tokio::spawn(async move {
+            peer.answer_datagram(&datagram)
+                .await
+                .into_iter()
+                .try_for_each(|reply| sender.send((source, reply)))
+        });
+        Ok(())
+    }
+
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        self.receiver.poll_recv(context).map(Option::unwrap)
+    }
 }
 
 pub async fn expect_verified(client: &Client) -> VerifiedTip {

@@ -1,15 +1,14 @@
 //! Results, reorg notices, deadlines, cancellation and the choice of peers.
 
 use std::{
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicUsize, Ordering},
-    },
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
-use superblock_client::{ClientOptions, PeerOutcome, Phase, Progress, UndecidedReason, driver::Session};
-use superblock_wire::{Request, Response};
+use superblock_client::{ClientOptions, Phase, Progress, UndecidedReason};
+use superblock_proof::compute_score;
+use superblock_wire::{Request, Response, datagram::DatagramRequest};
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
@@ -24,26 +23,13 @@ async fn returning_phone_needs_two_round_trips_and_fewer_bytes() {
     let json = serde_json::to_value(&second).unwrap();
     assert_eq!((&json["status"], &json["reason"]), (&"verified".into(), &serde_json::Value::Null));
     assert_eq!(json["tip"]["work"], prover.tip().work.to_string());
+    assert_eq!(json["tip_timestamp"], prover.sealed_tip().header.timestamp);
     assert_eq!(json["stable_tip"]["height"], TIP_HEIGHT + 40 - SUFFIX_LENGTH);
     assert_eq!(json["peers"][7]["outcome"], "agreed");
     assert_eq!((second.peers.len(), second.round_trip_count), (8, 2));
     assert!(second.byte_count < first.byte_count);
     let verified = second.result.unwrap();
     assert_eq!((verified.previous_tip, verified.reorg), (Some(first.result.unwrap().tip), None));
-}
-
-#[tokio::test(start_paused = true)]
-async fn session_reports_the_headers_of_every_reply() {
-    let network = TestNetwork::new(8);
-    let (consensus, prover) = (&network.network_file.consensus, build_main_prover(TIP_HEIGHT));
-    let mut session =
-        Session::new(consensus, &network.network_file.peers, network.build_options().environment);
-    let mut blocks = Vec::new();
-    let outcome = session
-        .run_sync(Default::default(), None, |reply| blocks.extend(reply.decode_blocks(consensus)))
-        .await;
-    assert_eq!(blocks.len(), outcome.header_count);
-    assert!(prover.proof().headers()[1..].iter().all(|header| blocks.contains(&header.to_reference())));
 }
 
 /// Shipped fault: a reorg across a restart, or below the stored suffix, broke the client.
@@ -148,34 +134,42 @@ async fn progress_passes_through_every_phase() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn peer_with_a_wrong_reply_is_avoided_after_a_restart() {
-    let (network, request_count) = (TestNetwork::new(9), Arc::new(AtomicUsize::new(0)));
-    let shared_count = request_count.clone();
-    network.peers[0].set_behavior(move |_| {
-        shared_count.fetch_add(1, Ordering::Relaxed);
-        Reaction::Replace(Response::Inclusion(None).into())
+async fn rival_score_is_fetched_only_on_request() {
+    let (network, fork_height) = (TestNetwork::new(8), TIP_HEIGHT - 600);
+    let rival = build_prover(build_branch("fork", fork_height, fork_height + 200));
+    network.peers[..2].iter().for_each(|peer| peer.set_prover(&rival));
+    let is_argument = |request: &Request| matches!(request, Request::Argument { .. });
+    // One of the two answers with the argument of another chain.
+    let segment = build_main_prover(TIP_HEIGHT).build_argument(fork_height);
+    network.peers[0].set_behavior(move |request| match is_argument(request) {
+        true => Reaction::Replace(Response::Segment { segment: segment.clone(), is_last: true }.into()),
+        false => Reaction::Answer,
     });
-    let mut outcomes = Vec::new();
-    for _ in 0..20 {
-        let report = network.open_client().sync(TIMEOUT).await.unwrap();
-        outcomes.extend(report.peers.iter().map(|peer| peer.outcome));
+    network.peers[1].set_behavior(|_| Reaction::AnswerAfter(Duration::from_millis(50)));
+    let client = network.open_client();
+    let mut report = client.sync(TIMEOUT).await.unwrap();
+    assert_eq!(network.count_requests(is_argument), 0);
+    client.explain_forks(&mut report).await;
+    let forks: Vec<_> = report.peers.iter().filter_map(|peer| peer.fork).collect();
+    assert_eq!(forks.len(), 2);
+    for fork in forks {
+        let headers = rival.proof().get_headers_after(fork.fork_point.height);
+        let expected =
+            compute_score(&network.network_file.consensus, headers, rival.tip().work - fork.fork_point.work);
+        assert_eq!(fork.peer_score, Some(expected));
     }
-    assert_eq!(outcomes.iter().filter(|outcome| **outcome == PeerOutcome::WrongReply).count(), 1);
-    assert_eq!(request_count.load(Ordering::Relaxed), 1);
 }
 
+/// A thread's generator would repeat in the children of a fork; the bindings' tests fork.
 #[tokio::test(start_paused = true)]
-async fn decaying_address_book_learns_peers_unless_peers_are_given() {
-    let mut network = TestNetwork::new(12);
-    let addresses: Vec<String> = network.network_file.peers.drain(4..).map(|peer| peer.to_string()).collect();
-    network.set_behavior(move |request| match request {
-        Request::Addresses => Reaction::Replace(Response::Addresses(addresses.clone()).into()),
-        _ => Reaction::Answer,
+async fn no_nonce_repeats() {
+    let network = TestNetwork::new(8);
+    for _ in 0..3 {
+        expect_verified(&network.open_client()).await;
+    }
+    let nonces = network.list_datagrams().into_iter().filter_map(|datagram| match datagram {
+        DatagramRequest::Claim { nonce, .. } => Some(nonce),
+        DatagramRequest::Data { .. } => None,
     });
-    network.peers[0].set_behavior(|_| Reaction::Disconnect);
-    assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().peers.len(), 4);
-    assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().peers.len(), 8);
-    let options =
-        ClientOptions { peers: network.network_file.peers[1..].to_vec(), ..network.build_options() };
-    assert_eq!(network.open_with_options(options).sync(TIMEOUT).await.unwrap().peers.len(), 3);
+    assert_eq!(nonces.collect::<BTreeSet<_>>().len(), 24);
 }

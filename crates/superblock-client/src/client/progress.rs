@@ -1,0 +1,50 @@
+//! Progress events of a running sync.
+
+use std::time::Duration;
+
+use super::Client;
+use crate::{
+    Phase, Progress,
+    sync::{Action, ConnectionId, Input, StateMachine, SyncMachine, SyncOutcome},
+};
+
+/// Reports the progress of `machine` after each message.
+pub(super) struct ProgressMachine<'a> {
+    pub(super) client: &'a Client,
+    pub(super) machine: SyncMachine,
+    pub(super) progress: &'a mut Progress,
+}
+
+impl StateMachine for ProgressMachine<'_> {
+    type Outcome = SyncOutcome;
+
+    fn handle_input(&mut self, now: Duration, input: Input<'_>) {
+        let byte_count = match input {
+            Input::Datagram(bytes) | Input::Message(_, bytes) => bytes.len(),
+            _ => 0,
+        };
+        self.machine.handle_input(now, input);
+        self.progress.received_byte_count += byte_count as u64;
+        self.progress.answered_peer_count = self.machine.list_answers().count();
+        if byte_count > 0 && self.progress.answered_peer_count > 0 {
+            self.progress.phase = Phase::Verifying;
+            self.client.report_progress(*self.progress);
+        }
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        self.machine.poll_action()
+    }
+
+    fn poll_timeout(&self) -> Duration {
+        self.machine.poll_timeout()
+    }
+
+    fn poll_outcome(&mut self) -> Option<SyncOutcome> {
+        self.machine.poll_outcome()
+    }
+
+    fn get_read_limit(&self, connection: ConnectionId) -> usize {
+        self.machine.get_read_limit(connection)
+    }
+}

@@ -1,0 +1,76 @@
+//! Opens the stream to a peer: directly, through a SOCKS5 proxy or with the caller's dialer.
+
+use std::{io, net::SocketAddr};
+
+use futures_util::future::BoxFuture;
+use superblock_wire::{
+    Host, PeerAddress,
+    dial::{connect_first, resolve_host},
+};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio_socks::{TargetAddr, tcp::Socks5Stream};
+
+use crate::{Environment, Stream};
+
+/// Bounds the bytes that a peer can put on the link before the client reads them. A whole proof fits.
+const RECEIVE_BUFFER_BYTES: u32 = 24 * 1024;
+/// With TCP and IPv6 headers this gives 1,280 bytes, which every path carries. Some mobile networks
+/// and tunnels drop larger packets without an ICMP message.
+#[cfg(unix)]
+const MAXIMUM_SEGMENT_BYTES: u32 = 1220;
+const PROXY_PASSWORD: &str = "superblock";
+
+pub(super) fn open_stream(
+    environment: &Environment,
+    peer: &PeerAddress,
+) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+    if let Some(dialer) = &environment.dialer {
+        return dialer(peer);
+    }
+    let (environment, peer) = (environment.clone(), peer.clone());
+    Box::pin(async move { Ok(Box::new(dial_tcp(&environment, &peer).await?) as Box<dyn Stream>) })
+}
+
+/// Opens a TCP stream to `peer`. It ignores `environment.dialer`, so a dialer can wrap it.
+pub async fn dial_tcp(environment: &Environment, peer: &PeerAddress) -> io::Result<TcpStream> {
+    match environment.socks5_proxy {
+        Some(proxy) => Box::pin(connect_through_proxy(proxy, peer))
+            .await
+            .map_err(|cause| io::Error::new(cause.kind(), format!("SOCKS5 proxy {proxy}: {cause}"))),
+        None => {
+            let addresses = resolve_host(&environment.resolver, &peer.host, peer.port).await?;
+            connect_first(&addresses, configure_socket).await
+        }
+    }
+}
+
+fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    // Closing sends one reset: it stops a flooding peer at once and leaves no TIME_WAIT entry.
+    socket.set_zero_linger()?;
+    // Apple's systems refuse this option before the connect, and then work as they do without it.
+    #[cfg(unix)]
+    let _ = socket2::SockRef::from(socket).set_tcp_mss(MAXIMUM_SEGMENT_BYTES);
+    // The first request carries the last acknowledgement of the TCP handshake.
+    #[cfg(any(target_os = "android", target_os = "linux"))]
+    socket2::SockRef::from(socket).set_tcp_quickack(false)?;
+    Ok(())
+}
+
+/// The user name is the peer's key. Tor gives each user name circuits of its own, so that one exit
+/// does not carry all peers. A proxy that needs no credentials does not ask for them.
+async fn connect_through_proxy(proxy: SocketAddr, peer: &PeerAddress) -> io::Result<TcpStream> {
+    use tokio_socks::Error::*;
+    let target = match &peer.host {
+        Host::Ip(ip_address) => TargetAddr::Ip((*ip_address, peer.port).into()),
+        Host::Name(name) => TargetAddr::Domain(name.into(), peer.port),
+    };
+    let (stream, user_name) = (connect_first(&[proxy], configure_socket).await?, peer.key.to_string());
+    match Socks5Stream::connect_with_password_and_socket(stream, target, &user_name, PROXY_PASSWORD).await {
+        Ok(tunnel) => Ok(tunnel.into_inner()),
+        Err(cause @ (ConnectionRefused | HostUnreachable | NetworkUnreachable)) => {
+            Err(io::Error::new(io::ErrorKind::HostUnreachable, cause))
+        }
+        Err(cause) => Err(io::Error::other(cause)),
+    }
+}

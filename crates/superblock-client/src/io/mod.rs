@@ -1,0 +1,285 @@
+//! Runs a [`StateMachine`] over sockets. All policy is in the machine.
+//!
+//! A [`Session`] spawns no task and touches no file, so thousands can run concurrently. Dropping it
+//! closes its sockets.
+
+mod connection;
+mod datagram;
+mod dial;
+mod directory;
+
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    io,
+    pin::pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+pub use datagram::UdpSockets;
+pub use dial::dial_tcp;
+use superblock_chain::Consensus;
+use superblock_wire::{
+    PeerAddress,
+    transport::{ByteCounter, TransportError},
+};
+
+use self::{
+    connection::PeerConnection,
+    directory::{Directory, LookupResult},
+};
+use crate::{
+    DatagramSocket, Environment,
+    environment::draw_seed,
+    sync::{
+        Action, Candidate, ConnectionId, Endpoint, Input, StateMachine, StoredChain, SyncMachine,
+        SyncOptions, SyncOutcome,
+    },
+};
+
+/// An [`Input`] that owns its bytes.
+enum Event {
+    Datagram(Vec<u8>),
+    Message(ConnectionId, Vec<u8>),
+    Other(Input<'static>),
+}
+
+/// The sockets and resolved addresses of one sync, and of the queries that follow it.
+pub struct Session {
+    consensus: Consensus,
+    environment: Environment,
+    directory: Directory,
+    /// Created by the first datagram.
+    datagram_socket: Option<Box<dyn DatagramSocket>>,
+    connections: Vec<(ConnectionId, PeerConnection)>,
+    events: VecDeque<Event>,
+    stream_counter: ByteCounter,
+    /// The bytes of `stream_counter` that an [`Input::Bytes`] has reported.
+    reported_byte_count: u64,
+    datagram_byte_count: u64,
+}
+
+impl Session {
+    /// Prepares to contact `peers`, which the caller has shuffled. A repeated key is a replica, so a
+    /// peer's index is its position among the distinct keys.
+    pub fn new(consensus: &Consensus, peers: &[PeerAddress], environment: Environment) -> Self {
+        Self {
+            consensus: consensus.clone(),
+            directory: Directory::new(peers, environment.is_direct().then(|| environment.resolver.clone())),
+            environment,
+            datagram_socket: None,
+            connections: Vec::new(),
+            events: VecDeque::new(),
+            stream_counter: ByteCounter::default(),
+            reported_byte_count: 0,
+            datagram_byte_count: 0,
+        }
+    }
+
+    /// Returns one candidate per key. None is remembered.
+    pub fn list_candidates(&self) -> Vec<Candidate> {
+        self.directory.list_candidates()
+    }
+
+    /// Returns the address under which `endpoint` was listed.
+    pub fn get_address(&self, endpoint: Endpoint) -> &PeerAddress {
+        self.directory.get_listed_address(endpoint)
+    }
+
+    pub(crate) fn add_address(&mut self, address: &PeerAddress) -> Endpoint {
+        self.directory.add_address(address)
+    }
+
+    pub(crate) fn count_replicas(&self, peer: usize) -> usize {
+        self.directory.count_replicas(peer)
+    }
+
+    /// Returns the bytes sent and received so far, handshakes included.
+    pub fn count_bytes(&self) -> u64 {
+        self.stream_counter.count_bytes() + self.datagram_byte_count
+    }
+
+    /// Returns whether a datagram was sent.
+    pub(crate) fn has_sent_datagram(&self) -> bool {
+        self.datagram_byte_count > 0
+    }
+
+    /// Returns a sync of `candidates`, with a seed from the operating system and a transport that the
+    /// environment can carry.
+    pub fn create_sync(
+        &self,
+        mut options: SyncOptions,
+        candidates: Vec<Candidate>,
+        stored: Option<StoredChain>,
+    ) -> SyncMachine {
+        options.transport = self.environment.select_transport(options.transport);
+        let unix_time = self.environment.clock.get_unix_time();
+        SyncMachine::new(self.consensus.clone(), options, candidates, stored, unix_time, draw_seed())
+    }
+
+    /// Runs one sync of all candidates.
+    pub async fn run_sync(
+        &mut self,
+        options: SyncOptions,
+        stored: Option<StoredChain>,
+        on_input: impl FnMut(&Input<'_>),
+    ) -> SyncOutcome {
+        self.run_machine(self.create_sync(options, self.list_candidates(), stored), on_input).await
+    }
+
+    /// Runs `machine` until it has an outcome, and then closes its connections. `on_input` sees each
+    /// input before the machine does.
+    pub async fn run_machine<M: StateMachine>(
+        &mut self,
+        mut machine: M,
+        mut on_input: impl FnMut(&Input<'_>),
+    ) -> M::Outcome {
+        let (start, mut now) = (self.environment.clock.get_elapsed_time(), Duration::ZERO);
+        loop {
+            while let Some(action) = machine.poll_action() {
+                self.perform_action(action);
+            }
+            if let Some(outcome) = machine.poll_outcome() {
+                self.connections.clear();
+                self.events.clear();
+                self.directory.cancel_lookups();
+                return outcome;
+            }
+            let mut timer = pin!(tokio::time::sleep(machine.poll_timeout().saturating_sub(now)));
+            // A due timeout comes first, so that a flood of datagrams cannot postpone it.
+            let is_due = now >= machine.poll_timeout();
+            let get_read_limit = |connection| machine.get_read_limit(connection);
+            let event = poll_fn(|context| {
+                let event = if is_due { None } else { self.poll_event(context, get_read_limit) };
+                match event {
+                    None if !is_due && timer.as_mut().poll(context).is_pending() => Poll::Pending,
+                    event => Poll::Ready(event.unwrap_or(Event::Other(Input::Timeout))),
+                }
+            })
+            .await;
+            let bytes;
+            let input = match event {
+                Event::Datagram(datagram) => {
+                    bytes = datagram;
+                    Input::Datagram(&bytes)
+                }
+                Event::Message(connection, message) => {
+                    bytes = message;
+                    Input::Message(connection, &bytes)
+                }
+                Event::Other(input) => input,
+            };
+            on_input(&input);
+            now = self.environment.clock.get_elapsed_time().saturating_sub(start);
+            machine.handle_input(now, input);
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    /// An action whose endpoint is being resolved is performed after that.
+    pub(crate) fn perform_action(&mut self, action: Action) {
+        match self.directory.defer_action(action) {
+            None => {}
+            Some(Action::SendDatagram { endpoint, datagram }) => {
+                self.datagram_socket =
+                    self.datagram_socket.take().or_else(|| self.environment.open_datagram_socket());
+                let target = self.directory.get_target(endpoint);
+                match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
+                    Some(Ok(())) => self.datagram_byte_count += datagram.len() as u64,
+                    _ => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
+                }
+            }
+            Some(Action::Connect { connection }) => {
+                let target = self.directory.get_target(connection.endpoint);
+                let stream = dial::open_stream(&self.environment, target);
+                let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
+                self.connections
+                    .push((connection, PeerConnection::new(stream, genesis_hash, target.key, counter)));
+            }
+            Some(Action::Send { connection, request }) => {
+                if let Some((_, open)) = self.connections.iter_mut().find(|(id, _)| *id == connection) {
+                    open.queue_request(request);
+                }
+            }
+            Some(Action::Close { connection }) => self.connections.retain(|(id, _)| *id != connection),
+        }
+    }
+
+    /// Reads at most one message, because handling it can change the read limits.
+    fn poll_event(
+        &mut self,
+        context: &mut Context<'_>,
+        get_read_limit: impl Fn(ConnectionId) -> usize,
+    ) -> Option<Event> {
+        while let Poll::Ready(result) = self.directory.poll_lookups(context) {
+            self.finish_lookup(result);
+        }
+        if self.events.is_empty() {
+            self.poll_connections(context, get_read_limit);
+        }
+        self.events.pop_front().or_else(|| {
+            let Poll::Ready((_, datagram)) = self.datagram_socket.as_mut()?.poll_datagram(context) else {
+                return None;
+            };
+            self.datagram_byte_count += datagram.len() as u64;
+            Some(Event::Datagram(datagram))
+        })
+    }
+
+    fn poll_connections(
+        &mut self,
+        context: &mut Context<'_>,
+        get_read_limit: impl Fn(ConnectionId) -> usize,
+    ) {
+        let message = self.connections.iter_mut().find_map(|(id, connection)| {
+            let Poll::Ready(result) = connection.poll_message(context, get_read_limit(*id)) else {
+                return None;
+            };
+            Some((*id, result))
+        });
+        let byte_count = self.stream_counter.received_byte_count() - self.reported_byte_count;
+        self.reported_byte_count += byte_count;
+        self.events.extend((byte_count > 0).then_some(Event::Other(Input::Bytes(byte_count as usize))));
+        match message {
+            Some((id, Ok(message))) => self.events.push_back(Event::Message(id, message)),
+            Some((id, Err(error))) => {
+                let is_unreachable = matches!(&error, TransportError::Io(error) if is_unreachable(error));
+                self.fail_connection(id, is_unreachable, error.to_string());
+            }
+            None => {}
+        }
+    }
+
+    fn fail_connection(&mut self, connection: ConnectionId, is_unreachable: bool, cause: String) {
+        self.connections.retain(|(id, _)| *id != connection);
+        self.events.push_back(Event::Other(Input::Disconnect { connection, is_unreachable, cause }));
+    }
+
+    fn finish_lookup(&mut self, LookupResult { peer, added_replica_count, actions }: LookupResult) {
+        let count = self.directory.count_replicas(peer);
+        let has_more_replicas = added_replica_count.as_ref().is_ok_and(|count| *count > 0);
+        self.events.extend(has_more_replicas.then_some(Event::Other(Input::ReplicaCount { peer, count })));
+        for action in actions {
+            match (&added_replica_count, action) {
+                (Ok(_), action) => self.perform_action(action),
+                (Err(_), Action::SendDatagram { endpoint, .. }) => {
+                    self.events.push_back(Event::Other(Input::DatagramError(endpoint)));
+                }
+                (Err(error), Action::Connect { connection }) => {
+                    self.fail_connection(connection, true, error.to_string());
+                }
+                (Err(_), _) => {}
+            }
+        }
+    }
+}
+
+/// Returns whether a connect failed with `error` because nothing listens or there is no route.
+pub fn is_unreachable(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    matches!(
+        error.kind(),
+        ConnectionRefused | HostUnreachable | NetworkUnreachable | AddrNotAvailable | NotFound
+    )
+}

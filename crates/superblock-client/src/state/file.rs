@@ -1,0 +1,160 @@
+//! A state file that several processes may share. Readers take no lock.
+
+use std::{
+    fs::{self, File, OpenOptions},
+    io::{self, Read, Write},
+    path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
+
+use fs4::{FileExt, TryLockError};
+use superblock_chain::Consensus;
+
+use super::{
+    State,
+    format::{FORMAT_VERSION, FormatError, decode_state, encode_state},
+};
+use crate::ClientError;
+
+/// A longer file is read only this far, and so fails its checksum.
+const MAXIMUM_READ_BYTES: u64 = 4 << 20;
+/// The lock is held for one write. A process that holds it longer has been suspended.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Linux's limit.
+const MAXIMUM_LINK_DEPTH: usize = 40;
+
+pub(crate) enum FileContents {
+    Missing,
+    /// With the cause.
+    Corrupt(String),
+    Valid(Box<State>),
+}
+
+#[derive(Debug)]
+pub(crate) struct StateFile {
+    path: PathBuf,
+    consensus: Consensus,
+    /// The last valid bytes read or written, with their state, so that an unchanged file's proof is
+    /// verified only once.
+    cache: Mutex<Option<(Vec<u8>, State)>>,
+}
+
+/// Returns the file that `path` names through any symbolic links, even if it does not exist yet.
+fn follow_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAXIMUM_LINK_DEPTH {
+        let Ok(target) = fs::read_link(&path) else { return Ok(path) };
+        path.pop();
+        path.push(target);
+    }
+    Err(io::Error::other(format!("it leads through more than {MAXIMUM_LINK_DEPTH} symbolic links")))
+}
+
+impl StateFile {
+    /// Creates the file's directory if it is missing.
+    pub(crate) fn open(path: &Path, consensus: Consensus) -> Result<Self, ClientError> {
+        let create_error = |cause| ClientError::StateAccess { path: path.to_owned(), cause };
+        let path = follow_links(path).map_err(create_error)?;
+        path.parent().map_or(Ok(()), fs::create_dir_all).map_err(create_error)?;
+        Ok(Self { path, consensus, cache: Mutex::new(None) })
+    }
+
+    pub(crate) fn read_contents(&self) -> Result<FileContents, ClientError> {
+        let mut bytes = Vec::new();
+        match File::open(&self.path).and_then(|file| file.take(MAXIMUM_READ_BYTES).read_to_end(&mut bytes)) {
+            Ok(_) => self.decode_with_cache(bytes),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(FileContents::Missing),
+            Err(cause) => Err(self.create_access_error(cause)),
+        }
+    }
+
+    fn lock_cache(&self) -> MutexGuard<'_, Option<(Vec<u8>, State)>> {
+        self.cache.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn decode_with_cache(&self, bytes: Vec<u8>) -> Result<FileContents, ClientError> {
+        let mut cache = self.lock_cache();
+        if let Some((_, state)) = cache.as_ref().filter(|(cached_bytes, _)| *cached_bytes == bytes) {
+            return Ok(FileContents::Valid(state.clone().into()));
+        }
+        let path = self.path.clone();
+        match decode_state(&bytes, &self.consensus) {
+            Ok(state) => Ok(FileContents::Valid(cache.insert((bytes, state)).1.clone().into())),
+            Err(FormatError::Corrupt(cause)) => {
+                Ok(FileContents::Corrupt(format!("state file {} was corrupt: {cause}", path.display())))
+            }
+            Err(FormatError::Version(version)) => {
+                Err(ClientError::StateVersion { path, version, supported_version: FORMAT_VERSION })
+            }
+            Err(FormatError::Network(genesis_hash)) => {
+                let expected_genesis_hash = self.consensus.genesis().hash;
+                Err(ClientError::StateNetwork { path, genesis_hash, expected_genesis_hash })
+            }
+        }
+    }
+
+    /// Replaces the file atomically with `state` and the changes that other processes have made since
+    /// it held `base`, and returns what it wrote. A corrupt file is renamed, in case the path named
+    /// some other file by mistake.
+    pub(crate) fn save_state(&self, mut state: State, base: &State) -> Result<State, ClientError> {
+        let create_error = |cause| self.create_access_error(cause);
+        let _lock = self.acquire_lock().map_err(create_error)?;
+        let permissions = fs::metadata(&self.path).ok().map(|metadata| metadata.permissions());
+        match self.read_contents()? {
+            FileContents::Valid(current) => state.merge_changes(base, &current),
+            FileContents::Corrupt(_) => {
+                fs::rename(&self.path, self.get_sibling("corrupt")).map_err(create_error)?
+            }
+            FileContents::Missing => {}
+        }
+        let bytes = encode_state(&state, &self.consensus);
+        self.replace_file(&bytes, permissions).map_err(create_error)?;
+        *self.lock_cache() = Some((bytes, state.clone()));
+        Ok(state)
+    }
+
+    /// The lock ends when the returned file is closed, even if the process is killed.
+    fn acquire_lock(&self) -> io::Result<File> {
+        let (file, start) = (File::create(self.get_sibling("lock"))?, Instant::now());
+        loop {
+            // The standard library's method of this name always fails on Android.
+            match FileExt::try_lock(&file) {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::Error(cause)) => return Err(cause),
+                Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_TIMEOUT => {
+                    return Err(io::Error::other(format!(
+                        "another process held its lock for {LOCK_TIMEOUT:?}"
+                    )));
+                }
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
+            }
+        }
+    }
+
+    /// The temporary name is fixed, unlike `write_atomically`'s, so that killed writers leave at
+    /// most one file behind.
+    fn replace_file(&self, contents: &[u8], permissions: Option<fs::Permissions>) -> io::Result<()> {
+        let temporary_path = self.get_sibling("tmp");
+        // A leftover file can be read-only. If it cannot be removed, the next call reports that.
+        let _ = fs::remove_file(&temporary_path);
+        let mut file = OpenOptions::new().write(true).create_new(true).open(&temporary_path)?;
+        permissions.map_or(Ok(()), |permissions| file.set_permissions(permissions))?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(temporary_path, &self.path)?;
+        self.path
+            .parent()
+            .filter(|_| cfg!(unix))
+            .map_or(Ok(()), |directory| File::open(directory)?.sync_all())
+    }
+
+    fn get_sibling(&self, extension: &str) -> PathBuf {
+        self.path.with_added_extension(extension)
+    }
+
+    fn create_access_error(&self, cause: io::Error) -> ClientError {
+        ClientError::StateAccess { path: self.path.clone(), cause }
+    }
+}

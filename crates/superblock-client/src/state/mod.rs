@@ -1,0 +1,64 @@
+//! What a client keeps between syncs.
+
+mod file;
+mod format;
+
+use std::path::Path;
+
+pub(crate) use file::{FileContents, StateFile};
+use serde::{Deserialize, Serialize};
+use superblock_chain::Consensus;
+
+use crate::{ClientError, peers::PeerMemory, sync::StoredChain};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct State {
+    pub(crate) chain: Option<StoredChain>,
+    pub(crate) peer_memory: PeerMemory,
+    pub(crate) peer_list: Option<SignedList>,
+    /// Whether the last sync that sent datagrams was verified although none was answered.
+    pub(crate) is_udp_blocked: bool,
+}
+
+/// A signed list as it was received. Each use verifies it, because the network file's publisher can change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SignedList {
+    pub(crate) version: u64,
+    pub(crate) bytes: Vec<u8>,
+}
+
+/// Takes `theirs` if only it differs from `base`. If both differ, `ours` remains.
+fn merge_field<T: Clone + PartialEq>(ours: &mut T, base: &T, theirs: &T) {
+    if ours == base {
+        ours.clone_from(theirs);
+    }
+}
+
+impl State {
+    /// Takes the changes that other processes made to the file between `base` and `current`, but no
+    /// lighter chain and no older list. What the file held before, only a sync of this client replaces.
+    pub(crate) fn merge_changes(&mut self, base: &Self, current: &Self) {
+        let get_work = |state: &Self| state.chain.as_ref().map(|chain| chain.shown_work);
+        let get_version = |state: &Self| state.peer_list.as_ref().map(|list| list.version);
+        let is_heavier = get_work(current) > get_work(self)
+            || (get_work(current) == get_work(self) && self.chain == base.chain);
+        if current.chain != base.chain && is_heavier {
+            self.chain.clone_from(&current.chain);
+        }
+        if current.peer_list != base.peer_list && get_version(current) > get_version(self) {
+            self.peer_list.clone_from(&current.peer_list);
+        }
+        merge_field(&mut self.peer_memory, &base.peer_memory, &current.peer_memory);
+        merge_field(&mut self.is_udp_blocked, &base.is_udp_blocked, &current.is_udp_blocked);
+    }
+}
+
+/// Stores `chain` at `path` as if a client had adopted it, unless the file holds a heavier chain.
+/// No later sync adopts less work, so `chain` must come from a trusted source.
+pub fn import_chain(path: &Path, consensus: &Consensus, chain: StoredChain) -> Result<(), ClientError> {
+    let state = State { chain: Some(chain), ..State::default() };
+    StateFile::open(path, consensus.clone())?.save_state(state, &State::default()).map(drop)
+}
+
+#[cfg(test)]
+mod tests;

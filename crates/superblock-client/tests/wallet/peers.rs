@@ -1,0 +1,119 @@
+//! Replicas, and the memory of silent, overruled and wrong peers.
+
+use std::time::Duration;
+
+use superblock_client::{PeerOutcome, SyncReport};
+use superblock_wire::{Request, Response, datagram::DatagramRequest};
+
+use crate::support::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// Opens the state file anew for each sync.
+async fn sync_repeatedly(network: &TestNetwork, sync_count: usize) -> Vec<SyncReport> {
+    let mut reports = Vec::new();
+    for _ in 0..sync_count {
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert_eq!(report.result.as_ref().map(|verified| verified.tip.height), Ok(TIP_HEIGHT), "{report:?}");
+        reports.push(report);
+    }
+    reports
+}
+
+fn count_slow_syncs(reports: &[SyncReport]) -> usize {
+    reports.iter().filter(|report| report.elapsed >= Duration::from_secs(1)).count()
+}
+
+/// Makes `peer` claim more work and serve nothing.
+fn stall_heavier_claim(peer: &MockPeer) {
+    peer.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 100, TIP_HEIGHT + 100)));
+    peer.set_behavior(|request| match request {
+        Request::Claim | Request::Details => Reaction::Answer,
+        _ => Reaction::Ignore,
+    });
+    peer.set_datagram_filter(|request, reply| {
+        matches!(request, DatagramRequest::Claim { stripe: None, .. }).then_some(reply)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_replica_costs_one_hedge_and_a_key_counts_once() {
+    let mut network = TestNetwork::new(8);
+    (0..8).for_each(|index| network.add_replica(index));
+    network.set_round_trip(ROUND_TRIP);
+    network.peers[..4].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
+    for report in sync_repeatedly(&network, 10).await {
+        assert_eq!(
+            report.peers.iter().map(|peer| peer.outcome).collect::<Vec<_>>(),
+            [PeerOutcome::Agreed; 8]
+        );
+        assert!(report.peers.iter().all(|peer| peer.peer.port > 4), "{report:?}");
+        assert!(report.elapsed <= 6 * ROUND_TRIP, "{:?}", report.elapsed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_request_moves_to_another_replica() {
+    for reaction in [|| Reaction::Disconnect, || Reaction::Ignore] {
+        let mut network = TestNetwork::new(1);
+        network.add_replica(0);
+        network.peers[0].set_behavior(move |request| match request {
+            Request::Inclusion { .. } => reaction(),
+            _ => Reaction::Answer,
+        });
+        for _ in 0..16 {
+            let report =
+                network.open_client().confirm(build_transaction("main", 7).compute_id(), TIMEOUT).await;
+            assert!(report.unwrap().confirmation.is_some());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_peer_is_waited_for_once_and_again_after_it_has_answered() {
+    let network = TestNetwork::new(12);
+    network.set_round_trip(ROUND_TRIP);
+    for _ in 0..2 {
+        network.peers[0].set_behavior(|_| Reaction::Ignore);
+        assert_eq!(count_slow_syncs(&sync_repeatedly(&network, 30).await), 1);
+        network.peers[0].set_behavior(|_| Reaction::Answer);
+        *network.peers[0].round_trip.lock().unwrap() = ROUND_TRIP / 2;
+        assert_eq!(count_slow_syncs(&sync_repeatedly(&network, 30).await), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stallers_are_overruled_and_then_not_waited_for() {
+    let network = TestNetwork::new(20);
+    network.set_round_trip(ROUND_TRIP);
+    network.peers[..7].iter().for_each(|peer| stall_heavier_claim(peer));
+    let reports = sync_repeatedly(&network, 20).await;
+    assert_eq!(
+        count_slow_syncs(&reports),
+        1,
+        "{:?}",
+        reports.iter().map(|report| report.elapsed).collect::<Vec<_>>()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_names_the_stallers_and_remembers_nobody() {
+    let network = TestNetwork::new(8);
+    stall_heavier_claim(&network.peers[2]);
+    for _ in 0..2 {
+        let json = serde_json::to_value(network.open_client().sync(TIMEOUT).await.unwrap()).unwrap();
+        assert_eq!(json["reason"], "silent_higher_claim");
+        assert_eq!(json["stalled_peers"], serde_json::json!([network.network_file.peers[2]]));
+        assert!(json["message"].as_str().unwrap().ends_with("; stalled: 127.0.0.1:3"), "{json}");
+        assert!(json["elapsed_ms"].as_f64().unwrap() >= 5000.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_with_a_wrong_reply_is_avoided_after_a_restart() {
+    let network = TestNetwork::new(9);
+    network.peers[0].set_behavior(|_| Reaction::Replace(Response::Inclusion(None).into()));
+    let reports = sync_repeatedly(&network, 20).await;
+    let peers = reports.iter().flat_map(|report| &report.peers).filter(|peer| peer.peer.port == 1);
+    assert_eq!(peers.map(|peer| peer.outcome).collect::<Vec<_>>(), [PeerOutcome::WrongReply]);
+}
