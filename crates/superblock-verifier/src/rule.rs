@@ -50,6 +50,7 @@ impl Rule<'_> {
     /// Examines the tips from the heaviest down, for as long as all heavier ones are slow.
     fn select_winner(&mut self) -> Step<VerifiedChain> {
         let evidence = self.evidence;
+        wait_until(!evidence.peers.is_empty() || evidence.list_size == 0)?;
         wait_until(self.has_misbehaviour() || evidence.count_peers(&[Hearing::Awaited]) == 0)?;
         let ranking = evidence.rank_tips();
         if ranking.is_empty() {
