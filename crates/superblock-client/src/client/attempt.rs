@@ -16,7 +16,10 @@ use crate::{
     peers::draw_peers,
     query::Suspended,
     state::State,
-    sync::{Action, Candidate, Endpoint, Input, SyncOptions, SyncOutcome, Transport, VerifiedChain},
+    sync::{
+        Action, Candidate, Endpoint, Input, SUSPENSION_THRESHOLD, SyncOptions, SyncOutcome, Transport,
+        VerifiedChain,
+    },
 };
 
 /// More time than this between the decision and the return, queries aside, shows a suspension.
@@ -41,6 +44,7 @@ impl Client {
         deadline: Duration,
     ) -> Result<Attempt, ClientError> {
         let clock = &*self.options.environment.clock;
+        let start = clock.get_elapsed_time();
         let mut progress =
             Progress { phase: Phase::Connecting, answered_peer_count: 0, received_byte_count: 0 };
         self.report_progress(progress);
@@ -50,6 +54,10 @@ impl Client {
         let mut session = self.create_session(&list.peers, &state);
         let mut candidates = session.list_candidates();
         state.peer_memory.annotate_candidates(&mut candidates, clock.get_unix_time());
+        if clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD {
+            let report = PaymentReport::new_undecided(UndecidedReason::Suspended);
+            return Ok(Attempt { report, proof: None, has_new_list: false });
+        }
         let outcome = self.run_sync(&mut session, &candidates, &mut state, deadline, &mut progress).await;
         let decision_time = clock.get_elapsed_time();
         self.record_peers(&mut state, &list.peers, &candidates, &outcome);
@@ -133,8 +141,7 @@ impl Client {
             ..self.options.sync.clone()
         };
         let uses_datagrams = environment.select_transport(options.transport) == Transport::Datagrams;
-        let is_probing = uses_datagrams && state.is_udp_blocked;
-        if is_probing {
+        if uses_datagrams && state.is_udp_blocked {
             options.transport = Transport::Streams;
             let datagram =
                 DatagramRequest::Claim { tag: Tag::default(), nonce: [0; 16], stripe: None }.encode();
@@ -144,16 +151,15 @@ impl Client {
             }
         }
         let machine = session.create_sync(options, candidates.to_vec(), state.chain.clone());
+        let mut has_reply = false;
         let on_input = |input: &Input<'_>| {
-            if is_probing && matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some())
-            {
-                state.is_udp_blocked = false;
-            }
+            has_reply = has_reply
+                || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
         };
         let outcome =
             session.run_machine(ProgressMachine { client: self, machine, progress }, on_input).await;
-        if !is_probing && session.has_sent_datagram() && outcome.result.is_ok() {
-            state.is_udp_blocked = !outcome.has_datagram_answer;
+        if has_reply || (session.has_sent_datagram() && outcome.result.is_ok()) {
+            state.is_udp_blocked = !has_reply;
         }
         outcome
     }

@@ -7,7 +7,7 @@ pub const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// An input that is later than this shows that the process did not run.
 const SCHEDULING_TOLERANCE: Duration = Duration::from_millis(100);
 /// A longer stall is a suspension, after which no claim is fresh.
-const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(5);
+pub(crate) const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(5);
 /// The time of one byte on the slowest supported link, 16 kbit/s, with its packet's overhead.
 const LONGEST_BYTE_DURATION: Duration = Duration::from_micros(600);
 /// The time of one byte at 400 kbit/s. A link that has been faster can still fall to that rate.

@@ -20,6 +20,7 @@ mod timing;
 
 use std::{collections::VecDeque, time::Duration};
 
+pub(crate) use clock::SUSPENSION_THRESHOLD;
 pub use clock::{CLOCK_POLL_INTERVAL, LinkClock};
 pub use interface::{Action, Candidate, ConnectionId, Endpoint, Input, StateMachine};
 pub use options::{Carrier, SyncOptions, Transport};
@@ -158,7 +159,10 @@ impl SyncMachine {
                     self.timing.get_refusal_time(has_stalled).saturating_sub(elapsed.min(2 * now));
                 (is_past_deadline || self.clock.has_reached(now + remaining)).then(|| blocker.reason.clone())
             }
-            None if is_past_deadline && self.evidence.rank_tips().is_empty() => {
+            None if is_past_deadline
+                && elapsed >= self.options.claim_timeout
+                && self.evidence.rank_tips().is_empty() =>
+            {
                 Some(UndecidedReason::NoVerifiableProof { tried_count: self.contacts.len() })
             }
             None => is_past_deadline.then_some(UndecidedReason::Deadline),

@@ -1,7 +1,7 @@
 //! Claims by datagram, the fallback to TCP, and the memory of a blocked network.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 
@@ -24,6 +24,7 @@ async fn sync_new_and_returning(network: &TestNetwork) -> [(usize, u128); 2] {
     let sync_to_height = async |height| {
         let prover = build_main_prover(height);
         network.set_prover(&prover);
+        network.clock.offset_seconds.store(60 * (height - TIP_HEIGHT) as i64, Ordering::Relaxed);
         let report = network.open_client().sync(TIMEOUT).await.unwrap();
         assert_eq!(report.result.as_ref().unwrap().tip, prover.tip());
         assert!(report.peers.iter().all(|peer| peer.outcome == PeerOutcome::Agreed), "{report:?}");
@@ -33,11 +34,10 @@ async fn sync_new_and_returning(network: &TestNetwork) -> [(usize, u128); 2] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_and_returning_phones_need_two_round_trips_and_one_stream() {
+async fn new_and_returning_phones_need_one_round_trip_if_the_stripes_hold_their_data() {
     let network = create_network();
-    assert_eq!(sync_new_and_returning(&network).await, [(2, 2 * ROUND_TRIP.as_millis()); 2]);
-    // The new phone sends 8 claim requests, and the returning one a probe and 7.
-    assert_eq!((network.count_connections(), network.list_datagrams().len()), (2, 16));
+    assert_eq!(sync_new_and_returning(&network).await, [(1, ROUND_TRIP.as_millis()); 2]);
+    assert_eq!((network.count_connections(), network.list_datagrams().len()), (0, 16));
 }
 
 #[tokio::test(start_paused = true)]
@@ -45,9 +45,8 @@ async fn blocked_udp_falls_back_to_tcp_after_a_bounded_delay() {
     let network = create_network();
     network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
     let [(_, new_ms), (_, returning_ms)] = sync_new_and_returning(&network).await;
-    assert!(new_ms <= 950 && returning_ms <= 450, "{new_ms} ms and {returning_ms} ms");
-    // One connection of the returning phone only shows that UDP is blocked.
-    assert_eq!(network.count_connections(), 17);
+    assert!(new_ms <= 750 && returning_ms <= 200, "{new_ms} ms and {returning_ms} ms");
+    assert_eq!(network.count_connections(), 16);
 }
 
 #[tokio::test(start_paused = true)]
@@ -67,21 +66,19 @@ async fn only_honest_peer_wins_without_udp() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lost_datagram_is_repeated_without_another_stream() {
-    let network = create_network();
-    let first_requests = Arc::new(Mutex::new(Vec::new()));
-    for peer in &network.peers {
-        let first_requests = first_requests.clone();
-        peer.set_datagram_filter(move |request, reply| {
-            let mut first_requests = first_requests.lock().unwrap();
-            let is_lost =
-                matches!(request, DatagramRequest::Claim { .. }) && !first_requests.contains(request);
-            first_requests.push(*request);
-            (!is_lost).then_some(reply)
-        });
+async fn lost_datagram_is_repeated_without_a_stream() {
+    for lossy_peer_count in [1, 2, 4, 7] {
+        let network = create_network();
+        for peer in &network.peers[..lossy_peer_count] {
+            let is_lost = AtomicBool::new(true);
+            peer.set_datagram_filter(move |request, reply| {
+                let is_claim = matches!(request, DatagramRequest::Claim { .. });
+                (!is_claim || !is_lost.fetch_not(Ordering::Relaxed)).then_some(reply)
+            });
+        }
+        sync_new_and_returning(&network).await;
+        assert_eq!(network.count_connections(), 0, "{lossy_peer_count} peers");
     }
-    sync_new_and_returning(&network).await;
-    assert_eq!(network.count_connections(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -120,7 +117,7 @@ fn create_reorganizing_network(loses_claimed_tip: bool) -> TestNetwork {
         let (shared_peer, fork_prover) = (peer.clone(), fork_prover.clone());
         peer.set_datagram_filter(move |_, reply| {
             shared_peer.set_prover(&fork_prover);
-            Some(reply)
+            Some(remove_stripe(&reply))
         });
     }
     network

@@ -13,7 +13,7 @@ use superblock_client::Stream;
 use superblock_proof::Prover;
 use superblock_wire::{
     KeyPair, Request, Response, StreamResponder, TipSource, build_unknown_tip,
-    datagram::{DatagramRequest, DatagramResponder},
+    datagram::{DatagramReply, DatagramRequest, DatagramResponder},
     decode, encode,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash, shorten_hash},
     transport::{self, ByteCounter},
@@ -208,5 +208,15 @@ impl MockPeer {
                 connection.writer.write_messages(&messages).await.ok()?;
             }
         }
+    }
+}
+
+/// Returns the datagram `reply` without the data that accompanies a claim.
+pub fn remove_stripe(reply: &[u8]) -> Vec<u8> {
+    match DatagramReply::decode(reply).unwrap() {
+        DatagramReply::Claim { tag, signed, cookie, .. } => {
+            DatagramReply::Claim { tag, signed, cookie, stripe: None }.encode()
+        }
+        _ => reply.to_vec(),
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_client::{PeerOutcome, SyncReport};
-use superblock_wire::{Request, Response, datagram::DatagramRequest};
+use superblock_wire::{Request, Response};
 
 use crate::support::*;
 
@@ -31,9 +31,7 @@ fn stall_heavier_claim(peer: &MockPeer) {
         Request::Claim | Request::Details => Reaction::Answer,
         _ => Reaction::Ignore,
     });
-    peer.set_datagram_filter(|request, reply| {
-        matches!(request, DatagramRequest::Claim { stripe: None, .. }).then_some(reply)
-    });
+    peer.set_datagram_filter(|_, reply| Some(remove_stripe(&reply)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -98,7 +98,7 @@ async fn repeated_suspensions_end_undecided() {
 
 #[tokio::test(start_paused = true)]
 async fn short_stall_expires_no_peer_whose_reply_is_waiting() {
-    for (build_options, expected_connection_count) in TRANSPORTS.into_iter().zip([1, 8]) {
+    for (build_options, expected_connection_count) in TRANSPORTS.into_iter().zip([0, 8]) {
         let network = TestNetwork::new(8);
         let (clock, has_stalled) = (network.clock.clone(), AtomicBool::new(false));
         let on_progress = Some(Arc::new(move |progress: Progress| {
