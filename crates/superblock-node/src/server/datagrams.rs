@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Instant};
 use parking_lot::Mutex;
 use superblock_wire::datagram::{DatagramReply, DatagramRequest, DatagramResponder};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::Semaphore,
     task::{JoinSet, yield_now},
     time::timeout,
 };
@@ -26,9 +26,9 @@ use super::{
 /// The reads of a turn. They cost far less than its replies, so a backlog forms in the queue, where
 /// requests have a class and an age, and not in the socket.
 const READS_PER_TURN: usize = 8;
-/// Per thread and [`Tier`], the turns that may wait for updates. The archive's limit leaves half of
+/// Per core and [`Tier`], the read threads that may build updates. The archive's limit leaves half of
 /// its read pool to audits and payments.
-const WAITING_TURN_LIMITS: [usize; 2] = [256, 2];
+const BUILD_THREAD_LIMITS: [usize; 2] = [1, 2];
 
 struct DatagramService {
     server: Arc<Server>,
@@ -37,7 +37,7 @@ struct DatagramService {
     start_time: Instant,
     queue: Mutex<DatagramQueue>,
     /// By tier.
-    waiting_turns: [Arc<Semaphore>; 2],
+    build_permits: [Arc<Semaphore>; 2],
 }
 
 impl DatagramService {
@@ -98,12 +98,11 @@ impl DatagramService {
             }
         }
         for (tier, (requests, keys)) in [Tier::Recent, Tier::Archive].into_iter().zip(misses) {
-            let acquire_permit = || self.waiting_turns[tier as usize].clone().try_acquire_owned().ok();
-            let Some(permit) = (!keys.is_empty()).then(acquire_permit).flatten() else {
-                immediate_requests.extend(requests);
+            if keys.is_empty() {
                 continue;
-            };
-            let load = load_updates(self.server.clone(), source.clone(), tier, keys, permit);
+            }
+            let permits = self.build_permits[tier as usize].clone();
+            let load = load_updates(self.server.clone(), source.clone(), tier, keys, permits);
             let (service, source) = (Arc::downgrade(self), source.clone());
             let update_timeout = self.server.limits.update_timeout;
             tokio::spawn(async move {
@@ -153,8 +152,9 @@ async fn load_updates(
     source: NodeSource,
     tier: Tier,
     keys: Vec<UpdateKey>,
-    permit: OwnedSemaphorePermit,
+    permits: Arc<Semaphore>,
 ) {
+    let permit = permits.acquire_owned().await;
     let (read_pool, node) = (&server.get_resources(tier).read_pool, server.node.clone());
     let job = move || {
         let _permit = permit;
@@ -173,7 +173,7 @@ pub(super) async fn serve_datagrams(server: Arc<Server>, socket: DatagramSocket,
         socket,
         start_time: Instant::now(),
         queue: Mutex::default(),
-        waiting_turns: WAITING_TURN_LIMITS.map(|limit| Arc::new(Semaphore::new(limit * thread_count))),
+        build_permits: BUILD_THREAD_LIMITS.map(|limit| Arc::new(Semaphore::new(limit * thread_count))),
     });
     let mut workers = JoinSet::new();
     loop {
