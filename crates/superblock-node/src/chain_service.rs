@@ -1,6 +1,6 @@
 //! The only path by which a tip changes: write, flush, then publish. Callers validate first.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use superblock_chain::{BlockRecord, ChainView, Hash, ReadError};
@@ -11,11 +11,6 @@ use crate::{
     NodeEvent, NodeHandle, NodeInbox, Reorg, Snapshot, SubmitError, TipState, pool::Origin,
     proof_cache::ProofCache,
 };
-
-/// Returns the Unix time.
-pub(crate) fn read_clock() -> std::time::Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
 
 /// Returns whether `view` holds the block with `hash` at `height`.
 pub(crate) fn contains_block(view: &dyn ChainView, height: u64, hash: Hash) -> Result<bool, ReadError> {
@@ -76,6 +71,7 @@ impl StagedBranch {
     /// means that more blocks follow, so the node does not vouch for the new tip.
     pub fn commit(self, is_partial: bool) -> Result<bool, StoreError> {
         let ChainService { store, handle, commit_lock, .. } = &*self.service;
+        let _operation = handle.progress().commit.begin_operation();
         let _guard = commit_lock.lock();
         let old_view = store.view();
         let (old_tip, new_tip) = (old_view.read_tip()?.to_reference(), self.tip().to_reference());
@@ -96,7 +92,7 @@ impl StagedBranch {
         if depth > 0 {
             metrics.reorg_depth.observe(depth as f64);
             handle.record_reorg(Reorg {
-                timestamp: read_clock().as_secs(),
+                timestamp: handle.clock().read_time().as_secs(),
                 fork_height,
                 depth,
                 old_tip,
@@ -246,13 +242,15 @@ impl ChainService {
     }
 
     /// Changes the readiness that was decided for `snapshot`. A node becomes ready only if that
-    /// snapshot still has the published and the stored tip.
+    /// snapshot still has the published and the stored tip, and no fault is reported.
     pub fn set_readiness(&self, snapshot: &Snapshot, is_ready: bool) {
         let _guard = self.publish_lock.lock();
         let current = self.handle.load_snapshot();
         let is_stored =
             || self.store.view().read_tip().is_ok_and(|record| record.hash == snapshot.tip().hash);
-        if current.is_ready() != is_ready && (!is_ready || (current.tip() == snapshot.tip() && is_stored())) {
+        let can_vouch =
+            || current.tip() == snapshot.tip() && !self.handle.problems().has_fault() && is_stored();
+        if current.is_ready() != is_ready && (!is_ready || can_vouch()) {
             self.publish_snapshot(current.with_readiness(is_ready), None);
         }
     }

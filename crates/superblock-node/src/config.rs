@@ -31,6 +31,8 @@ pub struct NodeConfig {
     pub peers: PeerConfig,
     /// The settings of the miner, if the node mines.
     pub miner: Option<MinerConfig>,
+    /// The initial argument of [`crate::Clock::set_offset`], which only tests need.
+    pub clock_offset_seconds: i64,
 }
 
 impl NodeConfig {
@@ -45,6 +47,7 @@ impl NodeConfig {
             server_limits: ServerLimits::default(),
             peers: PeerConfig::default(),
             miner: None,
+            clock_offset_seconds: 0,
         }
     }
 

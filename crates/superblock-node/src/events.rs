@@ -5,7 +5,7 @@ use serde_json::Value;
 use superblock_chain::{BlockReference, CompactHeader, Hash};
 use superblock_wire::PublicKey;
 
-use crate::chain_service::read_clock;
+use crate::clock::read_system_time;
 
 /// What a node serves from the time of an event on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -63,7 +63,7 @@ macro_rules! log_event {
             height = $block.height,
             work = %$block.work,
             $($fields)*,
-            unix_micros = read_clock().as_micros() as u64,
+            unix_micros = read_system_time().as_micros() as u64,
             $name
         )
     };

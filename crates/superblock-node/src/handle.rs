@@ -14,9 +14,10 @@ use superblock_wire::{PeerAddress, transport::Connection};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    NodeMetrics, Snapshot, SubmitError,
+    Clock, NodeMetrics, ProblemSet, Snapshot, SubmitError,
     peer::{Peer, protocol::SyncStatus},
     pool::{Origin, TransactionPool},
+    readiness::ChainProgress,
 };
 
 /// The number of reorgs that [`NodeHandle::list_reorgs`] keeps.
@@ -67,6 +68,9 @@ struct SharedState {
     peers: Mutex<BTreeMap<u64, Arc<Peer>>>,
     reorgs: Mutex<VecDeque<Reorg>>,
     metrics: NodeMetrics,
+    clock: Clock,
+    problems: ProblemSet,
+    progress: ChainProgress,
     inbound_peers: mpsc::Sender<(Connection, SocketAddr)>,
     corrupt_heights: mpsc::Sender<u64>,
 }
@@ -88,6 +92,9 @@ impl NodeHandle {
             pool: TransactionPool::new(metrics.pool_transaction_count.clone()),
             peers: Mutex::default(),
             reorgs: Mutex::default(),
+            clock: Clock::default(),
+            problems: ProblemSet::new(metrics.problems.clone()),
+            progress: ChainProgress::default(),
             metrics,
             inbound_peers: inbound_sender,
             corrupt_heights: corrupt_sender,
@@ -179,6 +186,20 @@ impl NodeHandle {
     /// Returns the metrics of the chain, the peer network and the transaction pool.
     pub fn metrics(&self) -> &NodeMetrics {
         &self.0.metrics
+    }
+
+    /// Returns the node's wall clock.
+    pub fn clock(&self) -> &Clock {
+        &self.0.clock
+    }
+
+    /// Returns the current problems. Reporting a fault ends the node's readiness.
+    pub fn problems(&self) -> &ProblemSet {
+        &self.0.problems
+    }
+
+    pub(crate) fn progress(&self) -> &ChainProgress {
+        &self.0.progress
     }
 
     pub(crate) fn pool(&self) -> &TransactionPool {

@@ -4,6 +4,7 @@
 //! server, the HTTP API and the peer network read snapshots through a [`NodeHandle`].
 
 mod chain_service;
+mod clock;
 mod config;
 pub mod drawing;
 mod events;
@@ -20,11 +21,13 @@ pub mod server;
 mod snapshot;
 mod sync;
 
+pub use clock::Clock;
 pub use config::{MinerConfig, NodeConfig, PeerConfig};
 pub use events::{NodeEvent, TipState};
 pub use handle::{NodeHandle, NodeInbox, PeerInfo, Reorg};
 pub use metrics::NodeMetrics;
 pub use node::{Node, NodeError};
 pub use pool::SubmitError;
+pub use readiness::{Problem, ProblemSet};
 pub use snapshot::Snapshot;
 pub use sync::MAXIMUM_CLOCK_DRIFT;

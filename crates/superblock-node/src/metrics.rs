@@ -11,7 +11,7 @@ use prometheus_client::{
     registry::{Metric, Registry},
 };
 
-use crate::Snapshot;
+use crate::{Snapshot, readiness::ProblemGauges};
 
 macro_rules! define_metrics {
     ($(#[doc = $help:literal] $field:ident as $name:literal: $kind:ty = $initial:expr,)*) => {
@@ -48,6 +48,12 @@ pub(crate) fn create_duration_histogram() -> Histogram {
 define_metrics! {
     /// 1 if the node vouches for its tip, 0 while it is syncing.
     ready as "ready": Gauge = Gauge::default(),
+    /// 1 for each current problem.
+    problems as "problem": ProblemGauges = ProblemGauges::default(),
+    /// Log lines that were dropped instead of written.
+    dropped_log_line_count as "dropped_log_lines": Counter = Counter::default(),
+    /// Unix time of the tip.
+    tip_timestamp as "tip_timestamp_seconds": Gauge = Gauge::default(),
     /// Height of the tip.
     tip_height as "tip_height": Gauge = Gauge::default(),
     /// Cumulative work of the tip.
@@ -80,6 +86,7 @@ impl NodeMetrics {
     pub(crate) fn record_snapshot(&self, snapshot: &Snapshot) {
         self.ready.set(snapshot.is_ready().into());
         self.tip_height.set(snapshot.tip().height as i64);
+        self.tip_timestamp.set(snapshot.prover().sealed_tip().header.timestamp as i64);
         self.tip_work.set(snapshot.tip().work as f64);
     }
 }

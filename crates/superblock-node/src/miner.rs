@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::{
     MinerConfig, NodeEvent, Snapshot,
-    chain_service::{ChainService, StagedBranch, read_clock, run_blocking},
+    chain_service::{ChainService, StagedBranch, run_blocking},
     sync::MAXIMUM_CLOCK_DRIFT,
 };
 
@@ -76,7 +76,7 @@ fn bridge_pause(
     mut state: ChainState,
     _: &Snapshot,
 ) -> Result<Progress, StoreError> {
-    let now = read_clock().as_secs();
+    let now = chain.handle.clock().read_time().as_secs();
     let mut branch = chain.begin_branch(state.tip().header.height, state.tip().hash)?;
     let mut is_solved = true;
     while is_solved && state.clamp_timestamp(now) < now && branch.count_blocks() < MAXIMUM_BRIDGE_LENGTH {
@@ -98,7 +98,7 @@ fn mine_block(
     mut state: ChainState,
     snapshot: &Snapshot,
 ) -> Result<Progress, StoreError> {
-    let (now, parent_hash) = (read_clock().as_secs(), state.tip().hash);
+    let (now, parent_hash) = (chain.handle.clock().read_time().as_secs(), state.tip().hash);
     if state.clamp_timestamp(now) < now {
         return bridge_pause(chain, state, snapshot).map(|_| Progress::Unfinished);
     }

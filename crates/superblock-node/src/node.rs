@@ -14,6 +14,7 @@ use crate::{
     miner::run_miner,
     peer::PeerNetwork,
     proof_cache::ProofCache,
+    readiness::run_watchdog,
     server::{self, ServerMetrics, ServerSockets},
     sync::{SyncContext, maintain_store},
 };
@@ -66,9 +67,11 @@ impl Node {
         let (failure_sender, failures) = mpsc::channel(1);
         let (chain, inbox) =
             ChainService::start(store, ProofCache::new(&config.data_directory), failure_sender);
+        chain.handle.clock().set_offset(config.clock_offset_seconds);
         let context = Arc::new(SyncContext::new(chain.clone(), &config));
         let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
         tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));
+        tasks.spawn(run_watchdog(chain.clone()));
         tasks.spawn(maintain_store(context, inbox.corrupt_heights));
         if let Some(miner_config) = config.miner {
             tasks.spawn(run_miner(chain, miner_config));

@@ -11,7 +11,7 @@ use std::{
 use anyhow::Context;
 use serde::Deserialize;
 use serde_json::json;
-use superblock_node::{MinerConfig, Node, NodeConfig, PeerConfig, server::ServerLimits};
+use superblock_node::{MinerConfig, Node, NodeConfig, NodeHandle, PeerConfig, server::ServerLimits};
 use superblock_wire::{KeyPair, NetworkFile, PeerAddress, TextFile};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -29,6 +29,10 @@ pub struct Arguments {
     /// override it, and its paths are relative to its own directory.
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// For fault tests: a file with the signed number of seconds by which the node's clock is ahead.
+    /// It is read every 100 ms.
+    #[arg(long, value_name = "FILE", hide = true)]
+    clock_offset_file: Option<PathBuf>,
     #[command(flatten)]
     settings: Settings,
 }
@@ -100,7 +104,7 @@ impl Settings {
     }
 }
 
-fn load_config(Arguments { config, settings }: Arguments) -> anyhow::Result<NodeConfig> {
+fn load_config(Arguments { config, settings, .. }: Arguments) -> anyhow::Result<NodeConfig> {
     let config_path = config.as_deref();
     let settings = match config_path {
         Some(path) => settings.merge_file(path)?,
@@ -156,10 +160,25 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     run_node(arguments, output)
 }
 
+/// Returns `None` while the file is missing or being rewritten.
+fn read_clock_offset(path: &Path) -> Option<i64> {
+    TextFile::read(path).ok()?.get_trimmed_text().parse().ok()
+}
+
+async fn follow_clock_offset(path: PathBuf, node: NodeHandle) {
+    loop {
+        read_clock_offset(&path).inspect(|seconds| node.clock().set_offset(*seconds));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 #[tokio::main]
 async fn run_node(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let node = Node::start(load_config(arguments)?).await?;
+    let offset_path = arguments.clock_offset_file.clone();
+    let clock_offset_seconds = offset_path.as_deref().and_then(read_clock_offset).unwrap_or(0);
+    let node = Node::start(NodeConfig { clock_offset_seconds, ..load_config(arguments)? }).await?;
+    offset_path.map(|path| tokio::spawn(follow_clock_offset(path, node.handle().clone())));
     let (peer, tip) = (node.address(), node.handle().load_snapshot().tip());
     let http_url = node.http_address().map(|address| format!("http://{address}"));
     let http_line = http_url.as_ref().map(|url| format!("HTTP API: {url}")).unwrap_or_default();

@@ -25,7 +25,10 @@ use crate::{NodeHandle, SubmitError, chain_service::run_blocking};
 #[derive(Serialize)]
 pub(super) struct Status {
     ready: bool,
+    reason: Option<&'static str>,
+    warnings: Vec<String>,
     tip: BlockReference,
+    tip_timestamp: u64,
     stable_tip: BlockReference,
     peer_count: usize,
     genesis_hash: Hash,
@@ -37,7 +40,10 @@ pub(super) async fn get_status(State(state): State<Arc<HttpState>>) -> Json<Stat
     let consensus = snapshot.view().consensus();
     Json(Status {
         ready: snapshot.is_ready(),
+        reason: (!snapshot.is_ready()).then(|| state.node.problems().get_reason().get_code()),
+        warnings: state.node.problems().describe_problems(),
         tip: snapshot.tip(),
+        tip_timestamp: snapshot.prover().sealed_tip().header.timestamp,
         stable_tip: snapshot.prover().proof().get_stable_header(consensus).to_reference(),
         peer_count: state.node.list_peers().len(),
         genesis_hash: consensus.genesis().hash,
@@ -45,12 +51,14 @@ pub(super) async fn get_status(State(state): State<Arc<HttpState>>) -> Json<Stat
     })
 }
 
-pub(super) async fn get_health(State(state): State<Arc<HttpState>>) -> (StatusCode, &'static str) {
-    if state.node.load_snapshot().is_ready() {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "syncing\n")
-    }
+/// The first line is the readiness, and each further line one problem.
+pub(super) async fn get_health(State(state): State<Arc<HttpState>>) -> (StatusCode, String) {
+    let (status, readiness) = match state.node.load_snapshot().is_ready() {
+        true => (StatusCode::OK, "ready"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "syncing"),
+    };
+    let lines = [readiness.to_owned()].into_iter().chain(state.node.problems().describe_problems());
+    (status, lines.map(|line| line + "\n").collect())
 }
 
 pub(super) async fn get_proof(State(state): State<Arc<HttpState>>, request_headers: HeaderMap) -> Response {

@@ -26,7 +26,6 @@ use super::{
 };
 use crate::{
     NodeConfig, PeerConfig, Snapshot,
-    chain_service::read_clock,
     readiness::{Observation, PeerObservation, ReadinessRules, ReadinessTracker},
     sync::{SyncContext, follow_peer},
 };
@@ -106,7 +105,10 @@ impl PeerNetwork {
 
     pub async fn run(mut self, mut inbound_peers: mpsc::Receiver<(Connection, SocketAddr)>) {
         let mut snapshots = self.context.chain.handle.subscribe_snapshots();
+        let handle = self.context.chain.handle.clone();
+        let operation = handle.progress().peer_network.begin_operation();
         loop {
+            operation.record_progress();
             let peers = self.list_peers();
             while let Some(address) = self.selector.begin_dial(&peers, Instant::now()) {
                 self.open_outbound(address);
@@ -165,7 +167,8 @@ impl PeerNetwork {
                 validated_header_count: peer.validated_header_count.load(Relaxed),
             }
         };
-        let tip_age = read_clock().as_secs().saturating_sub(snapshot.prover().sealed_tip().header.timestamp);
+        let unix_time = self.context.chain.handle.clock().read_time().as_secs();
+        let tip_age = unix_time.saturating_sub(snapshot.prover().sealed_tip().header.timestamp);
         Observation {
             is_ready: snapshot.is_ready(),
             tip_work: snapshot.tip().work,

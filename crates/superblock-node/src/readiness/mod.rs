@@ -4,12 +4,20 @@
 //! of them may lie in both directions, so a claim of more work delays readiness for a bounded time,
 //! and a claim of no more work suffices only if enough other evidence agrees.
 
+mod problems;
+mod watchdog;
+
 use std::{collections::HashMap, time::Duration};
 
 use superblock_chain::Work;
 use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
+pub use self::problems::{Problem, ProblemSet};
+pub(crate) use self::{
+    problems::ProblemGauges,
+    watchdog::{ChainProgress, run_watchdog},
+};
 use crate::peer::protocol::SyncStatus;
 
 /// How long unfinished connection attempts delay readiness after the first one succeeded.

@@ -92,8 +92,8 @@ fn connect_recent_headers(
     }
     let state = ChainState::load(&*view, unknown.parent_height)?;
     let fork = *state.tip();
-    let (state, batch) =
-        validate_batch(state, &unknown).map_err(|error| SyncError::Violation(error.into()))?;
+    let (state, batch) = validate_batch(state, &unknown, context.get_latest_timestamp().as_secs())
+        .map_err(|error| SyncError::Violation(error.into()))?;
     check_claim(claim, state.tip())?;
     Ok(Some((fork, batch)))
 }

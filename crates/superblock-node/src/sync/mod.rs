@@ -33,7 +33,7 @@ pub(crate) use self::maintenance::maintain_store;
 use self::{gate::KeyedGate, saturation::SaturationTimer};
 use crate::{
     NodeConfig,
-    chain_service::{ChainService, read_clock, run_blocking},
+    chain_service::{ChainService, run_blocking},
     peer::{Peer, PeerError, Violation},
 };
 
@@ -126,6 +126,11 @@ impl SyncContext {
         .await
     }
 
+    /// Returns the Unix time after which a block is deferred.
+    fn get_latest_timestamp(&self) -> Duration {
+        self.chain.handle.clock().read_time() + MAXIMUM_CLOCK_DRIFT
+    }
+
     fn read_stored_work(&self) -> Result<Work, ReadError> {
         Ok(self.chain.store.view().read_tip()?.header.work)
     }
@@ -152,7 +157,7 @@ pub(crate) async fn follow_peer(context: &SyncContext, peer: &Arc<Peer>) -> Resu
             Err(SyncError::Violation(violation)) => return Err(violation.into()),
             Err(SyncError::Store(error)) => context.chain.report_error(&error),
             Err(SyncError::Deferred { timestamp }) => {
-                let delay = Duration::from_secs(timestamp).saturating_sub(read_clock() + MAXIMUM_CLOCK_DRIFT);
+                let delay = Duration::from_secs(timestamp).saturating_sub(context.get_latest_timestamp());
                 tracing::debug!(peer = %peer.socket_address, timestamp, "deferred a block from the future");
                 let next_tip = announcements.wait_for(|remote| remote.tip != claim);
                 timeout(delay.min(MAXIMUM_DEFERRAL), next_tip).await.ok();

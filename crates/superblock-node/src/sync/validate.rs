@@ -2,8 +2,7 @@
 
 use superblock_chain::{ChainState, ConnectedBlock, ValidationError};
 
-use super::MAXIMUM_CLOCK_DRIFT;
-use crate::{chain_service::read_clock, peer::protocol::HeaderBatch};
+use crate::peer::protocol::HeaderBatch;
 
 /// Valid consecutive headers.
 pub(super) struct ValidatedBatch {
@@ -13,17 +12,18 @@ pub(super) struct ValidatedBatch {
 }
 
 /// Validates `batch`, whose parent is the tip of `state`, and returns the state after it. A batch
-/// with future blocks is cut before the first of them, and no batch may follow it.
+/// with blocks after `latest_timestamp` is cut before the first of them, and no batch may
+/// follow it.
 pub(super) fn validate_batch(
     mut state: ChainState,
     batch: &HeaderBatch,
+    latest_timestamp: u64,
 ) -> Result<(ChainState, ValidatedBatch), ValidationError> {
     let mut blocks = Vec::with_capacity(batch.headers.len());
     for (index, header) in batch.headers.iter().enumerate() {
         let expected_hash = (index + 1 == batch.headers.len()).then_some(batch.last_hash);
         blocks.push(state.connect_header(header, expected_hash)?);
     }
-    let latest_timestamp = (read_clock() + MAXIMUM_CLOCK_DRIFT).as_secs();
     let present_count = batch.headers.partition_point(|header| header.timestamp <= latest_timestamp);
     blocks.truncate(present_count);
     let deferred_timestamp = batch.headers.get(present_count).map(|header| header.timestamp);

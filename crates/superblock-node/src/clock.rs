@@ -1,0 +1,30 @@
+//! The node's wall clock.
+
+use std::{
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    time::{Duration, SystemTime},
+};
+
+/// Returns the operating system's Unix time, which labels log events.
+pub(crate) fn read_system_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// The time with which a node validates and mines blocks. Peers never adjust it.
+#[derive(Debug, Default)]
+pub struct Clock {
+    offset_seconds: AtomicI64,
+}
+
+impl Clock {
+    /// Returns the Unix time.
+    pub fn read_time(&self) -> Duration {
+        let (time, offset_seconds) = (read_system_time(), self.offset_seconds.load(Relaxed));
+        Duration::new(time.as_secs().saturating_add_signed(offset_seconds), time.subsec_nanos())
+    }
+
+    /// Steps this clock to `offset_seconds` ahead of the operating system's, to simulate a fault.
+    pub fn set_offset(&self, offset_seconds: i64) {
+        self.offset_seconds.store(offset_seconds, Relaxed);
+    }
+}
