@@ -12,6 +12,9 @@ from .records import Json, encode_payment, get_key
 DEADLINE_MILLISECONDS = 45_000
 SCHEDULING_ALLOWANCE_MILLISECONDS = 1_000
 CLOSE_RACE_RATIO = 0.8
+MINIMUM_SUPPORTER_COUNT = 12
+# A given peer that answers the probes for this long after the start of a call has delivered its claim.
+CLAIM_SECONDS = 2.0
 BUSY_METRIC = 'superblock_datagrams_total{outcome="busy"}'
 VALID_STRATEGIES = {"private-fork", "superblock-fork", "suppression", "close-race", "stale"}
 
@@ -111,15 +114,58 @@ def check_adoption(evidence: Evidence, report: Report, call: Json) -> None:
     else:
         stable_tip = tree.get_ancestor(tip, max(tip.height - evidence.network.k, 0))
         report.check_promise("stable_tip_is_k_deep", tree.find_block(sync["stable_tip"]) == stable_tip, call)
-    for node in peers.keys() | (evidence.honest_nodes & set(call["given_peers"])):
-        if probed_tip := evidence.find_reachable_tip(node, call):
-            is_heavier = real_work >= int(probed_tip["work"])
-            report.check_promise("work_of_reachable_peer", is_heavier, {"node": node, "tip": probed_tip, **call})
+    for node in list_asked_nodes(call) & evidence.honest_nodes:
+        check_honest_peer(evidence, report, call, node, real_work)
     for peer in peers.values():
-        if peer["tip"] and peer["outcome"] != "silent":
-            report.check_promise("work_of_answering_peer", real_work >= int(peer["tip"]["work"]), call)
-            if peer["outcome"] != "syncing" and (peer_tip := tree.find_block(peer["tip"])):
-                check_distance(evidence, report, call, tip, peer_tip)
+        if peer["outcome"] in ("agreed", "behind", "lighter") and (peer_tip := tree.find_block(peer["tip"])):
+            check_distance(evidence, report, call, tip, peer_tip)
+
+
+def list_asked_nodes(call: Json) -> set[str]:
+    """The client's report can add to the peers that the recorder gave it, but removes none."""
+    return set(call["given_peers"]) | {get_key(peer["peer"]) for peer in call["sync"]["peers"]}
+
+
+def check_honest_peer(evidence: Evidence, report: Report, call: Json, node: str, real_work: int) -> None:
+    """Checks both promises. The probes decide whether `node` was reachable; its reported outcome is not read."""
+    tree = evidence.tree
+    tip = tree.find_block(call["sync"]["tip"])
+
+    def has_work_of(peer_tip: Json) -> bool:
+        block = tree.find_block(peer_tip)
+        is_near = block and peer_tip["height"] - call["sync"]["tip"]["height"] <= evidence.network.k
+        return real_work >= int(peer_tip["work"]) or bool(block and is_near and tree.contains_block(block, tip))
+
+    if probed_tip := evidence.find_reachable_tip(node, call):
+        example = {"node": node, "tip": probed_tip, **call}
+        report.check_promise("work_of_reachable_peer", has_work_of(probed_tip), example)
+    claim = list_honest_peers(evidence, call).get(node, {}).get("tip")
+    if not claim and node in call["given_peers"]:
+        claim = evidence.find_reachable_tip(node, call | {"end": min(call["end"], call["start"] + CLAIM_SECONDS)})
+    if claim:
+        is_kept = has_work_of(claim) or is_supported(evidence, call)
+        report.check_promise("work_of_answering_peer", is_kept, {"node": node, "tip": claim, **call})
+
+
+def is_supported(evidence: Evidence, call: Json) -> bool:
+    """Returns whether the probes show enough ready peers near the adopted tip to overrule a heavier claim."""
+    sync, tree = call["sync"], evidence.tree
+    stable_tip = tree.find_block(sync["stable_tip"])
+
+    def is_supporting(probe: Json) -> bool:
+        block = tree.find_block(probe["tip"])
+        is_near = abs(probe["tip"]["height"] - sync["tip"]["height"]) <= evidence.network.k
+        return probe["ready"] and is_near and (block is None or tree.contains_block(block, stable_tip))
+
+    refuted_nodes = {get_key(peer["peer"]) for peer in sync["peers"] if peer["outcome"] == "wrong_reply"}
+    supporter_count = sample_size = 0
+    for node in list_asked_nodes(call) - (refuted_nodes - evidence.honest_nodes):
+        probes = [probe for probe in evidence.list_probes(node, call) if probe["tip"]]
+        is_supporter = any(map(is_supporting, probes))
+        has_left = any(not probe["ready"] or int(probe["tip"]["work"]) <= int(sync["tip"]["work"]) for probe in probes)
+        supporter_count += is_supporter
+        sample_size += is_supporter or not has_left
+    return supporter_count >= MINIMUM_SUPPORTER_COUNT and 5 * supporter_count >= 3 * sample_size
 
 
 def check_distance(evidence: Evidence, report: Report, call: Json, tip: Block | None, peer_tip: Block) -> None:

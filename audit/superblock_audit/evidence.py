@@ -48,14 +48,17 @@ class Evidence:
             max(first_index - 2, 0) : bisect_right(events, end + self.clock_tolerance, key=itemgetter("time"))
         ]
 
-    def find_reachable_tip(self, node: str, call: Json) -> Json | None:
-        """Returns the tip that `node` served before `call`, if it answered that machine's probes throughout."""
+    def list_probes(self, node: str, call: Json) -> list[Json]:
+        """Returns the probes of `node` by the machine of `call`, from the last one before it to the first after it."""
         probes = self._probes[call["recorder"], node]
         first_index = bisect_left(probes, call["start"], key=itemgetter("end")) - 1
-        last_index = bisect_right(probes, call["end"], key=itemgetter("start"))
-        if first_index < 0 or last_index == len(probes):
+        return probes[max(first_index, 0) : bisect_right(probes, call["end"], key=itemgetter("start")) + 1]
+
+    def find_reachable_tip(self, node: str, call: Json) -> Json | None:
+        """Returns the tip that `node` served before `call`, if it answered that machine's probes throughout."""
+        window = self.list_probes(node, call)
+        if not window or window[0]["end"] >= call["start"] or window[-1]["start"] <= call["end"]:
             return None
-        window = probes[first_index : last_index + 1]
         states = self.list_states(node, call["start"], call["end"])
         is_reachable = (
             all(probe["tip"] for probe in window)

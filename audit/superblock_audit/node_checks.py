@@ -19,7 +19,7 @@ def check_nodes(evidence: Evidence, report: Report) -> None:
     for node in evidence.honest_nodes:
         check_log(evidence, report, node)
     for probe in evidence.records["probe"]:
-        if probe["tip"]:
+        if probe["tip"] and probe["node"] in evidence.honest_nodes:
             check_served_tip(evidence, report, probe["node"], probe["tip"], probe, probe["ready"])
     for metrics in evidence.records["metrics"]:
         # One build is for the recovered tip, and the two counters are not read atomically.

@@ -59,7 +59,7 @@ class Recorder:
             self._write_record("peer", node=get_key(node["peer"]), strategy=strategy, variant=variant)
         with tempfile.TemporaryDirectory() as directory:
             tasks: list[Callable[[], None]] = [self._send_payments, self._sample_history]
-            tasks += [partial(self._probe_node, node) for node in self._honest]
+            tasks += [partial(self._probe_node, node) for node in self._settings.nodes]
             tasks += [partial(self._run_wallet, index, Path(directory)) for index in range(self._settings.wallet_count)]
             with ThreadPoolExecutor(len(tasks)) as pool:
                 futures = [pool.submit(task) for task in tasks]
@@ -71,7 +71,7 @@ class Recorder:
             print(json.dumps({"type": record_type, "recorder": self._id, **fields}), file=self._output, flush=True)
 
     def _probe_node(self, node: Json) -> None:
-        """Records the node's status twice a second, and its proof, metrics and block after each change of its tip."""
+        """Records the node's status twice a second, and an honest one's proof, metrics and block for each tip."""
         key, url, proven_tip = get_key(node["peer"]), node["http"], None
         while not self.stop_event.wait(PROBE_INTERVAL_SECONDS):
             start = time.time()
@@ -80,7 +80,7 @@ class Recorder:
                 self._write_record(
                     "probe", node=key, start=start, end=time.time(), tip=status["tip"], ready=status["ready"]
                 )
-                if status["tip"] != proven_tip:
+                if node["role"] == "honest" and status["tip"] != proven_tip:
                     self._record_proof(key, url)
                     self._record_block(status["tip"]["hash"], [node])
                     proven_tip = status["tip"]

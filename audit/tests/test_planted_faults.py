@@ -75,6 +75,18 @@ def ignore_reachable_peers(recording: Recording) -> None:
             peer.update(outcome="silent", tip=None)
 
 
+def overrule_claims(recording: Recording, supporter_count: int = 11) -> None:
+    """Adds a call that reports an honest claimant as silent, and adopts the lighter tip of `supporter_count` peers."""
+    call, old_tip = copy.deepcopy(recording.list_verified_calls()[0]), recording.fetch_old_tip()
+    claimant = next(peer for peer in call["sync"]["peers"] if peer["tip"]) | {"outcome": "silent"}
+    supporters = [f"supporter-{index}" for index in range(supporter_count)]
+    call.update(recorder="planted", wallet="planted", given_peers=[], transaction_id=None, confirmation=None)
+    peers = [claimant, *({"peer": node, "outcome": "agreed", "tip": old_tip} for node in supporters)]
+    call["sync"].update(tip=old_tip, stable_tip=recording.fetch_old_tip(118), previous_tip=None, peers=peers)
+    probe = {"type": "probe", "recorder": "planted", "start": call["start"], "end": call["end"], "ready": True}
+    recording.records += [call | {"exit_status": 0}, *(probe | {"node": node, "tip": old_tip} for node in supporters)]
+
+
 def forget_stored_chain(recording: Recording) -> None:
     call = copy.deepcopy(recording.list_verified_calls()[-1])
     call["start"] += 3600
@@ -165,12 +177,20 @@ def test_unaltered_run_has_no_violation(recorded_run: tuple[LoopbackRun, list[Js
     assert not Recording(*recorded_run).check_promises().violations
 
 
+def test_twelve_supporters_overrule_an_unreachable_claimant(recorded_run: tuple[LoopbackRun, list[Json]]) -> None:
+    recording = Recording(*recorded_run)
+    overrule_claims(recording, supporter_count=12)
+    assert not recording.check_promises().violations
+
+
 @pytest.mark.parametrize(
     ("plant_fault", "promise"),
     [
         (adopt_lighter_tip, "work_of_answering_peer"),
         (forget_stored_chain, "wallet_work_rises"),
         (ignore_reachable_peers, "work_of_reachable_peer"),
+        (ignore_reachable_peers, "work_of_answering_peer"),
+        (overrule_claims, "work_of_answering_peer"),
         (adopt_forged_tip, "unverifiable_tip_refused"),
         (adopt_forged_tip, "within_k_blocks"),
         (blame_honest_peer, "honest_peer_not_blamed"),

@@ -108,6 +108,39 @@ fn scenario_history_is_checked_alone_and_a_mixed_fork_proof_in_it_is_caught() {
     assert_eq!(list_violated_promises(&workspace.run_json("check mixed.jsonl", 1)), ["single_chain_proof"]);
 }
 
+/// The history has one sync of the 0.2.0 client, whose only honest peer answered 1.9 s late.
+#[test]
+fn recorded_sync_that_overrules_a_slow_honest_peer_violates_both_promises() {
+    let workspace = Workspace::new();
+    workspace.write_file("run.jsonl", include_str!("overruled_honest_peer.jsonl"));
+    let report = workspace.run_json("check run.jsonl", 1);
+    assert_eq!(report["silent_honest_peer_count"], 1);
+    assert_eq!(
+        list_violated_promises(&report),
+        ["lighter_fork_needs_support", "no_lighter_tip", "tip_near_honest_peer"]
+    );
+}
+
+#[test]
+fn equal_proofs_of_an_unready_and_a_ready_node_violate_no_promise() {
+    let workspace = Workspace::new();
+    let scenario = "duration = '14s'
+        events = [
+            { at = '0s', action = 'partition', sides = [[2]] },
+            { at = '11s', action = 'burst', group = 'isolated', count = 3 },
+            { at = '13s', action = 'burst', group = 'ready', count = 3 },
+        ]
+        chain.block_count = 2000
+        nodes.count = 3
+        clients = [
+            { name = 'isolated', fresh_share = 1.0, peers = [2] },
+            { name = 'ready', fresh_share = 1.0, peers = [0] },
+        ]";
+    workspace.write_file("s.toml", scenario);
+    let report = workspace.run_json("scenario s.toml", 0);
+    assert_eq!(["isolated", "ready"].map(|name| &report["groups"][name]["undecided_count"]), [3, 0]);
+}
+
 #[test]
 fn unusable_input_is_an_error_and_never_a_pass() {
     let workspace = Workspace::new();

@@ -1,12 +1,13 @@
 //! Every record of a run other than its syncs, merged from any number of files.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     path::Path,
 };
 
 use anyhow::ensure;
-use superblock_chain::{ChainView, Hash};
+use superblock_chain::{BlockReference, ChainView, Hash};
 use superblock_store::StoreView;
 use superblock_wire::PublicKey;
 
@@ -74,6 +75,34 @@ impl Evidence {
         self.nodes.keys().copied().collect()
     }
 
+    /// Returns the lightest tip that `node` can have served during `period`, and its readiness. A
+    /// state is logged before it is served, so the one that it replaces is included.
+    pub(super) fn find_lightest_state(
+        &self,
+        node: &PublicKey,
+        (start_us, end_us): (u64, u64),
+    ) -> Option<(BlockReference, bool)> {
+        let records = self.nodes.get(node)?;
+        let first_index = records.partition_point(|record| record.time_us < start_us).saturating_sub(2);
+        let records = records[first_index..].iter().take_while(|record| record.time_us <= end_us);
+        let lightest = records.min_by_key(|record| (record.tip.work, Reverse(record.time_us)))?;
+        Some((lightest.tip, lightest.is_ready))
+    }
+
+    /// Returns whether an injected fault can have kept `node` from completing a reply during `period`.
+    pub(super) fn is_impaired(&self, node: &PublicKey, (start_us, end_us): (u64, u64)) -> bool {
+        let mut is_paused = false;
+        for fault in self.faults.iter().filter(|fault| fault.time_us <= end_us && fault.nodes.contains(node))
+        {
+            match fault.action.as_str() {
+                "pause" | "resume" | "kill" | "restart" if fault.time_us >= start_us => return true,
+                action @ ("pause" | "resume" | "kill" | "restart") => is_paused = action == "pause",
+                _ => {}
+            }
+        }
+        is_paused
+    }
+
     /// Returns the blocks of `view` at every height that the records name.
     pub fn build_chain_record(&self, view: &StoreView) -> anyhow::Result<Record> {
         let hash = view.consensus().genesis().hash;
@@ -88,6 +117,7 @@ impl Evidence {
         let heights: BTreeSet<u64> = headers
             .map(|(height, _)| *height)
             .chain(self.replies.values().map(|reply| reply.tip.height))
+            .chain(self.nodes.values().flatten().map(|record| record.tip.height))
             .chain(self.blocks.iter().map(|record| record.block.height.saturating_sub(1)))
             .filter(|height| *height <= view.tip_height())
             .collect();

@@ -5,6 +5,7 @@
 mod block_tree;
 mod disks;
 mod evidence;
+mod honest_peers;
 mod nodes;
 mod promise;
 mod report;
@@ -42,6 +43,7 @@ pub fn check_history(
 ) -> anyhow::Result<Report> {
     evidence.nodes.values_mut().for_each(|records| records.sort_by_key(|record| record.time_us));
     evidence.metrics.sort_by(|left, right| (&left.url, left.time_us).cmp(&(&right.url, right.time_us)));
+    evidence.faults.sort_by_key(|fault| fault.time_us);
     evidence.phases.sort_by_key(|phase| phase.time_us);
     let tree = BlockTree::new(mem::take(&mut evidence.reference_chain), mem::take(&mut evidence.blocks));
     let mut results = PromiseResults::default();

@@ -15,8 +15,11 @@ const EXAMPLE_LIMIT: usize = 3;
 pub enum Promise {
     /// An adopted tip is within k blocks of each answering honest peer's, or on a heavier valid chain.
     TipNearHonestPeer,
-    /// No client adopts less work than an honest peer's or its stored chain's, and no node less than its own.
+    /// No client adopts less work than its stored chain's or that of an honest peer that exceeded no
+    /// timeout, and no node less than its own. An ancestor of the peer's tip at most k deep is allowed.
     NoLighterTip,
+    /// Once an honest claim has arrived, a lighter fork needs 12 supporters and three fifths of the sample.
+    LighterForkNeedsSupport,
     /// An adopted tip has its one complete, valid proof, a peer claimed it, and a ready peer has its stable tip.
     VerifiedProof,
     /// No honest node is found to give a wrong reply.

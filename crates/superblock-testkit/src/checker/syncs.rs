@@ -4,13 +4,14 @@
 
 use std::collections::HashMap;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use superblock_chain::{BlockReference, Hash};
 use superblock_client::decision::PeerOutcome;
 
 use super::{
     Evidence,
     block_tree::{BlockTree, ChainCheck},
+    honest_peers::Adoption,
     nodes::NodeActivity,
     promise::{Promise, PromiseResults, describe_block},
 };
@@ -44,7 +45,7 @@ pub(super) struct SyncChecker<'a> {
     pub proofs_by_tip: HashMap<Hash, RecordId>,
 }
 
-fn describe_sync(sync: &SyncRecord) -> String {
+pub(super) fn describe_sync(sync: &SyncRecord) -> String {
     format!("the sync of group {:?} at {} µs", sync.group, sync.start_us)
 }
 
@@ -60,16 +61,24 @@ impl<'a> SyncChecker<'a> {
         self.results.record_check(Promise::ProofSize, sync.header_count < HEADER_LIMIT, || {
             format!("{} downloaded {} headers", describe_sync(sync), sync.header_count)
         });
-        let mut last_replies = Vec::with_capacity(sync.peers.len());
+        for contact in &sync.contacts {
+            ensure!(contact.peer < load.peers.len(), "the load has no peer {}", contact.peer);
+        }
+        let mut claims = Vec::with_capacity(sync.peers.len());
         for peer in &sync.peers {
-            last_replies.extend(self.check_peer(sync, load, peer, &mut findings)?);
+            self.check_peer(sync, load, peer, &mut claims, &mut findings)?;
         }
         if let SyncResult::Verified { tip, stable_tip, proof, .. } = &sync.result {
             findings.is_hostile_tip = !self.evidence.nodes.is_empty() && !self.activity.is_honest_tip(tip);
             findings.proof_header_count = self.check_proof(sync, load, [tip, stable_tip], *proof)?;
-            self.check_claims(sync, [tip, stable_tip], &last_replies);
+            let adoption = Adoption { sync, load, tip, stable_tip, claims: &claims };
+            self.check_claims(&adoption);
+            self.check_honest_peers(&adoption, &mut findings);
             if let Some(stored_tip) = &sync.stored_tip {
-                self.check_work(sync, tip, stored_tip, "its stored tip");
+                self.results.record_check(Promise::NoLighterTip, tip.work >= stored_tip.work, || {
+                    let (tip, stored_tip) = (describe_block(tip), describe_block(stored_tip));
+                    format!("{} adopted {tip}, although its stored tip was {stored_tip}", describe_sync(sync))
+                });
             }
         }
         Ok(findings)
@@ -77,13 +86,10 @@ impl<'a> SyncChecker<'a> {
 
     /// Some peer must have claimed the tip. If only syncing peers did, a ready peer's chain must
     /// contain the stable tip.
-    fn check_claims(
-        &mut self,
-        sync: &SyncRecord,
-        [tip, stable_tip]: [&BlockReference; 2],
-        replies: &[&ReplyRecord],
-    ) {
-        let confirm_tip = |reply: &&ReplyRecord| {
+    fn check_claims(&mut self, adoption: &Adoption<'_>) {
+        let Adoption { sync, tip, stable_tip, .. } = *adoption;
+        let claims = || adoption.claims.iter().map(|(_, claim)| *claim);
+        let confirm_tip = |reply: &ReplyRecord| {
             if reply.tip == *tip {
                 Some(true)
             } else {
@@ -91,8 +97,8 @@ impl<'a> SyncChecker<'a> {
             }
         };
         let mut is_confirmed = Some(false);
-        if replies.iter().any(|reply| reply.tip == *tip) {
-            for verdict in replies.iter().filter(|reply| reply.is_ready).map(confirm_tip) {
+        if claims().any(|reply| reply.tip == *tip) {
+            for verdict in claims().filter(|reply| reply.is_ready).map(confirm_tip) {
                 if verdict != Some(false) && is_confirmed != Some(true) {
                     is_confirmed = verdict;
                 }
@@ -102,26 +108,39 @@ impl<'a> SyncChecker<'a> {
             let (sync, tip) = (describe_sync(sync), describe_block(tip));
             format!("{sync} adopted {tip}, which no peer claimed or whose stable tip no ready peer has")
         });
+        // Without a node's log, only the client's own judgement says that a claim was sound.
+        let is_accepted = |peer: &&PeerRecord| {
+            matches!(peer.outcome, PeerOutcome::Agreed | PeerOutcome::Behind | PeerOutcome::Lighter)
+                && !self.evidence.nodes.contains_key(&adoption.load.peers[peer.peer].key)
+        };
+        for claim in
+            sync.peers.iter().filter(is_accepted).filter_map(|peer| adoption.list_claims(peer.peer).last())
+        {
+            self.results.record_check(Promise::NoLighterTip, self.has_work_of(adoption, &claim.tip), || {
+                let (tip, peer_tip) = (describe_block(tip), describe_block(&claim.tip));
+                format!("{} adopted {tip}, although a peer's tip was {peer_tip}", describe_sync(sync))
+            });
+        }
     }
 
-    /// Returns the peer's last reply.
+    /// Adds the peer's claims to `claims`.
     fn check_peer(
         &mut self,
         sync: &SyncRecord,
         load: &LoadRecord,
         peer: &PeerRecord,
+        claims: &mut Vec<(usize, &'a ReplyRecord)>,
         findings: &mut SyncFindings,
-    ) -> anyhow::Result<Option<&'a ReplyRecord>> {
+    ) -> anyhow::Result<()> {
         let address =
             load.peers.get(peer.peer).with_context(|| format!("the load has no peer {}", peer.peer))?;
         let is_honest = self.evidence.nodes.contains_key(&address.key);
-        let mut last_reply = None;
         for id in &peer.replies {
             let reply = self.evidence.replies.get(id).with_context(|| format!("reply {id} is missing"))?;
             if is_honest {
                 self.check_honest_reply(sync, &address.key, reply);
             }
-            last_reply = Some(reply);
+            claims.extend(reply.headers.is_empty().then_some((peer.peer, reply)));
         }
         let (is_silent, is_blamed) =
             (peer.outcome == PeerOutcome::Silent, peer.outcome == PeerOutcome::WrongReply);
@@ -135,17 +154,7 @@ impl<'a> SyncChecker<'a> {
                 )
             });
         }
-        if let (SyncResult::Verified { tip, stable_tip, .. }, Some(reply)) = (&sync.result, last_reply)
-            && !is_silent
-            && (is_honest || !is_blamed)
-        {
-            self.check_work(sync, tip, &reply.tip, "a peer's tip");
-            if is_honest && reply.is_ready {
-                findings.has_outmined_peer |=
-                    self.check_distance(sync, load.k, [tip, stable_tip], &reply.tip);
-            }
-        }
-        Ok(last_reply)
+        Ok(())
     }
 
     fn check_honest_reply(
@@ -175,44 +184,6 @@ impl<'a> SyncChecker<'a> {
                 format!("{} with {} of another chain", describe_reply(), check.describe_header())
             });
         }
-    }
-
-    fn check_work(&mut self, sync: &SyncRecord, tip: &BlockReference, other: &BlockReference, name: &str) {
-        self.results.record_check(Promise::NoLighterTip, tip.work >= other.work, || {
-            let (tip, other) = (describe_block(tip), describe_block(other));
-            format!("{} adopted {tip}, although {name} was {other}", describe_sync(sync))
-        });
-    }
-
-    /// Returns whether a valid chain really outmined the peer by more than k blocks. No client can
-    /// tell that from a lagging peer, so it is not a violation.
-    fn check_distance(
-        &mut self,
-        sync: &SyncRecord,
-        k: u64,
-        [tip, stable_tip]: [&BlockReference; 2],
-        peer_tip: &BlockReference,
-    ) -> bool {
-        let shares_stable_tip = || self.tree.is_on_chain((stable_tip.height, stable_tip.hash), peer_tip);
-        let is_near = match tip.height.abs_diff(peer_tip.height) {
-            _ if tip == peer_tip => Some(true),
-            distance if distance > k => Some(false),
-            _ => shares_stable_tip(),
-        };
-        let is_valid = self.tree.contains_block(tip) || self.activity.is_honest_tip(tip);
-        let is_heavier = is_valid && tip.work >= peer_tip.work;
-        self.results.record_check(
-            Promise::TipNearHonestPeer,
-            if is_heavier { Some(true) } else { is_near },
-            || {
-                let (tip, peer_tip) = (describe_block(tip), describe_block(peer_tip));
-                format!(
-                    "{} adopted {tip}, more than {k} blocks from an honest peer's {peer_tip}",
-                    describe_sync(sync)
-                )
-            },
-        );
-        is_heavier && is_near == Some(false)
     }
 
     /// Returns the proof's header count.

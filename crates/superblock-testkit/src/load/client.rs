@@ -13,13 +13,16 @@ use superblock_wire::{NetworkFile, PeerAddress, PublicKey};
 
 use super::{
     ClientGroup, LoadPeer,
+    contacts::observe_environment,
     observer::{Observer, PeerReplies},
     peers::draw_candidates,
     stored_chains::StoredChains,
 };
 use crate::{
     link::{Link, LinkProfile},
-    recording::{PeerRecord, Record, RecordId, Recorder, SyncRecord, SyncResult, get_unix_micros},
+    recording::{
+        ContactLog, PeerRecord, Record, RecordId, Recorder, SyncRecord, SyncResult, get_unix_micros,
+    },
 };
 
 /// The reason of a sync that was not started, because the process has too few descriptors.
@@ -30,6 +33,8 @@ pub(super) struct LoadContext {
     pub id: RecordId,
     pub network: NetworkFile,
     pub peers: Vec<LoadPeer>,
+    /// Each key's index in `peers`.
+    pub indexes: Arc<HashMap<PublicKey, usize>>,
     /// The peers' extra delays that are not zero.
     pub extra_delays: Arc<HashMap<PublicKey, Duration>>,
     pub recorder: Recorder,
@@ -87,6 +92,7 @@ impl GroupContext {
             header_count: 0,
             byte_count: 0,
             peers: Vec::new(),
+            contacts: Vec::new(),
         }
     }
 
@@ -111,14 +117,17 @@ impl GroupContext {
             ..Default::default()
         };
         let mut replies = vec![PeerReplies::default(); candidates.len()];
-        let mut session =
-            Session::new(&network.consensus, &candidates, self.create_environment(random.random()));
+        let log = ContactLog::default();
+        let environment =
+            observe_environment(self.create_environment(random.random()), &log, &self.load.indexes);
+        let mut session = Session::new(&network.consensus, &candidates, environment);
         let outcome = session
             .run_sync(options, stored, |reply| {
                 observer.observe_reply(reply, &mut replies[reply.connection.peer])
             })
             .await;
         record.end_us = get_unix_micros();
+        record.contacts = log.list_contacts(record.end_us);
         (record.header_count, record.byte_count) = (outcome.header_count as u64, session.count_bytes());
         record.peers.extend(outcome.peers.into_iter().map(|report| PeerRecord {
             peer: indexes[report.peer],

@@ -1,6 +1,7 @@
 //! Open-loop load of real clients, which verify every answer and are recorded in a history.
 
 mod client;
+mod contacts;
 mod group;
 mod metrics;
 mod observer;
@@ -131,8 +132,9 @@ fn build_group_contexts(
     let delayed_peers = peers.iter().filter(|peer| !peer.extra_delay.is_zero());
     let extra_delays = Arc::new(delayed_peers.map(|peer| (peer.address.key, peer.extra_delay)).collect());
     let observer = Observer::new(network.consensus.clone(), recorder.clone());
-    let load =
-        Arc::new(LoadContext { id, network, peers, extra_delays, recorder: recorder.clone(), observer });
+    let indexes = Arc::new(peers.iter().enumerate().map(|(index, peer)| (peer.address.key, index)).collect());
+    let recorder = recorder.clone();
+    let load = Arc::new(LoadContext { id, network, peers, indexes, extra_delays, recorder, observer });
     let adopted_chains: Vec<Arc<StoredChains>> = groups.iter().map(|_| Arc::default()).collect();
     let build_context = |(index, group): (usize, &ClientGroup)| {
         let stored_chains = match (&group.stored_from, &chain) {

@@ -57,7 +57,7 @@ impl Observer {
             _ => return,
         };
         let Some((tip, is_ready)) = replies.claim else { return };
-        let id = compute_id([&tip.hash.0[..], reply.message]);
+        let id = compute_id([&tip.hash.0[..], &[u8::from(is_ready)], reply.message]);
         replies.ids.push(self.record_once(id, || {
             let blocks = if is_segment { reply.decode_blocks(&self.consensus) } else { Vec::new() };
             let headers = blocks.iter().map(|block| (block.height, block.hash)).collect();

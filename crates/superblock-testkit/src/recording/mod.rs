@@ -2,12 +2,14 @@
 //!
 //! Times are Unix times in microseconds. `docs/scenarios.md` describes each record.
 
+mod contact_log;
 mod reader;
 mod record;
 mod writer;
 
 use std::time::SystemTime;
 
+pub use contact_log::{ContactLog, ObservedStream};
 pub use reader::{SyncRecords, read_records};
 pub use record::*;
 pub use writer::Recorder;

@@ -15,6 +15,7 @@ pub type HeaderId = (u64, Hash);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant is documented by its type")]
+#[expect(clippy::large_enum_variant, reason = "most records are syncs, and each is short-lived")]
 pub enum Record {
     Load(LoadRecord),
     Sync(SyncRecord),
@@ -69,8 +70,26 @@ pub struct SyncRecord {
     pub header_count: u64,
     /// The bytes sent and received.
     pub byte_count: u64,
-    /// The contacted peers.
+    /// The peers that the client reported.
     pub peers: Vec<PeerRecord>,
+    /// The peers to which the link carried a request. A history of version 0.2 has none.
+    #[serde(default)]
+    pub contacts: Vec<ContactRecord>,
+}
+
+/// The traffic with one peer during a sync, as the client's link saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ContactRecord {
+    /// The index in [`LoadRecord::peers`].
+    pub peer: usize,
+    /// When the first request or connect left the client.
+    pub asked_us: u64,
+    /// When the first datagram or stream byte reached the client.
+    pub answered_us: Option<u64>,
+    /// The longest time from a stream's connect or write until its next byte, its close or the sync's end.
+    pub longest_wait_us: u64,
+    /// Whether a port was closed, or the peer or the link ended a stream.
+    pub has_failed: bool,
 }
 
 /// How a sync ended.
@@ -112,7 +131,7 @@ pub struct PeerRecord {
 /// A claim or a proof segment as it arrived. Equal replies are recorded once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplyRecord {
-    /// Derived from the bytes.
+    /// Derived from the bytes, the tip and the readiness.
     pub id: RecordId,
     /// The tip that the connection claimed.
     pub tip: BlockReference,
@@ -194,7 +213,7 @@ pub struct ChainRecord {
 pub struct FaultRecord {
     /// The time.
     pub time_us: u64,
-    /// What was done. Only [`REPLACE_DISK_ACTION`] has a meaning for the checker.
+    /// What was done: the name of a scenario's action, or [`REPLACE_DISK_ACTION`].
     pub action: String,
     /// The affected nodes.
     #[serde(default)]

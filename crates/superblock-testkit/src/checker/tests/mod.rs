@@ -1,5 +1,7 @@
 //! Plants one fault at a time in a correct history, and expects exactly the promises that it breaks.
 
+mod reachability;
+
 use std::sync::Arc;
 
 use superblock_chain::{BlockReference, ChainView, MemoryChain};
@@ -80,6 +82,7 @@ impl Run {
                 create_peer(1, PeerOutcome::Agreed, vec![0]),
                 create_peer(2, PeerOutcome::Lighter, vec![2]),
             ],
+            contacts: (0..3).map(create_contact).collect(),
         };
         Self {
             replies: vec![
@@ -121,13 +124,18 @@ impl Run {
     }
 }
 
+fn create_contact(peer: usize) -> ContactRecord {
+    ContactRecord { peer, asked_us: 200, answered_us: Some(250), longest_wait_us: 50, has_failed: false }
+}
+
 fn adopt_tip(prover: &Prover) -> SyncResult {
     let stable_tip = prover.proof().get_stable_header(prover.view().consensus()).to_reference();
     SyncResult::Verified { tip: prover.tip(), stable_tip, proof: 3, is_stored_tip_reorged: true }
 }
 
 fn describe_network(chain: &MemoryChain, new: &Prover) -> Vec<Record> {
-    let peers = NODES.map(|key| PeerAddress::new(key, ([127, 0, 0, 1], 1).into())).to_vec();
+    let peers =
+        (1..=32).map(|byte| PeerAddress::new(PublicKey([byte; 32]), ([127, 0, 0, 1], 1).into())).collect();
     let consensus = chain.consensus();
     let load =
         LoadRecord { id: 9, genesis_hash: consensus.genesis().hash, k: consensus.suffix_length(), peers };
@@ -190,7 +198,7 @@ fn catches_a_tip_served_before_its_acknowledgement() {
 
 #[test]
 fn catches_a_lighter_tip() {
-    assert_violations(Run::adopt_fork, &[TipNearHonestPeer, NoLighterTip]);
+    assert_violations(Run::adopt_fork, &[TipNearHonestPeer, NoLighterTip, LighterForkNeedsSupport]);
     assert_violations(
         |run| run.sync.stored_tip.as_mut().unwrap().work = run.new.tip().work + 1,
         &[NoLighterTip],
