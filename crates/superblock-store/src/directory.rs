@@ -4,15 +4,34 @@ use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
     ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use memmap2::Mmap;
-
-use crate::StoreError;
+use crate::{StoreError, log::LOG_FILE_NAME, mapping::Mapping};
 
 const LOCK_FILE_NAME: &str = "chain.lock";
+
+/// The metadata that changes when a file is replaced or written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct FileStamp {
+    /// The device and the inode.
+    pub(crate) id: (u64, u64),
+    pub(crate) length: u64,
+    /// Unix seconds and nanoseconds.
+    pub(crate) modification_time: (i64, i64),
+}
+
+impl From<fs::Metadata> for FileStamp {
+    fn from(metadata: fs::Metadata) -> Self {
+        Self {
+            id: (metadata.dev(), metadata.ino()),
+            length: metadata.len(),
+            modification_time: (metadata.mtime(), metadata.mtime_nsec()),
+        }
+    }
+}
 
 /// One flat directory. A change of its entries is durable only after [`Self::flush`].
 pub(crate) trait Directory: Send + Sync {
@@ -20,6 +39,10 @@ pub(crate) trait Directory: Send + Sync {
     fn list_files(&self) -> Result<Vec<String>, StoreError>;
     /// Returns `None` if the file does not exist.
     fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>, StoreError>;
+    /// Returns `None` if the file does not exist.
+    fn read_stamp(&self, name: &str) -> Result<Option<FileStamp>, StoreError>;
+    /// Fails if another process may own the directory now.
+    fn check_lock(&self) -> Result<(), StoreError>;
     /// Maps an immutable file, which stays readable after its removal. Returns `None` if the file
     /// does not exist.
     fn map_file(&self, name: &str) -> Result<Option<Arc<dyn MappedFile>>, StoreError>;
@@ -41,6 +64,10 @@ pub(crate) trait Directory: Send + Sync {
 pub(crate) trait AppendFile: Send {
     fn append(&mut self, bytes: &[u8]) -> Result<(), StoreError>;
     fn flush(&mut self) -> Result<(), StoreError>;
+    /// Returns the stamp of the open file, whichever name it has.
+    fn read_stamp(&self) -> Result<FileStamp, StoreError>;
+    /// Returns the first `length` bytes of the open file.
+    fn read_bytes(&self, length: usize) -> Result<Vec<u8>, StoreError>;
 }
 
 /// The content of an immutable file.
@@ -50,22 +77,6 @@ pub(crate) trait MappedFile: AsRef<[u8]> + Send + Sync {
 }
 
 impl MappedFile for Vec<u8> {}
-
-impl MappedFile for Mmap {
-    #[cfg(unix)]
-    fn prefetch_bytes(&self, offsets: Range<usize>) {
-        // Linux limits one request to the device's read-ahead window, by default 128 KiB.
-        const REQUEST_LENGTH: usize = 128 * 1024;
-        for offset in offsets.clone().step_by(REQUEST_LENGTH) {
-            // A failed hint only costs time.
-            let _ = self.advise_range(
-                memmap2::Advice::WillNeed,
-                offset,
-                REQUEST_LENGTH.min(offsets.end - offset),
-            );
-        }
-    }
-}
 
 /// Returns a function that adds `operation` and `path` to an I/O error.
 pub(crate) fn add_context(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StoreError {
@@ -83,6 +94,23 @@ fn flush_path(path: &Path) -> Result<(), StoreError> {
     File::open(path).and_then(|file| file.sync_all()).map_err(add_context("flush", path))
 }
 
+/// Calls `flush` for each directory above `path` on its file system. Anyone may have created them,
+/// so which of their entries are durable is unknown. One that is not readable cannot be flushed.
+fn flush_ancestors(
+    path: &Path,
+    mut flush: impl FnMut(&Path) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    let path = fs::canonicalize(path).map_err(add_context("resolve", path))?;
+    let read_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
+    for ancestor in path.ancestors().skip(1).take_while(|other| read_device(other) == read_device(&path)) {
+        match flush(ancestor) {
+            Err(StoreError::Io { cause, .. }) if cause.kind() == io::ErrorKind::PermissionDenied => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
 /// A directory of the operating system.
 pub(crate) struct SystemDirectory {
     path: PathBuf,
@@ -94,12 +122,20 @@ impl SystemDirectory {
         Self { path: path.to_owned(), lock_file: None }
     }
 
-    /// Creates `path` durably if it is missing, and locks it until the result is dropped.
+    /// Creates `path` if it is missing, and locks it until the result is dropped. A directory
+    /// without a log is new, so the entries that lead to it are made durable.
     pub(crate) fn open_exclusive(path: &Path) -> Result<Self, StoreError> {
-        let absolute_path = std::path::absolute(path).map_err(add_context("resolve", path))?;
-        let created_count = absolute_path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        Self::open_with_flush(path, flush_path)
+    }
+
+    fn open_with_flush(
+        path: &Path,
+        flush: impl FnMut(&Path) -> Result<(), StoreError>,
+    ) -> Result<Self, StoreError> {
         fs::create_dir_all(path).map_err(add_context("create directory", path))?;
-        absolute_path.ancestors().skip(1).take(created_count).try_for_each(flush_path)?;
+        if !path.join(LOG_FILE_NAME).exists() {
+            flush_ancestors(path, flush)?;
+        }
         let lock_path = path.join(LOCK_FILE_NAME);
         let lock_file = File::create(&lock_path).map_err(add_context("create", &lock_path))?;
         match lock_file.try_lock() {
@@ -148,23 +184,32 @@ impl Directory for SystemDirectory {
         ignore_not_found(fs::read(&path)).map_err(add_context("read", &path))
     }
 
-    #[expect(unsafe_code, reason = "memory mapping has no safe interface")]
+    fn read_stamp(&self, name: &str) -> Result<Option<FileStamp>, StoreError> {
+        let path = self.path.join(name);
+        ignore_not_found(fs::metadata(&path).map(FileStamp::from)).map_err(add_context("examine", &path))
+    }
+
+    fn check_lock(&self) -> Result<(), StoreError> {
+        let locked_stamp = self.lock_file.as_ref().and_then(|file| file.metadata().ok()).map(FileStamp::from);
+        match (self.read_stamp(LOCK_FILE_NAME)?, locked_stamp) {
+            (Some(stamp), Some(locked_stamp)) if stamp.id == locked_stamp.id => Ok(()),
+            _ => Err(add_context("write to", &self.path)(io::Error::other(format!(
+                "{LOG_FILE_NAME} and {LOCK_FILE_NAME} were both removed or replaced, so another process may be using the directory"
+            )))),
+        }
+    }
+
     fn map_file(&self, name: &str) -> Result<Option<Arc<dyn MappedFile>>, StoreError> {
         let path = self.path.join(name);
-        let result = File::open(&path).and_then(|file| {
-            // SAFETY: no store writes to or truncates a segment after sealing it.
-            let mapping = unsafe { Mmap::map(&file) }?;
-            // Read-ahead would multiply the I/O of an audit, whose reads are scattered.
-            #[cfg(unix)]
-            mapping.advise(memmap2::Advice::Random)?;
-            Ok(Arc::new(mapping) as _)
-        });
+        let result = File::open(&path).and_then(|file| Ok(Arc::new(Mapping::new(&file)?) as _));
         ignore_not_found(result).map_err(add_context("map", &path))
     }
 
     fn create_file(&self, name: &str) -> Result<Box<dyn AppendFile>, StoreError> {
         let path = self.path.join(name);
-        let file = File::create_new(&path).map_err(add_context("create", &path))?;
+        // In append mode, a write after a truncation cannot restore the expected length with a hole.
+        let result = File::options().read(true).append(true).create_new(true).open(&path);
+        let file = result.map_err(add_context("create", &path))?;
         Ok(Box::new(SystemFile { file, path }))
     }
 
@@ -195,5 +240,40 @@ impl AppendFile for SystemFile {
 
     fn flush(&mut self) -> Result<(), StoreError> {
         self.file.sync_data().map_err(add_context("flush", &self.path))
+    }
+
+    fn read_stamp(&self) -> Result<FileStamp, StoreError> {
+        self.file.metadata().map(FileStamp::from).map_err(add_context("examine", &self.path))
+    }
+
+    fn read_bytes(&self, length: usize) -> Result<Vec<u8>, StoreError> {
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, 0).map_err(add_context("read", &self.path))?;
+        Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ancestors_of_a_new_directory_are_flushed_whoever_created_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = fs::canonicalize(&directory).unwrap();
+        let path = root.join("parent/data");
+        fs::create_dir_all(&path).unwrap();
+        let list_flushed_paths = || {
+            let mut flushed_paths = Vec::new();
+            let record_flush = |path: &Path| {
+                flushed_paths.push(path.to_owned());
+                Ok(())
+            };
+            SystemDirectory::open_with_flush(&path, record_flush).unwrap();
+            flushed_paths
+        };
+        assert_eq!(list_flushed_paths()[..2], [root.join("parent"), root.clone()]);
+        fs::write(path.join(LOG_FILE_NAME), []).unwrap();
+        assert_eq!(list_flushed_paths(), Vec::<PathBuf>::new());
     }
 }

@@ -1,5 +1,7 @@
 //! The unit of segments and index files: an *entry* of bytes, followed by its own checksum.
 
+use std::hint::black_box;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{StoreError, directory::AppendFile};
@@ -18,20 +20,46 @@ fn compute_checksum(file_id: u64, offset: u64, entry: &[u8]) -> [u8; CHECKSUM_LE
     (xxh3_64_with_seed(entry, file_id ^ offset) as u32).to_le_bytes()
 }
 
-/// Returns the entry of `length` bytes at `offset` of the file `bytes`, or what is wrong with it.
+/// Returns `copy_bytes` of the entry of `length` bytes at `offset` of the file `bytes`, or what is
+/// wrong with it. The copy is what is verified, because a mapped file can change after the check.
 #[inline]
-pub(crate) fn read_entry(
+fn copy_entry<T: AsRef<[u8]>>(
     bytes: &[u8],
     file_id: u64,
     offset: u64,
     length: usize,
-) -> Result<&[u8], &'static str> {
+    copy_bytes: impl FnOnce(&[u8]) -> T,
+) -> Result<T, &'static str> {
     let rest = usize::try_from(offset).ok().and_then(|offset| bytes.get(offset..));
     let (entry, checksum) = rest
         .and_then(|rest| rest.get(..length + CHECKSUM_LENGTH))
         .ok_or("is absent: the file is missing or truncated")?
         .split_at(length);
-    if checksum == compute_checksum(file_id, offset, entry) { Ok(entry) } else { Err("has a wrong checksum") }
+    let mut entry = copy_bytes(entry);
+    // Prevents the compiler from reading the mapping again instead of the copy.
+    black_box(&mut entry);
+    let is_intact = checksum == compute_checksum(file_id, offset, entry.as_ref());
+    if is_intact { Ok(entry) } else { Err("has a wrong checksum") }
+}
+
+/// Returns the verified entry of `LENGTH` bytes at `offset` of the file `bytes`.
+#[inline]
+pub(crate) fn read_entry<const LENGTH: usize>(
+    bytes: &[u8],
+    file_id: u64,
+    offset: u64,
+) -> Result<[u8; LENGTH], &'static str> {
+    copy_entry(bytes, file_id, offset, LENGTH, |entry| entry.try_into().expect("the entry has LENGTH bytes"))
+}
+
+/// Like [`read_entry`], for a `length` that varies.
+pub(crate) fn read_variable_entry(
+    bytes: &[u8],
+    file_id: u64,
+    offset: u64,
+    length: usize,
+) -> Result<Vec<u8>, &'static str> {
+    copy_entry(bytes, file_id, offset, length, <[u8]>::to_vec)
 }
 
 /// Appends entries to a new file through a buffer.

@@ -1,13 +1,14 @@
 //! The log: a checkpoint of the whole chain, followed by one frame per later commit.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use superblock_chain::{Consensus, Hash, Parameters};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{
     Block, FORMAT_VERSION, StoreError, StoreView,
-    directory::{AppendFile, Directory},
+    directory::{AppendFile, Directory, FileStamp, add_context},
     frame::{Frame, decode_frames},
     segment::{Descriptor, Segment},
 };
@@ -50,13 +51,26 @@ pub(crate) struct Log {
     id: u64,
     frame_count: u32,
     byte_count: usize,
+    /// The length and the checksum of all bytes that were written.
+    file_length: u64,
+    hasher: Xxh3,
+    /// The file after the last flush, or `None` if its content is wrong.
+    stamp: Option<FileStamp>,
 }
 
 impl Log {
     /// Atomically and durably replaces the log of `directory` with one that describes `view`.
     pub(crate) fn create(directory: &dyn Directory, view: &StoreView) -> Result<Self, StoreError> {
         let file = directory.create_file(TEMPORARY_LOG_FILE_NAME)?;
-        let mut log = Self { file, id: rand::random(), frame_count: 0, byte_count: 0 };
+        let mut log = Self {
+            file,
+            id: rand::random(),
+            frame_count: 0,
+            byte_count: 0,
+            file_length: 0,
+            hasher: Xxh3::new(),
+            stamp: None,
+        };
         let parameters = view.consensus.parameters().clone();
         let segments: Vec<_> = view.segments.iter().map(|segment| segment.descriptor).collect();
         let parent_hash = segments.last().map_or(Hash::ZERO, |descriptor| descriptor.last_hash);
@@ -68,6 +82,40 @@ impl Log {
         directory.rename_file(TEMPORARY_LOG_FILE_NAME, LOG_FILE_NAME)?;
         directory.flush()?;
         Ok(log)
+    }
+
+    /// Returns whether the next open of `directory` would read exactly what this log has written.
+    fn is_intact(&self, directory: &dyn Directory) -> bool {
+        let stamp = directory.read_stamp(LOG_FILE_NAME).ok().flatten();
+        stamp.is_some_and(|stamp| Some(stamp) == self.stamp && stamp.length == self.file_length)
+    }
+
+    /// Writes a new log for `view` if another program removed, replaced or changed the file.
+    pub(crate) fn restore_file(
+        &mut self,
+        directory: &dyn Directory,
+        view: &StoreView,
+    ) -> Result<(), StoreError> {
+        if self.is_intact(directory) {
+            return Ok(());
+        }
+        let path = directory.path().join(LOG_FILE_NAME);
+        directory.check_lock()?;
+        tracing::error!(path = %path.display(), "the log was removed, replaced or damaged; writing it again");
+        directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
+        *self = Self::create(directory, view)?;
+        let make_error =
+            || add_context("restore", &path)(io::Error::other("another program keeps changing it"));
+        self.is_intact(directory).then_some(()).ok_or_else(make_error)
+    }
+
+    /// Reads the file and returns its length. After a mismatch, [`Self::restore_file`] replaces it.
+    pub(crate) fn verify_content(&mut self) -> u64 {
+        let bytes = self.file.read_bytes(self.file_length as usize);
+        if !bytes.is_ok_and(|bytes| xxh3_64(&bytes) == self.hasher.digest()) {
+            self.stamp = None;
+        }
+        self.file_length
     }
 
     /// Returns the size of the commits, orphaned blocks included, as [`Block::estimate_size`] counts it.
@@ -90,14 +138,19 @@ impl Log {
         self.byte_count +=
             commit.blocks.iter().map(Block::estimate_size).sum::<usize>().max(EMPTY_COMMIT_BYTES);
         self.append_frame(commit)?;
-        self.file.flush()
+        self.file.flush()?;
+        self.stamp = Some(self.file.read_stamp()?);
+        Ok(())
     }
 
     fn append_frame(&mut self, value: &impl Serialize) -> Result<(), StoreError> {
         let body = postcard::to_stdvec(value).expect("every sequence in a frame has a known length");
         let frame = Frame { log_id: self.id, sequence_number: self.frame_count, body: &body };
         self.frame_count += 1;
-        self.file.append(&frame.encode())
+        let bytes = frame.encode();
+        self.file_length += bytes.len() as u64;
+        self.hasher.update(&bytes);
+        self.file.append(&bytes)
     }
 }
 

@@ -2,14 +2,14 @@
 //!
 //! The new files are written without the writer's lock, so commits continue in the meantime.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
-use superblock_chain::{CompactHeader, Transaction, payload};
+use superblock_chain::{ChainView, CompactHeader, Transaction, payload};
 
 use crate::{Block, Limits, Store, StoreError, StoreView, log::Log, sealer::Sealer, segment::Segment};
 
-/// The number of adjacent segments that one merge replaces.
-const MERGED_SEGMENT_COUNT: usize = 8;
+/// The most adjacent segments that one merge replaces.
+const MAXIMUM_RUN_LENGTH: usize = 8;
 
 impl Store {
     /// Replaces the segment that holds `height`, for which a read returned
@@ -54,20 +54,61 @@ impl Store {
         self.replace_segments(std::slice::from_ref(segment), sealer)
     }
 
+    /// Repairs the segment that holds `height` without peers, from its mapping or else from the file
+    /// that now has its name. This succeeds after a removal, after damage only to its indexes, and
+    /// once an intact copy of the file is restored.
+    ///
+    /// # Errors
+    /// [`StoreError::Read`] if neither has all blocks; nothing is written then.
+    pub fn rewrite_segment(&self, height: u64) -> Result<Arc<StoreView>, StoreError> {
+        let view = self.view();
+        let segment = view.find_segment(height).ok_or(StoreError::NotSealed { height })?;
+        let verify_source = |source: Segment| {
+            let source = StoreView::from_segments(view.consensus.clone(), vec![source]);
+            source.prefetch_blocks(segment.descriptor.heights());
+            for height in segment.descriptor.heights() {
+                source.read_record(height).and_then(|_| source.read_block(height))?;
+            }
+            Ok(source)
+        };
+        let source = verify_source(segment.clone()).or_else(|error: StoreError| {
+            verify_source(Segment::open(&*self.context.directory, segment.descriptor).map_err(|_| error)?)
+        })?;
+        self.copy_segments(&source, std::slice::from_ref(segment))
+    }
+
     /// Merges one run of small segments if there are more than [`Limits::segment_count`], and
     /// returns whether it did. Each segment costs a mapping, and a probe per lookup by hash, so a
-    /// long-running writer calls this now and then on a background thread.
+    /// long-running writer repeats this on a background thread until it returns `false`.
+    ///
+    /// # Errors
+    /// [`StoreError::Read`] names a damaged segment, which the next call skips.
     pub fn merge_segments(&self) -> Result<bool, StoreError> {
         let view = self.view();
-        let Some((old_segments, heights)) = select_merge(&view.segments, &self.context.limits) else {
+        let Some(old_segments) = select_merge(&view.segments, &self.context.limits) else {
             return Ok(false);
         };
+        let new_view = self.copy_segments(&view, old_segments)?;
+        let first = &old_segments[0];
+        Ok(new_view
+            .find_segment(first.descriptor.first_height)
+            .is_some_and(|new| new.to_key() != first.to_key()))
+    }
+
+    /// Replaces the adjacent `old_segments` with new files that hold the same blocks of `source`.
+    fn copy_segments(
+        &self,
+        source: &StoreView,
+        old_segments: &[Segment],
+    ) -> Result<Arc<StoreView>, StoreError> {
         let mut sealer = Sealer::new(&self.context);
-        view.prefetch_blocks(heights.clone());
-        for height in heights {
-            sealer.append_block(&view.read_block(height)?)?;
+        for heights in old_segments.iter().map(|segment| segment.descriptor.heights()) {
+            source.prefetch_blocks(heights.clone());
+            for height in heights {
+                sealer.append_block(&source.read_block(height)?)?;
+            }
         }
-        Ok(self.replace_segments(old_segments, sealer)?.segment_count() < view.segment_count())
+        self.replace_segments(old_segments, sealer)
     }
 
     /// Substitutes the segments of `sealer` for the adjacent `old_segments`, if the chain still has those.
@@ -91,24 +132,25 @@ impl Store {
     }
 }
 
-/// Returns the run with the fewest blocks that fits one segment, and its heights. No member holds
-/// more than half of the blocks, so a block is rewritten at most a logarithmic number of times.
-fn select_merge<'a>(segments: &'a [Segment], limits: &Limits) -> Option<(&'a [Segment], Range<u64>)> {
+/// Returns the intact run that fits one segment and copies the fewest blocks per removed segment.
+/// No member holds more than two thirds of the blocks, so a block is rewritten at most a logarithmic
+/// number of times.
+fn select_merge<'a>(segments: &'a [Segment], limits: &Limits) -> Option<&'a [Segment]> {
     if segments.len() <= limits.segment_count {
         return None;
     }
-    let count_blocks = |heights: &Range<u64>| heights.end - heights.start;
-    segments
-        .windows(MERGED_SEGMENT_COUNT)
-        .map(|run| (run, run[0].descriptor.first_height..run[run.len() - 1].descriptor.end_height))
-        .filter(|(run, heights)| {
-            let byte_count: u64 =
-                run.iter().map(|segment| segment.descriptor.count_transaction_bytes()).sum();
-            count_blocks(heights) <= limits.segment_block_count
-                && byte_count <= limits.segment_transaction_byte_count
-                && run
-                    .iter()
-                    .all(|segment| 2 * count_blocks(&segment.descriptor.heights()) <= count_blocks(heights))
-        })
-        .min_by_key(|(_, heights)| count_blocks(heights))
+    let count_blocks =
+        |run: &[Segment]| run[run.len() - 1].descriptor.end_height - run[0].descriptor.first_height;
+    let is_mergeable = |run: &&[Segment]| {
+        let byte_count: u64 = run.iter().map(|segment| segment.descriptor.count_transaction_bytes()).sum();
+        count_blocks(run) <= limits.segment_block_count
+            && byte_count <= limits.segment_transaction_byte_count
+            && run.iter().all(|segment| segment.get_damage().is_none())
+            && run.chunks(1).all(|member| 3 * count_blocks(member) <= 2 * count_blocks(run))
+    };
+    (2..=MAXIMUM_RUN_LENGTH)
+        .rev()
+        .flat_map(|length| segments.windows(length))
+        .filter(is_mergeable)
+        .min_by_key(|run| count_blocks(run) / (run.len() as u64 - 1))
 }

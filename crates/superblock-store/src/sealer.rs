@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use superblock_chain::ReadError;
+
 use crate::{
     Block, StoreError,
     segment::{MAXIMUM_BLOCK_COUNT, Segment, SegmentWriter},
@@ -34,11 +36,17 @@ impl Sealer {
         if is_full { self.flush() } else { Ok(()) }
     }
 
-    /// Finishes the current segment, which makes the content of all files durable.
+    /// Finishes the current segment, which makes the content of all files durable. Fails if another
+    /// program has changed one of them.
     pub(crate) fn flush(&mut self) -> Result<(), StoreError> {
         self.context.check_health()?;
         self.segments
             .extend(self.context.record_failure(self.writer.take().map(SegmentWriter::finish).transpose())?);
+        for segment in &self.segments {
+            if let Some(cause) = segment.find_file_change(&*self.context.directory) {
+                return Err(ReadError::Corrupt { height: segment.descriptor.first_height, cause }.into());
+            }
+        }
         Ok(())
     }
 

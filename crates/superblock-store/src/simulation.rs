@@ -13,7 +13,7 @@ use superblock_chain::Consensus;
 
 use crate::{
     Limits, Store, StoreError,
-    directory::{AppendFile, Directory, MappedFile, add_context},
+    directory::{AppendFile, Directory, FileStamp, MappedFile, add_context},
 };
 
 /// The unit in which a torn write is lost. It is below any real sector size, so that small
@@ -106,6 +106,11 @@ impl Disk {
             return Err(io::Error::other("simulated failure"));
         }
         Ok(!matches!(self.fault, Some(Fault::SkipAndCrash { skipped_index, .. }) if skipped_index == index))
+    }
+
+    fn get_stamp(&self, inode_index: usize) -> FileStamp {
+        let length = self.inodes[inode_index].bytes.len() as u64;
+        FileStamp { id: (0, inode_index as u64), length, ..FileStamp::default() }
     }
 
     fn change_entries(&mut self, operation: Operation, change: EntryChange) -> io::Result<()> {
@@ -236,6 +241,15 @@ impl Directory for SimulatedDirectory {
         Ok(disk.entries.get(name).map(|inode_index| disk.inodes[*inode_index].bytes.clone()))
     }
 
+    fn read_stamp(&self, name: &str) -> Result<Option<FileStamp>, StoreError> {
+        let disk = self.lock_disk();
+        Ok(disk.entries.get(name).map(|inode_index| disk.get_stamp(*inode_index)))
+    }
+
+    fn check_lock(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     fn map_file(&self, name: &str) -> Result<Option<Arc<dyn MappedFile>>, StoreError> {
         Ok(self.read_file(name)?.map(|bytes| Arc::new(bytes) as _))
     }
@@ -287,5 +301,13 @@ impl AppendFile for SimulatedFile {
 
     fn flush(&mut self) -> Result<(), StoreError> {
         self.directory.modify_disk(&self.name, |disk| disk.flush_file(self.inode_index))
+    }
+
+    fn read_stamp(&self) -> Result<FileStamp, StoreError> {
+        Ok(self.directory.lock_disk().get_stamp(self.inode_index))
+    }
+
+    fn read_bytes(&self, length: usize) -> Result<Vec<u8>, StoreError> {
+        Ok(self.directory.lock_disk().inodes[self.inode_index].bytes.iter().copied().take(length).collect())
     }
 }

@@ -5,7 +5,7 @@ use std::{
     fmt,
     panic::resume_unwind,
     path::Path,
-    sync::{Arc, Mutex, OnceLock, PoisonError, RwLock},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock},
     thread,
 };
 
@@ -159,7 +159,7 @@ impl Store {
     }
 
     /// Atomically replaces all blocks above the fork block with `branch`, and returns the new chain
-    /// once it is durable. A commit that fits the tail costs one write and one flush. The store does
+    /// once it is durable in the file that the next open reads. A commit that fits the tail costs one write and one flush. The store does
     /// not compare work: fork choice is the caller's.
     ///
     /// # Errors
@@ -194,15 +194,25 @@ impl Store {
         })
     }
 
+    pub(crate) fn lock_log(&self) -> Result<MutexGuard<'_, Log>, StoreError> {
+        let log = self.log.lock().map_err(|error| StoreError::Failed { cause: error.to_string() })?;
+        self.context.check_health().map(|()| log)
+    }
+
     /// Runs `change`, which makes a modification of the current chain durable, and publishes the result.
     pub(crate) fn change_chain(
         &self,
         change: impl FnOnce(&mut Log, StoreView) -> Result<StoreView, StoreError>,
     ) -> Result<Arc<StoreView>, StoreError> {
-        let mut log = self.log.lock().map_err(|error| StoreError::Failed { cause: error.to_string() })?;
-        self.context.check_health()?;
-        let old_view = self.view();
-        let mut view = self.context.record_failure(change(&mut log, (*old_view).clone()))?;
+        let mut log = self.lock_log()?;
+        let (old_view, directory) = (self.view(), &*self.context.directory);
+        // A write hides an earlier modification of the log, and only a later check shows that the
+        // write reached the file that the next open reads.
+        let result = log.restore_file(directory, &old_view).and_then(|()| {
+            let view = change(&mut log, (*old_view).clone())?;
+            log.restore_file(directory, &view).map(|()| view)
+        });
+        let mut view = self.context.record_failure(result)?;
         if !Arc::ptr_eq(&old_view.segments, &view.segments) {
             view.index = Arc::new(ChainIndex::new(old_view.index.files.clone(), &view.segments));
         }

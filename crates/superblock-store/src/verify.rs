@@ -29,6 +29,13 @@ pub struct Defect {
     pub cause: String,
 }
 
+impl Defect {
+    pub(crate) fn from_segment(Segment { descriptor, .. }: &Segment, cause: String) -> Self {
+        let (first_height, last_height) = (descriptor.first_height, descriptor.end_height - 1);
+        Self { file_name: descriptor.format_file_name(), first_height, last_height, cause }
+    }
+}
+
 /// The result of [`StoreView::verify_chain`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Verification {
@@ -128,15 +135,14 @@ impl StoreView {
             StoreError::Read(ReadError::Corrupt { height, .. }) => *height,
             _ => task_height,
         };
-        let (file_name, heights) = match self.find_segment(height) {
-            Some(Segment { descriptor, .. }) => (descriptor.format_file_name(), descriptor.heights()),
-            None => (LOG_FILE_NAME.to_owned(), self.tail.heights()),
-        };
-        Defect {
-            file_name,
-            first_height: heights.start,
-            last_height: heights.end - 1,
-            cause: error.to_string(),
+        match self.find_segment(height) {
+            Some(segment) => Defect::from_segment(segment, error.to_string()),
+            None => Defect {
+                file_name: LOG_FILE_NAME.to_owned(),
+                first_height: self.tail.first_height(),
+                last_height: self.tail.end_height() - 1,
+                cause: error.to_string(),
+            },
         }
     }
 

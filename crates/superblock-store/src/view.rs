@@ -7,7 +7,7 @@ use superblock_chain::{
 };
 
 use crate::{
-    Block, StoreError,
+    Block, Defect, StoreError,
     chain_index::{ChainIndex, IndexFile},
     directory::{Directory, SystemDirectory},
     log::{Commit, LOG_FILE_NAME, replay_log},
@@ -148,6 +148,15 @@ impl StoreView {
         self.segments.len()
     }
 
+    /// Returns the segments that are missing, were changed or have failed a read, by ascending
+    /// height. It performs no I/O: reads, [`crate::Store::check_files`] and
+    /// [`crate::Store::scrub_next`] find the damage.
+    pub fn list_damage(&self) -> Vec<Defect> {
+        let describe_damage =
+            |segment: &Segment| Some(Defect::from_segment(segment, segment.get_damage()?.to_owned()));
+        self.segments.iter().filter_map(describe_damage).collect()
+    }
+
     /// Returns the heights of the sealed segment that holds `height`, or `None` above the last one.
     pub fn find_segment_heights(&self, height: u64) -> Option<Range<u64>> {
         self.find_segment(height).map(|segment| segment.descriptor.heights())
@@ -209,6 +218,9 @@ impl ChainView for StoreView {
             1.. if record.higher_level_height >= height => "higher_level_height is not below the height",
             _ => return Ok(record),
         };
+        if let Some(segment) = self.find_segment(height) {
+            segment.record_damage(format!("at height {height}, {cause}"));
+        }
         Err(ReadError::Corrupt { height, cause: cause.to_owned() })
     }
 

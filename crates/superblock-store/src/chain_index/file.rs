@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{
     StoreError,
     directory::{Directory, MappedFile},
-    entry::{CHECKSUM_LENGTH, EntryWriter, get_stride, read_entry},
+    entry::{CHECKSUM_LENGTH, EntryWriter, get_stride, read_entry, read_variable_entry},
     segment::SegmentKey,
 };
 
@@ -76,10 +76,9 @@ fn get_home_bucket(slot: u64, home_bucket_count: u64) -> u64 {
 /// Returns the footer of the file `bytes` and its offset.
 fn decode_footer(id: u64, bytes: &[u8]) -> Option<(Footer, u64)> {
     let length_offset = (bytes.len() as u64).checked_sub(get_stride(size_of::<u64>()))?;
-    let length_bytes = read_entry(bytes, id, length_offset, size_of::<u64>()).ok()?;
-    let length = u64::from_le_bytes(length_bytes.try_into().ok()?);
+    let length = u64::from_le_bytes(read_entry(bytes, id, length_offset).ok()?);
     let offset = length_offset.checked_sub(length)?.checked_sub(CHECKSUM_LENGTH as u64)?;
-    Some((postcard::from_bytes(read_entry(bytes, id, offset, length as usize).ok()?).ok()?, offset))
+    Some((postcard::from_bytes(&read_variable_entry(bytes, id, offset, length as usize).ok()?).ok()?, offset))
 }
 
 impl IndexFile {
@@ -170,9 +169,9 @@ impl IndexFile {
     /// Returns the used slots of a bucket.
     fn read_bucket(&self, bucket_index: u64) -> Result<impl Iterator<Item = u64>, DamagedBucket> {
         let offset = bucket_index * get_stride(BUCKET_LENGTH);
-        let bytes = read_entry((*self.file).as_ref(), self.id, offset, BUCKET_LENGTH)
+        let bytes = read_entry::<BUCKET_LENGTH>((*self.file).as_ref(), self.id, offset)
             .map_err(|_| self.record_damage(bucket_index))?;
-        let slots = bytes.as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot));
+        let slots = (0..SLOT_COUNT).map(move |index| u64::from_le_bytes(bytes.as_chunks().0[index]));
         Ok(slots.take_while(|slot| *slot != EMPTY_SLOT))
     }
 

@@ -9,7 +9,11 @@ use super::{
     file::{DamagedBucket, SEGMENT_INDEX_MASK, compute_digest},
     resolve_key,
 };
-use crate::{Store, StoreError, StoreView, directory::Directory, segment::SegmentKey};
+use crate::{
+    Store, StoreError, StoreView,
+    directory::Directory,
+    segment::{Segment, SegmentKey},
+};
 
 /// Fewer segments are probed directly.
 const MINIMUM_UNINDEXED_SEGMENT_COUNT: usize = 4;
@@ -26,7 +30,8 @@ impl Store {
     /// and then on a background thread.
     ///
     /// # Errors
-    /// [`StoreError::Read`] names a segment to repair. No error affects lookups or later commits.
+    /// [`StoreError::Read`] names a damaged segment, which the next call skips. No
+    /// error affects lookups or later commits.
     pub fn index_segments(&self) -> Result<bool, StoreError> {
         let mut is_changed = false;
         loop {
@@ -34,7 +39,7 @@ impl Store {
             let view = self.view();
             if view.index.files.iter().any(|file| file.is_damaged()) {
                 self.replace_index_files(|file| file.is_damaged(), None)?;
-            } else if view.index.unindexed_segments.len() >= MINIMUM_UNINDEXED_SEGMENT_COUNT {
+            } else if list_indexable_segments(&view).count() >= MINIMUM_UNINDEXED_SEGMENT_COUNT {
                 let batch = Batch::read(&view)?;
                 let merged_files = batch.select_merged_files(&view.index);
                 match batch.write_file(&*self.context.directory, &view, &merged_files)? {
@@ -66,6 +71,12 @@ impl Store {
     }
 }
 
+/// Returns the unindexed segments in which no damage is known.
+fn list_indexable_segments(view: &StoreView) -> impl Iterator<Item = &Segment> {
+    let segments = view.index.unindexed_segments.iter().filter_map(|key| resolve_key(*key, &view.segments));
+    segments.filter(|segment| segment.get_damage().is_none())
+}
+
 /// The ascending slots of the oldest unindexed segments.
 struct Batch {
     seed: u64,
@@ -77,9 +88,7 @@ impl Batch {
     fn read(view: &StoreView) -> Result<Self, StoreError> {
         let seed = view.index.files.first().map_or_else(rand::random, |file| file.seed());
         let (mut segments, mut slots) = (Vec::new(), Vec::new());
-        for segment in
-            view.index.unindexed_segments.iter().filter_map(|key| resolve_key(*key, &view.segments))
-        {
+        for segment in list_indexable_segments(view) {
             if slots.len() < BATCH_SLOT_COUNT {
                 segment.visit_transaction_ids(|id| {
                     slots.push(compute_digest(seed, id) | segments.len() as u64)

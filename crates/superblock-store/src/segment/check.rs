@@ -19,7 +19,7 @@ impl Segment {
             return Ok(());
         }
         self.prefetch_bytes(self.descriptor.block_index.offset..u64::MAX);
-        self.read_entry(heights.start, 0, FILE_HEADER_LENGTH)?;
+        self.read_entry::<FILE_HEADER_LENGTH>(heights.start, 0)?;
         for index in [self.descriptor.block_index, self.descriptor.transaction_index] {
             (0..index.bucket_count)
                 .try_for_each(|bucket_index| self.read_bucket(index, bucket_index).map(drop))?;

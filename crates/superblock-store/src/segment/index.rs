@@ -64,14 +64,15 @@ impl IndexLocation {
     }
 
     /// Returns the ascending indexes of the blocks whose slots match `digest`.
-    pub(super) fn find_candidates<'a>(
+    pub(super) fn find_candidates(
         self,
         digest: u64,
-        read_bucket: impl Fn(u32) -> Result<&'a [u8], ReadError>,
+        read_bucket: impl Fn(u32) -> Result<[u8; BUCKET_LENGTH], ReadError>,
     ) -> Result<Vec<u32>, ReadError> {
         let mut block_indexes = Vec::new();
         for bucket_index in list_probes(digest, self.bucket_count) {
-            let (slots, _) = read_bucket(bucket_index)?.as_chunks();
+            let bucket = read_bucket(bucket_index)?;
+            let (slots, _) = bucket.as_chunks();
             let values = slots.iter().map(|slot| u32::from_le_bytes(*slot) ^ get_fingerprint(digest));
             block_indexes.extend(values.filter(|value| *value <= BLOCK_INDEX_MASK));
             if slots.last() == Some(&EMPTY_SLOT) {

@@ -50,9 +50,12 @@ impl Descriptor {
 
     /// Returns the size of the file's payloads and transaction index.
     pub(crate) fn count_transaction_bytes(&self) -> u64 {
-        let index = self.transaction_index;
-        self.block_index.offset - self.payloads_offset + index.get_bucket_offset(index.bucket_count)
-            - index.offset
+        self.block_index.offset - self.payloads_offset + self.get_file_length()
+            - self.transaction_index.offset
+    }
+
+    pub(super) fn get_file_length(&self) -> u64 {
+        self.transaction_index.get_bucket_offset(self.transaction_index.bucket_count)
     }
 
     pub(crate) fn has_transactions(&self) -> bool {
@@ -88,7 +91,7 @@ pub(super) fn encode_file_header() -> Vec<u8> {
     [b"SBSEGMNT".as_slice(), &FORMAT_VERSION.to_le_bytes()].concat()
 }
 
-pub(super) fn decode_hash(bytes: &mut &[u8]) -> Hash {
+fn decode_hash(bytes: &mut &[u8]) -> Hash {
     let mut hash = Hash::ZERO;
     bytes.copy_to_slice(&mut hash.0);
     hash

@@ -5,16 +5,21 @@
 //! block index and the transaction index. The section offsets are in the log's [`Descriptor`].
 
 mod check;
+mod damage;
 mod index;
 mod layout;
 mod writer;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockRecord, ConnectedBlock, Hash, ReadError, Transaction, history::NodePosition};
 
 pub(crate) use self::{
+    damage::ScrubPosition,
     index::MAXIMUM_BLOCK_COUNT,
     layout::{Descriptor, is_segment_file},
     writer::SegmentWriter,
@@ -25,7 +30,7 @@ use self::{
 };
 use crate::{
     Block, StoreError,
-    directory::{Directory, MappedFile},
+    directory::{Directory, FileStamp, MappedFile},
     entry,
 };
 
@@ -42,17 +47,28 @@ pub(crate) struct Segment {
     pub(crate) descriptor: Descriptor,
     /// Empty if the file is missing, so that its reads fail like any other corrupt ones.
     file: Arc<dyn MappedFile>,
+    /// The file just before it was mapped.
+    stamp: Option<FileStamp>,
+    /// Shared by all views of the file, so that a failed read in any of them leads to its repair.
+    damage: Arc<OnceLock<String>>,
 }
 
 impl Segment {
     /// Returns a segment that reads as if its file were missing.
     pub(crate) fn without_file(descriptor: Descriptor) -> Self {
-        Self { descriptor, file: Arc::new(Vec::new()) }
+        Self { descriptor, file: Arc::new(Vec::new()), stamp: None, damage: Arc::default() }
     }
 
     pub(crate) fn open(directory: &dyn Directory, descriptor: Descriptor) -> Result<Self, StoreError> {
-        let file = directory.map_file(&descriptor.format_file_name())?;
-        Ok(file.map_or_else(|| Self::without_file(descriptor), |file| Self { descriptor, file }))
+        let (name, mut segment) = (descriptor.format_file_name(), Self::without_file(descriptor));
+        let stamp = directory.read_stamp(&name)?;
+        if let Some(file) = directory.map_file(&name)? {
+            (segment.file, segment.stamp) = (file, stamp);
+        }
+        if let Some(cause) = segment.describe_file_change(segment.stamp) {
+            segment.record_damage(cause);
+        }
+        Ok(segment)
     }
 
     pub(crate) fn to_key(&self) -> SegmentKey {
@@ -90,19 +106,26 @@ impl Segment {
     #[cold]
     fn make_error(&self, height: u64, offset: u64, problem: &str) -> ReadError {
         let file_name = self.descriptor.format_file_name();
-        ReadError::Corrupt { height, cause: format!("the entry at offset {offset} of {file_name} {problem}") }
+        let cause = format!("the entry at offset {offset} of {file_name} {problem}");
+        self.record_damage(cause.clone());
+        ReadError::Corrupt { height, cause }
     }
 
-    /// Returns the entry of `length` bytes at `offset`. Errors name `height`.
+    /// Returns the entry at `offset`. Errors name `height`.
     #[inline]
-    fn read_entry(&self, height: u64, offset: u64, length: usize) -> Result<&[u8], ReadError> {
-        entry::read_entry(self.bytes(), self.descriptor.id, offset, length)
+    fn read_entry<const LENGTH: usize>(&self, height: u64, offset: u64) -> Result<[u8; LENGTH], ReadError> {
+        entry::read_entry(self.bytes(), self.descriptor.id, offset)
+            .map_err(|problem| self.make_error(height, offset, problem))
+    }
+
+    fn read_variable_entry(&self, height: u64, offset: u64, length: usize) -> Result<Vec<u8>, ReadError> {
+        entry::read_variable_entry(self.bytes(), self.descriptor.id, offset, length)
             .map_err(|problem| self.make_error(height, offset, problem))
     }
 
     fn read_stored_record(&self, height: u64) -> Result<StoredRecord, ReadError> {
-        let entry = self.read_entry(height, self.descriptor.get_record_offset(height), RECORD_LENGTH)?;
-        Ok(StoredRecord::decode(height, entry))
+        let entry = self.read_entry::<RECORD_LENGTH>(height, self.descriptor.get_record_offset(height))?;
+        Ok(StoredRecord::decode(height, &entry))
     }
 
     pub(crate) fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
@@ -112,7 +135,7 @@ impl Segment {
     /// Returns the history node of depth `node_index + 1` that the block at `height` completes.
     pub(crate) fn read_inner_node(&self, height: u64, node_index: u32) -> Result<Hash, ReadError> {
         let offset = self.descriptor.get_node_offset(height, node_index);
-        Ok(layout::decode_hash(&mut self.read_entry(height, offset, NODE_LENGTH)?))
+        self.read_entry(height, offset).map(Hash)
     }
 
     /// Returns the unverified bytes of the node at `position`, or of the record for a leaf.
@@ -131,7 +154,7 @@ impl Segment {
         }
         let height = stored.record.header.height;
         let offset = self.descriptor.get_payload_offset(stored);
-        postcard::from_bytes(self.read_entry(height, offset, stored.payload_length as usize)?)
+        postcard::from_bytes(&self.read_variable_entry(height, offset, stored.payload_length as usize)?)
             .map_err(|_| self.make_error(height, offset, "is not a list of transactions"))
     }
 
@@ -147,8 +170,9 @@ impl Segment {
             let bytes = self.bytes().get(offset as usize..block_index.offset as usize).unwrap_or_default();
             let (transactions, rest) = postcard::take_from_bytes::<Vec<Transaction>>(bytes)
                 .map_err(|_| self.make_error(first_height, offset, "is not a list of transactions"))?;
-            offset +=
-                entry::get_stride(self.read_entry(first_height, offset, bytes.len() - rest.len())?.len());
+            offset += entry::get_stride(
+                self.read_variable_entry(first_height, offset, bytes.len() - rest.len())?.len(),
+            );
             transactions.iter().for_each(|transaction| visit_id(&transaction.compute_id()));
         }
         Ok(())
@@ -174,8 +198,8 @@ impl Segment {
         })
     }
 
-    fn read_bucket(&self, index: IndexLocation, bucket_index: u32) -> Result<&[u8], ReadError> {
-        self.read_entry(self.descriptor.first_height, index.get_bucket_offset(bucket_index), BUCKET_LENGTH)
+    fn read_bucket(&self, index: IndexLocation, bucket_index: u32) -> Result<[u8; BUCKET_LENGTH], ReadError> {
+        self.read_entry(self.descriptor.first_height, index.get_bucket_offset(bucket_index))
     }
 
     /// Returns the lowest height that `index` holds for `key` and that satisfies `contains_key`.
