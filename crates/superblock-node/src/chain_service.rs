@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use superblock_chain::{BlockRecord, ChainView, Hash, ReadError};
-use superblock_store::{Block, Branch, Store, StoreError, StoreView};
+use superblock_store::{Block, Branch, Defect, Store, StoreError, StoreView};
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
-    NodeEvent, NodeHandle, NodeInbox, Reorg, Snapshot, SubmitError, TipState, pool::Origin,
+    NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, SubmitError, TipState, pool::Origin,
     proof_cache::ProofCache,
 };
 
@@ -220,12 +220,14 @@ impl ChainService {
         let _guard = self.publish_lock.lock();
         let old_snapshot = self.handle.load_snapshot();
         match result {
-            Ok(snapshot) => self.publish_snapshot(
-                snapshot.with_readiness(old_snapshot.is_ready() && can_stay_ready),
-                fork_height,
-            ),
+            Ok(snapshot) => {
+                let is_intact = self.update_damage(&snapshot);
+                let is_ready = old_snapshot.is_ready() && can_stay_ready && is_intact;
+                self.publish_snapshot(snapshot.with_readiness(is_ready), fork_height);
+            }
             Err(error) => {
                 self.handle.report_read_error(&error);
+                self.update_damage(&old_snapshot);
                 self.publish_snapshot(old_snapshot.with_pending_repair(), None);
             }
         }
@@ -248,11 +250,39 @@ impl ChainService {
         let current = self.handle.load_snapshot();
         let is_stored =
             || self.store.view().read_tip().is_ok_and(|record| record.hash == snapshot.tip().hash);
-        let can_vouch =
-            || current.tip() == snapshot.tip() && !self.handle.problems().has_fault() && is_stored();
+        let can_vouch = || {
+            current.tip() == snapshot.tip()
+                && self.update_damage(&current)
+                && !self.handle.problems().has_fault()
+                && is_stored()
+        };
         if current.is_ready() != is_ready && (!is_ready || can_vouch()) {
             self.publish_snapshot(current.with_readiness(is_ready), None);
         }
+    }
+
+    /// Reports the damage that the store has recorded, which ends the node's readiness.
+    pub fn report_damage(&self) {
+        let _guard = self.publish_lock.lock();
+        self.update_damage(&self.handle.load_snapshot());
+    }
+
+    /// Reports or clears [`Problem::CorruptHistory`], and returns whether `snapshot` can serve an
+    /// audit. After a repair, it has the damaged file until the chain is published again.
+    fn update_damage(&self, snapshot: &Snapshot) -> bool {
+        let mut defects = self.store.view().list_damage();
+        self.handle.metrics().damaged_segment_count.set(defects.len() as i64);
+        if defects.is_empty() {
+            defects = snapshot.view().list_damage();
+        }
+        let message = defects.first().map(|Defect { first_height, last_height, cause, .. }| {
+            let count = defects.len();
+            format!(
+                "heights {first_height} to {last_height} await a repair: {cause} (damaged segments: {count})"
+            )
+        });
+        self.handle.problems().update_problem(Problem::CorruptHistory, message);
+        defects.is_empty()
     }
 
     /// Starts a repair after corrupt data, and stops the node after a failed write or flush.

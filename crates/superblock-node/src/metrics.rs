@@ -70,7 +70,15 @@ define_metrics! {
     publish_seconds as "publish_seconds": Histogram = create_duration_histogram(),
     /// Blocks mined by this node.
     mined_block_count as "mined_blocks": Counter = Counter::default(),
-    /// Corrupt block ranges replaced with data from peers.
+    /// Sealed segments.
+    segment_count as "segments": Gauge = Gauge::default(),
+    /// Segments that await a repair.
+    damaged_segment_count as "damaged_segments": Gauge = Gauge::default(),
+    /// Bytes verified by the background scrub.
+    scrubbed_byte_count as "scrubbed_bytes": Counter = Counter::default(),
+    /// Completed passes of the background scrub.
+    scrub_pass_count as "scrub_passes": Counter = Counter::default(),
+    /// Damaged segments that were replaced.
     repair_count as "repairs": Counter = Counter::default(),
     /// Connected peers, inbound and outbound.
     peer_count as "peers": Gauge = Gauge::default(),
@@ -87,6 +95,7 @@ impl NodeMetrics {
         self.ready.set(snapshot.is_ready().into());
         self.tip_height.set(snapshot.tip().height as i64);
         self.tip_timestamp.set(snapshot.prover().sealed_tip().header.timestamp as i64);
+        self.segment_count.set(snapshot.view().segment_count() as i64);
         self.tip_work.set(snapshot.tip().work as f64);
     }
 }

@@ -5,6 +5,7 @@
 
 use std::{
     fs,
+    io::Read,
     path::{Path, PathBuf},
 };
 
@@ -13,6 +14,8 @@ use superblock_chain::{Consensus, Hash};
 use superblock_proof::Proof;
 
 const FILE_NAME: &str = "proof.cache";
+/// Far above any proof. The rest of a longer file is not read.
+const MAXIMUM_FILE_LENGTH: u64 = 16 << 20;
 
 pub(crate) struct ProofCache {
     path: PathBuf,
@@ -27,7 +30,9 @@ impl ProofCache {
 
     /// Returns `None` if the file is missing, damaged or of another network.
     pub(crate) fn load_proof(&self, consensus: &Consensus) -> Option<Proof> {
-        let proof = Proof::verify_file(consensus, &fs::read(&self.path).ok()?).ok()?;
+        let mut bytes = Vec::new();
+        fs::File::open(&self.path).ok()?.take(MAXIMUM_FILE_LENGTH).read_to_end(&mut bytes).ok()?;
+        let proof = Proof::verify_file(consensus, &bytes).ok()?;
         *self.tip_hash.lock() = Some(proof.tip().hash);
         Some(proof)
     }

@@ -54,8 +54,6 @@ define_problems! {
     BehindPeers as "behind_peers": Fault,
     /// The operator took the node out of service.
     Draining as "draining": Fault,
-    /// The stored blocks have not been checked since the start.
-    CheckingHistory as "checking_history": Fault,
     /// The node has seeds, but no outbound peer.
     NoPeers as "no_peers": Stage,
     /// The tip has less than the network's minimum work.
@@ -66,7 +64,7 @@ define_problems! {
     CatchingUp as "catching_up": Stage,
     /// Too few peers confirm the tip.
     UnconfirmedTip as "unconfirmed_tip": Stage,
-    /// A repair, a merge or an index update failed.
+    /// The transaction index could not be written.
     MaintenanceFailed as "maintenance_failed": Warning,
     /// An outbound peer's chain continues with blocks dated too far ahead of the clock.
     FutureBlocks as "future_blocks": Warning,

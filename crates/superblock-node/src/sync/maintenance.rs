@@ -1,125 +1,105 @@
-//! Replaces corrupt sealed history with blocks from peers, merges small segments and indexes new ones.
+//! The store's background work. Each kind has its own loop, so that none waits for another.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures_util::{TryStreamExt, future::join};
-use rand::seq::IteratorRandom;
-use superblock_chain::{ChainState, ChainView, ReadError};
 use superblock_proof::Prover;
-use superblock_store::{Block, StoreError, StoreView};
+use superblock_store::{ScrubCursor, StoreError};
 use tokio::{
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 
-use super::{SyncContext, SyncError, download::Download};
+use super::{SyncContext, repair::repair_segments};
 use crate::{
+    Problem,
     chain_service::{ChainService, run_blocking},
-    peer::Peer,
 };
 
-const MERGE_INTERVAL: Duration = Duration::from_secs(60);
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// The time for the first attempt at one segment. It doubles whenever it runs out.
-const INITIAL_REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MERGE_INTERVAL: Duration = Duration::from_secs(1);
+const INDEX_INTERVAL: Duration = Duration::from_secs(10);
+const PROOF_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+const SCRUB_STEP_BYTES: u64 = 1 << 20;
+/// The first pass is fast, because nothing is known about the time during which the node was stopped.
+const FIRST_SCRUB_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
+const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+/// The pause between passes, which keeps a node with a short chain idle.
+const SCRUB_PAUSE: Duration = Duration::from_secs(2);
 
-pub(crate) async fn maintain_store(context: Arc<SyncContext>, mut corrupt_heights: mpsc::Receiver<u64>) {
-    // A start from the cached proof reads almost no history. Reading the proof's blocks now finds
-    // missing and damaged segments before a client does.
-    let view = context.chain.store.view();
-    if let Err(error) = run_blocking(move || Prover::new(view)).await {
-        context.chain.handle.report_read_error(&error);
-    }
+pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: mpsc::Receiver<u64>) {
+    let chain = &context.chain;
+    tokio::join!(
+        repair_segments(&context, corrupt_heights),
+        scrub_store(chain),
+        repeat_job(chain, FILE_CHECK_INTERVAL, |chain| chain.store.check_files().map(|()| false)),
+        repeat_job(chain, MERGE_INTERVAL, merge_segments),
+        repeat_job(chain, INDEX_INTERVAL, index_segments),
+        repeat_job(chain, PROOF_SAVE_INTERVAL, |chain| {
+            chain.save_proof();
+            Ok(false)
+        }),
+    );
+}
+
+/// Runs `job` after each `interval`, and again at once while it returns `true`.
+async fn repeat_job(
+    chain: &Arc<ChainService>,
+    interval: Duration,
+    job: fn(&ChainService) -> Result<bool, StoreError>,
+) {
     loop {
-        let chain = context.chain.clone();
-        tokio::select! {
-            Some(height) = corrupt_heights.recv() => {
-                repair_height(&context, height).await;
-                // Reports from before the repair are obsolete. Other damage is reported again.
-                while corrupt_heights.try_recv().is_ok() {}
-                run_blocking(move || chain.republish_chain()).await;
-            }
-            () = sleep(MERGE_INTERVAL) => {
-                run_blocking(move || {
-                    merge_and_index_segments(&chain);
-                    chain.save_proof();
-                })
-                .await;
-            }
-        }
+        sleep(interval).await;
+        while run_job(chain, job).await == Some(true) {}
     }
 }
 
-fn merge_and_index_segments(chain: &ChainService) {
-    let is_merged = chain.store.merge_segments().inspect_err(|error| chain.report_error(error));
-    let is_indexed = chain.store.index_segments().inspect_err(|error| match error {
-        StoreError::Io { .. } => tracing::warn!(%error, "cannot extend the transaction index"),
-        _ => chain.report_error(error),
-    });
-    if is_merged.unwrap_or(false) || is_indexed.unwrap_or(false) {
+/// Runs `job` on a thread that may block, and reports its error.
+fn run_job<T: Send + 'static>(
+    chain: &Arc<ChainService>,
+    job: impl FnOnce(&ChainService) -> Result<T, StoreError> + Send + 'static,
+) -> impl Future<Output = Option<T>> {
+    let chain = chain.clone();
+    run_blocking(move || job(&chain).inspect_err(|error| chain.report_error(error)).ok())
+}
+
+fn merge_segments(chain: &ChainService) -> Result<bool, StoreError> {
+    let is_merged = chain.store.merge_segments()?;
+    if is_merged {
         chain.refresh_view();
     }
+    Ok(is_merged)
 }
 
-/// Tries random peers until the segment that holds `height`, or an older corrupt one, is replaced.
-async fn repair_height(context: &SyncContext, mut height: u64) {
-    tracing::error!(height, "sealed history is corrupt; fetching its segment from peers");
-    let mut attempt_timeout = INITIAL_REPAIR_TIMEOUT;
-    while let Some(heights) = context.chain.store.view().find_segment_heights(height) {
-        let has_segment = |peer: &Arc<Peer>| peer.announcement.borrow().tip.height >= heights.end - 1;
-        let leader =
-            context.chain.handle.list_connections().into_iter().filter(has_segment).choose(&mut rand::rng());
-        if let Some(leader) = leader {
-            let repair = repair_segment(context, &leader, heights.start, heights.end - 1);
-            match timeout(attempt_timeout, repair).await {
-                Ok(Ok(())) => {
-                    context.chain.handle.metrics().repair_count.inc();
-                    return tracing::info!(
-                        first_height = heights.start,
-                        end_height = heights.end,
-                        "repaired a segment"
-                    );
-                }
-                Ok(Err(SyncError::Store(StoreError::Read(ReadError::Corrupt { height: older, .. })))) => {
-                    height = older
-                }
-                Ok(Err(SyncError::Store(error))) => context.chain.report_error(&error),
-                Ok(Err(SyncError::Violation(violation))) => leader.close(violation.into()),
-                Ok(Err(_)) => {}
-                Err(_) => attempt_timeout *= 2,
-            }
-        }
-        sleep(RETRY_INTERVAL).await;
+/// Lookups work without the index, so a failed write of it does not stop the node.
+fn index_segments(chain: &ChainService) -> Result<bool, StoreError> {
+    let result = chain.store.index_segments();
+    if !matches!(result, Ok(false)) {
+        chain.refresh_view();
     }
+    let write_error = result.err().filter(|error| matches!(error, StoreError::Io { .. }));
+    let message = write_error.map(|error| format!("cannot extend the transaction index: {error}"));
+    chain.handle.problems().update_problem(Problem::MaintenanceFailed, message);
+    Ok(false)
 }
 
-async fn repair_segment(
-    context: &SyncContext,
-    leader: &Arc<Peer>,
-    first_height: u64,
-    last_height: u64,
-) -> Result<(), SyncError> {
-    let view: Arc<StoreView> = context.chain.store.view();
-    let state = match first_height {
-        0 => ChainState::new(view.consensus().clone()),
-        _ => ChainState::load(&*view, first_height - 1)?,
-    };
-    let (sender, mut receiver) = mpsc::channel::<Vec<Block>>(1);
-    let chain = context.chain.clone();
-    let write = run_blocking(move || {
-        let blocks = std::iter::from_fn(|| receiver.blocking_recv()).flatten();
-        let blocks = blocks.map(|block| (block.connected.record.to_compact_header(), block.transactions));
-        chain.store.repair_segment(first_height, blocks).map(drop)
-    });
-    let fetch = async move {
-        let download = Download::new(context, leader);
-        let mut chunks =
-            pin!(download.stream_blocks(download.stream_headers(state, last_height, Vec::new())));
-        while let Some(blocks) = chunks.try_next().await?
-            && sender.send(blocks).await.is_ok()
-        {}
-        Ok::<_, SyncError>(())
-    };
-    let (fetched, written) = join(fetch, write).await;
-    fetched.and(written.map_err(SyncError::from))
+async fn scrub_store(chain: &Arc<ChainService>) {
+    // The proof's blocks are spread over the whole chain, so they show extensive damage at once.
+    run_job(chain, |chain| Ok(Prover::new(chain.store.view()).map(drop)?)).await;
+    let (mut cursor, mut bytes_per_second) = (ScrubCursor::default(), FIRST_SCRUB_BYTES_PER_SECOND);
+    loop {
+        let start_time = Instant::now();
+        let scrub_next =
+            move |chain: &ChainService| Ok((chain.store.scrub_next(&mut cursor, SCRUB_STEP_BYTES)?, cursor));
+        // The store has failed, which stops the node.
+        let Some((step, next_cursor)) = run_job(chain, scrub_next).await else { return };
+        cursor = next_cursor;
+        let metrics = chain.handle.metrics();
+        metrics.scrubbed_byte_count.inc_by(step.byte_count);
+        sleep_until(start_time + Duration::from_secs_f64(step.byte_count as f64 / bytes_per_second)).await;
+        if step.is_pass_complete {
+            metrics.scrub_pass_count.inc();
+            bytes_per_second = SCRUB_BYTES_PER_SECOND;
+            sleep(SCRUB_PAUSE).await;
+        }
+    }
 }

@@ -9,6 +9,7 @@ mod fork;
 mod gate;
 mod import;
 mod maintenance;
+mod repair;
 mod saturation;
 mod validate;
 

@@ -62,12 +62,17 @@ impl Store {
         is_replaced: impl Fn(&Arc<IndexFile>) -> bool,
         new_file: Option<Arc<IndexFile>>,
     ) -> Result<(), StoreError> {
-        self.change_chain(|_, mut view| {
+        let new_name = new_file.as_ref().map(|file| file.format_file_name());
+        let view = self.change_chain(|_, mut view| {
             let files = view.index.files.iter().filter(|file| !is_replaced(file)).cloned().chain(new_file);
             view.index = Arc::new(ChainIndex::new(files.collect(), &view.segments));
             Ok(view)
-        })
-        .map(drop)
+        })?;
+        // A concurrent merge or reorg can remove all segments of the new file.
+        if let Some(name) = new_name.filter(|name| !view.list_file_names().contains(name)) {
+            self.context.directory.remove_unused_file(&name);
+        }
+        Ok(())
     }
 }
 

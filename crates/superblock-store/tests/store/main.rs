@@ -4,6 +4,7 @@ mod chain_index;
 mod corruption;
 mod crash;
 mod directory;
+mod file_changes;
 mod fixture;
 mod forged_checksums;
 mod model;

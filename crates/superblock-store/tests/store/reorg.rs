@@ -164,3 +164,18 @@ fn segment_of_maximum_length_is_indexed_completely() {
     let verification = view.verify_chain(|_| {});
     assert_eq!((verification.defects, verification.verified_block_count), (vec![], block_count + 1));
 }
+
+#[test]
+fn segments_of_which_eight_exceed_the_maximum_length_are_merged() {
+    let limits =
+        Limits { tail_byte_count: 0, segment_block_count: 32, segment_count: 4, ..Limits::default() };
+    let store = SimulatedDirectory::default().open_store(&build_consensus(), limits).unwrap();
+    let mut model = Model::new(build_consensus());
+    for seed in 0..60 {
+        model = model.mine_blocks(5, seed);
+        model.commit_to(&store).unwrap();
+    }
+    while store.merge_segments().unwrap() {}
+    assert!(store.view().segment_count() <= 12, "{} segments", store.view().segment_count());
+    model.assert_matches(&store.view());
+}

@@ -89,14 +89,27 @@ pub struct TestNode {
 impl NodeSetup {
     /// Stores `chain` in small segments.
     pub fn new(chain: &MemoryChain, seeds: &[&PeerAddress]) -> Self {
+        Self::with_segment_length(chain, seeds, SEGMENT_BLOCK_COUNT)
+    }
+
+    pub fn with_segment_length(
+        chain: &MemoryChain,
+        seeds: &[&PeerAddress],
+        segment_block_count: u64,
+    ) -> Self {
         let (directory, consensus) = (TempDir::new().unwrap(), chain.consensus());
-        let limits =
-            Limits { tail_byte_count: 0, segment_block_count: SEGMENT_BLOCK_COUNT, ..Limits::default() };
+        let limits = Limits { tail_byte_count: 0, segment_block_count, ..Limits::default() };
         let blocks = read_blocks(chain, 0).unwrap();
         Store::open_with_limits(&directory, consensus, limits).unwrap().commit(0, blocks).unwrap();
         let peers = seeds.iter().copied().cloned().collect();
         let network = NetworkFile { peers, ..NetworkFile::new(consensus.clone()) };
         Self { config: NodeConfig::new(network, directory.path()), _directory: directory }
+    }
+
+    pub fn find_segment_path(&self, first_height: u64) -> PathBuf {
+        let prefix = format!("{first_height:012}-");
+        let mut paths = list_files(&self.config.data_directory).into_iter().map(|(path, _)| path);
+        paths.find(|path| path.file_name().unwrap().to_string_lossy().starts_with(&prefix)).unwrap()
     }
 
     pub fn configure(mut self, change: impl FnOnce(&mut NodeConfig)) -> Self {

@@ -1,5 +1,6 @@
 //! Full nodes on loopback sockets, among honest and hostile peers.
 
+mod damage;
 mod fixture;
 mod hostile;
 mod network;

@@ -12,9 +12,7 @@ use crate::fixture::*;
 
 /// Overwrites the last three quarters of the segment that starts at `first_height`.
 fn corrupt_segment(setup: &NodeSetup, first_height: u64) {
-    let prefix = format!("{first_height:012}-");
-    let mut paths = list_files(&setup.config.data_directory).into_iter().map(|(path, _)| path);
-    let path = paths.find(|path| path.file_name().unwrap().to_string_lossy().starts_with(&prefix)).unwrap();
+    let path = setup.find_segment_path(first_height);
     let mut bytes = fs::read(&path).unwrap();
     let first_offset = bytes.len() / 4;
     bytes[first_offset..].iter_mut().for_each(|byte| *byte ^= 1);

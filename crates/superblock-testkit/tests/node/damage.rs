@@ -1,0 +1,145 @@
+//! A running node whose files are removed, replaced or damaged.
+
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use superblock_chain::MemoryChain;
+use superblock_node::{MinerConfig, Problem};
+use superblock_store::{Limits, StoreView};
+
+use crate::fixture::*;
+
+const SECOND_SEGMENT_HEIGHT: u64 = SEGMENT_BLOCK_COUNT + 1;
+
+fn open_file(path: &Path) -> fs::File {
+    fs::File::options().read(true).write(true).open(path).unwrap()
+}
+
+/// Flips a bit near the start of the file and keeps its modification time, as a fault of the disk does.
+fn flip_bit_silently(path: &Path) {
+    let (file, mut byte, offset) = (open_file(path), [0], 500);
+    let time = file.metadata().unwrap().modified().unwrap();
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+    file.set_modified(time).unwrap();
+}
+
+fn describe_problems(node: &TestNode) -> String {
+    node.node.handle().problems().describe_problems().join("\n")
+}
+
+async fn wait_for_damage_report(node: &TestNode, path: &Path) {
+    let file_name = path.file_name().unwrap().to_str().unwrap();
+    wait_until("the damage is reported", || describe_problems(node).contains(file_name) && !node.is_ready())
+        .await;
+    assert!(node.node.handle().problems().contains(Problem::CorruptHistory));
+}
+
+async fn wait_for_repairs(node: &TestNode, chain: &MemoryChain, expected_count: u64) {
+    wait_until("the repairs end", || node.node.handle().metrics().repair_count.get() == expected_count).await;
+    node.wait_for_chain(chain).await;
+    assert_eq!(describe_problems(node), "");
+    assert_eq!(StoreView::open(&node.setup.config.data_directory).unwrap().verify_chain(|_| {}).defects, []);
+}
+
+#[tokio::test]
+async fn node_that_starts_without_a_segment_is_not_ready_until_its_repair() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 0);
+    // The first run leaves a cached proof, with which a start reads no old segment.
+    let setup = TestNode::start(&chain, &[]).await.stop().await;
+    let path = setup.find_segment_path(SECOND_SEGMENT_HEIGHT);
+    fs::remove_file(&path).unwrap();
+    let node = setup.start().await;
+    assert!(!node.is_ready());
+    assert!(describe_problems(&node).contains("segment is missing"), "{}", describe_problems(&node));
+    let _peer = TestNode::start(&chain, &[node.address()]).await;
+    let snapshot = node.node.handle().wait_for_snapshot(|snapshot| snapshot.is_ready());
+    let snapshot = tokio::time::timeout(TIMEOUT, snapshot).await.unwrap();
+    assert_eq!(snapshot.view().verify_chain(|_| {}).defects, []);
+}
+
+#[tokio::test]
+async fn damage_that_no_client_reads_ends_readiness_until_a_peer_repairs_it() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 0);
+    let changes: [fn(&Path); 2] = [|path| open_file(path).set_len(0).unwrap(), flip_bit_silently];
+    for change_file in changes {
+        let node = TestNode::start(&chain, &[]).await;
+        wait_until("the first scrub ends", || node.node.handle().metrics().scrub_pass_count.get() > 0).await;
+        assert!(node.is_ready());
+        let path = node.setup.find_segment_path(SECOND_SEGMENT_HEIGHT);
+        change_file(&path);
+        wait_for_damage_report(&node, &path).await;
+        assert!(node.node.handle().load_snapshot().view().read_block(SECOND_SEGMENT_HEIGHT + 2).is_err());
+        let _peer = TestNode::start(&chain, &[node.address()]).await;
+        wait_for_repairs(&node, &chain, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn removed_segment_is_written_again_without_a_peer() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 0);
+    let node = TestNode::start(&chain, &[]).await;
+    fs::remove_file(node.setup.find_segment_path(SECOND_SEGMENT_HEIGHT)).unwrap();
+    wait_for_repairs(&node, &chain, 1).await;
+}
+
+#[tokio::test]
+async fn unrepairable_segment_delays_no_other_repair_merge_or_index() {
+    let chain = create_chain(4000, 0);
+    let setup = NodeSetup::with_segment_length(&chain, &[], 10);
+    let directory = setup.config.data_directory.clone();
+    // The only peer lacks the blocks of the newer segment.
+    let (repairable_path, lost_path) = (setup.find_segment_path(51), setup.find_segment_path(2001));
+    let backup = fs::read(&lost_path).unwrap();
+    fs::remove_file(&lost_path).unwrap();
+    let peer = TestNode::start(&mine_branch(&chain, 100, 0, 1, "prefix"), &[]).await;
+    let node = setup.configure(|config| config.network.peers = vec![peer.address().clone()]).start().await;
+    wait_for_damage_report(&node, &lost_path).await;
+
+    flip_bit_silently(&repairable_path);
+    let metrics = node.node.handle().metrics();
+    let count_files = |extension: &str| {
+        let has_extension =
+            |(path, _): &(PathBuf, u64)| path.extension().is_some_and(|other| other == extension);
+        list_files(&directory).into_iter().filter(has_extension).count()
+    };
+    wait_until("the other segment is repaired", || metrics.repair_count.get() == 1).await;
+    wait_until("segments are merged", || count_files("segment") <= Limits::default().segment_count).await;
+    wait_until("segments are indexed", || count_files("index") > 0).await;
+    assert_eq!((node.is_ready(), metrics.damaged_segment_count.get()), (false, 1));
+
+    fs::write(&lost_path, backup).unwrap();
+    wait_for_repairs(&node, &chain, 2).await;
+}
+
+#[tokio::test]
+async fn blocks_acknowledged_after_the_log_was_replaced_survive_a_restart() {
+    let chain = create_chain(10, 37);
+    let node = TestNode::start(&chain, &[]).await;
+    let path = node.setup.config.data_directory.join("chain.log");
+    fs::copy(&path, path.with_extension("copy")).unwrap();
+    fs::rename(path.with_extension("copy"), &path).unwrap();
+    let longer_chain = extend_chain(&chain, 37);
+    assert_eq!(node.submit_chain(&longer_chain).await, get_tip(&longer_chain));
+    assert_eq!(node.stop().await.start().await.get_tip(), get_tip(&longer_chain));
+}
+
+#[tokio::test]
+async fn scrub_and_merges_beside_a_miner_report_no_damage() {
+    let chain = create_chain(3000, 0);
+    let setup = NodeSetup::with_segment_length(&chain, &[], 5);
+    let miner = Some(MinerConfig { block_interval: Some(Duration::from_millis(20)) });
+    let node = setup.configure(|config| config.miner = miner).start().await;
+    let metrics = node.node.handle().metrics();
+    wait_until("segments are merged", || {
+        metrics.segment_count.get() <= Limits::default().segment_count as i64
+    })
+    .await;
+    wait_until("a scrub ends", || metrics.scrub_pass_count.get() > 0).await;
+    assert_eq!((metrics.repair_count.get(), metrics.damaged_segment_count.get()), (0, 0));
+    assert!(metrics.mined_block_count.get() > 0);
+}
