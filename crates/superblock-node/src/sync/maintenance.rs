@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use superblock_proof::Prover;
 use superblock_store::{ScrubCursor, StoreError};
 use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep, sleep_until},
+    sync::{Notify, mpsc},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{SyncContext, repair::repair_segments};
@@ -17,7 +17,8 @@ use crate::{
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);
-const INDEX_INTERVAL: Duration = Duration::from_secs(10);
+/// The end of a merge also starts an update, because no index file covers the merged segment.
+const INDEX_INTERVAL: Duration = Duration::from_secs(60);
 const PROOF_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
 /// The first pass is fast, because nothing is known about the time during which the node was stopped.
@@ -27,29 +28,42 @@ const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const SCRUB_PAUSE: Duration = Duration::from_secs(2);
 
 pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: mpsc::Receiver<u64>) {
-    let chain = &context.chain;
+    let (chain, merges) = (&context.chain, Notify::new());
+    let merge_loop = async {
+        loop {
+            sleep(MERGE_INTERVAL).await;
+            while run_job(chain, merge_segments).await == Some(true) {
+                merges.notify_one();
+            }
+        }
+    };
+    let index_loop = async {
+        loop {
+            timeout(INDEX_INTERVAL, merges.notified()).await.ok();
+            run_job(chain, index_segments).await;
+        }
+    };
     tokio::join!(
         repair_segments(&context, corrupt_heights),
         scrub_store(chain),
-        repeat_job(chain, FILE_CHECK_INTERVAL, |chain| chain.store.check_files().map(|()| false)),
-        repeat_job(chain, MERGE_INTERVAL, merge_segments),
-        repeat_job(chain, INDEX_INTERVAL, index_segments),
+        merge_loop,
+        index_loop,
+        repeat_job(chain, FILE_CHECK_INTERVAL, |chain| chain.store.check_files()),
         repeat_job(chain, PROOF_SAVE_INTERVAL, |chain| {
             chain.save_proof();
-            Ok(false)
+            Ok(())
         }),
     );
 }
 
-/// Runs `job` after each `interval`, and again at once while it returns `true`.
 async fn repeat_job(
     chain: &Arc<ChainService>,
     interval: Duration,
-    job: fn(&ChainService) -> Result<bool, StoreError>,
+    job: fn(&ChainService) -> Result<(), StoreError>,
 ) {
     loop {
         sleep(interval).await;
-        while run_job(chain, job).await == Some(true) {}
+        run_job(chain, job).await;
     }
 }
 
@@ -71,15 +85,18 @@ fn merge_segments(chain: &ChainService) -> Result<bool, StoreError> {
 }
 
 /// Lookups work without the index, so a failed write of it does not stop the node.
-fn index_segments(chain: &ChainService) -> Result<bool, StoreError> {
-    let result = chain.store.index_segments();
-    if !matches!(result, Ok(false)) {
-        chain.refresh_view();
-    }
-    let write_error = result.err().filter(|error| matches!(error, StoreError::Io { .. }));
-    let message = write_error.map(|error| format!("cannot extend the transaction index: {error}"));
+fn index_segments(chain: &ChainService) -> Result<(), StoreError> {
+    let result = loop {
+        match chain.store.index_segments() {
+            // The store has recorded that damage, and skips the segment from now on.
+            Err(StoreError::Read(_)) => {}
+            result => break result,
+        }
+    };
+    chain.refresh_view();
+    let message = result.err().map(|error| format!("cannot extend the transaction index: {error}"));
     chain.handle.problems().update_problem(Problem::MaintenanceFailed, message);
-    Ok(false)
+    Ok(())
 }
 
 async fn scrub_store(chain: &Arc<ChainService>) {
