@@ -34,7 +34,10 @@ struct Arguments {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let output = Output { is_json: arguments.json };
-    output.start_logging();
+    // A node must never wait for the reader of its log, so it installs its own subscriber.
+    if !matches!(arguments.command, Command::Node(_)) {
+        output.start_logging();
+    }
     let status = arguments.command.run(output).unwrap_or_else(|error| {
         output.print_error(&error);
         ExitStatus::Failure

@@ -8,7 +8,10 @@ use std::{
 use anyhow::Context;
 use serde::Serialize;
 use serde_json::json;
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+use tracing::Subscriber;
+use tracing_subscriber::{
+    EnvFilter, Layer, filter::LevelFilter, fmt::MakeWriter, prelude::*, registry::LookupSpan,
+};
 
 /// The process exit status. `clap` exits with 2 on a usage error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,29 +41,37 @@ impl Output {
         if self.is_json { Ok(()) } else { print_line(text) }
     }
 
+    /// Returns the line that reports `error` and its causes.
+    pub fn format_error(self, error: &anyhow::Error) -> String {
+        let message = format!("{error:#}");
+        if self.is_json { json!({ "error": message }).to_string() } else { format!("error: {message}") }
+    }
+
     /// Prints `error` and its causes to standard error.
     pub fn print_error(self, error: &anyhow::Error) {
-        let message = format!("{error:#}");
-        let line =
-            if self.is_json { json!({ "error": message }).to_string() } else { format!("error: {message}") };
         // Standard error may be closed. The exit status still reports the failure.
-        let _ = writeln!(io::stderr(), "{line}");
+        let _ = writeln!(io::stderr(), "{}", self.format_error(error));
     }
 
     /// Sends log events to standard error, filtered by `RUST_LOG`.
     pub fn start_logging(self) {
-        let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-        // A report of a failed write would panic on a closed standard error.
-        let builder = tracing_subscriber::fmt()
-            .with_env_filter(filter)
-            .with_writer(io::stderr)
-            .log_internal_errors(false);
-        if self.is_json {
-            builder.json().init();
-        } else {
-            builder.with_ansi(io::stderr().is_terminal()).init();
-        }
+        tracing_subscriber::registry().with(read_log_filter()).with(self.build_log_layer(io::stderr)).init();
     }
+
+    /// Returns the layer that formats log events for `writer`.
+    pub fn build_log_layer<S: Subscriber + for<'a> LookupSpan<'a>>(
+        self,
+        writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static,
+    ) -> Box<dyn Layer<S> + Send + Sync> {
+        // A report of a failed write would panic on a closed standard error.
+        let layer = tracing_subscriber::fmt::layer().with_writer(writer).log_internal_errors(false);
+        if self.is_json { layer.json().boxed() } else { layer.with_ansi(io::stderr().is_terminal()).boxed() }
+    }
+}
+
+/// Returns the filter in `RUST_LOG`, which is `info` by default.
+pub fn read_log_filter() -> EnvFilter {
+    EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy()
 }
 
 fn print_line(text: impl Display) -> anyhow::Result<()> {

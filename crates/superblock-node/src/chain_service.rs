@@ -189,6 +189,19 @@ impl ChainService {
         }
     }
 
+    /// Removes the blocks dated after `latest_timestamp`, and queues their transactions again.
+    pub fn rewind_chain(&self, latest_timestamp: u64) -> Result<(), StoreError> {
+        let _guard = self.commit_lock.lock();
+        let old_view = self.store.view();
+        let mut height = old_view.tip_height();
+        while height > 0 && old_view.read_record(height)?.header.timestamp > latest_timestamp {
+            height -= 1;
+        }
+        tracing::warn!(block_count = old_view.tip_height() - height, "removing blocks from the future");
+        self.publish_view(self.store.commit(height, [])?, Some(height), false);
+        Ok(requeue_transactions(&self.handle, &old_view, height)?)
+    }
+
     /// Publishes the stored chain again, after its files changed.
     pub fn republish_chain(&self) {
         let _guard = self.commit_lock.lock();

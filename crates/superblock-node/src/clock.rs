@@ -5,6 +5,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use tokio::time::Instant;
+
+use crate::readiness::TimeSample;
+
 /// Returns the operating system's Unix time, which labels log events.
 pub(crate) fn read_system_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -21,6 +25,10 @@ impl Clock {
     pub fn read_time(&self) -> Duration {
         let (time, offset_seconds) = (read_system_time(), self.offset_seconds.load(Relaxed));
         Duration::new(time.as_secs().saturating_add_signed(offset_seconds), time.subsec_nanos())
+    }
+
+    pub(crate) fn take_sample(&self) -> TimeSample {
+        TimeSample { unix_seconds: self.read_time().as_secs(), instant: Instant::now() }
     }
 
     /// Steps this clock to `offset_seconds` ahead of the operating system's, to simulate a fault.

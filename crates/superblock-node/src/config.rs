@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_wire::{KeyPair, NetworkFile, PeerAddress};
+use superblock_wire::{KeyPair, NetworkFile};
 
 use crate::server::ServerLimits;
 
@@ -31,6 +31,8 @@ pub struct NodeConfig {
     pub peers: PeerConfig,
     /// The settings of the miner, if the node mines.
     pub miner: Option<MinerConfig>,
+    /// The initial argument of [`crate::NodeHandle::set_draining`].
+    pub is_draining: bool,
     /// The initial argument of [`crate::Clock::set_offset`], which only tests need.
     pub clock_offset_seconds: i64,
 }
@@ -47,17 +49,9 @@ impl NodeConfig {
             server_limits: ServerLimits::default(),
             peers: PeerConfig::default(),
             miner: None,
+            is_draining: false,
             clock_offset_seconds: 0,
         }
-    }
-
-    /// Returns the distinct seeds without this node, which may be in its own address book.
-    pub(crate) fn list_seeds(&self) -> Vec<PeerAddress> {
-        let mut seeds = self.network.peers.clone();
-        seeds.retain(|seed| seed.key != self.key_pair.public_key());
-        seeds.sort();
-        seeds.dedup();
-        seeds
     }
 }
 

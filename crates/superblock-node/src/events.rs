@@ -69,7 +69,32 @@ macro_rules! log_event {
     };
 }
 
+fn parse_fields(line: &str) -> Option<Value> {
+    Some(serde_json::from_str::<Value>(line).ok()?.get_mut("fields")?.take())
+}
+
+const DROPPED_LINES_MESSAGE: &str = "log_lines_dropped";
+
 impl NodeEvent {
+    /// The `tracing` target of every event.
+    pub const LOG_TARGET: &str = module_path!();
+
+    /// Returns whether the event with `metadata` names a tip that the node is about to serve.
+    pub fn is_acknowledgement(metadata: &tracing::Metadata<'_>) -> bool {
+        metadata.target() == Self::LOG_TARGET && metadata.fields().field("is_ready").is_some()
+    }
+
+    /// Records in a log that `line_count` lines are missing since the process started.
+    pub fn log_dropped_lines(line_count: u64) {
+        tracing::error!(target: "superblock_node", line_count, "{DROPPED_LINES_MESSAGE}");
+    }
+
+    /// Returns the count on a JSON line from [`Self::log_dropped_lines`], or `None` for any other line.
+    pub fn parse_dropped_line_count(line: &str) -> Option<u64> {
+        let fields = parse_fields(line).filter(|fields| fields["message"] == DROPPED_LINES_MESSAGE)?;
+        fields["line_count"].as_u64()
+    }
+
     pub(crate) fn log(self) {
         match self {
             Self::Started { key, state } => log_event!("started", state.tip, %key, is_ready = state.is_ready),
@@ -89,7 +114,7 @@ impl NodeEvent {
     /// Returns the event on one line of the log of `superblock node --json`, with its Unix time in
     /// microseconds, or `None` for any other line.
     pub fn parse_log_line(line: &str) -> Option<(u64, Self)> {
-        let fields = serde_json::from_str::<Value>(line).ok()?.get_mut("fields")?.take();
+        let fields = parse_fields(line)?;
         Some((fields["unix_micros"].as_u64()?, serde_json::from_value(fields).ok()?))
     }
 }

@@ -7,17 +7,17 @@ use std::{
 };
 
 use arc_swap::ArcSwap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use superblock_chain::{BlockReference, Hash, ReadError, Transaction};
 use superblock_wire::{PeerAddress, transport::Connection};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{
-    Clock, NodeMetrics, ProblemSet, Snapshot, SubmitError,
+    Clock, NodeMetrics, Problem, ProblemSet, Snapshot, SubmitError,
     peer::{Peer, protocol::SyncStatus},
     pool::{Origin, TransactionPool},
-    readiness::ChainProgress,
+    readiness::{ChainProgress, SeedReports},
 };
 
 /// The number of reorgs that [`NodeHandle::list_reorgs`] keeps.
@@ -71,6 +71,9 @@ struct SharedState {
     clock: Clock,
     problems: ProblemSet,
     progress: ChainProgress,
+    seeds: watch::Sender<Vec<PeerAddress>>,
+    seed_reports: Mutex<SeedReports>,
+    survey_requests: Notify,
     inbound_peers: mpsc::Sender<(Connection, SocketAddr)>,
     corrupt_heights: mpsc::Sender<u64>,
 }
@@ -95,6 +98,9 @@ impl NodeHandle {
             clock: Clock::default(),
             problems: ProblemSet::new(metrics.problems.clone()),
             progress: ChainProgress::default(),
+            seeds: watch::Sender::default(),
+            seed_reports: Mutex::default(),
+            survey_requests: Notify::new(),
             metrics,
             inbound_peers: inbound_sender,
             corrupt_heights: corrupt_sender,
@@ -196,6 +202,29 @@ impl NodeHandle {
     /// Returns the current problems. Reporting a fault ends the node's readiness.
     pub fn problems(&self) -> &ProblemSet {
         &self.0.problems
+    }
+
+    /// Makes `seeds` the node's seeds, and disconnects the previous ones that it lacks.
+    pub fn replace_seeds(&self, seeds: Vec<PeerAddress>) {
+        self.0.seeds.send_replace(seeds);
+    }
+
+    /// A draining node follows the chain and serves requests, but is not ready and does not mine.
+    pub fn set_draining(&self, is_draining: bool) {
+        let message = is_draining.then(|| "the operator has set `drain`".to_owned());
+        self.0.problems.update_problem(Problem::Draining, message);
+    }
+
+    pub(crate) fn subscribe_seeds(&self) -> watch::Receiver<Vec<PeerAddress>> {
+        self.0.seeds.subscribe()
+    }
+
+    pub(crate) fn lock_seed_reports(&self) -> MutexGuard<'_, SeedReports> {
+        self.0.seed_reports.lock()
+    }
+
+    pub(crate) fn survey_requests(&self) -> &Notify {
+        &self.0.survey_requests
     }
 
     pub(crate) fn progress(&self) -> &ChainProgress {

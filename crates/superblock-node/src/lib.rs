@@ -15,6 +15,7 @@ mod miner;
 mod node;
 pub mod peer;
 mod pool;
+mod pool_file;
 mod proof_cache;
 mod readiness;
 pub mod server;

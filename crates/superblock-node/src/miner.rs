@@ -1,4 +1,4 @@
-//! The rate-limited miner. It mines only while the node is ready.
+//! The rate-limited miner. It mines only while the node is ready and its clock is not disputed.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use crate::{
     MinerConfig, NodeEvent, Snapshot,
     chain_service::{ChainService, StagedBranch, run_blocking},
+    readiness::ClockVerdict,
     sync::MAXIMUM_CLOCK_DRIFT,
 };
 
@@ -16,7 +17,7 @@ use crate::{
 const NONCES_PER_JOB: u64 = 1 << 20;
 /// The blocks per commit while bridging a pause.
 const MAXIMUM_BRIDGE_LENGTH: u64 = 1 << 16;
-/// The pause after an error, and while the tip is too far ahead of the clock.
+/// The pause after an error, and while the clock permits no block.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// An interval below the network's raises the difficulty without bound. Beyond this factor the
 /// interval grows instead of the hash rate.
@@ -28,8 +29,8 @@ enum Progress {
     Mined,
     /// No solution was found, a pause was bridged, or another block arrived first.
     Unfinished,
-    /// The next timestamp would be too far ahead of the clock.
-    AheadOfClock,
+    /// The clock is disputed, or the next timestamp would be too far ahead of it.
+    AwaitingClock,
 }
 
 pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
@@ -63,11 +64,18 @@ async fn run_jobs(
         match run_blocking(move || job(&service, load_state(&snapshot)?, &snapshot)).await {
             Ok(Progress::Mined) => return,
             Ok(Progress::Unfinished) | Err(StoreError::StaleBranch { .. }) => continue,
-            Ok(Progress::AheadOfClock) => {}
+            Ok(Progress::AwaitingClock) => {}
             Err(error) => chain.report_error(&error),
         }
         sleep(RETRY_INTERVAL).await;
     }
+}
+
+/// Returns the Unix time unless the seeds dispute it. Readiness alone would notice a step too late.
+fn read_undisputed_time(chain: &ChainService) -> Option<u64> {
+    let local = chain.handle.clock().take_sample();
+    let verdict = chain.handle.lock_seed_reports().judge_clock(local);
+    matches!(verdict, ClockVerdict::Confirmed | ClockVerdict::Undisputed).then_some(local.unix_seconds)
 }
 
 /// Mines empty blocks in maximal timestamp steps until the clock is within one step.
@@ -76,7 +84,7 @@ fn bridge_pause(
     mut state: ChainState,
     _: &Snapshot,
 ) -> Result<Progress, StoreError> {
-    let now = chain.handle.clock().read_time().as_secs();
+    let Some(now) = read_undisputed_time(chain) else { return Ok(Progress::AwaitingClock) };
     let mut branch = chain.begin_branch(state.tip().header.height, state.tip().hash)?;
     let mut is_solved = true;
     while is_solved && state.clamp_timestamp(now) < now && branch.count_blocks() < MAXIMUM_BRIDGE_LENGTH {
@@ -98,16 +106,16 @@ fn mine_block(
     mut state: ChainState,
     snapshot: &Snapshot,
 ) -> Result<Progress, StoreError> {
-    let (now, parent_hash) = (chain.handle.clock().read_time().as_secs(), state.tip().hash);
+    let Some(now) = read_undisputed_time(chain) else { return Ok(Progress::AwaitingClock) };
     if state.clamp_timestamp(now) < now {
         return bridge_pause(chain, state, snapshot).map(|_| Progress::Unfinished);
     }
-    // The margin keeps the block valid for peers whose clocks are slow.
-    if state.clamp_timestamp(now) > now + MAXIMUM_CLOCK_DRIFT.as_secs() * 3 / 4 {
-        return Ok(Progress::AheadOfClock);
+    // Any margin below the limit of validation would let one accepted block stop every miner.
+    if state.clamp_timestamp(now) > now + MAXIMUM_CLOCK_DRIFT.as_secs() {
+        return Ok(Progress::AwaitingClock);
     }
     let transactions = chain.handle.pool().select_payload(&**snapshot.view())?;
-    let mut branch = chain.begin_branch(snapshot.tip().height, parent_hash)?;
+    let mut branch = chain.begin_branch(snapshot.tip().height, state.tip().hash)?;
     if !append_block(&mut state, &mut branch, now, transactions, draw_nonce())? {
         return Ok(Progress::Unfinished);
     }

@@ -4,7 +4,7 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use superblock_chain::ChainView;
 use superblock_store::{Store, StoreError};
-use superblock_wire::PeerAddress;
+use superblock_wire::{FileError, PeerAddress};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet};
 
 use crate::{
@@ -12,7 +12,8 @@ use crate::{
     chain_service::{ChainService, run_blocking},
     http,
     miner::run_miner,
-    peer::PeerNetwork,
+    peer::{PeerNetwork, run_surveys},
+    pool_file::PoolFile,
     proof_cache::ProofCache,
     readiness::run_watchdog,
     server::{self, ServerMetrics, ServerSockets},
@@ -30,6 +31,8 @@ pub enum NodeError {
     Open(StoreError),
     #[error("the node stopped, because it can no longer save blocks: {0}")]
     Save(String),
+    #[error("the queued transactions are lost: {0}")]
+    SavePool(FileError),
 }
 
 /// A running full node. Dropping it stops its tasks without waiting for them.
@@ -38,6 +41,7 @@ pub struct Node {
     address: PeerAddress,
     http_address: Option<SocketAddr>,
     tasks: JoinSet<()>,
+    pool_file: PoolFile,
     /// Closes when the last user of the store has ended.
     failures: mpsc::Receiver<String>,
 }
@@ -68,9 +72,13 @@ impl Node {
         let (chain, inbox) =
             ChainService::start(store, ProofCache::new(&config.data_directory), failure_sender);
         chain.handle.clock().set_offset(config.clock_offset_seconds);
+        chain.handle.set_draining(config.is_draining);
+        let pool_file = PoolFile::new(&config.data_directory);
+        pool_file.restore_pool(&chain.handle, &*chain.store.view());
         let context = Arc::new(SyncContext::new(chain.clone(), &config));
         let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
         tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));
+        tasks.spawn(run_surveys(handle.clone(), config.peers.source_ip));
         tasks.spawn(run_watchdog(chain.clone()));
         tasks.spawn(maintain_store(context, inbox.corrupt_heights));
         if let Some(miner_config) = config.miner {
@@ -81,7 +89,7 @@ impl Node {
         }
         let address = PeerAddress::new(key, listen_address);
         tasks.spawn(server::run(sockets, config.key_pair, handle.clone(), metrics, config.server_limits));
-        Ok(Self { handle, address, http_address, tasks, failures })
+        Ok(Self { handle, address, http_address, tasks, pool_file, failures })
     }
 
     /// Returns the interface to the running node.
@@ -111,10 +119,14 @@ impl Node {
         self.tasks.shutdown().await;
         let late_failure = self.failures.recv().await;
         while self.failures.recv().await.is_some() {}
-        failure.or(late_failure).map_or(Ok(()), |error| Err(NodeError::Save(error)))
+        let (pool_file, handle) = (self.pool_file, self.handle);
+        let pool_result =
+            run_blocking(move || pool_file.save_pool(&handle)).await.map_err(NodeError::SavePool);
+        failure.or(late_failure).map_or(pool_result, |error| Err(NodeError::Save(error)))
     }
 
-    /// Closes the sockets, completes a commit in progress and unlocks the data directory.
+    /// Closes the sockets, completes a commit in progress, unlocks the data directory and saves the
+    /// queued transactions.
     pub async fn shut_down(self) -> Result<(), NodeError> {
         self.run_until(async {}).await
     }

@@ -43,7 +43,7 @@ pub(crate) enum Origin {
 }
 
 impl Origin {
-    fn get_byte_limit(self) -> usize {
+    pub fn get_byte_limit(self) -> usize {
         match self {
             Self::Peer => 6 * MEBIBYTE,
             Self::Local => 8 * MEBIBYTE,
@@ -85,6 +85,31 @@ impl TransactionPool {
         if entries.sequences.contains_key(&id) || load_view().find_transaction(&id)?.is_some() {
             return Ok(id);
         }
+        self.append_entry(&mut entries, id, transaction, origin).map(|()| id)
+    }
+
+    /// Queues a transaction from an earlier run, without searching a chain that may be corrupt.
+    pub fn restore(&self, transaction: Transaction) -> Result<(), SubmitError> {
+        transaction.check_size()?;
+        let (id, mut entries) = (transaction.compute_id(), self.entries.lock());
+        match entries.sequences.contains_key(&id) {
+            true => Ok(()),
+            false => self.append_entry(&mut entries, id, transaction, Origin::OrphanedBlock),
+        }
+    }
+
+    /// Returns every transaction, oldest first.
+    pub fn list_transactions(&self) -> Vec<Transaction> {
+        self.entries.lock().queue.values().map(|(_, transaction)| transaction.clone()).collect()
+    }
+
+    fn append_entry(
+        &self,
+        entries: &mut Entries,
+        id: Hash,
+        transaction: Transaction,
+        origin: Origin,
+    ) -> Result<(), SubmitError> {
         let byte_count = entries.byte_count + transaction.0.len() + ENTRY_OVERHEAD;
         let byte_limit = origin.get_byte_limit();
         if byte_count > byte_limit {
@@ -96,7 +121,7 @@ impl TransactionPool {
         entries.queue.insert(sequence, (id, transaction));
         self.size_gauge.inc();
         self.last_sequence.send_replace(sequence);
-        Ok(id)
+        Ok(())
     }
 
     /// Removes the transactions that `view` holds.

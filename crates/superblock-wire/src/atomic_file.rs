@@ -1,8 +1,9 @@
 //! Durable, atomic file replacement.
 
 use std::{
+    fs,
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 /// Who may read a new file. Only Unix enforces this.
@@ -15,10 +16,27 @@ pub enum FileAccess {
 }
 
 /// Replaces the file at `path` with `contents` and flushes it. A reader, even after a crash, sees
-/// either the old contents or the new ones.
+/// either the old contents or the new ones. An existing file keeps its mode, and a symbolic link
+/// keeps pointing to it.
 pub fn write_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
-    write_temporary_file(path, contents, access)?.persist(path)?;
+    let path = &resolve_links(path)?;
+    let file = write_temporary_file(path, contents, access)?;
+    if let Ok(metadata) = fs::metadata(path) {
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
+    file.persist(path)?;
     flush_directory(get_directory(path))
+}
+
+/// Unlike [`fs::canonicalize`], this also follows a link to a file that does not exist yet.
+fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+    match fs::canonicalize(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => match fs::read_link(path) {
+            Ok(target) => resolve_links(&get_directory(path).join(target)),
+            Err(_) => Ok(path.to_owned()),
+        },
+        result => result,
+    }
 }
 
 /// Like [`write_atomically`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
@@ -49,5 +67,5 @@ fn get_directory(path: &Path) -> &Path {
 }
 
 fn flush_directory(directory: &Path) -> io::Result<()> {
-    if cfg!(unix) { std::fs::File::open(directory)?.sync_all() } else { Ok(()) }
+    if cfg!(unix) { fs::File::open(directory)?.sync_all() } else { Ok(()) }
 }

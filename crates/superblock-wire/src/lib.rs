@@ -14,7 +14,7 @@ pub use key::{KeyPair, ParseKeyError, PublicKey};
 pub use network_file::NetworkFile;
 pub use network_group::NetworkGroup;
 pub use peer_address::{Host, ParsePeerError, PeerAddress};
-pub use text_file::{FileError, TextFile};
+pub use text_file::{FileError, TextFile, read_bounded_file};
 
 pub mod message;
 mod responder;

@@ -1,7 +1,9 @@
 //! Text files that people edit, with errors that name the file, the line and the cause.
 
 use std::{
-    fmt, io,
+    fmt,
+    fs::File,
+    io::{self, Read},
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -21,6 +23,24 @@ pub enum FileError {
     Invalid { path: PathBuf, line_number: usize, cause: String },
 }
 
+/// The size limit of a [`TextFile`], which holds about 40,000 peers.
+const MAXIMUM_TEXT_BYTES: usize = 4 << 20;
+
+/// Reads the file at `path`, which may be a pipe or a device, unless it exceeds `byte_limit`.
+pub fn read_bounded_file(path: &Path, byte_limit: usize) -> Result<Vec<u8>, FileError> {
+    let mut bytes = Vec::new();
+    let cause = match File::open(path)
+        .and_then(|file| file.take(byte_limit as u64 + 1).read_to_end(&mut bytes))
+    {
+        Ok(byte_count) if byte_count <= byte_limit => return Ok(bytes),
+        Ok(_) => {
+            io::Error::new(io::ErrorKind::FileTooLarge, format!("it exceeds the limit of {byte_limit} bytes"))
+        }
+        Err(cause) => cause,
+    };
+    Err(FileError::Read { path: path.to_owned(), cause })
+}
+
 /// The contents of a UTF-8 file.
 pub struct TextFile {
     path: PathBuf,
@@ -28,9 +48,9 @@ pub struct TextFile {
 }
 
 impl TextFile {
-    /// Reads the file at `path`.
+    /// Reads the file at `path`, of at most 4 MiB.
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        match std::fs::read_to_string(path) {
+        match io::read_to_string(&read_bounded_file(path, MAXIMUM_TEXT_BYTES)?[..]) {
             Ok(text) => Ok(Self::new(path, text)),
             Err(cause) => Err(FileError::Read { path: path.to_owned(), cause }),
         }

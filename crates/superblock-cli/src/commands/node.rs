@@ -1,7 +1,10 @@
 //! `superblock node`.
 
+mod identity;
+mod log_queue;
+mod logging;
+
 use std::{
-    fs,
     net::{IpAddr, SocketAddr},
     num::NonZeroU32,
     path::{Path, PathBuf},
@@ -11,15 +14,18 @@ use std::{
 use anyhow::Context;
 use serde::Deserialize;
 use serde_json::json;
-use superblock_node::{MinerConfig, Node, NodeConfig, NodeHandle, PeerConfig, server::ServerLimits};
-use superblock_wire::{KeyPair, NetworkFile, PeerAddress, TextFile};
+use superblock_chain::ChainView;
+use superblock_node::{MinerConfig, Node, NodeConfig, NodeHandle, PeerConfig, Problem, server::ServerLimits};
+use superblock_wire::{NetworkFile, PeerAddress, TextFile};
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::{
+    identity::Identity,
+    logging::{LogLevel, NodeLogging},
+};
 use crate::output::{ExitStatus, Output};
 
-const DEFAULT_KEY_FILE_NAME: &str = "node.key";
-
-/// Run one full node until SIGINT or SIGTERM.
+/// Run one full node until SIGINT or SIGTERM. SIGHUP reloads the seeds, --log-level and --drain.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     superblock node --network history/network.toml --data-directory history --listen 127.0.0.1:7400 --mine\n  \
@@ -38,7 +44,7 @@ pub struct Arguments {
 }
 
 /// The flags, which are also the keys of the configuration file.
-#[derive(clap::Args, Default, Deserialize)]
+#[derive(clap::Args, Clone, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Settings {
     /// The network file.
@@ -80,6 +86,16 @@ struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     mining_interval: Option<Duration>,
+    /// Stay unready, so that wallets and load balancers turn to other nodes before maintenance.
+    #[arg(long)]
+    drain: bool,
+    /// The least severe level that is logged [default: RUST_LOG, or info].
+    #[arg(long, value_name = "LEVEL")]
+    log_level: Option<LogLevel>,
+    /// Append the events that `superblock check` reads to this file. Unlike the log, it drops nothing:
+    /// the node waits for each write, and stops if one fails.
+    #[arg(long, value_name = "FILE")]
+    event_log: Option<PathBuf>,
 }
 
 impl Settings {
@@ -100,37 +116,33 @@ impl Settings {
             admission_rate: self.admission_rate.or(file.admission_rate),
             mine: self.mine || file.mine,
             mining_interval: self.mining_interval.or(file.mining_interval),
+            drain: self.drain || file.drain,
+            log_level: self.log_level.or(file.log_level),
+            event_log: self.event_log.or(resolve_path(file.event_log)),
         })
     }
 }
 
-fn load_config(Arguments { config, settings, .. }: Arguments) -> anyhow::Result<NodeConfig> {
-    let config_path = config.as_deref();
+/// Returns the settings, and the configuration that they describe with a random key.
+fn load_config(arguments: &Arguments) -> anyhow::Result<(Settings, NodeConfig)> {
+    let config_path = arguments.config.as_deref();
     let settings = match config_path {
-        Some(path) => settings.merge_file(path)?,
-        None => settings,
+        Some(path) => arguments.settings.clone().merge_file(path)?,
+        None => arguments.settings.clone(),
     };
     let describe_missing_key = |key: &str| {
         let path = config_path.unwrap_or(Path::new("")).display();
         format!("{path} does not set `{key}`, and --{} is not given", key.replace('_', "-"))
     };
-    let network_path = settings.network.with_context(|| describe_missing_key("network"))?;
-    let data_directory = settings.data_directory.with_context(|| describe_missing_key("data_directory"))?;
+    let network_path = settings.network.as_ref().with_context(|| describe_missing_key("network"))?;
+    let data_directory =
+        settings.data_directory.as_ref().with_context(|| describe_missing_key("data_directory"))?;
     let listen_address = settings.listen.with_context(|| describe_missing_key("listen"))?;
-    let mut network = NetworkFile::load(&network_path)?;
+    let mut network = NetworkFile::load(network_path)?;
     if !settings.peers.is_empty() {
-        network.peers = settings.peers;
+        network.peers = settings.peers.clone();
     }
-    let key_pair = match settings.key_file {
-        Some(path) => KeyPair::load(&path)?,
-        None => {
-            fs::create_dir_all(&data_directory)
-                .with_context(|| format!("cannot create data directory {}", data_directory.display()))?;
-            KeyPair::load_or_generate(&data_directory.join(DEFAULT_KEY_FILE_NAME))?
-        }
-    };
-    Ok(NodeConfig {
-        key_pair,
+    let config = NodeConfig {
         listen_address,
         http_address: settings.http,
         server_limits: ServerLimits { admission_rate: settings.admission_rate, ..ServerLimits::default() },
@@ -141,8 +153,10 @@ fn load_config(Arguments { config, settings, .. }: Arguments) -> anyhow::Result<
             ..PeerConfig::default()
         },
         miner: settings.mine.then_some(MinerConfig { block_interval: settings.mining_interval }),
+        is_draining: settings.drain,
         ..NodeConfig::new(network, data_directory)
-    })
+    };
+    Ok((settings, config))
 }
 
 /// After a large block is freed, glibc serves blocks of that size from per-thread arenas and keeps
@@ -157,7 +171,11 @@ fn fix_mmap_threshold() {
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     #[cfg(target_env = "gnu")]
     fix_mmap_threshold();
-    run_node(arguments, output)
+    let logging = NodeLogging::start(output)?;
+    Ok(run_node(&arguments, output, &logging).unwrap_or_else(|error| {
+        logging.print_line(&output.format_error(&error));
+        ExitStatus::Failure
+    }))
 }
 
 /// Returns `None` while the file is missing or being rewritten.
@@ -172,27 +190,86 @@ async fn follow_clock_offset(path: PathBuf, node: NodeHandle) {
     }
 }
 
-#[tokio::main]
-async fn run_node(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let offset_path = arguments.clock_offset_file.clone();
-    let clock_offset_seconds = offset_path.as_deref().and_then(read_clock_offset).unwrap_or(0);
-    let node = Node::start(NodeConfig { clock_offset_seconds, ..load_config(arguments)? }).await?;
-    offset_path.map(|path| tokio::spawn(follow_clock_offset(path, node.handle().clone())));
-    let (peer, tip) = (node.address(), node.handle().load_snapshot().tip());
+/// Applies the settings that can change while the node runs. An invalid file changes nothing.
+fn reload_config(
+    arguments: &Arguments,
+    initial: &Settings,
+    node: &NodeHandle,
+    logging: &NodeLogging,
+) -> anyhow::Result<()> {
+    let (settings, config) = load_config(arguments)?;
+    let snapshot = node.load_snapshot();
+    let (expected_hash, hash) =
+        (snapshot.view().consensus().genesis().hash, config.network.consensus.genesis().hash);
+    anyhow::ensure!(
+        hash == expected_hash,
+        "the network file has the genesis hash {hash}, expected {expected_hash}"
+    );
+    logging.set_level(settings.log_level)?;
+    tracing::info!(seed_count = config.network.peers.len(), "reloaded the configuration");
+    node.replace_seeds(config.network.peers);
+    node.set_draining(settings.drain);
+    let Settings { peers, log_level, drain, .. } = initial.clone();
+    if (Settings { peers, log_level, drain, ..settings }) != *initial {
+        tracing::warn!("changes other than `peers`, `log_level` and `drain` need a restart");
+    }
+    Ok(())
+}
+
+/// Prints the node's addresses from a thread of its own, because standard output can block too.
+fn announce_node(node: &Node, output: Output) {
+    let (peer, tip) = (node.address().clone(), node.handle().load_snapshot().tip());
     let http_url = node.http_address().map(|address| format!("http://{address}"));
     let http_line = http_url.as_ref().map(|url| format!("HTTP API: {url}")).unwrap_or_default();
-    output.print_result(
-        &json!({ "peer": peer, "http": http_url, "tip": tip }),
-        format_args!("Listening as {peer} at height {}\n{http_line}", tip.height),
-    )?;
+    std::thread::spawn(move || {
+        let text = format!("Listening as {peer} at height {}\n{http_line}", tip.height);
+        if let Err(error) = output.print_result(&json!({ "peer": peer, "http": http_url, "tip": tip }), text)
+        {
+            tracing::warn!("{error:#}");
+        }
+    });
+}
+
+#[tokio::main]
+async fn run_node(
+    arguments: &Arguments,
+    output: Output,
+    logging: &NodeLogging,
+) -> anyhow::Result<ExitStatus> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut hangup = signal(SignalKind::hangup())?;
+    let (settings, config) = load_config(arguments)?;
+    logging.set_level(settings.log_level)?;
+    settings.event_log.as_deref().map(|path| logging.open_event_log(path)).transpose()?;
+    let identity = Identity::load(settings.key_file.as_deref(), &config.data_directory)?;
+    let offset_path = arguments.clock_offset_file.clone();
+    let clock_offset_seconds = offset_path.as_deref().and_then(read_clock_offset).unwrap_or(0);
+    let node =
+        Node::start(NodeConfig { key_pair: identity.key_pair.clone(), clock_offset_seconds, ..config })
+            .await?;
+    let handle = node.handle().clone();
+    identity.save(&handle)?;
+    offset_path.map(|path| tokio::spawn(follow_clock_offset(path, handle.clone())));
+    announce_node(&node, output);
+    let reload_on_hangup = async {
+        while hangup.recv().await.is_some() {
+            let error = reload_config(arguments, &settings, &handle, logging).err();
+            handle.problems().clear_problem(Problem::ReloadFailed);
+            error.inspect(|error| {
+                handle.problems().report_problem(Problem::ReloadFailed, format_args!("{error:#}"))
+            });
+        }
+    };
     node.run_until(async {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
+            () = reload_on_hangup => {}
+            () = logging.report_problems(&handle) => {}
         }
     })
     .await?;
+    logging.check_event_log()?;
     tracing::info!("stopped");
     Ok(ExitStatus::Success)
 }

@@ -7,6 +7,7 @@ mod devnet;
 mod generate;
 mod hostile_node;
 mod node;
+mod node_operations;
 mod scenario;
 mod support;
 mod verify;

@@ -36,6 +36,10 @@ impl Workspace {
         self.0.path().join(name)
     }
 
+    pub fn create_file(&self, name: &str) -> fs::File {
+        fs::File::create(self.get_path(name)).unwrap()
+    }
+
     pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
         fs::write(self.get_path(name), contents).unwrap();
     }
@@ -74,8 +78,18 @@ impl Workspace {
 
     /// Starts `node` or `devnet` with `--json` and waits for the object that it prints.
     pub fn start_server(&self, command_line: &str) -> (Process, Value) {
+        self.spawn_server(command_line, "error", Stdio::inherit())
+    }
+
+    /// Like [`Self::start_server`], but logs at level `info` to `stderr`.
+    pub fn start_logged_server(&self, command_line: &str, stderr: Stdio) -> (Process, Value) {
+        self.spawn_server(command_line, "info", stderr)
+    }
+
+    fn spawn_server(&self, command_line: &str, log_level: &str, stderr: Stdio) -> (Process, Value) {
         let mut command = self.build_command(&format!("{command_line} --json"));
-        let mut process = Process::spawn(command.stdout(Stdio::piped()).env("RUST_LOG", "error"));
+        let mut process =
+            Process::spawn(command.stdout(Stdio::piped()).stderr(stderr).env("RUST_LOG", log_level));
         let mut line = String::new();
         BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
         (process, serde_json::from_str(&line).unwrap_or_else(|_| panic!("{command_line} printed {line:?}")))
@@ -87,8 +101,12 @@ impl Process {
         Self(command.spawn().unwrap())
     }
 
-    pub fn stop_with_signal(&mut self, signal: Signal) -> ExitStatus {
+    pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    pub fn stop_with_signal(&mut self, signal: Signal) -> ExitStatus {
+        self.send_signal(signal);
         wait_until("the process exits", || self.0.try_wait().unwrap())
     }
 }

@@ -45,7 +45,7 @@ pub(super) fn select_largest_group<T>(elements: impl Iterator<Item = (Source, T)
     groups.into_values().max_by_key(Vec::len).unwrap_or_default()
 }
 
-/// Seeds, which stay forever, and discovered addresses.
+/// Seeds, which no failure removes, and discovered addresses.
 pub(super) struct AddressBook {
     own_key: PublicKey,
     seed_count: usize,
@@ -54,11 +54,23 @@ pub(super) struct AddressBook {
 
 impl AddressBook {
     pub fn new(own_key: PublicKey, seeds: &[PeerAddress]) -> Self {
-        let create_entry = |seed: &PeerAddress| {
-            (seed.clone(), Entry { source: None, failure_count: 0, last_failure_time: None })
-        };
-        let entries: HashMap<_, _> = seeds.iter().map(create_entry).collect();
-        Self { own_key, seed_count: entries.len(), entries }
+        let mut book = Self { own_key, seed_count: 0, entries: HashMap::new() };
+        book.replace_seeds(seeds);
+        book
+    }
+
+    /// Forgets the previous seeds. `seeds` may include this node, which is skipped.
+    pub fn replace_seeds(&mut self, seeds: &[PeerAddress]) {
+        self.entries.retain(|_, entry| entry.source.is_some());
+        for seed in seeds.iter().filter(|seed| seed.key != self.own_key) {
+            self.entries
+                .insert(seed.clone(), Entry { source: None, failure_count: 0, last_failure_time: None });
+        }
+        self.seed_count = self.list_seeds().count();
+    }
+
+    pub fn list_seeds(&self) -> impl Iterator<Item = &PeerAddress> {
+        self.entries.iter().filter(|(_, entry)| entry.source.is_none()).map(|(address, _)| address)
     }
 
     pub fn is_seed(&self, address: &PeerAddress) -> bool {

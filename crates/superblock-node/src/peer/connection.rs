@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use superblock_wire::PeerAddress;
+use superblock_wire::{PeerAddress, PublicKey};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     time::{Instant, sleep, sleep_until},
@@ -54,8 +54,10 @@ pub(crate) struct Peer {
     pub pool_sequence: watch::Sender<u64>,
     /// The headers validated in the current attempt to follow this peer.
     pub validated_header_count: AtomicU64,
-    /// Whether the peer's chain continues beyond the clock drift limit.
-    pub is_deferred: AtomicBool,
+    /// The timestamp of the block at which the last attempt was deferred, or 0.
+    pub deferred_timestamp: AtomicU64,
+    /// Whether the first request for an outbound peer's time is unanswered.
+    pub is_clock_pending: AtomicBool,
     latency: Mutex<Duration>,
     request_permits: Arc<Semaphore>,
     requests: mpsc::UnboundedSender<PendingRequest>,
@@ -83,17 +85,23 @@ impl Peer {
         let peer = Arc::new(Self {
             id,
             socket_address,
+            is_clock_pending: AtomicBool::new(address.is_some()),
             address,
             announcement: watch::Sender::new(announcement),
             pool_sequence: watch::Sender::new(0),
             validated_header_count: AtomicU64::new(0),
-            is_deferred: AtomicBool::new(false),
+            deferred_timestamp: AtomicU64::new(0),
             latency: Mutex::new(latency),
             request_permits: Arc::new(Semaphore::new(MAXIMUM_PENDING_REQUESTS)),
             requests: request_sender,
             close_reasons: close_sender,
         });
         (peer.clone(), ConnectionDriver { peer, requests, close_reasons })
+    }
+
+    /// Returns the key of an outbound peer.
+    pub fn get_key(&self) -> Option<PublicKey> {
+        self.address.as_ref().map(|address| address.key)
     }
 
     pub fn is_outbound(&self) -> bool {

@@ -10,9 +10,11 @@ mod relay;
 mod responder;
 mod selection;
 mod submit;
+mod survey;
 
 pub(crate) use connection::{LocalFeeds, Peer};
 pub use error::{PeerError, Violation};
 pub(crate) use network::PeerNetwork;
 pub use responder::respond_from_chain;
 pub use submit::{SubmitChainError, submit_chain};
+pub(crate) use survey::run_surveys;

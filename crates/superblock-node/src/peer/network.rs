@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     net::{IpAddr, SocketAddr},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::Duration,
 };
 
@@ -19,14 +19,15 @@ use super::{
     LocalFeeds, Peer, PeerError,
     address_book::AddressBook,
     link::Link,
-    protocol::{Announcement, GossipAddress, Hello, SyncStatus},
+    protocol::{Announcement, GossipAddress, Hello, PeerRequest, PeerResponse, SyncStatus},
     relay::pull_transactions,
     responder::respond_from_node,
     selection::PeerSelector,
+    survey::sample_clock,
 };
 use crate::{
-    NodeConfig, PeerConfig, Snapshot,
-    readiness::{Observation, PeerObservation, ReadinessRules, ReadinessTracker},
+    NodeConfig, PeerConfig,
+    readiness::ReadinessMonitor,
     sync::{SyncContext, follow_peer},
 };
 
@@ -64,8 +65,8 @@ pub(crate) struct PeerNetwork {
     config: PeerConfig,
     advertised_address: Option<GossipAddress>,
     selector: PeerSelector,
-    rules: ReadinessRules,
-    tracker: ReadinessTracker,
+    seeds: watch::Receiver<Vec<PeerAddress>>,
+    monitor: ReadinessMonitor,
     announcement: watch::Sender<Announcement>,
     tasks: JoinSet<ConnectionEvent>,
     inbound_openings: VecDeque<AbortHandle>,
@@ -76,29 +77,22 @@ impl PeerNetwork {
     /// Returns the network of a node that listens on `listen_address`. A node without seeds is
     /// ready when this returns.
     pub fn new(context: Arc<SyncContext>, node_config: &NodeConfig, listen_address: SocketAddr) -> Self {
-        let (config, key, seeds) =
-            (node_config.peers, node_config.key_pair.public_key(), node_config.list_seeds());
+        let (config, key) = (node_config.peers, node_config.key_pair.public_key());
+        context.chain.handle.replace_seeds(node_config.network.peers.clone());
         let socket_address = config.advertised_address.unwrap_or(listen_address);
-        let genesis = superblock_chain::MemoryChain::new(node_config.network.consensus.clone());
         let mut network = Self {
             config,
             advertised_address: config.is_discovery_enabled.then_some(GossipAddress { key, socket_address }),
-            selector: PeerSelector::new(config, AddressBook::new(key, &seeds), Instant::now()),
-            rules: ReadinessRules {
-                minimum_work: context.minimum_work,
-                seed_count: seeds.len(),
-                outbound_limit: config.outbound_limit,
-                minority_timeout: config.minority_timeout,
-            },
-            tracker: ReadinessTracker::default(),
-            announcement: watch::Sender::new(
-                Announcement::read(&genesis, SyncStatus::Behind).expect("the chain is in memory"),
-            ),
+            selector: PeerSelector::new(config, AddressBook::new(key, &[]), Instant::now()),
+            seeds: context.chain.handle.subscribe_seeds(),
+            monitor: ReadinessMonitor::new(context.clone(), config),
+            announcement: watch::Sender::new(Announcement::from_genesis(&node_config.network.consensus)),
             tasks: JoinSet::new(),
             inbound_openings: VecDeque::new(),
             next_peer_id: 0,
             context,
         };
+        network.apply_seeds();
         network.update_status(&[]);
         network
     }
@@ -118,6 +112,7 @@ impl PeerNetwork {
             drop(peers);
             tokio::select! {
                 Ok(()) = snapshots.changed() => {}
+                Ok(()) = self.seeds.changed() => self.apply_seeds(),
                 Some((connection, address)) = inbound_peers.recv() => self.open_inbound(connection, address),
                 Some(result) = self.tasks.join_next() => match result.map_err(JoinError::try_into_panic) {
                     Ok(event) => self.handle_event(event),
@@ -133,18 +128,21 @@ impl PeerNetwork {
         self.context.chain.handle.list_connections()
     }
 
+    fn apply_seeds(&mut self) {
+        let (peers, book) = (self.list_peers(), &mut self.selector.book);
+        let is_seed =
+            |book: &AddressBook, peer: &Peer| peer.address.as_ref().is_some_and(|seed| book.is_seed(seed));
+        let old_seeds = Vec::from_iter(peers.iter().filter(|peer| is_seed(book, peer)));
+        book.replace_seeds(&self.seeds.borrow_and_update());
+        old_seeds.iter().filter(|peer| !is_seed(book, peer)).for_each(|peer| peer.close(PeerError::Evicted));
+        self.context.chain.handle.lock_seed_reports().replace_seeds(book.list_seeds().map(|seed| seed.key));
+    }
+
     /// Decides the readiness, publishes it to clients and announces it with the tip.
     fn update_status(&mut self, peers: &[Arc<Peer>]) -> SyncStatus {
         let chain = &self.context.chain;
         let snapshot = chain.handle.load_snapshot();
-        let mut status =
-            self.tracker.update_status(&self.rules, &self.observe_state(&snapshot, peers), Instant::now());
-        if (status == SyncStatus::Ready) != snapshot.is_ready() {
-            chain.set_readiness(&snapshot, status == SyncStatus::Ready);
-            if !chain.handle.load_snapshot().is_ready() && status == SyncStatus::Ready {
-                status = SyncStatus::Behind;
-            }
-        }
+        let status = self.monitor.update_status(&snapshot, peers, !self.selector.dials.is_empty());
         let is_current = |old: &Announcement| (old.tip, old.status) == (snapshot.tip(), status);
         if !is_current(&self.announcement.borrow()) {
             match Announcement::read(&**snapshot.view(), status) {
@@ -153,30 +151,6 @@ impl PeerNetwork {
             }
         }
         status
-    }
-
-    fn observe_state(&self, snapshot: &Snapshot, peers: &[Arc<Peer>]) -> Observation {
-        let observe_peer = |peer: &Arc<Peer>| {
-            let announcement = peer.announcement.borrow();
-            PeerObservation {
-                key: peer.address.as_ref().map(|address| address.key),
-                is_seed: peer.address.as_ref().is_some_and(|address| self.selector.book.is_seed(address)),
-                claimed_work: announcement.tip.work,
-                status: announcement.status,
-                is_deferred: peer.is_deferred.load(Relaxed),
-                validated_header_count: peer.validated_header_count.load(Relaxed),
-            }
-        };
-        let unix_time = self.context.chain.handle.clock().read_time().as_secs();
-        let tip_age = unix_time.saturating_sub(snapshot.prover().sealed_tip().header.timestamp);
-        Observation {
-            is_ready: snapshot.is_ready(),
-            tip_work: snapshot.tip().work,
-            is_tip_recent: tip_age <= snapshot.view().consensus().maximum_timestamp_step(),
-            is_dialing: !self.selector.dials.is_empty(),
-            last_partial_commit_time: *self.context.last_partial_commit_time.lock(),
-            peers: peers.iter().map(observe_peer).collect(),
-        }
     }
 
     fn open_outbound(&mut self, address: PeerAddress) {
@@ -306,12 +280,20 @@ impl PeerNetwork {
         self.tasks.spawn(async move {
             let (handle, start_time) = (&context.chain.handle, Instant::now());
             let respond = |request| {
-                let handle = handle.clone();
-                context.run_for_peer(&peer, move || respond_from_node(&handle, &request))
+                let (context, peer, handle) = (&context, &peer, handle.clone());
+                async move {
+                    match request == PeerRequest::TIME {
+                        true => PeerResponse::Time(handle.clock().read_time().as_secs()),
+                        false => {
+                            context.run_for_peer(peer, move || respond_from_node(&handle, &request)).await
+                        }
+                    }
+                }
             };
             let Err(error) = tokio::select! {
                 error = driver.run(link, feeds, timeout, respond) => Err(error),
                 result = follow_peer(&context, &peer) => result,
+                result = sample_clock(handle, &peer) => result,
                 result = pull_transactions(handle, &peer) => result,
             };
             ConnectionEvent::Closed { peer_id: peer.id, endpoint, error, duration: start_time.elapsed() }

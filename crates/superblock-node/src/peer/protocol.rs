@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use serde_with::{FromInto, serde_as};
 use superblock_chain::{
-    BlockReference, ChainView, CompactHeader, Hash, ReadError, Transaction,
+    BlockReference, ChainView, CompactHeader, Consensus, Hash, MemoryChain, ReadError, Transaction,
     payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
 };
 use superblock_wire::PublicKey;
@@ -74,7 +74,7 @@ pub enum SyncStatus {
 /// A node's flushed tip.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Announcement {
-    /// The tip. A node's work never decreases.
+    /// The tip.
     pub tip: BlockReference,
     /// The node's readiness.
     pub status: SyncStatus,
@@ -88,6 +88,10 @@ impl Announcement {
         let tip = view.read_tip()?.to_reference();
         let parent_height = tip.height.saturating_sub(MAXIMUM_RECENT_COUNT as u64);
         Ok(Self { tip, status, recent: HeaderBatch::read(view, parent_height, tip.height)? })
+    }
+
+    pub(crate) fn from_genesis(consensus: &Consensus) -> Self {
+        Self::read(&MemoryChain::new(consensus.clone()), SyncStatus::Behind).expect("the chain is in memory")
     }
 }
 
@@ -181,6 +185,8 @@ pub enum PeerResponse {
         /// The transactions.
         transactions: Vec<Transaction>,
     },
+    /// The sender's Unix time in seconds, which answers [`PeerRequest::TIME`].
+    Time(u64),
 }
 
 pub(super) fn check_length(name: &'static str, length: usize, limit: usize) -> Result<(), Violation> {
@@ -220,11 +226,16 @@ impl Message {
 }
 
 impl PeerRequest {
+    /// Asks for the receiver's time. It has the form of an empty request, so that a receiver which does
+    /// not state its time can answer it with no hashes.
+    pub const TIME: Self = Self::Hashes(Vec::new());
+
     /// Returns whether `response` has the type and the length that this request permits.
     pub(super) fn accepts(&self, response: &PeerResponse) -> bool {
         match (self, response) {
             (_, PeerResponse::Unavailable) => true,
             (Self::Hashes(heights), PeerResponse::Hashes(hashes)) => hashes.len() == heights.len(),
+            (_, PeerResponse::Time(_)) => *self == Self::TIME,
             (Self::Headers(range), PeerResponse::Headers(batch)) => {
                 batch.parent_height == range.parent_height
                     && batch.headers.len() as u64 == range.last_height - range.parent_height

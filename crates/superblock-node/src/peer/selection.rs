@@ -119,8 +119,7 @@ impl PeerSelector {
         let rivals: Vec<_> =
             peers.iter().filter(|peer| peer.is_outbound() == newcomer.is_outbound()).collect();
         if let Some(address) = &newcomer.address {
-            let get_key = |peer: &Peer| peer.address.as_ref().map(|address| address.key);
-            let duplicate = rivals.iter().find(|peer| get_key(peer) == Some(address.key));
+            let duplicate = rivals.iter().find(|peer| peer.get_key() == Some(address.key));
             if duplicate.is_some() || rivals.len() < self.config.outbound_limit {
                 return duplicate.copied();
             }

@@ -68,6 +68,8 @@ define_problems! {
     MaintenanceFailed as "maintenance_failed": Warning,
     /// An outbound peer's chain continues with blocks dated too far ahead of the clock.
     FutureBlocks as "future_blocks": Warning,
+    /// Most seeds have claimed more work for several seconds, but one supports the tip.
+    HeavierClaims as "heavier_claims": Warning,
     /// Log lines wait for their reader, or were dropped.
     LogBlocked as "log_blocked": Warning,
     /// The data directory was used with another key.
@@ -106,6 +108,11 @@ impl ProblemSet {
         self.update_problem(problem, None);
     }
 
+    pub(crate) fn clear_stages_except(&self, current: Option<Problem>) {
+        let stages = Problem::ALL.iter().filter(|problem| problem.get_severity() == Severity::Stage);
+        stages.filter(|stage| Some(**stage) != current).for_each(|stage| self.clear_problem(*stage));
+    }
+
     /// Reports `problem` if `message` is set, and clears it otherwise.
     pub fn update_problem(&self, problem: Problem, message: Option<String>) {
         let is_changed = self.messages.send_if_modified(|messages| {
@@ -113,8 +120,11 @@ impl ProblemSet {
                 Some(message) => messages.insert(problem, message.clone()).is_some(),
                 None => messages.remove(&problem).is_some(),
             };
-            self.set_gauge(problem, message.is_some());
-            was_present != message.is_some()
+            let is_changed = was_present != message.is_some();
+            if is_changed {
+                self.set_gauge(problem, message.is_some());
+            }
+            is_changed
         });
         let code = problem.get_code();
         match (message, problem.get_severity()) {

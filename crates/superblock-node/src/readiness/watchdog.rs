@@ -82,3 +82,29 @@ pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use superblock_chain::{Consensus, Parameters};
+    use superblock_wire::NetworkFile;
+
+    use super::*;
+    use crate::{Node, NodeConfig, Snapshot};
+
+    #[tokio::test]
+    async fn stalled_commit_ends_readiness_until_it_finishes() {
+        let (directory, consensus) =
+            (tempfile::tempdir().unwrap(), Consensus::new(Parameters::default()).unwrap());
+        let node = Node::start(NodeConfig::new(NetworkFile::new(consensus), directory.path())).await.unwrap();
+        let handle = node.handle();
+        let steps = async {
+            handle.wait_for_snapshot(Snapshot::is_ready).await;
+            let operation = handle.progress().commit.begin_operation();
+            handle.wait_for_snapshot(|snapshot| !snapshot.is_ready()).await;
+            assert_eq!(handle.problems().get_reason(), Problem::ChainStalled);
+            drop(operation);
+            handle.wait_for_snapshot(Snapshot::is_ready).await;
+        };
+        tokio::time::timeout(Duration::from_secs(120), steps).await.unwrap();
+    }
+}

@@ -92,7 +92,7 @@ fn connect_recent_headers(
     }
     let state = ChainState::load(&*view, unknown.parent_height)?;
     let fork = *state.tip();
-    let (state, batch) = validate_batch(state, &unknown, context.get_latest_timestamp().as_secs())
+    let (state, batch) = validate_batch(state, &unknown, context.get_latest_timestamp())
         .map_err(|error| SyncError::Violation(error.into()))?;
     check_claim(claim, state.tip())?;
     Ok(Some((fork, batch)))

@@ -126,7 +126,7 @@ impl<'a> Download<'a> {
         loop {
             if batch.parent_hash == state.tip().hash {
                 let (parent_state, header_count) = (state.clone(), batch.headers.len());
-                let latest_timestamp = self.context.get_latest_timestamp().as_secs();
+                let latest_timestamp = self.context.get_latest_timestamp();
                 let validate =
                     move || measure_duration(|| validate_batch(parent_state, &batch, latest_timestamp));
                 let (result, duration) = self.context.run_for_peer(self.leader, validate).await;

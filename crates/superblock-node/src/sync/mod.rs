@@ -27,7 +27,7 @@ use superblock_chain::{ChainView, Hash, ReadError, Work};
 use superblock_store::StoreError;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 
 pub(crate) use self::maintenance::maintain_store;
@@ -44,8 +44,8 @@ pub const MAXIMUM_CLOCK_DRIFT: Duration = Duration::from_secs(2 * 60 * 60);
 const MAXIMUM_ATTEMPT_COUNT: u32 = 5;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAXIMUM_BACKOFF: Duration = Duration::from_secs(8);
-/// The longest wait before a deferred chain is examined again, in case the clock was corrected.
-const MAXIMUM_DEFERRAL: Duration = Duration::from_secs(60);
+/// How often a deferred block is compared with the clock, which may step.
+const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The state that the attempts of all peers share.
 pub(crate) struct SyncContext {
@@ -128,8 +128,8 @@ impl SyncContext {
     }
 
     /// Returns the Unix time after which a block is deferred.
-    fn get_latest_timestamp(&self) -> Duration {
-        self.chain.handle.clock().read_time() + MAXIMUM_CLOCK_DRIFT
+    pub fn get_latest_timestamp(&self) -> u64 {
+        (self.chain.handle.clock().read_time() + MAXIMUM_CLOCK_DRIFT).as_secs()
     }
 
     fn read_stored_work(&self) -> Result<Work, ReadError> {
@@ -151,17 +151,20 @@ pub(crate) async fn follow_peer(context: &SyncContext, peer: &Arc<Peer>) -> Resu
             .expect("peer holds the sender")
             .tip;
         let result = attempt::adopt_chain(context, peer).await;
-        peer.is_deferred.store(matches!(result, Err(SyncError::Deferred { .. })), Relaxed);
+        let deferred_timestamp =
+            if let Err(SyncError::Deferred { timestamp }) = result { timestamp } else { 0 };
+        peer.deferred_timestamp.store(deferred_timestamp, Relaxed);
+        let retry_time = Instant::now() + backoff;
         match result {
             Ok(()) | Err(SyncError::Overtaken) => failure_count = 0,
             Err(SyncError::Undelivered) => failure_count += 1,
             Err(SyncError::Violation(violation)) => return Err(violation.into()),
             Err(SyncError::Store(error)) => context.chain.report_error(&error),
             Err(SyncError::Deferred { timestamp }) => {
-                let delay = Duration::from_secs(timestamp).saturating_sub(context.get_latest_timestamp());
                 tracing::debug!(peer = %peer.socket_address, timestamp, "deferred a block from the future");
-                let next_tip = announcements.wait_for(|remote| remote.tip != claim);
-                timeout(delay.min(MAXIMUM_DEFERRAL), next_tip).await.ok();
+                while timestamp > context.get_latest_timestamp() && announcements.borrow().tip == claim {
+                    sleep(DEFERRAL_POLL_INTERVAL).await;
+                }
             }
         }
         if failure_count >= MAXIMUM_ATTEMPT_COUNT {
@@ -171,7 +174,7 @@ pub(crate) async fn follow_peer(context: &SyncContext, peer: &Arc<Peer>) -> Resu
         tokio::select! {
             biased;
             _ = is_reached => (failure_count, backoff) = (0, INITIAL_BACKOFF),
-            () = sleep(backoff) => backoff = (backoff * 2).min(MAXIMUM_BACKOFF),
+            () = sleep_until(retry_time) => backoff = (backoff * 2).min(MAXIMUM_BACKOFF),
         }
     }
 }

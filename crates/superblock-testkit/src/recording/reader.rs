@@ -83,6 +83,9 @@ fn parse_line(line: &str, node: &mut Option<PublicKey>) -> anyhow::Result<Option
     if let Some((time_us, event)) = log_line.and_then(NodeEvent::parse_log_line) {
         return convert_event(time_us, event, node).map(Some);
     }
+    if let Some(line_count) = log_line.and_then(NodeEvent::parse_dropped_line_count) {
+        anyhow::bail!("the node dropped {line_count} lines of this log: record it with --event-log");
+    }
     let is_start_failure = line.starts_with(r#"{"error":"#);
     if line.is_empty()
         || is_start_failure

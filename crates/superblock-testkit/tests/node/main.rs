@@ -4,5 +4,6 @@ mod damage;
 mod fixture;
 mod hostile;
 mod network;
+mod readiness;
 mod scripted_peer;
 mod storage;

@@ -100,3 +100,24 @@ fn a_key_file_is_private_and_never_replaced() {
     assert!(KeyPair::load_or_generate(&path).unwrap_err().to_string().contains("64 hexadecimal digits"));
     assert_eq!(fs::read_to_string(&path).unwrap(), "abcd");
 }
+
+#[test]
+#[cfg(unix)]
+fn saved_file_keeps_its_mode_and_its_link() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use superblock_wire::{FileAccess, write_atomically};
+
+    let directory = tempfile::tempdir().unwrap();
+    let [link, target, cycle] = ["link", "target", "cycle"].map(|name| directory.path().join(name));
+    symlink("target", &link).unwrap();
+    write_atomically(&link, b"first", FileAccess::Public).unwrap();
+    std::fs::set_permissions(&target, PermissionsExt::from_mode(0o640)).unwrap();
+    write_atomically(&link, b"second", FileAccess::Public).unwrap();
+    assert!(link.is_symlink());
+    assert_eq!(std::fs::read(&target).unwrap(), b"second");
+    assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+    symlink("cycle", &cycle).unwrap();
+    let error = write_atomically(&cycle, b"", FileAccess::Public).unwrap_err();
+    assert!(error.to_string().contains("symbolic links"), "{error}");
+}

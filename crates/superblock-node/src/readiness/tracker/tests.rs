@@ -26,6 +26,7 @@ fn create_observation(peers: &[PeerObservation]) -> Observation {
         tip_work: TIP_WORK,
         is_tip_recent: false,
         is_dialing: false,
+        is_awaiting_survey: false,
         last_partial_commit_time: None,
         peers: peers.to_vec(),
     }
@@ -36,8 +37,7 @@ fn create_observation(peers: &[PeerObservation]) -> Observation {
 fn find_ready_time(mut observe: impl FnMut(Duration, Instant) -> Observation) -> Option<Duration> {
     let (mut tracker, start) = (ReadinessTracker::default(), Instant::now());
     (0..6000).map(|step| Duration::from_millis(100 * step)).find(|&elapsed| {
-        tracker.update_status(&RULES, &observe(elapsed, start + elapsed), start + elapsed)
-            == SyncStatus::Ready
+        tracker.find_stage(&RULES, &observe(elapsed, start + elapsed), start + elapsed).is_none()
     })
 }
 
@@ -68,6 +68,19 @@ fn minority_confirms_only_a_recent_tip_at_once() {
             find_ready_time(|_, _| Observation { is_tip_recent, ..create_observation(&peers) }),
             Some(expected)
         );
+    }
+}
+
+#[test]
+fn three_ready_seeds_confirm_an_old_tip_while_most_seeds_are_silent() {
+    let rules = ReadinessRules { seed_count: 12, ..RULES };
+    let unconfirmed = Stage::UnconfirmedTip { supporter_count: 2, heard_seed_count: 2, seed_count: 12 };
+    for (ready_count, expected) in [(2, Some(unconfirmed)), (3, None)] {
+        let peers =
+            Vec::from_iter((0..ready_count).map(|index| create_seed(index, TIP_WORK, SyncStatus::Ready)));
+        let stage =
+            ReadinessTracker::default().find_stage(&rules, &create_observation(&peers), Instant::now());
+        assert_eq!(stage, expected);
     }
 }
 

@@ -1,0 +1,72 @@
+//! Selects the node's key, and announces every change of it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use superblock_node::{NodeHandle, Problem};
+use superblock_wire::{FileAccess, KeyPair, PublicKey, TextFile, write_atomically};
+
+const DEFAULT_KEY_FILE_NAME: &str = "node.key";
+/// Holds the public key that last used a data directory.
+const IDENTITY_FILE_NAME: &str = "node.identity";
+const CHAIN_LOG_FILE_NAME: &str = "chain.log";
+
+/// The key of this run, and what the data directory says about earlier runs.
+pub struct Identity {
+    pub key_pair: KeyPair,
+    /// Where a generated key must be saved.
+    new_key_path: Option<PathBuf>,
+    identity_path: PathBuf,
+    previous_key: Option<PublicKey>,
+    has_chain: bool,
+}
+
+impl Identity {
+    /// Loads `key_file`, or else the data directory's key. A missing one is generated, unless the
+    /// directory is known to have had a key.
+    pub fn load(key_file: Option<&Path>, data_directory: &Path) -> anyhow::Result<Self> {
+        let identity_path = data_directory.join(IDENTITY_FILE_NAME);
+        let previous_key = identity_path.exists().then(|| read_public_key(&identity_path)).transpose()?;
+        let default_path = data_directory.join(DEFAULT_KEY_FILE_NAME);
+        let (key_pair, new_key_path) = match (key_file, previous_key) {
+            (Some(path), _) => (KeyPair::load(path)?, None),
+            _ if default_path.symlink_metadata().is_ok() => (KeyPair::load(&default_path)?, None),
+            (None, None) => (KeyPair::generate(), Some(default_path)),
+            (None, Some(key)) => bail!(
+                "{0} is missing, and wallets know this node as {key}: restore the file, set --key-file, \
+                 or start a new identity with `superblock key generate {0}`",
+                default_path.display()
+            ),
+        };
+        let has_chain = data_directory.join(CHAIN_LOG_FILE_NAME).exists();
+        Ok(Self { key_pair, new_key_path, identity_path, previous_key, has_chain })
+    }
+
+    /// Writes the files once `node` has durably created and locked its data directory.
+    pub fn save(&self, node: &NodeHandle) -> anyhow::Result<()> {
+        let key = self.key_pair.public_key();
+        if let Some(path) = &self.new_key_path {
+            self.key_pair.save(path)?;
+            tracing::warn!(%key, ?path, "created a new key: back it up");
+            if self.has_chain {
+                let message =
+                    format!("the data directory had a chain but no key, so the node has the new key {key}");
+                node.problems().report_problem(Problem::IdentityChanged, message);
+            }
+        }
+        if let Some(previous_key) = self.previous_key.filter(|previous_key| *previous_key != key) {
+            let message = format!("the node's key changed from {previous_key} to {key}");
+            node.problems().report_problem(Problem::IdentityChanged, message);
+        }
+        if self.previous_key != Some(key) {
+            write_atomically(&self.identity_path, format!("{key}\n").as_bytes(), FileAccess::Public)
+                .with_context(|| format!("cannot write {}", self.identity_path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+fn read_public_key(path: &Path) -> anyhow::Result<PublicKey> {
+    let file = TextFile::read(path)?;
+    Ok(file.get_trimmed_text().parse().map_err(|cause| file.create_error(0..0, cause))?)
+}

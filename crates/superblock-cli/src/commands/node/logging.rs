@@ -1,0 +1,145 @@
+//! The node's log on standard error, and its optional event log.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::fd::AsFd,
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use serde::Deserialize;
+use superblock_node::{NodeEvent, NodeHandle, Problem};
+use tracing::Level;
+use tracing_subscriber::{EnvFilter, Layer, Registry, filter::Targets, prelude::*, reload};
+
+use super::log_queue::LogQueue;
+use crate::output::{Output, read_log_filter};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The duration of one write that counts as a blocked log.
+const STALL_DURATION: Duration = Duration::from_secs(2);
+/// How long dropped lines remain a problem.
+const DROP_REPORT_DURATION: Duration = Duration::from_secs(60);
+/// How long an exit waits for the log's reader.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    Info,
+    Debug,
+    Trace,
+}
+
+/// A file that gets each event before the node acts on it.
+#[derive(Default)]
+struct EventLog {
+    file: OnceLock<File>,
+    failure: OnceLock<io::Error>,
+}
+
+impl Write for &EventLog {
+    /// Nothing follows a failed write, so the file has no gap.
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if let (Some(mut file), None) = (self.file.get(), self.failure.get())
+            && let Err(error) = file.write_all(line)
+        {
+            self.failure.get_or_init(|| error);
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// The process's subscriber. Dropping it flushes the queue.
+pub struct NodeLogging {
+    queue: LogQueue,
+    event_log: Arc<EventLog>,
+    filter: reload::Handle<EnvFilter, Registry>,
+}
+
+impl NodeLogging {
+    /// Installs the subscriber, and sends panic messages through the queue too.
+    pub fn start(output: Output) -> anyhow::Result<Self> {
+        // A blocked write through `io::stderr` would hold that stream's lock.
+        let queue = LogQueue::start(File::from(io::stderr().as_fd().try_clone_to_owned()?))?;
+        let (filter_layer, filter) = reload::Layer::new(read_log_filter());
+        let event_log = Arc::new(EventLog::default());
+        let is_open = {
+            let event_log = event_log.clone();
+            tracing_subscriber::filter::dynamic_filter_fn(move |_, _| event_log.file.get().is_some())
+        };
+        let event_layer = Output { is_json: true }
+            .build_log_layer(event_log.clone())
+            .with_filter(is_open)
+            .with_filter(Targets::new().with_target(NodeEvent::LOG_TARGET, Level::INFO));
+        tracing_subscriber::registry()
+            .with(output.build_log_layer(queue.clone()).with_filter(filter_layer))
+            .with(event_layer)
+            .init();
+        let panic_queue = queue.clone();
+        std::panic::set_hook(Box::new(move |panic| {
+            panic_queue.push_line(format!("{panic}\n{}\n", std::backtrace::Backtrace::capture()).as_bytes());
+            panic_queue.flush_lines(FLUSH_TIMEOUT);
+        }));
+        Ok(Self { queue, event_log, filter })
+    }
+
+    /// `None` selects `RUST_LOG`.
+    pub fn set_level(&self, level: Option<LogLevel>) -> anyhow::Result<()> {
+        Ok(self
+            .filter
+            .reload(level.map_or_else(read_log_filter, |level| EnvFilter::new(format!("{level:?}"))))?)
+    }
+
+    pub fn open_event_log(&self, path: &Path) -> anyhow::Result<()> {
+        let file = File::options().create(true).append(true).open(path);
+        let file = file.with_context(|| format!("cannot open the event log {}", path.display()))?;
+        self.event_log.file.get_or_init(|| file);
+        Ok(())
+    }
+
+    /// Fails if an event could not be appended to the event log.
+    pub fn check_event_log(&self) -> anyhow::Result<()> {
+        self.event_log.failure.get().map_or(Ok(()), |cause| {
+            anyhow::bail!("the node stopped, because it cannot write its event log: {cause}")
+        })
+    }
+
+    /// Reports the state of the queue to `node` until the event log fails.
+    pub async fn report_problems(&self, node: &NodeHandle) {
+        let (counter, mut drop_time) = (&node.metrics().dropped_log_line_count, None);
+        while self.check_event_log().is_ok() {
+            let (dropped_count, stall) = (self.queue.count_dropped_lines(), self.queue.measure_stall());
+            if counter.inc_by(dropped_count - counter.get()) < dropped_count {
+                drop_time = Some(Instant::now());
+            }
+            let is_blocked = stall >= STALL_DURATION
+                || drop_time.is_some_and(|time| time.elapsed() < DROP_REPORT_DURATION);
+            let message = is_blocked.then(|| {
+                let seconds = stall.as_secs();
+                format!("a write to standard error has waited {seconds} s, and {dropped_count} log lines were dropped")
+            });
+            node.problems().update_problem(Problem::LogBlocked, message);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub fn print_line(&self, line: &str) {
+        self.queue.push_line(format!("{line}\n").as_bytes());
+    }
+}
+
+impl Drop for NodeLogging {
+    fn drop(&mut self) {
+        self.queue.flush_lines(FLUSH_TIMEOUT);
+    }
+}

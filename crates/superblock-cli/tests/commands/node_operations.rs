@@ -1,0 +1,246 @@
+//! A node process under signals, a blocked log, a wrong clock and a restore.
+
+use std::{fs, io, os::unix::net::UnixStream, process::Stdio};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Process, Workspace, fetch_body, fetch_tip, wait_until};
+
+const NODE_COMMAND: &str = "node --network history/network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0";
+
+fn create_workspace() -> Workspace {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 100 --output-directory history", 0);
+    workspace
+}
+
+fn start_node(workspace: &Workspace, arguments: &str) -> (Process, Value) {
+    workspace.start_server(&format!("{NODE_COMMAND} --data-directory {arguments}"))
+}
+
+fn get_peer(node: &Value) -> &str {
+    node["peer"].as_str().unwrap()
+}
+
+fn get_key(node: &Value) -> &str {
+    get_peer(node).split_once('@').unwrap().0
+}
+
+fn fetch_status(node: &Value) -> Value {
+    serde_json::from_slice(&fetch_body(node, "/v1/status").unwrap()).unwrap()
+}
+
+fn has_metric(node: &Value, line: &str) -> bool {
+    String::from_utf8(fetch_body(node, "/metrics").unwrap()).unwrap().lines().any(|actual| actual == line)
+}
+
+/// Returns the problem's line in `/v1/status`, once the metrics show it too.
+fn wait_for_problem(node: &Value, code: &str) -> String {
+    let warning = wait_until(code, || {
+        let warnings: Vec<String> = serde_json::from_value(fetch_status(node)["warnings"].take()).unwrap();
+        warnings.into_iter().find(|warning| warning.starts_with(&format!("{code}: ")))
+    });
+    assert!(has_metric(node, &format!("superblock_problem{{code=\"{code}\"}} 1")));
+    warning
+}
+
+fn wait_for_reason(node: &Value, reason: Option<&str>) {
+    wait_until(reason.unwrap_or("the node is ready"), || {
+        (fetch_status(node)["reason"] == json!(reason)).then_some(())
+    });
+}
+
+fn wait_for_line(workspace: &Workspace, name: &str, phrase: &str) {
+    wait_until(phrase, || {
+        fs::read_to_string(workspace.get_path(name)).unwrap().contains(phrase).then_some(())
+    });
+}
+
+fn build_agent() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into()
+}
+
+fn format_url(node: &Value, path: &str) -> String {
+    format!("{}{path}", node["http"].as_str().unwrap())
+}
+
+#[test]
+fn wrong_clock_appears_in_the_health_check_the_status_the_metrics_and_the_log() {
+    let workspace = create_workspace();
+    let (_seed_process, seed) = start_node(&workspace, "history");
+    let command_line =
+        format!("{NODE_COMMAND} --data-directory data --clock-offset-file offset --peer {}", get_peer(&seed));
+    let (_process, node) = workspace.start_logged_server(&command_line, workspace.create_file("log").into());
+    wait_for_reason(&node, None);
+    let block: Value = serde_json::from_slice(&fetch_body(&node, "/v1/blocks/100").unwrap()).unwrap();
+    assert_eq!(fetch_status(&node)["tip_timestamp"], block["timestamp"]);
+
+    workspace.write_file("offset", "-18000\n");
+    wait_for_reason(&node, Some("clock_skew"));
+    let warning = wait_for_problem(&node, "clock_skew");
+    assert!(warning.contains("s behind the clocks of 1 seeds"), "{warning}");
+    let mut response = build_agent().get(format_url(&node, "/health")).call().unwrap();
+    assert_eq!(response.status(), 503);
+    assert!(response.body_mut().read_to_string().unwrap().starts_with("syncing\nclock_skew: "));
+    wait_for_line(&workspace, "log", r#""message":"problem_reported","code":"clock_skew""#);
+
+    workspace.write_file("offset", "0");
+    wait_for_reason(&node, None);
+    assert!(has_metric(&node, "superblock_problem{code=\"clock_skew\"} 0"));
+}
+
+#[test]
+fn node_with_a_blocked_log_follows_the_chain_keeps_its_event_log_and_stops() {
+    let workspace = create_workspace();
+    let (mut miner_process, miner) = start_node(&workspace, "history --mine --mining-interval 30ms");
+    let (_unread_socket, mut full_socket) = UnixStream::pair().unwrap();
+    full_socket.set_nonblocking(true).unwrap();
+    assert_eq!(
+        io::copy(&mut io::repeat(b'\n'), &mut full_socket).unwrap_err().kind(),
+        io::ErrorKind::WouldBlock
+    );
+    full_socket.set_nonblocking(false).unwrap();
+    let command_line =
+        format!("{NODE_COMMAND} --data-directory data --event-log events --peer {}", get_peer(&miner));
+    let (mut process, node) =
+        workspace.start_logged_server(&command_line, Stdio::from(std::os::fd::OwnedFd::from(full_socket)));
+
+    wait_for_problem(&node, "log_blocked");
+    let get_height = |node| fetch_tip(node)?["height"].as_u64();
+    let expected_height = get_height(&miner).unwrap() + 20;
+    wait_until("the node follows the miner", || {
+        get_height(&node).filter(|height| *height >= expected_height)
+    });
+    assert!(miner_process.stop_with_signal(Signal::TERM).success());
+    let served_hash = fetch_status(&node)["tip"]["hash"].take();
+    assert!(process.stop_with_signal(Signal::TERM).success());
+    let events = fs::read_to_string(workspace.get_path("events")).unwrap();
+    assert!(events.lines().all(|line| superblock_node::NodeEvent::parse_log_line(line).is_some()));
+    assert!(events.contains(&format!(r#""message":"tip_changed","hash":{served_hash}"#)));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn node_stops_if_it_cannot_write_its_event_log() {
+    let output = create_workspace()
+        .run_command(&format!("{NODE_COMMAND} --data-directory data --event-log /dev/full"), 1);
+    assert!(output.stderr.contains("cannot write its event log: No space left"), "{}", output.stderr);
+}
+
+#[test]
+fn hangup_reloads_the_seeds_the_log_level_and_the_drain_setting() {
+    let workspace = create_workspace();
+    let (_seed_process, seed) = start_node(&workspace, "history");
+    let dead_seed = format!("{}@127.0.0.1:1", get_key(&seed));
+    workspace.write_file("node.toml", format!("peers = [{dead_seed:?}]\nlog_level = \"error\""));
+    let command_line = format!("{NODE_COMMAND} --data-directory data --no-discovery --config node.toml");
+    let (process, node) = workspace.start_logged_server(&command_line, workspace.create_file("log").into());
+    let reload_config = |text: &str| {
+        workspace.write_file("node.toml", text);
+        process.send_signal(Signal::HUP);
+    };
+    wait_for_reason(&node, Some("no_peers"));
+    assert_eq!(fs::read_to_string(workspace.get_path("log")).unwrap(), "");
+
+    let peers = format!("peers = [{:?}]", get_peer(&seed));
+    reload_config(&format!("{peers}\nlog_level = \"debug\""));
+    wait_until("the node has the seed's tip", || fetch_tip(&node).filter(|tip| *tip == seed["tip"]));
+    wait_for_line(&workspace, "log", "a peer connected");
+
+    reload_config("\npeers = 1");
+    assert!(wait_for_problem(&node, "reload_failed").contains("node.toml, line 2"));
+    assert_eq!(fetch_status(&node)["ready"], true);
+
+    reload_config(&format!("{peers}\ndrain = true\nmine = true"));
+    wait_for_reason(&node, Some("draining"));
+    wait_for_line(&workspace, "log", "need a restart");
+
+    reload_config(&format!("peers = [{dead_seed:?}]"));
+    wait_for_reason(&node, Some("no_peers"));
+    assert!(has_metric(&node, "superblock_problem{code=\"reload_failed\"} 0"));
+}
+
+#[test]
+fn queued_transactions_survive_a_shutdown_and_a_later_crash() {
+    let workspace = create_workspace();
+    let (mut process, node) = start_node(&workspace, "history");
+    for index in 0..100 {
+        let response =
+            build_agent().post(format_url(&node, "/v1/transactions")).send(format!("payment {index}"));
+        assert_eq!(response.unwrap().status(), 200);
+    }
+    assert!(process.stop_with_signal(Signal::TERM).success());
+    let pool_path = workspace.get_path("history/pool.transactions");
+    let mut bytes = fs::read(&pool_path).unwrap();
+    for _ in 0..2 {
+        let (_killed_process, node) = start_node(&workspace, "history");
+        assert!(has_metric(&node, "superblock_pool_transactions 100"));
+    }
+    let (process, node) = start_node(&workspace, "history --mine --mining-interval 30ms");
+    wait_until("the transactions are mined", || {
+        has_metric(&node, "superblock_pool_transactions 0").then_some(())
+    });
+    drop(process);
+    let (process, node) = start_node(&workspace, "history");
+    assert!(has_metric(&node, "superblock_pool_transactions 0"));
+    drop(process);
+
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&pool_path, &bytes).unwrap();
+    let (_process, node) = start_node(&workspace, "history");
+    assert!(has_metric(&node, "superblock_pool_transactions 0"));
+    assert_eq!(fs::read(pool_path.with_extension("corrupt")).unwrap(), bytes);
+}
+
+#[test]
+fn identity_never_changes_unannounced() {
+    let workspace = create_workspace();
+    let (process, node) = start_node(&workspace, "new/data");
+    assert!(has_metric(&node, "superblock_problem{code=\"identity_changed\"} 0"));
+    drop(process);
+    let key = get_key(&node);
+    assert_eq!(get_key(&start_node(&workspace, "new/data").1), key);
+
+    fs::rename(workspace.get_path("new/data/node.key"), workspace.get_path("moved.key")).unwrap();
+    workspace
+        .assert_error(&format!("{NODE_COMMAND} --data-directory new/data"), &["node.key is missing", key]);
+    workspace.run_command("key generate new/data/node.key", 0);
+    let (_process, node) = start_node(&workspace, "new/data");
+    assert!(
+        wait_for_problem(&node, "identity_changed").contains(&format!("from {key} to {}", get_key(&node)))
+    );
+
+    let (_process, node) = start_node(&workspace, "history");
+    assert!(wait_for_problem(&node, "identity_changed").contains("a chain but no key"));
+}
+
+#[test]
+fn documented_backup_restores_the_chain_and_the_key() {
+    let workspace = create_workspace();
+    let (_process, node) = start_node(&workspace, "history");
+    let manual = include_str!("../../../../docs/operations.md");
+    let script = manual.split("```sh\n").find(|block| block.starts_with("mkdir -m 700 backup"));
+    let script = script.unwrap().split("```").next().unwrap().replace("/var/lib/superblock", "history");
+    let script = script.replace("\nsuperblock ", concat!("\n'", env!("CARGO_BIN_EXE_superblock"), "' "));
+    let output =
+        std::process::Command::new("sh").args(["-ec", &script]).current_dir(workspace.get_path("")).output();
+    assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+    let (_process, restored) = start_node(&workspace, "backup");
+    assert_eq!((get_key(&restored), &restored["tip"]), (get_key(&node), &node["tip"]));
+    assert!(has_metric(&restored, "superblock_problem{code=\"identity_changed\"} 0"));
+}
+
+#[test]
+fn oversized_files_are_refused_without_being_read() {
+    let workspace = create_workspace();
+    workspace.create_file("large").set_len(1 << 30).unwrap();
+    for command_line in [
+        "node --config large",
+        "node --network large --data-directory data --listen 127.0.0.1:0",
+        &format!("{NODE_COMMAND} --data-directory data --key-file large"),
+        "key show large",
+    ] {
+        workspace.assert_error(command_line, &["cannot read large", "limit of 4194304 bytes"]);
+    }
+}

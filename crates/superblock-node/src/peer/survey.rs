@@ -1,0 +1,85 @@
+//! Asks seeds for their time and their tip.
+
+use std::{convert::Infallible, net::IpAddr, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use futures_util::future::join_all;
+use rand::seq::IteratorRandom;
+use superblock_chain::ChainView;
+use superblock_wire::{PeerAddress, PublicKey};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    Peer, PeerError,
+    link::Link,
+    protocol::{Announcement, Hello, Message, PeerRequest, PeerResponse},
+};
+use crate::{NodeHandle, readiness::TimeSample};
+
+/// The time between two requests to a connected seed, and between two surveys.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+/// A longer round trip means that this process was suspended, so the response is outdated.
+const MAXIMUM_ROUND_TRIP: Duration = Duration::from_secs(60);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The limit on one survey's connections. The seeds are drawn at random.
+const MAXIMUM_SURVEY_SIZE: usize = 128;
+
+fn record_response(handle: &NodeHandle, key: PublicKey, request_time: Instant, response: &PeerResponse) {
+    let local = handle.clock().take_sample();
+    if let PeerResponse::Time(unix_seconds) = *response
+        && local.instant <= request_time + MAXIMUM_ROUND_TRIP
+    {
+        handle.lock_seed_reports().record_time(key, TimeSample { unix_seconds, ..local }, local);
+    }
+}
+
+/// Requests the time of `peer` whenever it is a seed.
+pub(super) async fn sample_clock(handle: &NodeHandle, peer: &Peer) -> Result<Infallible, PeerError> {
+    loop {
+        if let Some(key) = peer.get_key().filter(|key| handle.lock_seed_reports().is_seed(key)) {
+            let request_time = Instant::now();
+            record_response(handle, key, request_time, &peer.send_request(PeerRequest::TIME).await);
+        }
+        peer.is_clock_pending.store(false, Relaxed);
+        sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+/// Asks the seeds that are not connected, whenever the readiness decision requests that.
+pub(crate) async fn run_surveys(handle: NodeHandle, source_ip: Option<IpAddr>) {
+    loop {
+        handle.survey_requests().notified().await;
+        let connected_keys =
+            Vec::from_iter(handle.list_connections().iter().filter_map(|peer| peer.get_key()));
+        let seeds = handle.subscribe_seeds().borrow().clone();
+        let seeds = seeds
+            .into_iter()
+            .filter(|seed| {
+                !connected_keys.contains(&seed.key) && handle.lock_seed_reports().is_seed(&seed.key)
+            })
+            .choose_multiple(&mut rand::rng(), MAXIMUM_SURVEY_SIZE);
+        join_all(seeds.iter().map(|seed| timeout(SURVEY_TIMEOUT, ask_seed(&handle, seed, source_ip)))).await;
+        handle.lock_seed_reports().record_survey(Instant::now());
+        sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+async fn ask_seed(
+    handle: &NodeHandle,
+    seed: &PeerAddress,
+    source_ip: Option<IpAddr>,
+) -> Result<(), PeerError> {
+    // The seed has nothing to download from a node that announces the genesis block.
+    let announcement = Announcement::from_genesis(handle.load_snapshot().view().consensus());
+    let (mut link, _) = Link::connect(seed, source_ip, &announcement.tip.hash).await?;
+    let request_time = Instant::now();
+    let hello =
+        link.exchange_hello(Hello { advertised_address: None, addresses: Vec::new(), announcement }).await?;
+    crate::readiness::record_announcement(handle, seed.key, &hello.announcement);
+    link.writer.write_message(&Message::Request(PeerRequest::TIME)).await?;
+    loop {
+        if let Message::Response(response) = link.reader.read_message().await? {
+            record_response(handle, seed.key, request_time, &response);
+            return Ok(());
+        }
+    }
+}

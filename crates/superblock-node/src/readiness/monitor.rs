@@ -1,0 +1,200 @@
+//! Observes the running node, reports its problems and publishes its readiness.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use superblock_chain::ChainView;
+use superblock_wire::PublicKey;
+use tokio::{task::JoinHandle, time::Instant};
+
+use super::{
+    ClockVerdict, Problem,
+    seed_reports::{CLOCK_TOLERANCE, MAXIMUM_LAG, SeedClaim, Votes},
+    tracker::{Observation, PeerObservation, ReadinessRules, ReadinessTracker},
+};
+use crate::{
+    MAXIMUM_CLOCK_DRIFT, NodeHandle, PeerConfig, Snapshot,
+    peer::{
+        Peer, PeerError,
+        protocol::{Announcement, SyncStatus},
+    },
+    sync::SyncContext,
+};
+
+/// How far ahead of the local clock a block is that no agreeing clock accepts.
+const MAXIMUM_TIP_LEAD: Duration = MAXIMUM_CLOCK_DRIFT.saturating_add(CLOCK_TOLERANCE);
+
+/// Records the announcement of the peer with `key`, if that is a seed.
+pub(crate) fn record_announcement(handle: &NodeHandle, key: PublicKey, announcement: &Announcement) {
+    let latest_timestamp = (handle.clock().read_time() + MAXIMUM_TIP_LEAD).as_secs();
+    let has_future_tip =
+        announcement.recent.headers.last().is_some_and(|tip| tip.timestamp > latest_timestamp);
+    let claim = SeedClaim { work: announcement.tip.work, status: announcement.status, has_future_tip };
+    handle.lock_seed_reports().record_claim(key, claim, handle.load_snapshot().tip().work, Instant::now());
+}
+
+pub(crate) struct ReadinessMonitor {
+    context: Arc<SyncContext>,
+    config: PeerConfig,
+    tracker: ReadinessTracker,
+    rewind_task: Option<JoinHandle<()>>,
+}
+
+impl ReadinessMonitor {
+    pub fn new(context: Arc<SyncContext>, config: PeerConfig) -> Self {
+        Self { context, config, tracker: ReadinessTracker::default(), rewind_task: None }
+    }
+
+    /// Decides and publishes the readiness for `snapshot`, and returns the status to announce.
+    pub fn update_status(
+        &mut self,
+        snapshot: &Snapshot,
+        peers: &[Arc<Peer>],
+        is_dialing: bool,
+    ) -> SyncStatus {
+        let chain = self.context.chain.clone();
+        let (handle, problems) = (&chain.handle, chain.handle.problems());
+        for peer in peers {
+            peer.get_key().inspect(|key| record_announcement(handle, *key, &peer.announcement.borrow()));
+        }
+        let verdict = handle.lock_seed_reports().judge_clock(handle.clock().take_sample());
+        self.check_clock(verdict, peers);
+        self.check_tip_timestamp(snapshot);
+        self.check_tip_work(snapshot);
+
+        let rules = ReadinessRules {
+            minimum_work: self.context.minimum_work,
+            seed_count: handle.lock_seed_reports().count_seeds(),
+            outbound_limit: self.config.outbound_limit,
+            minority_timeout: self.config.minority_timeout,
+        };
+        let observation = self.observe_state(snapshot, peers, is_dialing, verdict);
+        let mut stage = self.tracker.find_stage(&rules, &observation, Instant::now());
+        let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
+        if problems.has_fault() {
+            // After the fault, the peers' claims get their whole grace again.
+            (self.tracker, stage, status) = (ReadinessTracker::default(), None, SyncStatus::Behind);
+        }
+        if let Some(stage) = stage {
+            problems.report_problem(stage.get_problem(), stage);
+        }
+        if (status == SyncStatus::Ready) != snapshot.is_ready() {
+            chain.set_readiness(snapshot, status == SyncStatus::Ready);
+            if !handle.load_snapshot().is_ready() && status == SyncStatus::Ready {
+                status = SyncStatus::Behind;
+            }
+        }
+        problems.clear_stages_except(stage.map(|stage| stage.get_problem()));
+        status
+    }
+
+    fn check_clock(&self, verdict: ClockVerdict, peers: &[Arc<Peer>]) {
+        let problems = self.context.chain.handle.problems();
+        let message = match verdict {
+            ClockVerdict::Wrong { skew_seconds, seed_count } => Some(format!(
+                "the clock is {} s {} the clocks of {seed_count} seeds",
+                skew_seconds.unsigned_abs(),
+                if skew_seconds > 0 { "ahead of" } else { "behind" }
+            )),
+            _ => None,
+        };
+        problems.update_problem(Problem::ClockSkew, message);
+        let deferred_count = peers.iter().filter(|peer| peer.is_outbound() && self.is_deferred(peer)).count();
+        let message = (deferred_count > 0).then(|| {
+            let drift_seconds = MAXIMUM_CLOCK_DRIFT.as_secs();
+            format!("{deferred_count} outbound peers have blocks over {drift_seconds} s ahead of the clock")
+        });
+        problems.update_problem(Problem::FutureBlocks, message);
+    }
+
+    /// A stored chain from a wrong clock is heavier than the network's, and wallets refuse it. Once the
+    /// seeds show that the clock is right now, its future blocks are removed.
+    fn check_tip_timestamp(&mut self, snapshot: &Snapshot) {
+        let handle = &self.context.chain.handle;
+        let local = handle.clock().take_sample();
+        let lead_seconds = snapshot.prover().sealed_tip().header.timestamp.saturating_sub(local.unix_seconds);
+        let is_future = lead_seconds > MAXIMUM_TIP_LEAD.as_secs();
+        let message = is_future.then(|| format!("the tip is dated {lead_seconds} s ahead of the clock"));
+        handle.problems().update_problem(Problem::FutureTip, message);
+        if !is_future {
+            return;
+        }
+        handle.survey_requests().notify_waiters();
+        if self.rewind_task.as_ref().is_none_or(JoinHandle::is_finished)
+            && handle.lock_seed_reports().rejects_future_chain(local)
+        {
+            let chain = self.context.chain.clone();
+            self.rewind_task = Some(tokio::task::spawn_blocking(move || {
+                match chain.rewind_chain(local.unix_seconds + MAXIMUM_CLOCK_DRIFT.as_secs()) {
+                    // New connections compare their claims with the new tip.
+                    Ok(()) => {
+                        chain.handle.list_connections().iter().for_each(|peer| peer.close(PeerError::Evicted))
+                    }
+                    Err(error) => chain.report_error(&error),
+                }
+            }));
+        }
+    }
+
+    /// One seed that supports the tip keeps the node ready, however many others claim more work.
+    fn check_tip_work(&self, snapshot: &Snapshot) {
+        let handle = &self.context.chain.handle;
+        let (local, problems) = (handle.clock().take_sample(), handle.problems());
+        // A node that is catching up already reports that.
+        let tip_work =
+            (snapshot.is_ready() || problems.contains(Problem::BehindPeers)).then(|| snapshot.tip().work);
+        let reports = handle.lock_seed_reports();
+        if reports.needs_survey(local, tip_work) {
+            handle.survey_requests().notify_waiters();
+        }
+        let votes = tip_work.map(|work| reports.count_tip_votes(work, local.instant)).unwrap_or_default();
+        let Votes { supporting_count, opposing_count } = votes;
+        let message = reports.is_outvoted(votes, local.instant).then(|| {
+            format!(
+                "{opposing_count} seeds have claimed more work for over {} s, and {supporting_count} have not",
+                MAXIMUM_LAG.as_secs()
+            )
+        });
+        drop(reports);
+        problems.update_problem(Problem::BehindPeers, message.clone().filter(|_| supporting_count == 0));
+        problems.update_problem(Problem::HeavierClaims, message.filter(|_| supporting_count > 0));
+    }
+
+    fn is_deferred(&self, peer: &Peer) -> bool {
+        peer.deferred_timestamp.load(Relaxed) > self.context.get_latest_timestamp()
+    }
+
+    fn observe_state(
+        &self,
+        snapshot: &Snapshot,
+        peers: &[Arc<Peer>],
+        is_dialing: bool,
+        verdict: ClockVerdict,
+    ) -> Observation {
+        let handle = &self.context.chain.handle;
+        let observe_peer = |peer: &Arc<Peer>| {
+            let announcement = peer.announcement.borrow();
+            PeerObservation {
+                key: peer.get_key(),
+                is_seed: peer.get_key().is_some_and(|key| handle.lock_seed_reports().is_seed(&key)),
+                claimed_work: announcement.tip.work,
+                status: announcement.status,
+                is_deferred: self.is_deferred(peer),
+                validated_header_count: peer.validated_header_count.load(Relaxed),
+            }
+        };
+        let tip_timestamp = snapshot.prover().sealed_tip().header.timestamp;
+        let tip_age = handle.clock().read_time().as_secs().saturating_sub(tip_timestamp);
+        Observation {
+            is_ready: snapshot.is_ready(),
+            tip_work: snapshot.tip().work,
+            is_tip_recent: tip_age <= snapshot.view().consensus().maximum_timestamp_step(),
+            is_dialing: is_dialing || peers.iter().any(|peer| peer.is_clock_pending.load(Relaxed)),
+            is_awaiting_survey: verdict == ClockVerdict::AwaitingSurvey,
+            last_partial_commit_time: *self.context.last_partial_commit_time.lock(),
+            peers: peers.iter().map(observe_peer).collect(),
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Compares the node's clock and tip with its seeds'. This module performs no I/O and reads no clock.
+//!
+//! Only seeds count, because other keys cost nothing. The connected seeds are a small sample that
+//! hostile ones can dominate, so they only raise a suspicion. A *survey* of all seeds decides.
+
+use std::{collections::HashMap, time::Duration};
+
+use superblock_chain::Work;
+use superblock_wire::PublicKey;
+use tokio::time::Instant;
+
+use crate::peer::protocol::SyncStatus;
+
+/// The largest difference at which two clocks agree.
+pub(crate) const CLOCK_TOLERANCE: Duration = Duration::from_secs(30 * 60);
+/// How long a sample confirms the local clock, even if its seed has since failed or changed its own.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60 * 60);
+/// How long any other report, and a survey, counts.
+const REPORT_LIFETIME: Duration = Duration::from_secs(30);
+/// The time after a survey in which a minority's disagreeing clocks cause no further one.
+const MINORITY_SURVEY_INTERVAL: Duration = Duration::from_secs(10 * 60);
+/// The age up to which a claim comes from a connected seed.
+const CONNECTED_CLAIM_AGE: Duration = Duration::from_secs(1);
+/// How long a claim of more work must stay unreached to cause a survey, and to count against the tip.
+const SUSPICIOUS_LAG: Duration = Duration::from_secs(2);
+pub(super) const MAXIMUM_LAG: Duration = Duration::from_secs(5);
+
+/// A Unix time at one point of the local monotonic clock.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeSample {
+    pub unix_seconds: u64,
+    pub instant: Instant,
+}
+
+impl TimeSample {
+    /// Returns how far the clock of `local` is ahead of this sample's.
+    fn compute_skew_seconds(self, local: Self) -> i128 {
+        let elapsed_seconds = local.instant.saturating_duration_since(self.instant).as_secs();
+        i128::from(local.unix_seconds) - i128::from(self.unix_seconds) - i128::from(elapsed_seconds)
+    }
+
+    fn confirms(self, local: Self) -> bool {
+        self.compute_skew_seconds(local).unsigned_abs() <= CLOCK_TOLERANCE.as_secs().into()
+            && local.instant <= self.instant + CONFIRMATION_LIFETIME
+    }
+}
+
+/// What a seed announced.
+#[derive(Clone, Copy)]
+pub(crate) struct SeedClaim {
+    pub work: Work,
+    pub status: SyncStatus,
+    /// Whether no clock that agrees with the local one accepts the tip's timestamp.
+    pub has_future_tip: bool,
+}
+
+#[derive(Default)]
+struct SeedReport {
+    latest_sample: Option<TimeSample>,
+    confirming_sample: Option<TimeSample>,
+    claim: Option<(Instant, SeedClaim)>,
+    /// The oldest claim that the local tip had not reached when `claim` arrived.
+    unreached_claim: Option<(Instant, Work)>,
+}
+
+/// What the seeds say about the local clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ClockVerdict {
+    /// More seeds agree than disagree.
+    Confirmed,
+    /// No side prevails, so the node trusts its own clock.
+    Undisputed,
+    /// More seeds disagree than agree, and no survey has ended yet.
+    AwaitingSurvey,
+    /// The clock is `skew_seconds` ahead of the median of `seed_count` seeds.
+    Wrong { skew_seconds: i128, seed_count: usize },
+}
+
+/// The seeds for and against the local clock or tip.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Votes {
+    pub supporting_count: usize,
+    pub opposing_count: usize,
+}
+
+/// The latest reports of every seed.
+#[derive(Default)]
+pub(crate) struct SeedReports {
+    reports: HashMap<PublicKey, SeedReport>,
+    survey_end_time: Option<Instant>,
+}
+
+impl SeedReports {
+    /// Keeps the reports of `keys`, and ignores every other key from now on.
+    pub fn replace_seeds(&mut self, keys: impl Iterator<Item = PublicKey>) {
+        let mut old_reports = std::mem::take(&mut self.reports);
+        for key in keys {
+            self.reports.entry(key).or_insert_with(|| old_reports.remove(&key).unwrap_or_default());
+        }
+        self.survey_end_time = None;
+    }
+
+    pub fn count_seeds(&self) -> usize {
+        self.reports.len()
+    }
+
+    pub fn is_seed(&self, key: &PublicKey) -> bool {
+        self.reports.contains_key(key)
+    }
+
+    pub fn record_time(&mut self, key: PublicKey, sample: TimeSample, local: TimeSample) {
+        if let Some(report) = self.reports.get_mut(&key) {
+            report.latest_sample = Some(sample);
+            report.confirming_sample = sample.confirms(local).then_some(sample).or(report.confirming_sample);
+        }
+    }
+
+    pub fn record_claim(&mut self, key: PublicKey, claim: SeedClaim, tip_work: Work, now: Instant) {
+        if let Some(report) = self.reports.get_mut(&key) {
+            let older = report.unreached_claim.filter(|(_, work)| *work > tip_work);
+            let is_heavier = claim.work > tip_work && !claim.has_future_tip;
+            report.unreached_claim = is_heavier.then(|| older.unwrap_or((now, claim.work)));
+            report.claim = Some((now, claim));
+        }
+    }
+
+    pub fn record_survey(&mut self, now: Instant) {
+        self.survey_end_time = Some(now);
+    }
+
+    fn has_survey(&self, now: Instant) -> bool {
+        self.survey_end_time.is_some_and(|time| now <= time + REPORT_LIFETIME)
+    }
+
+    /// The node votes for itself, except against all of its seeds.
+    pub fn is_outvoted(&self, Votes { supporting_count, opposing_count }: Votes, now: Instant) -> bool {
+        opposing_count == self.count_seeds().max(1)
+            || (self.has_survey(now) && opposing_count > supporting_count + 1)
+    }
+
+    /// Returns the number of confirming seeds, and the sorted skews of the largest set of other seeds
+    /// that disagree in one direction with samples no older than `maximum_age`.
+    fn compare_clocks(&self, local: TimeSample, maximum_age: Duration) -> (usize, Vec<i128>) {
+        let (confirming, others): (Vec<_>, Vec<_>) = self.reports.values().partition(|report| {
+            report.latest_sample.iter().chain(&report.confirming_sample).any(|sample| sample.confirms(local))
+        });
+        let samples = others.iter().filter_map(|report| report.latest_sample);
+        let (ahead, behind): (Vec<_>, Vec<_>) = samples
+            .filter(|sample| local.instant <= sample.instant + maximum_age)
+            .map(|sample| sample.compute_skew_seconds(local))
+            .partition(|skew_seconds| *skew_seconds > 0);
+        let mut skews = std::cmp::max_by_key(ahead, behind, Vec::len);
+        skews.sort();
+        (confirming.len(), skews)
+    }
+
+    fn is_clock_suspicious(&self, local: TimeSample) -> bool {
+        let (confirming_count, skews) = self.compare_clocks(local, CONFIRMATION_LIFETIME);
+        skews.len() > confirming_count
+    }
+
+    pub fn judge_clock(&self, local: TimeSample) -> ClockVerdict {
+        let (supporting_count, skews) = self.compare_clocks(local, REPORT_LIFETIME);
+        if self.is_outvoted(Votes { supporting_count, opposing_count: skews.len() }, local.instant) {
+            ClockVerdict::Wrong { skew_seconds: skews[skews.len() / 2], seed_count: skews.len() }
+        } else if self.is_clock_suspicious(local) && !self.has_survey(local.instant) {
+            ClockVerdict::AwaitingSurvey
+        } else if supporting_count > skews.len() {
+            ClockVerdict::Confirmed
+        } else {
+            ClockVerdict::Undisputed
+        }
+    }
+
+    fn list_claims(
+        &self,
+        maximum_age: Duration,
+        now: Instant,
+    ) -> impl Iterator<Item = (&SeedReport, SeedClaim)> {
+        self.reports.values().filter_map(move |report| {
+            report.claim.filter(|(time, _)| now <= *time + maximum_age).map(|(_, claim)| (report, claim))
+        })
+    }
+
+    fn compare_tips(&self, tip_work: Work, maximum_age: Duration, lag: Duration, now: Instant) -> Votes {
+        let mut votes = Votes::default();
+        for (report, claim) in self.list_claims(maximum_age, now) {
+            if report.unreached_claim.is_some_and(|(time, work)| work > tip_work && now >= time + lag) {
+                votes.opposing_count += 1;
+            } else if claim.status != SyncStatus::Behind && !claim.has_future_tip {
+                votes.supporting_count += 1;
+            }
+        }
+        votes
+    }
+
+    /// A seed opposes the tip if that has not reached what the seed claimed [`MAXIMUM_LAG`] ago.
+    pub fn count_tip_votes(&self, tip_work: Work, now: Instant) -> Votes {
+        self.compare_tips(tip_work, REPORT_LIFETIME, MAXIMUM_LAG, now)
+    }
+
+    /// Returns whether the network runs on a chain without future blocks, by a clock like the local one.
+    pub fn rejects_future_chain(&self, local: TimeSample) -> bool {
+        let claims = || self.list_claims(REPORT_LIFETIME, local.instant).map(|(_, claim)| claim);
+        let ready_count =
+            claims().filter(|claim| claim.status == SyncStatus::Ready && !claim.has_future_tip).count();
+        self.has_survey(local.instant)
+            && self.judge_clock(local) == ClockVerdict::Confirmed
+            && ready_count > claims().filter(|claim| claim.has_future_tip).count()
+    }
+
+    /// Returns whether known seeds dispute the clock, or the connected ones `tip_work` if it is set.
+    pub fn needs_survey(&self, local: TimeSample, tip_work: Option<Work>) -> bool {
+        let votes =
+            tip_work.map(|work| self.compare_tips(work, CONNECTED_CLAIM_AGE, SUSPICIOUS_LAG, local.instant));
+        let has_dissent = !self.compare_clocks(local, CONFIRMATION_LIFETIME).1.is_empty();
+        (has_dissent
+            && self.survey_end_time.is_none_or(|time| local.instant > time + MINORITY_SURVEY_INTERVAL))
+            || self.is_clock_suspicious(local)
+            || votes.is_some_and(|votes| votes.opposing_count > votes.supporting_count)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,191 @@
+//! Decides when a node has caught up. This module performs no I/O and reads no clock.
+//!
+//! Only outbound peers, whose keys are authenticated, can show that the local tip is current. Any
+//! of them may lie in both directions, so a claim of more work delays readiness for a bounded time,
+//! and a claim of no more work suffices only if enough other evidence agrees.
+
+use std::{collections::HashMap, time::Duration};
+
+use superblock_chain::Work;
+use superblock_wire::PublicKey;
+use tokio::time::Instant;
+
+use super::Problem;
+use crate::peer::protocol::SyncStatus;
+
+/// How long unfinished connection attempts delay readiness after the first one succeeded.
+const DIAL_GRACE: Duration = Duration::from_secs(3);
+/// How long a claim of more work delays readiness without any progress.
+const CLAIM_GRACE: Duration = Duration::from_secs(5);
+/// The time that each validated header adds to [`CLAIM_GRACE`], for a deep fork.
+const GRACE_PER_HEADER: Duration = Duration::from_micros(10);
+const MAXIMUM_HEADER_GRACE: Duration = Duration::from_secs(30);
+/// The number of keys beyond which only seeds' claims delay readiness, since keys cost nothing.
+const MAXIMUM_CLAIMANT_COUNT: usize = 16;
+/// How long a quorum of settled peers must last, so that a heavier chain can cross a few hops.
+const SETTLED_GRACE: Duration = Duration::from_millis(500);
+/// The ready seeds that confirm a tip while most others do not answer.
+const SUFFICIENT_READY_SEED_COUNT: usize = 3;
+
+/// What a node that has not caught up waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Stage {
+    #[error("none of {seed_count} seeds, and no other outbound peer, is connected")]
+    NoPeers { seed_count: usize },
+    #[error("the tip has work {tip_work}, and the network requires {minimum_work}")]
+    BelowMinimumWork { tip_work: Work, minimum_work: Work },
+    #[error("waiting for the first replies of more peers")]
+    Connecting,
+    #[error("the tip has work {tip_work}, and a peer claims {claimed_work}")]
+    CatchingUp { tip_work: Work, claimed_work: Work },
+    #[error(
+        "{supporter_count} outbound peers confirm the tip, and {heard_seed_count} of {seed_count} seeds were heard"
+    )]
+    UnconfirmedTip { supporter_count: usize, heard_seed_count: usize, seed_count: usize },
+}
+
+impl Stage {
+    pub fn get_status(self) -> SyncStatus {
+        if matches!(self, Self::UnconfirmedTip { .. }) { SyncStatus::Settled } else { SyncStatus::Behind }
+    }
+
+    pub fn get_problem(self) -> Problem {
+        match self {
+            Self::NoPeers { .. } => Problem::NoPeers,
+            Self::BelowMinimumWork { .. } => Problem::BelowMinimumWork,
+            Self::Connecting => Problem::Connecting,
+            Self::CatchingUp { .. } => Problem::CatchingUp,
+            Self::UnconfirmedTip { .. } => Problem::UnconfirmedTip,
+        }
+    }
+}
+
+/// The fixed inputs of the decision.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadinessRules {
+    pub minimum_work: Work,
+    pub seed_count: usize,
+    pub outbound_limit: usize,
+    /// How long a node that hears only a minority of its seeds waits before it trusts that minority.
+    pub minority_timeout: Duration,
+}
+
+/// One connected peer.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerObservation {
+    /// The key of an outbound peer.
+    pub key: Option<PublicKey>,
+    pub is_seed: bool,
+    pub claimed_work: Work,
+    pub status: SyncStatus,
+    pub is_deferred: bool,
+    pub validated_header_count: u64,
+}
+
+/// The node's current state.
+pub(crate) struct Observation {
+    pub is_ready: bool,
+    pub tip_work: Work,
+    /// Whether the tip's timestamp is within one maximal step of the clock.
+    pub is_tip_recent: bool,
+    /// Whether a connection attempt, or the first request for a seed's time, is unfinished.
+    pub is_dialing: bool,
+    /// Whether the clock is disputed until a survey, which has a timeout, ends.
+    pub is_awaiting_survey: bool,
+    /// When the node last flushed a part of a longer heavier chain.
+    pub last_partial_commit_time: Option<Instant>,
+    pub peers: Vec<PeerObservation>,
+}
+
+/// The start times of the conditions that have held since the node last had no peers or was ready.
+#[derive(Default)]
+pub(crate) struct ReadinessTracker {
+    connected_since: Option<Instant>,
+    supported_since: Option<Instant>,
+    quorum_since: Option<Instant>,
+    /// Never refreshed, so that reconnecting or raising a claim gains no time.
+    claim_times: HashMap<PublicKey, Instant>,
+}
+
+impl ReadinessTracker {
+    /// Returns `None` if the node has caught up at `now`, which must not decrease between calls.
+    pub fn find_stage(&mut self, rules: &ReadinessRules, state: &Observation, now: Instant) -> Option<Stage> {
+        let (ReadinessRules { seed_count, minimum_work, .. }, tip_work) = (*rules, state.tip_work);
+        let is_isolated = seed_count > 0 && state.peers.iter().all(|peer| peer.key.is_none());
+        if is_isolated || tip_work < minimum_work || state.is_ready {
+            *self = Self::default();
+            return match is_isolated {
+                true => Some(Stage::NoPeers { seed_count }),
+                false => {
+                    (tip_work < minimum_work).then_some(Stage::BelowMinimumWork { tip_work, minimum_work })
+                }
+            };
+        }
+        let connected_since = *self.connected_since.get_or_insert(now);
+        let claimants =
+            state.peers.iter().filter(|peer| self.get_claim_deadline(peer, state, now) > Some(now));
+        let claimed_work = claimants.map(|peer| peer.claimed_work).max();
+        let is_connecting =
+            state.is_awaiting_survey || (state.is_dialing && now < connected_since + DIAL_GRACE);
+        if claimed_work.is_some() || is_connecting {
+            (self.supported_since, self.quorum_since) = (None, None);
+            return Some(
+                claimed_work
+                    .map_or(Stage::Connecting, |claimed_work| Stage::CatchingUp { tip_work, claimed_work }),
+            );
+        }
+        if seed_count == 0 { None } else { self.check_support(rules, state, now) }
+    }
+
+    /// Returns `None` if enough outbound peers confirm the tip.
+    fn check_support(&mut self, rules: &ReadinessRules, state: &Observation, now: Instant) -> Option<Stage> {
+        let outbound_peers = || state.peers.iter().filter(|peer| peer.key.is_some());
+        let is_lighter = |peer: &PeerObservation| peer.claimed_work <= state.tip_work;
+        let supporters =
+            || outbound_peers().filter(|peer| is_lighter(peer) && peer.status != SyncStatus::Behind);
+        let ready_supporters = || supporters().filter(|peer| peer.status == SyncStatus::Ready);
+        // A peer that is catching up has not said yet how much work it knows of.
+        let heard_peers =
+            || outbound_peers().filter(|peer| peer.status != SyncStatus::Behind || !is_lighter(peer));
+        let heard_seed_count = heard_peers().filter(|peer| peer.is_seed).count();
+        let (supporter_count, seed_count) = (supporters().count(), rules.seed_count);
+        let stage = Stage::UnconfirmedTip { supporter_count, heard_seed_count, seed_count };
+        if supporter_count == 0 {
+            return Some(stage);
+        }
+        let has_quorum = 2 * (heard_seed_count + 1) > seed_count + 1
+            || (outbound_peers().count() >= rules.outbound_limit
+                && 2 * heard_peers().count() > rules.outbound_limit);
+        self.quorum_since = has_quorum.then(|| self.quorum_since.unwrap_or(now));
+        let supported_since = *self.supported_since.get_or_insert(now);
+        let is_ready = (ready_supporters().next().is_some() && (has_quorum || state.is_tip_recent))
+            || ready_supporters().filter(|peer| peer.is_seed).count() >= SUFFICIENT_READY_SEED_COUNT
+            || self.quorum_since.is_some_and(|since| now >= since + SETTLED_GRACE)
+            || now >= supported_since + rules.minority_timeout;
+        (!is_ready).then_some(stage)
+    }
+
+    /// Returns the time until which `peer`'s claim of more work delays readiness.
+    fn get_claim_deadline(
+        &mut self,
+        peer: &PeerObservation,
+        state: &Observation,
+        now: Instant,
+    ) -> Option<Instant> {
+        if peer.claimed_work <= state.tip_work || peer.is_deferred {
+            return None;
+        }
+        let claim_time = peer.key.and_then(|key| {
+            if peer.is_seed || self.claim_times.len() < MAXIMUM_CLAIMANT_COUNT {
+                self.claim_times.entry(key).or_insert(now);
+            }
+            self.claim_times.get(&key).copied()
+        });
+        let header_count = peer.validated_header_count.try_into().unwrap_or(u32::MAX);
+        let header_grace = (GRACE_PER_HEADER * header_count).min(MAXIMUM_HEADER_GRACE);
+        Some(claim_time.max(state.last_partial_commit_time)? + CLAIM_GRACE + header_grace)
+    }
+}
+
+#[cfg(test)]
+mod tests;

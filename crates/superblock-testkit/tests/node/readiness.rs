@@ -1,0 +1,206 @@
+//! Wrong clocks, future blocks, lag and silent seeds: what a node reports, and what its peers do.
+
+use std::{net::TcpListener, time::Duration};
+
+use futures_util::future::join_all;
+use superblock_chain::{ChainView, MemoryChain};
+use superblock_node::{MAXIMUM_CLOCK_DRIFT, MinerConfig, Problem};
+use superblock_testkit::generator::get_unix_time;
+use superblock_wire::{KeyPair, PeerAddress};
+
+use crate::{fixture::*, scripted_peer::ScriptedPeer};
+
+const HOUR_SECONDS: i64 = 3600;
+const MINER: Option<MinerConfig> = Some(MinerConfig { block_interval: Some(Duration::from_millis(100)) });
+
+impl TestNode {
+    fn has_problem(&self, problem: Problem) -> bool {
+        self.node.handle().problems().contains(problem)
+    }
+
+    async fn wait_for_fault(&self, problem: Problem) {
+        wait_until(problem.get_code(), || self.has_problem(problem) && !self.is_ready()).await;
+    }
+
+    fn set_clock_offset(&self, offset_seconds: i64) {
+        self.node.handle().clock().set_offset(offset_seconds);
+    }
+
+    fn count_mined_blocks(&self) -> u64 {
+        self.node.handle().metrics().mined_block_count.get()
+    }
+
+    fn get_tip_timestamp(&self) -> u64 {
+        self.node.handle().load_snapshot().view().read_tip().unwrap().header.timestamp
+    }
+
+    async fn wait_for_mined_blocks(&self, block_count: u64) {
+        let expected_count = self.count_mined_blocks() + block_count;
+        wait_until("the node has mined more blocks", || self.count_mined_blocks() >= expected_count).await;
+    }
+}
+
+/// Starts one node without seeds for each clock offset.
+async fn start_seeds(chain: &MemoryChain, offsets_seconds: impl IntoIterator<Item = i64>) -> Vec<TestNode> {
+    join_all(offsets_seconds.into_iter().map(|offset_seconds| {
+        NodeSetup::new(chain, &[]).configure(|config| config.clock_offset_seconds = offset_seconds).start()
+    }))
+    .await
+}
+
+fn list_addresses(nodes: &[TestNode]) -> Vec<&PeerAddress> {
+    nodes.iter().map(TestNode::address).collect()
+}
+
+/// Returns `base` with blocks in maximal steps until `lead_seconds` from now.
+fn mine_future_chain(base: &MemoryChain, lead_seconds: u64) -> MemoryChain {
+    let (mut chain, timestamp) = (base.clone(), get_unix_time() + lead_seconds);
+    while chain.mine_block(timestamp, Vec::new()).header.timestamp < timestamp {}
+    chain
+}
+
+#[tokio::test]
+async fn miner_with_a_wrong_clock_reports_it_and_mines_only_after_its_correction() {
+    let chain = create_chain(100, 0);
+    let seeds = start_seeds(&chain, [0; 3]).await;
+    for offset_seconds in [48 * HOUR_SECONDS, 9 * HOUR_SECONDS, -HOUR_SECONDS] {
+        let setup = NodeSetup::new(&chain, &list_addresses(&seeds));
+        let miner = setup
+            .configure(|config| (config.miner, config.clock_offset_seconds) = (MINER, offset_seconds))
+            .start()
+            .await;
+        miner.wait_for_fault(Problem::ClockSkew).await;
+        assert_eq!(miner.count_mined_blocks(), 0);
+        miner.set_clock_offset(0);
+        miner.wait_for_mined_blocks(2).await;
+
+        miner.set_clock_offset(offset_seconds);
+        miner.wait_for_fault(Problem::ClockSkew).await;
+        assert!(miner.get_tip_timestamp() < get_unix_time() + 600);
+        assert!(seeds.iter().all(TestNode::is_ready));
+    }
+}
+
+#[tokio::test]
+async fn slow_clock_is_reported_and_the_node_catches_up_after_its_correction() {
+    let chain = create_chain(100, 10);
+    let seeds = start_seeds(&chain, [0; 2]).await;
+    let node = TestNode::start(&chain, &list_addresses(&seeds)).await;
+    node.wait_for_chain(&chain).await;
+    node.set_clock_offset(-5 * HOUR_SECONDS);
+    let longer_chain = extend_chain(&chain, 10);
+    join_all(seeds.iter().map(|seed| seed.submit_chain(&longer_chain))).await;
+    node.wait_for_fault(Problem::ClockSkew).await;
+    wait_until("the node reports deferred blocks", || node.has_problem(Problem::FutureBlocks)).await;
+    assert_eq!(node.get_tip(), get_tip(&chain), "a wrong clock removes no block");
+    node.set_clock_offset(0);
+    assert_eq!(node.wait_for_ready_tip().await, get_tip(&longer_chain));
+}
+
+#[tokio::test]
+async fn all_seeds_decide_about_the_clock_and_not_the_connected_ones() {
+    let chain = create_chain(100, 0);
+    let (wrong_seeds, correct_seeds) =
+        (start_seeds(&chain, [HOUR_SECONDS; 4]).await, start_seeds(&chain, [0; 6]).await);
+    // The only outbound connection stays with a wrong seed.
+    let setup = NodeSetup::new(&chain, &[wrong_seeds[0].address()]).configure(|config| {
+        (config.peers.outbound_limit, config.peers.rotation_interval, config.miner) =
+            (1, 100 * TIMEOUT, MINER);
+    });
+    let node = setup.start().await;
+    node.wait_for_fault(Problem::ClockSkew).await;
+    let seeds = wrong_seeds.iter().chain(&correct_seeds).map(|seed| seed.address().clone());
+    node.node.handle().replace_seeds(seeds.collect());
+    node.wait_for_mined_blocks(2).await;
+    assert_eq!(node.count_outbound_peers(), 1);
+    node.set_clock_offset(HOUR_SECONDS);
+    node.wait_for_fault(Problem::ClockSkew).await;
+}
+
+#[tokio::test]
+async fn miner_continues_on_a_tip_at_the_drift_limit() {
+    let trunk = create_chain(100, 0);
+    let follower = TestNode::start(&trunk, &[]).await;
+    let future_chain = mine_future_chain(&trunk, MAXIMUM_CLOCK_DRIFT.as_secs());
+    follower.submit_chain(&future_chain).await;
+    let miner =
+        NodeSetup::new(&trunk, &[follower.address()]).configure(|config| config.miner = MINER).start().await;
+    wait_until("the follower has new blocks", || follower.get_tip().height >= future_chain.tip_height() + 3)
+        .await;
+    assert_eq!((follower.count_penalties(), miner.count_penalties()), (0, 0));
+}
+
+#[tokio::test]
+async fn miner_continues_beside_a_seed_whose_chain_is_days_ahead() {
+    let trunk = create_chain(100, 0);
+    let future_seed = ScriptedPeer::new(&mine_future_chain(&trunk, 48 * HOUR_SECONDS as u64)).listen().await;
+    let seeds = start_seeds(&trunk, [0; 2]).await;
+    let addresses = [list_addresses(&seeds), vec![&future_seed]].concat();
+    let miner = NodeSetup::new(&trunk, &addresses).configure(|config| config.miner = MINER).start().await;
+    wait_until("the miner has deferred blocks", || miner.has_problem(Problem::FutureBlocks)).await;
+    miner.wait_for_mined_blocks(3).await;
+    assert!(miner.get_tip_timestamp() <= get_unix_time() + MAXIMUM_CLOCK_DRIFT.as_secs());
+}
+
+#[tokio::test]
+async fn chain_from_a_wrong_clock_is_not_vouched_for_and_is_removed_once_the_seeds_reject_it() {
+    let trunk = create_chain(100, 0);
+    let mut future_chain = mine_future_chain(&trunk, 48 * HOUR_SECONDS as u64);
+    future_chain.mine_block(0, vec![build_transaction("future", 0)]);
+    let node = TestNode::start(&future_chain, &[]).await;
+    node.wait_for_fault(Problem::FutureTip).await;
+    assert_eq!(node.get_tip(), get_tip(&future_chain));
+
+    let chain = extend_chain(&trunk, 30);
+    assert!(get_tip(&chain).work < get_tip(&future_chain).work);
+    let seeds = start_seeds(&chain, [0; 2]).await;
+    node.node.handle().replace_seeds(list_addresses(&seeds).into_iter().cloned().collect());
+    node.wait_for_chain(&chain).await;
+    assert_eq!(node.node.handle().metrics().pool_transaction_count.get(), 1);
+    assert_eq!(node.stop().await.start().await.get_tip(), get_tip(&chain));
+}
+
+#[tokio::test]
+async fn ready_node_that_falls_behind_its_seeds_reports_it() {
+    // Its clock is within the tolerance, but too slow for these blocks.
+    let trunk = mine_future_chain(&create_chain(100, 0), 6000);
+    let seeds = start_seeds(&trunk, [0; 3]).await;
+    let setup = NodeSetup::new(&trunk, &list_addresses(&seeds));
+    let node = setup.configure(|config| config.clock_offset_seconds = -1000).start().await;
+    node.wait_for_chain(&trunk).await;
+    let chain = mine_future_chain(&trunk, MAXIMUM_CLOCK_DRIFT.as_secs());
+    join_all(seeds.iter().map(|seed| seed.submit_chain(&chain))).await;
+    node.wait_for_fault(Problem::BehindPeers).await;
+    node.set_clock_offset(0);
+    assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+}
+
+#[tokio::test]
+async fn false_claims_of_most_seeds_only_cause_a_warning() {
+    let chain = create_chain(100, 0);
+    let honest = TestNode::start(&chain, &[]).await;
+    let liar = ScriptedPeer::new(&extend_chain(&chain, 50)).inflate_claim().filter_responses(|_, _| None);
+    let liars = join_all((0..6).map(|_| liar.clone().listen())).await;
+    let setup = NodeSetup::new(&chain, &Vec::from_iter(liars.iter().chain([honest.address()])));
+    let node = setup.configure(|config| config.peers.timeout = 2 * TIMEOUT).start().await;
+    node.wait_for_chain(&chain).await;
+    wait_until("the node has surveyed its seeds", || {
+        assert!(node.is_ready());
+        node.has_problem(Problem::HeavierClaims)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn node_with_an_old_tip_gets_ready_while_most_seeds_are_paused() {
+    let chain = create_chain(100, 1000);
+    let seeds = start_seeds(&chain, [0; 5]).await;
+    let listeners = Vec::from_iter((0..7).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+    let paused_seeds =
+        Vec::from_iter(listeners.iter().map(|listener| {
+            PeerAddress::new(KeyPair::generate().public_key(), listener.local_addr().unwrap())
+        }));
+    let setup = NodeSetup::new(&chain, &Vec::from_iter(paused_seeds.iter().chain(list_addresses(&seeds))));
+    let node = setup.configure(|config| config.peers.minority_timeout = 100 * TIMEOUT).start().await;
+    assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+}
