@@ -12,9 +12,10 @@ use crate::{
     proof_cache::ProofCache,
 };
 
-/// Returns whether `view` holds the block with `hash` at `height`.
-pub(crate) fn contains_block(view: &dyn ChainView, height: u64, hash: Hash) -> Result<bool, ReadError> {
-    Ok(height <= view.tip_height() && view.read_record(height)?.hash == hash)
+/// Returns whether `view` holds the block with `hash` at `height`. An unreadable block counts as
+/// absent, so that a heavier chain can replace a damaged branch that no peer can repair.
+pub(crate) fn contains_block(view: &dyn ChainView, height: u64, hash: Hash) -> bool {
+    view.read_record(height).is_ok_and(|record| record.hash == hash)
 }
 
 /// Runs `job` on a thread that may block.
@@ -114,9 +115,9 @@ fn find_fork_height(old_view: &StoreView, new_view: &StoreView, mut common_heigh
     let mut last_candidate = old_view.tip_height();
     while common_height < last_candidate {
         let height = (common_height + 1).midpoint(last_candidate);
-        match old_view.read_record(height).and_then(|record| contains_block(new_view, height, record.hash)) {
-            Ok(true) => common_height = height,
-            Ok(false) | Err(_) => last_candidate = height - 1,
+        match old_view.read_record(height).is_ok_and(|record| contains_block(new_view, height, record.hash)) {
+            true => common_height = height,
+            false => last_candidate = height - 1,
         }
     }
     common_height

@@ -80,7 +80,7 @@ fn connect_recent_headers(
     claim: BlockReference,
 ) -> Result<Option<(BlockRecord, ValidatedBatch)>, SyncError> {
     let view = context.chain.store.view();
-    if recent.last_hash != claim.hash || !contains_block(&*view, recent.parent_height, recent.parent_hash)? {
+    if recent.last_hash != claim.hash || !contains_block(&*view, recent.parent_height, recent.parent_hash) {
         return Ok(None);
     }
     let mut unknown = recent.clone();
@@ -167,7 +167,7 @@ fn get_required_work(context: &SyncContext) -> Result<Work, SyncError> {
 
 /// Fails if the stored chain already holds `record`.
 pub(super) fn check_unknown(context: &SyncContext, record: &BlockRecord) -> Result<(), SyncError> {
-    match contains_block(&*context.chain.store.view(), record.header.height, record.hash)? {
+    match contains_block(&*context.chain.store.view(), record.header.height, record.hash) {
         true => Err(SyncError::Overtaken),
         false => Ok(()),
     }

@@ -25,14 +25,12 @@ pub(super) async fn find_fork_height(
         else {
             return Err(SyncError::Undelivered);
         };
-        for (height, hash) in heights.into_iter().zip(hashes) {
-            if contains_block(view, height, hash)? {
-                common_height = height;
-            } else {
-                last_candidate = height.saturating_sub(1);
-                break;
-            }
-        }
+        // A shared block implies that all older ones are shared, also those that are unreadable here.
+        let is_shared = |(height, hash): (&u64, _)| contains_block(view, *height, hash);
+        let shared_count = heights.iter().zip(hashes).rposition(is_shared).map_or(0, |index| index + 1);
+        let (shared_heights, other_heights) = heights.split_at(shared_count);
+        common_height = shared_heights.last().copied().unwrap_or(common_height);
+        last_candidate = other_heights.first().map_or(last_candidate, |height| height.saturating_sub(1));
         let step = (last_candidate - common_height).div_ceil(MAXIMUM_HASH_COUNT as u64).max(1);
         heights = (common_height + 1..=last_candidate).step_by(step as usize).collect();
     }

@@ -7,18 +7,23 @@ use std::{
 };
 
 use bytes::BufMut;
-use superblock_chain::{ChainView, MemoryChain};
+use superblock_chain::{ChainView, MemoryChain, Transaction};
+use superblock_proof::{Proof, Prover};
 use superblock_store::{FORMAT_VERSION, Store, StoreView};
 
-use crate::model::{Model, SMALL_LIMITS, open_store, populate_store};
+use crate::model::{Model, SMALL_LIMITS, list_files, open_store, populate_store};
 
 fn get_fixture_path(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{version}"))
 }
 
 fn copy_fixture(version: u32) -> tempfile::TempDir {
+    copy_directory(&get_fixture_path(version))
+}
+
+fn copy_directory(source: &Path) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
-    for entry in fs::read_dir(get_fixture_path(version)).unwrap().map(Result::unwrap) {
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
     }
     directory
@@ -50,6 +55,34 @@ fn version_1_opens_and_accepts_a_commit() {
     );
     let new_view = store.commit(37, [view.read_block(38).unwrap()]).unwrap();
     assert_eq!(new_view.read_tip(), view.read_tip());
+}
+
+/// The 0.2.0 library sealed the small segments. Its node then mined, and wrote all other files.
+#[test]
+fn directory_of_release_0_2_0_opens_whole() {
+    let directory = copy_directory(&get_fixture_path(1).with_file_name("release-0.2.0"));
+    let list_data_files = || ["segment", "index", "cache"].map(|extension| list_files(&directory, extension));
+    let expected_files = list_data_files();
+    assert_eq!(expected_files.each_ref().map(Vec::len), [21, 1, 1]);
+    let store = Store::open(&directory, StoreView::open(&directory).unwrap().consensus()).unwrap();
+    store.check_files().unwrap();
+    assert!(!store.index_segments().unwrap(), "the index file covers every segment");
+    let view = store.view();
+    let verification = view.verify_chain(|_| {});
+    assert_eq!((verification.defects, verification.verified_block_count), (vec![], 89));
+    assert_eq!((view.list_damage(), list_data_files()), (vec![], expected_files));
+    assert_eq!(
+        view.read_tip().unwrap().hash.to_string(),
+        "0589b38245ad17bbe5c3d7fe62cbd482f99e04c969f448a352ce2b89007a1bce"
+    );
+    for height in 61..=80 {
+        let id = Transaction(format!("payment {height}").into_bytes()).compute_id();
+        assert_eq!(view.find_transaction(&id), Ok(Some(height)));
+    }
+    let cache_bytes = fs::read(directory.path().join("proof.cache")).unwrap();
+    let cached_proof = Proof::verify_file(view.consensus(), &cache_bytes).unwrap();
+    let prover = Prover::with_known_proof(view.clone(), &cached_proof).unwrap();
+    assert_eq!(prover.proof().encode_file(), Prover::new(view).unwrap().proof().encode_file());
 }
 
 #[test]

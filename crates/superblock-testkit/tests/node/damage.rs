@@ -88,6 +88,19 @@ async fn removed_segment_is_written_again_without_a_peer() {
 }
 
 #[tokio::test]
+async fn heavier_chain_replaces_a_branch_whose_lost_segment_no_peer_has() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 100);
+    // The fork is before the lost segment, and then inside it.
+    for fork_height in [500, SECOND_SEGMENT_HEIGHT + 500] {
+        let heavier = mine_branch(&chain, fork_height, 3050 - fork_height, BLOCK_INTERVAL, "heavier");
+        let peer = TestNode::start(&heavier, &[]).await;
+        let setup = NodeSetup::new(&chain, &[peer.address()]);
+        fs::remove_file(setup.find_segment_path(SECOND_SEGMENT_HEIGHT)).unwrap();
+        wait_for_repairs(&setup.start().await, &heavier, 0).await;
+    }
+}
+
+#[tokio::test]
 async fn unrepairable_segment_delays_no_other_repair_merge_or_index() {
     let chain = create_chain(4000, 0);
     let setup = NodeSetup::with_segment_length(&chain, &[], 10);
