@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{NodeHandle, readiness::TimeSample};
 
-/// The time between two requests to a connected seed, and between two surveys.
+/// The time between two requests to a connected peer, and between two surveys.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 /// A longer round trip means that this process was suspended, so the response is outdated.
 const MAXIMUM_ROUND_TRIP: Duration = Duration::from_secs(60);
@@ -32,10 +32,10 @@ fn record_response(handle: &NodeHandle, key: PublicKey, request_time: Instant, r
     }
 }
 
-/// Requests the time of `peer` whenever it is a seed.
+/// Requests the time of `peer` periodically, if it is outbound.
 pub(super) async fn sample_clock(handle: &NodeHandle, peer: &Peer) -> Result<Infallible, PeerError> {
     loop {
-        if let Some(key) = peer.get_key().filter(|key| handle.lock_seed_reports().is_seed(key)) {
+        if let Some(key) = peer.get_key() {
             let request_time = Instant::now();
             record_response(handle, key, request_time, &peer.send_request(PeerRequest::TIME).await);
         }

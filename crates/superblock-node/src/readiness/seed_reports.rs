@@ -1,7 +1,8 @@
 //! Compares the node's clock and tip with its seeds'. This module performs no I/O and reads no clock.
 //!
-//! Only seeds count, because other keys cost nothing. The connected seeds are a small sample that
-//! hostile ones can dominate, so they only raise a suspicion. A *survey* of all seeds decides.
+//! Only seeds can count against the node, because other keys cost nothing. The connected seeds are a
+//! small sample that hostile ones can dominate, so they only raise a suspicion. A *survey* of all seeds
+//! decides.
 
 use std::{collections::HashMap, time::Duration};
 
@@ -87,11 +88,13 @@ pub(crate) struct Votes {
 #[derive(Default)]
 pub(crate) struct SeedReports {
     reports: HashMap<PublicKey, SeedReport>,
+    /// The recent samples of the other outbound peers.
+    discovered_samples: HashMap<PublicKey, TimeSample>,
     survey_end_time: Option<Instant>,
 }
 
 impl SeedReports {
-    /// Keeps the reports of `keys`, and ignores every other key from now on.
+    /// Keeps the reports of `keys`, which are the seeds from now on.
     pub fn replace_seeds(&mut self, keys: impl Iterator<Item = PublicKey>) {
         let mut old_reports = std::mem::take(&mut self.reports);
         for key in keys {
@@ -112,6 +115,9 @@ impl SeedReports {
         if let Some(report) = self.reports.get_mut(&key) {
             report.latest_sample = Some(sample);
             report.confirming_sample = sample.confirms(local).then_some(sample).or(report.confirming_sample);
+        } else {
+            self.discovered_samples.retain(|_, older| local.instant <= older.instant + REPORT_LIFETIME);
+            self.discovered_samples.insert(key, sample);
         }
     }
 
@@ -159,13 +165,27 @@ impl SeedReports {
         skews.len() > confirming_count
     }
 
+    fn is_confirmed_by_discovered_peers(&self, local: TimeSample) -> bool {
+        let samples = self
+            .discovered_samples
+            .values()
+            .filter(|sample| local.instant <= sample.instant + REPORT_LIFETIME);
+        let (confirming, others): (Vec<&TimeSample>, Vec<_>) =
+            samples.partition(|sample| sample.confirms(local));
+        confirming.len() > others.len() + 1
+    }
+
+    /// A majority of only one seed may be hostile, so the discovered peers can overrule it.
     pub fn judge_clock(&self, local: TimeSample) -> ClockVerdict {
         let (supporting_count, skews) = self.compare_clocks(local, REPORT_LIFETIME);
-        if self.is_outvoted(Votes { supporting_count, opposing_count: skews.len() }, local.instant) {
-            ClockVerdict::Wrong { skew_seconds: skews[skews.len() / 2], seed_count: skews.len() }
+        let opposing_count = skews.len();
+        if (opposing_count > 1 && self.is_outvoted(Votes { supporting_count, opposing_count }, local.instant))
+            || (2 * opposing_count > self.count_seeds() && !self.is_confirmed_by_discovered_peers(local))
+        {
+            ClockVerdict::Wrong { skew_seconds: skews[opposing_count / 2], seed_count: opposing_count }
         } else if self.is_clock_suspicious(local) && !self.has_survey(local.instant) {
             ClockVerdict::AwaitingSurvey
-        } else if supporting_count > skews.len() {
+        } else if supporting_count > opposing_count {
             ClockVerdict::Confirmed
         } else {
             ClockVerdict::Undisputed

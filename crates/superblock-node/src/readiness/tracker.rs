@@ -88,7 +88,7 @@ pub(crate) struct Observation {
     pub tip_work: Work,
     /// Whether the tip's timestamp is within one maximal step of the clock.
     pub is_tip_recent: bool,
-    /// Whether a connection attempt, or the first request for a seed's time, is unfinished.
+    /// Whether a connection attempt, or the first request for a peer's time, is unfinished.
     pub is_dialing: bool,
     /// Whether the clock is disputed until a survey, which has a timeout, ends.
     pub is_awaiting_survey: bool,

@@ -91,6 +91,21 @@ fn minority_causes_one_survey_per_interval() {
 }
 
 #[test]
+fn majority_of_one_seed_prevails_unless_discovered_peers_confirm_the_clock() {
+    for (seed_count, opposing_count) in [(1, 1), (5, 3)] {
+        let mut fixture = Fixture::new(seed_count);
+        fixture.record_times(0..opposing_count, -DAY_SECONDS);
+        fixture.record_times(opposing_count..seed_count + 1, 0);
+        fixture.record_survey();
+        let expected =
+            ClockVerdict::Wrong { skew_seconds: DAY_SECONDS.into(), seed_count: opposing_count.into() };
+        assert_eq!(fixture.judge_clock(0), expected);
+        fixture.record_times(seed_count..seed_count + 2, 0);
+        assert_eq!(fixture.judge_clock(0), ClockVerdict::Undisputed);
+    }
+}
+
+#[test]
 fn one_of_two_seeds_other_keys_and_opposite_errors_do_not_outvote_the_clock() {
     let mut fixture = Fixture::new(2);
     fixture.record_times(1..100, i64::MAX);
