@@ -6,6 +6,7 @@ pub mod checker;
 pub mod client_state;
 pub mod devnet;
 pub mod generator;
+pub mod hostile_peer;
 mod http;
 pub mod interrupt;
 pub mod link;

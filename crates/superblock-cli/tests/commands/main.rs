@@ -6,6 +6,7 @@ mod demo;
 mod devnet;
 mod generate;
 mod hostile_node;
+mod machine_faults;
 mod node;
 mod node_operations;
 mod scenario;

@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use serde_json::Value;
+use superblock_testkit::scenario::Scenario;
 
 use crate::support::Workspace;
 
@@ -14,7 +15,8 @@ fn run_small_version(name: &str, block_count: u64) -> Value {
     let report = workspace
         .run_json(&format!("scenario {name} --blocks {block_count} --load-factor 0.1 --no-targets"), 0);
     for (promise, result) in report["promises"].as_object().unwrap() {
-        assert_ne!(result["check_count"], 0, "{promise} was never checked");
+        // These scenarios have no fault that a node must report.
+        assert_eq!(result["check_count"] == 0, promise == "cause_reported", "{promise}: {result}");
     }
     assert_eq!(fs::read_dir(workspace.get_path("")).unwrap().count(), 1, "the run left files");
     report
@@ -48,6 +50,13 @@ fn nodes_with_old_empty_and_forked_disks_catch_up() {
 #[test]
 fn flooded_nodes_serve_real_clients() {
     run_small_version("connection-flood.toml", 5000);
+}
+
+#[test]
+fn every_shipped_scenario_is_valid() {
+    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap() {
+        Scenario::load(&entry.unwrap().path()).unwrap();
+    }
 }
 
 const NETWORK: &str = "duration = '0s'\n[chain]\nblock_count = 3000\n[nodes]\ncount = 3\n";
@@ -99,6 +108,18 @@ fn mistakes_are_named_with_their_line_before_anything_starts() {
         ),
         ("[[events]]\nat = '0s'\naction = 'kill'\nnode = 1", ["line 6", "unknown field `node`"]),
         ("[[events]]\nat = '1s'\naction = 'heal'", ["line 6", "at in seconds is 1, expected 0 to 0"]),
+        (
+            "[[events]]\nat = '0s'\naction = 'block_log'\nnodes = [1]",
+            ["line 6", "at least 10 s before the end"],
+        ),
+        (
+            "[[events]]\nat = '0s'\naction = 'step_clock'\nnodes = [1]\noffset_seconds = -5",
+            ["line 6", "offset_seconds is 5, expected 3600 to"],
+        ),
+        (
+            "[[events]]\nat = '0s'\naction = 'misbehave'\nbehaviour = 'false-work'",
+            ["line 6", "hostile_peer_count is 0"],
+        ),
         ("[targets]\np98_ms = { maximum = 1 }", ["line 7", "no figure \"p98_ms\""]),
     ] {
         workspace.write_file("s.toml", format!("{NETWORK}{text}"));

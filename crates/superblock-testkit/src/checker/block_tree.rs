@@ -24,8 +24,8 @@ impl BlockTree {
         let mut tree = Self { reference_chain, branches: Vec::new(), branch_indexes: HashMap::new() };
         blocks.retain(|record| record.block.height > 0);
         blocks.sort_by_key(|record| (record.block.height, record.block.hash.0));
-        blocks.dedup();
-        for BlockRecord { block, parent_hash } in blocks {
+        blocks.dedup_by_key(|record| record.block);
+        for BlockRecord { block, parent_hash, .. } in blocks {
             let parent = (block.height - 1, parent_hash);
             let is_extended = |index: &usize| tree.branches[*index].hashes.last() == Some(&parent_hash);
             let index = tree.branch_indexes.get(&parent).copied().filter(is_extended).unwrap_or_else(|| {

@@ -21,6 +21,8 @@ pub struct Evidence {
     pub(super) proofs: HashMap<RecordId, ProofRecord>,
     pub(super) nodes: BTreeMap<PublicKey, Vec<NodeRecord>>,
     pub(super) blocks: Vec<BlockRecord>,
+    pub(super) mined_blocks: Vec<MinedBlock>,
+    pub(super) problems: Vec<ProblemRecord>,
     pub(super) reference_chain: HashMap<u64, Hash>,
     pub(super) faults: Vec<FaultRecord>,
     pub(super) disks: Vec<DiskRecord>,
@@ -61,7 +63,11 @@ impl Evidence {
             Record::Reply(reply) => drop(self.replies.insert(reply.id, reply)),
             Record::Proof(proof) => drop(self.proofs.insert(proof.id, proof)),
             Record::Node(record) => self.nodes.entry(record.node).or_default().push(record),
-            Record::Block(block) => self.blocks.push(block),
+            Record::Block(block) => {
+                self.mined_blocks.extend(block.mined);
+                self.blocks.push(block);
+            }
+            Record::Problem(problem) => self.problems.push(problem),
             Record::Fault(fault) => self.faults.push(fault),
             Record::Disk(disk) => self.disks.push(disk),
             Record::Metrics(metrics) => self.metrics.push(metrics),
@@ -89,12 +95,20 @@ impl Evidence {
         Some((lightest.tip, lightest.is_ready))
     }
 
+    /// Returns whether the clock of `node` was stepped by `time_us`. Such a node may hold blocks from the
+    /// future, which no client accepts and which it later removes.
+    pub(super) fn has_clock_step(&self, node: &PublicKey, time_us: u64) -> bool {
+        let mut faults = self.faults.iter().take_while(|fault| fault.time_us <= time_us);
+        faults.any(|fault| fault.action == "step_clock" && fault.nodes.contains(node))
+    }
+
     /// Returns whether an injected fault can have kept `node` from completing a reply during `period`.
     pub(super) fn is_impaired(&self, node: &PublicKey, (start_us, end_us): (u64, u64)) -> bool {
         let mut is_paused = false;
         for fault in self.faults.iter().filter(|fault| fault.time_us <= end_us && fault.nodes.contains(node))
         {
             match fault.action.as_str() {
+                "corrupt" | FLIP_BIT_ACTION => return true,
                 "pause" | "resume" | "kill" | "restart" if fault.time_us >= start_us => return true,
                 action @ ("pause" | "resume" | "kill" | "restart") => is_paused = action == "pause",
                 _ => {}

@@ -59,6 +59,7 @@ impl SyncChecker<'_> {
             let Some((peer_tip, is_ready)) = claim
                 .map(|claim| (claim.tip, claim.is_ready))
                 .or_else(|| self.evidence.find_lightest_state(&address.key, period))
+                .filter(|(_, is_ready)| *is_ready || !self.evidence.has_clock_step(&address.key, period.1))
             else {
                 continue;
             };

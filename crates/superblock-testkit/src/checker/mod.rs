@@ -3,10 +3,12 @@
 //! [`Evidence`] holds every record but the syncs, which [`check_history`] streams from the files.
 
 mod block_tree;
+mod causes;
 mod disks;
 mod evidence;
 mod honest_peers;
 mod nodes;
+mod progress;
 mod promise;
 mod report;
 mod statistics;
@@ -21,8 +23,10 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use causes::REPORT_DEADLINE_US;
 pub use disks::DiskInspector;
 pub use evidence::Evidence;
+pub use progress::HealthyNodeSummary;
 pub use promise::{Promise, PromiseResult, PromiseResults};
 pub use report::{PhaseSummary, Report};
 pub use statistics::{NodeSummary, SyncSummary};
@@ -44,6 +48,7 @@ pub fn check_history(
     evidence.nodes.values_mut().for_each(|records| records.sort_by_key(|record| record.time_us));
     evidence.metrics.sort_by(|left, right| (&left.url, left.time_us).cmp(&(&right.url, right.time_us)));
     evidence.faults.sort_by_key(|fault| fault.time_us);
+    evidence.problems.sort_by_key(|problem| problem.time_us);
     evidence.phases.sort_by_key(|phase| phase.time_us);
     let tree = BlockTree::new(mem::take(&mut evidence.reference_chain), mem::take(&mut evidence.blocks));
     let mut results = PromiseResults::default();

@@ -7,6 +7,8 @@ use superblock_wire::PublicKey;
 
 use super::{
     Evidence,
+    causes::{CauseReport, check_causes},
+    progress::MajorityProgress,
     promise::{Promise, PromiseResults, describe_block},
 };
 use crate::recording::{NodeChange, NodeRecord, REPLACE_DISK_ACTION};
@@ -37,18 +39,21 @@ pub(super) struct NodeActivity {
     /// By ascending time.
     pub reorgs: Vec<Reorg>,
     pub restarts: Vec<Restart>,
+    pub cause_reports: Vec<CauseReport>,
+    pub progress: MajorityProgress,
     periods: HashMap<Hash, HashMap<PublicKey, Vec<ServingPeriod>>>,
 }
 
 impl NodeActivity {
     /// Checks the node records of `evidence`, which are sorted by time.
     pub(super) fn check_nodes(evidence: &Evidence, results: &mut PromiseResults) -> Self {
-        let mut activity = Self::default();
+        let (cause_reports, progress) = (check_causes(evidence, results), MajorityProgress::new(evidence));
+        let mut activity = Self { cause_reports, progress, ..Self::default() };
         for (node, records) in &evidence.nodes {
             let runs: Vec<_> = records.chunk_by(|_, next| next.event != NodeChange::Started).collect();
             for (index, run) in runs.iter().enumerate() {
                 let end_us = runs.get(index + 1).map_or(u64::MAX, |next_run| next_run[0].time_us);
-                activity.add_run(run, end_us, results);
+                activity.add_run(evidence, run, end_us, results);
                 let first_ready = run.iter().find(|record| record.is_ready);
                 first_ready.inspect(|ready| check_catch_up(evidence, run[0].time_us, ready, results));
                 if index > 0 {
@@ -70,17 +75,32 @@ impl NodeActivity {
         activity
     }
 
-    fn add_run(&mut self, run: &[NodeRecord], end_us: u64, results: &mut PromiseResults) {
+    fn add_run(
+        &mut self,
+        evidence: &Evidence,
+        run: &[NodeRecord],
+        end_us: u64,
+        results: &mut PromiseResults,
+    ) {
         for record in run {
             let period = ServingPeriod { start_us: record.time_us, end_us, is_ready: record.is_ready };
             self.periods.entry(record.tip.hash).or_default().entry(record.node).or_default().push(period);
         }
         for [previous, record] in run.array_windows() {
             let NodeChange::Saved { fork_height } = record.event else { continue };
-            results.record_check(Promise::NoLighterTip, record.tip.work >= previous.tip.work, || {
-                let (old_tip, new_tip) = (describe_block(&previous.tip), describe_block(&record.tip));
-                format!("node {} changed from {old_tip} to {new_tip} at {} µs", record.node, record.time_us)
-            });
+            let is_rewind =
+                fork_height == record.tip.height && evidence.has_clock_step(&record.node, record.time_us);
+            results.record_check(
+                Promise::NoLighterTip,
+                is_rewind || record.tip.work >= previous.tip.work,
+                || {
+                    let (old_tip, new_tip) = (describe_block(&previous.tip), describe_block(&record.tip));
+                    format!(
+                        "node {} changed from {old_tip} to {new_tip} at {} µs",
+                        record.node, record.time_us
+                    )
+                },
+            );
             if fork_height < previous.tip.height {
                 self.reorgs.push(Reorg { time_us: record.time_us, depth: previous.tip.height - fork_height });
             }

@@ -32,6 +32,9 @@ pub enum Promise {
     SavedBlocksSurvive,
     /// A restarted node vouches for no tip before it has caught up.
     ReadyAfterCatchUp,
+    /// A node reports a wrong clock, a blocked log or a damaged segment within 10 s. If it starts with
+    /// a lost or truncated segment, it reports that before it is ready.
+    CauseReported,
     /// Every sync and every proof has fewer than 1,000 headers.
     ProofSize,
 }

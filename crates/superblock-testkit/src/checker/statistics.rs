@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-use super::{Evidence, nodes::NodeActivity, syncs::SyncFindings};
+use super::{Evidence, HealthyNodeSummary, nodes::NodeActivity, syncs::SyncFindings};
 use crate::recording::{MetricsRecord, SyncRecord, SyncResult};
 
 /// The figures of a set of syncs. A sync is all attempts of one client.
@@ -43,6 +43,8 @@ pub struct SyncSummary {
     pub max_byte_count: u64,
     /// The adopted tips that no honest node ever had.
     pub hostile_tip_count: u64,
+    /// The longest time for which most honest nodes had had more work than a sync's tip at its start.
+    pub max_tip_lag_ms: f64,
     /// The syncs that adopted a valid, heavier chain more than k blocks from a ready honest peer's.
     pub outmined_peer_count: u64,
     /// The honest peers that were contacted and had not answered when their sync ended.
@@ -106,6 +108,7 @@ impl SyncStatistics {
         summary.max_byte_count = summary.max_byte_count.max(sync.byte_count);
         summary.max_proof_header_count = summary.max_proof_header_count.max(findings.proof_header_count);
         summary.hostile_tip_count += u64::from(findings.is_hostile_tip);
+        summary.max_tip_lag_ms = summary.max_tip_lag_ms.max(findings.tip_lag_us as f64 / 1e3);
         summary.outmined_peer_count += u64::from(findings.has_outmined_peer);
         summary.silent_honest_peer_count += findings.silent_honest_peer_count;
         summary.reorg_overlap_count += u64::from(findings.overlaps_reorg);
@@ -143,6 +146,11 @@ pub struct NodeSummary {
     pub restart_count: usize,
     /// The longest time from such a start until the node was ready.
     pub max_recovery_ms: Option<f64>,
+    /// The longest time from a fault until its node reported the cause.
+    pub max_report_delay_ms: Option<f64>,
+    /// The figures of the nodes without a fault.
+    #[serde(flatten)]
+    pub healthy: HealthyNodeSummary,
     /// The nodes' CPU time per sync.
     pub prover_cpu_us_per_sync: Option<f64>,
     /// The nodes' CPU time per served connection.
@@ -191,7 +199,13 @@ impl NodeSummary {
                 excess_proof_build_count.max(Some(count_excess(earlier).min(count_excess(later))));
         }
         let divide_cpu_time = |count: u64| (cpu_us > 0.0 && count > 0).then(|| cpu_us / count as f64);
+        let reports = activity.cause_reports.iter().filter(|report| period.contains(&report.fault_time_us));
         Self {
+            max_report_delay_ms: reports
+                .map(|report| report.delay_us)
+                .max()
+                .map(|delay_us| delay_us as f64 / 1e3),
+            healthy: HealthyNodeSummary::new(evidence, &activity.progress, period.clone()),
             reorg_count: reorgs().count(),
             max_reorg_depth: reorgs().map(|reorg| reorg.depth).max().unwrap_or(0),
             restart_count: restarts().count(),

@@ -31,6 +31,8 @@ pub(super) struct SyncFindings {
     pub overlaps_reorg: bool,
     pub silent_honest_peer_count: u64,
     pub proof_header_count: u64,
+    /// For how long most honest nodes had had more work than the adopted tip when the sync began.
+    pub tip_lag_us: u64,
 }
 
 pub(super) struct SyncChecker<'a> {
@@ -71,6 +73,7 @@ impl<'a> SyncChecker<'a> {
         if let SyncResult::Verified { tip, stable_tip, proof, .. } = &sync.result {
             findings.is_hostile_tip = !self.evidence.nodes.is_empty() && !self.activity.is_honest_tip(tip);
             findings.proof_header_count = self.check_proof(sync, load, [tip, stable_tip], *proof)?;
+            findings.tip_lag_us = self.activity.progress.compute_lag_us(tip.work, sync.start_us);
             let adoption = Adoption { sync, load, tip, stable_tip, claims: &claims };
             self.check_claims(&adoption);
             self.check_honest_peers(&adoption, &mut findings);

@@ -4,7 +4,9 @@
 //! change each node's [`peers`](DevnetNode::peers) and [`arguments`](DevnetNode::arguments) before
 //! [`Devnet::start_nodes`]. Every call blocks. No process outlives the [`Devnet`].
 
+mod faults;
 mod history;
+mod log_pipe;
 mod node;
 mod port;
 mod process_group;
@@ -17,6 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+pub use faults::Damage;
 pub use node::{DevnetNode, NodeStatus, Role};
 pub use port::ReservedPort;
 use process_group::ProcessGroup;

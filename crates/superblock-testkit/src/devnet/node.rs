@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use superblock_chain::BlockReference;
 use superblock_wire::{KeyPair, PeerAddress};
 
-use super::{ReservedPort, process_group::ProcessGroup};
+use super::{ReservedPort, log_pipe::LogPipe, process_group::ProcessGroup};
 use crate::{
     http::{fetch_body, find_metric_value},
     interrupt::Interrupt,
@@ -64,6 +64,9 @@ pub struct DevnetNode {
     pub arguments: Vec<String>,
     /// The node's `--peer` values, which may be proxies. A change applies at the next start.
     pub peers: Vec<PeerAddress>,
+    pub(super) log_pipe: Option<LogPipe>,
+    /// The first height, as in a file name, of the segment that no other node shares.
+    pub(super) private_segment_prefix: Option<String>,
     directory: PathBuf,
     peer_address: PeerAddress,
     ports: [ReservedPort; 2],
@@ -94,6 +97,8 @@ impl DevnetNode {
             role,
             arguments,
             peers: Vec::new(),
+            log_pipe: None,
+            private_segment_prefix: None,
             directory,
             peer_address,
             ports,
@@ -127,6 +132,15 @@ impl DevnetNode {
         self.directory.join("node.log")
     }
 
+    pub(super) fn open_log_file(&self) -> anyhow::Result<File> {
+        let path = self.get_log_path();
+        File::options()
+            .create(true)
+            .append(true)
+            .open(&path)
+            .with_context(|| format!("cannot open {}", path.display()))
+    }
+
     /// Returns the process id, unless the node is known to have exited.
     pub fn get_pid(&self) -> Option<u32> {
         self.process.as_ref().map(Child::id)
@@ -141,15 +155,13 @@ impl DevnetNode {
     /// Starts the process without waiting until it is ready.
     pub fn start(&mut self) -> anyhow::Result<()> {
         self.check_stopped()?;
-        let log_path = self.get_log_path();
-        let log_file = File::options()
-            .create(true)
-            .append(true)
-            .open(&log_path)
-            .with_context(|| format!("cannot open {}", log_path.display()))?;
         let words = self.build_command();
         let mut command = Command::new(&words[0]);
-        command.args(&words[1..]).stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
+        let open_output = || match &self.log_pipe {
+            Some(pipe) => anyhow::Ok(Stdio::from(pipe.clone_writer()?)),
+            None => Ok(self.open_log_file()?.into()),
+        };
+        command.args(&words[1..]).stdin(Stdio::null()).stdout(open_output()?).stderr(open_output()?);
         let process = self.process_group.spawn_member(&mut command);
         self.process = Some(process.with_context(|| format!("cannot start {}", words[0]))?);
         Ok(())

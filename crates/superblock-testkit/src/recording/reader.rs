@@ -4,13 +4,15 @@ use std::{
     fs::File,
     io::{BufRead, BufReader, Read},
     path::Path,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, ensure};
+use serde_json::Value;
 use superblock_node::NodeEvent;
 use superblock_wire::PublicKey;
 
-use super::{BlockRecord, NodeChange, NodeRecord, Record};
+use super::{BlockRecord, MinedBlock, NodeChange, NodeRecord, ProblemRecord, Record};
 
 /// Above a chain record of a million headers.
 const MAXIMUM_LINE_BYTES: u64 = 128 << 20;
@@ -86,6 +88,9 @@ fn parse_line(line: &str, node: &mut Option<PublicKey>) -> anyhow::Result<Option
     if let Some(line_count) = log_line.and_then(NodeEvent::parse_dropped_line_count) {
         anyhow::bail!("the node dropped {line_count} lines of this log: record it with --event-log");
     }
+    if let Some(problem) = log_line.zip(*node).and_then(|(line, node)| parse_problem(line, node)) {
+        return Ok(Some(Record::Problem(problem)));
+    }
     let is_start_failure = line.starts_with(r#"{"error":"#);
     if line.is_empty()
         || is_start_failure
@@ -97,10 +102,19 @@ fn parse_line(line: &str, node: &mut Option<PublicKey>) -> anyhow::Result<Option
     Err(error).context("expected a history record or a line of `superblock node --json`")
 }
 
+fn parse_problem(log_line: &str, node: PublicKey) -> Option<ProblemRecord> {
+    let line: Value = serde_json::from_str(log_line).ok()?;
+    let code = line["fields"]["code"].as_str().filter(|_| line["fields"]["message"] == "problem_reported")?;
+    let time = humantime::parse_rfc3339(line["timestamp"].as_str()?).ok()?;
+    let time_us = time.duration_since(UNIX_EPOCH).ok()?.as_micros() as u64;
+    Some(ProblemRecord { time_us, node, code: code.to_owned() })
+}
+
 fn convert_event(time_us: u64, event: NodeEvent, node: &mut Option<PublicKey>) -> anyhow::Result<Record> {
     let (event, state) = match event {
         NodeEvent::BlockMined { block, parent_hash, .. } => {
-            return Ok(Record::Block(BlockRecord { block, parent_hash }));
+            let mined = node.map(|node| MinedBlock { time_us, node });
+            return Ok(Record::Block(BlockRecord { block, parent_hash, mined }));
         }
         NodeEvent::Started { key, state } => {
             *node = Some(key);

@@ -23,6 +23,7 @@ pub enum Record {
     Proof(ProofRecord),
     Node(NodeRecord),
     Block(BlockRecord),
+    Problem(ProblemRecord),
     Chain(ChainRecord),
     Fault(FaultRecord),
     Disk(DiskRecord),
@@ -189,6 +190,29 @@ pub struct BlockRecord {
     pub block: BlockReference,
     /// The hash of its parent.
     pub parent_hash: Hash,
+    /// Set if an honest node mined it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mined: Option<MinedBlock>,
+}
+
+/// Who mined a block, and when.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MinedBlock {
+    /// The time.
+    pub time_us: u64,
+    /// The miner.
+    pub node: PublicKey,
+}
+
+/// A problem that a node had in its log or its status.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProblemRecord {
+    /// A time at which the problem was visible.
+    pub time_us: u64,
+    /// The node.
+    pub node: PublicKey,
+    /// The problem's code.
+    pub code: String,
 }
 
 impl BlockRecord {
@@ -197,6 +221,7 @@ impl BlockRecord {
         Ok(Self {
             block: chain.read_record(height)?.to_reference(),
             parent_hash: chain.read_record(height - 1)?.hash,
+            mined: None,
         })
     }
 }
@@ -213,7 +238,7 @@ pub struct ChainRecord {
 pub struct FaultRecord {
     /// The time.
     pub time_us: u64,
-    /// What was done: the name of a scenario's action, or [`REPLACE_DISK_ACTION`].
+    /// What was done: the name of a scenario's action, [`REPLACE_DISK_ACTION`] or [`FLIP_BIT_ACTION`].
     pub action: String,
     /// The affected nodes.
     #[serde(default)]
@@ -222,6 +247,9 @@ pub struct FaultRecord {
 
 /// The action after which a node no longer has the blocks that it acknowledged.
 pub const REPLACE_DISK_ACTION: &str = "replace_disk";
+
+/// The `corrupt` action that keeps a segment's length, so that a starting node finds it only by reading.
+pub const FLIP_BIT_ACTION: &str = "flip_bit";
 
 /// The revalidation of a node's data directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

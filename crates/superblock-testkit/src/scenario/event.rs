@@ -1,15 +1,22 @@
 //! The events of a scenario's timeline.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use anyhow::ensure;
 use serde::Deserialize;
 use toml::Spanned;
 
 use super::Scenario;
-use crate::load::{MAXIMUM_RATE, check_range, find_group};
+use crate::{
+    checker::REPORT_DEADLINE_US,
+    devnet::Damage,
+    hostile_peer::Behaviour,
+    load::{MAXIMUM_RATE, check_range, find_group},
+};
 
 const MAXIMUM_FLOOD_CONNECTIONS: u64 = 100_000;
+/// From an hour, which no node tolerates, to ten years.
+const CLOCK_STEP_SECONDS: RangeInclusive<u64> = 3600..=315_360_000;
 const MAXIMUM_DEPTH: u64 = 1_000_000;
 
 /// One entry of the timeline.
@@ -70,6 +77,18 @@ pub enum Action {
         #[serde(default)]
         slow_count: u64,
     },
+    /// Sets the clocks of `nodes` `offset_seconds` ahead of the system's.
+    StepClock { nodes: Vec<usize>, offset_seconds: i64 },
+    /// Sets the clocks back to the system's.
+    ResetClock { nodes: Vec<usize> },
+    /// Stops reading the standard output and error of `nodes`.
+    BlockLog { nodes: Vec<usize> },
+    /// Reads them again.
+    UnblockLog { nodes: Vec<usize> },
+    /// Applies `damage` to the segment in the middle of the history of `nodes`, which may be running.
+    Corrupt { nodes: Vec<usize>, damage: Damage },
+    /// Makes the hostile peers adopt `behaviour`, and also connect to `nodes` themselves.
+    Misbehave { nodes: Option<Vec<usize>>, behaviour: Behaviour },
 }
 
 /// The disk on which a node restarts.
@@ -101,6 +120,14 @@ impl Action {
         }
     }
 
+    /// Returns the nodes that must report this action's fault.
+    pub(super) fn list_affected_nodes(&self) -> &[usize] {
+        match self {
+            Self::StepClock { nodes, .. } | Self::BlockLog { nodes } | Self::Corrupt { nodes, .. } => nodes,
+            _ => &[],
+        }
+    }
+
     pub(super) fn get_phase_name(&self) -> Option<&str> {
         if let Self::Phase { name } = self { Some(name) } else { None }
     }
@@ -122,7 +149,43 @@ impl Event {
             check_range("an honest node's index", *node, 0..=scenario.nodes.count_honest() - 1)
         };
         let check_group = |name: &str| find_group(&scenario.list_groups(), name).map(drop);
+        let check_reported_fault = |nodes: &[usize]| {
+            ensure!(!nodes.is_empty(), "nodes is empty");
+            ensure!(
+                self.at + Duration::from_micros(REPORT_DEADLINE_US) <= scenario.duration,
+                "at is {:?}, expected at least 10 s before the end, in which the nodes report the cause",
+                self.at
+            );
+            nodes.iter().try_for_each(check_honest)
+        };
         match &self.action {
+            Action::StepClock { nodes, offset_seconds } => {
+                check_range(
+                    "the magnitude of offset_seconds",
+                    offset_seconds.unsigned_abs(),
+                    CLOCK_STEP_SECONDS,
+                )?;
+                check_reported_fault(nodes)
+            }
+            Action::BlockLog { nodes } => check_reported_fault(nodes),
+            Action::Corrupt { nodes, .. } => {
+                let is_copied = !scenario.nodes.hostile.is_empty() || scenario.nodes.hostile_peer_count > 0;
+                ensure!(
+                    !(is_copied && nodes.contains(&0)),
+                    "nodes contains 0, whose files the hostile nodes read"
+                );
+                check_reported_fault(nodes)
+            }
+            Action::ResetClock { nodes } | Action::UnblockLog { nodes } => {
+                nodes.iter().try_for_each(check_honest)
+            }
+            Action::Misbehave { nodes, .. } => {
+                ensure!(
+                    scenario.nodes.hostile_peer_count > 0,
+                    "nodes.hostile_peer_count is 0, expected at least 1"
+                );
+                check_nodes(nodes).and(nodes.iter().flatten().try_for_each(check_honest))
+            }
             Action::Phase { name } => {
                 let is_repeated =
                     earlier.iter().any(|event| event.get_ref().action.get_phase_name() == Some(name));

@@ -1,6 +1,10 @@
 //! The scenario file. `docs/scenarios.md` describes every setting.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
@@ -8,7 +12,10 @@ use superblock_chain::Parameters;
 use superblock_wire::TextFile;
 use toml::Spanned;
 
-use super::{event::Event, expectation::Bounds};
+use super::{
+    event::{Action, Event},
+    expectation::Bounds,
+};
 use crate::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, Fault, Strategy},
     devnet::MAXIMUM_DEVNET_SIZE,
@@ -16,6 +23,8 @@ use crate::{
     link::LinkProfile,
     load::{ClientGroup, MAXIMUM_RATE, check_duration, check_link, check_range, find_group},
 };
+
+const MAXIMUM_HOSTILE_PEER_COUNT: usize = 100;
 
 /// A network, its clients, a timeline of events, and bounds on the report.
 #[derive(Clone, Debug, Deserialize)]
@@ -74,6 +83,9 @@ pub struct NodeSettings {
     /// The hostile nodes.
     #[serde(default)]
     pub hostile: Vec<HostileSettings>,
+    /// The number of hostile peers, which every honest node has as seeds. `count` does not include them.
+    #[serde(default)]
+    pub hostile_peer_count: usize,
     /// Nodes that are further from every client.
     #[serde(default)]
     pub delays: Vec<NodeDelay>,
@@ -121,6 +133,7 @@ impl NodeSettings {
     fn check_settings(&self) -> anyhow::Result<()> {
         check_range("count", self.count, 1..=MAXIMUM_DEVNET_SIZE)?;
         ensure!(self.count_honest() > 0, "count is {}, expected more than the hostile nodes", self.count);
+        check_range("hostile_peer_count", self.hostile_peer_count, 0..=MAXIMUM_HOSTILE_PEER_COUNT)?;
         check_range("zipf_exponent", self.zipf_exponent, 0.0..=10.0)?;
         for hostile in &self.hostile {
             hostile.hash_share.map_or(Ok(()), |share| check_range("hash_share", share, 0.001..=0.499))?;
@@ -180,6 +193,13 @@ impl Scenario {
             group.get_mut().rate = (group.get_ref().rate * factor).min(MAXIMUM_RATE);
         }
         self.events.iter_mut().for_each(|event| event.get_mut().action.scale_load(factor));
+    }
+
+    /// Returns the nodes that must report the fault of an event that `is_selected`.
+    pub(super) fn list_affected_nodes(&self, is_selected: impl Fn(&Action) -> bool) -> BTreeSet<usize> {
+        let actions =
+            self.events.iter().map(|event| &event.get_ref().action).filter(|action| is_selected(action));
+        actions.flat_map(Action::list_affected_nodes).copied().collect()
     }
 
     pub(super) fn list_groups(&self) -> Vec<ClientGroup> {

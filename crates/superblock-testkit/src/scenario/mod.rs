@@ -4,7 +4,9 @@ mod event;
 mod expectation;
 mod file;
 mod flood;
+mod machine_faults;
 mod network;
+mod problem_sampler;
 mod timeline;
 
 use std::{path::PathBuf, time::Duration};

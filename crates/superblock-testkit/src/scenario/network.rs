@@ -4,14 +4,21 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use superblock_chain::ChainView;
+use superblock_node::MAXIMUM_CLOCK_DRIFT;
 use superblock_store::{Store, StoreView};
 use tokio::runtime::Handle;
 
-use super::{Scenario, event::Disk};
+use super::{
+    Scenario,
+    event::Disk,
+    machine_faults::{enable_machine_faults, start_hostile_peers},
+};
 use crate::{
     branch::{MinedBranch, mine_branch, read_blocks},
     checker::DiskInspector,
     devnet::{Devnet, DevnetOptions},
+    generator::get_unix_time,
+    hostile_peer::{Behaviour, HostilePeers},
     interrupt::Interrupt,
     link::{Link, LinkProfile, LinkProxy},
     recording::{
@@ -32,6 +39,7 @@ pub(super) struct Network {
     pub recorder: Recorder,
     pub runtime: Handle,
     pub interrupt: Interrupt,
+    pub hostile_peers: Option<HostilePeers>,
     /// With the indexes of the dialing and the listening node.
     proxies: Vec<([usize; 2], LinkProxy)>,
     /// By honest node, its side of the partition.
@@ -78,6 +86,8 @@ impl Network {
                 }
             }
         }
+        enable_machine_faults(scenario, &mut devnet)?;
+        let hostile_peers = runtime.block_on(start_hostile_peers(scenario, &mut devnet, &recorder))?;
         devnet.start_nodes(&interrupt)?;
         Ok(Self {
             is_paused: vec![false; devnet.nodes.len()],
@@ -90,6 +100,7 @@ impl Network {
             recorder,
             runtime,
             interrupt,
+            hostile_peers,
             proxies,
             sides: vec![None; options.honest_count],
             next_branch_seed: scenario.seed,
@@ -193,7 +204,7 @@ impl Network {
         }
     }
 
-    fn is_running(&self, node: usize) -> bool {
+    pub(super) fn is_running(&self, node: usize) -> bool {
         self.devnet.nodes[node].get_pid().is_some() && !self.is_paused[node]
     }
 
@@ -204,7 +215,10 @@ impl Network {
         for node in (0..self.honest_count).filter(|node| self.is_running(*node)) {
             // A node that has just started on an empty disk has no chain yet.
             if let Ok(view) = StoreView::open(self.devnet.nodes[node].get_data_directory()) {
-                works.push((self.sides[node], view.read_tip()?.header.work));
+                // A node whose clock was ahead removes its blocks from the future.
+                let tip = view.read_tip()?.header;
+                let is_due = tip.timestamp <= get_unix_time() + MAXIMUM_CLOCK_DRIFT.as_secs();
+                works.extend(is_due.then_some((self.sides[node], tip.work)));
             }
         }
         for &node in nodes {
@@ -224,6 +238,9 @@ impl Network {
         let nodes: Vec<_> = (0..self.honest_count).collect();
         self.set_partition(&[]);
         self.set_paused(&nodes, false)?;
+        self.step_clocks(&nodes, 0)?;
+        self.set_logs_blocked(&nodes, false)?;
+        self.set_behaviour(Behaviour::None, &[])?;
         let stopped_nodes: Vec<_> = nodes.iter().copied().filter(|node| !self.is_running(*node)).collect();
         self.restart_nodes(&stopped_nodes, Disk::Same)?;
         self.wait_until_caught_up(&nodes)
@@ -237,7 +254,7 @@ impl Network {
             self.interrupt.check()?;
             self.recorder
                 .write_record(&inspector.inspect_disk(node.peer_address().key, &node.get_data_directory()));
-            read_records(&node.get_log_path(), SyncRecords::Skip, |record| {
+            read_records(&node.get_event_log_path(), SyncRecords::Skip, |record| {
                 self.recorder.write_record(&record);
                 Ok(())
             })?;

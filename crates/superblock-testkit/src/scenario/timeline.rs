@@ -7,10 +7,11 @@ use rand::{SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 use tokio::task::JoinSet;
 
-use super::{Action, Scenario, flood::start_flood, network::Network};
+use super::{Action, Scenario, flood::start_flood, network::Network, problem_sampler::sample_problems};
 use crate::{
+    devnet::Damage,
     load::{ClientGroup, Load, LoadOptions, LoadPeer, MetricsSampler, find_group},
-    recording::{PhaseRecord, Record, get_unix_micros},
+    recording::{FLIP_BIT_ACTION, PhaseRecord, Record, get_unix_micros},
 };
 
 struct Timeline<'a> {
@@ -33,6 +34,10 @@ pub(super) fn run_timeline(scenario: &Scenario, network: &mut Network) -> anyhow
     };
     let urls = network.devnet.nodes[..network.honest_count].iter().map(|node| node.get_http_url());
     let sampler = MetricsSampler::start(urls.collect(), network.recorder.clone());
+    let affected_nodes = scenario.list_affected_nodes(|_| true).into_iter();
+    let _samplers: Vec<_> = affected_nodes
+        .map(|node| sample_problems(&network.devnet.nodes[node], network.recorder.clone()))
+        .collect();
     let load = Load::start(options, &network.recorder, &network.runtime)?;
     let mut timeline = Timeline { network, groups, load, sampler, flood: JoinSet::new() };
     let result = timeline.perform_events(scenario);
@@ -124,6 +129,27 @@ impl Timeline<'_> {
             Action::Heal {} => {
                 self.network.record_fault(action.into(), &[]);
                 self.network.set_partition(&[]);
+            }
+            Action::StepClock { nodes, offset_seconds } => {
+                self.network.step_clocks(&self.begin_fault(action, Some(nodes)), *offset_seconds)?
+            }
+            Action::ResetClock { nodes } => {
+                self.network.step_clocks(&self.begin_fault(action, Some(nodes)), 0)?
+            }
+            Action::BlockLog { nodes } => {
+                self.network.set_logs_blocked(&self.begin_fault(action, Some(nodes)), true)?
+            }
+            Action::UnblockLog { nodes } => {
+                self.network.set_logs_blocked(&self.begin_fault(action, Some(nodes)), false)?
+            }
+            Action::Corrupt { nodes, damage } => {
+                let name = if *damage == Damage::BitFlip { FLIP_BIT_ACTION } else { action.into() };
+                self.network.record_fault(name, nodes);
+                self.network.damage_segments(nodes, *damage)?;
+            }
+            Action::Misbehave { nodes, behaviour } => {
+                self.network.record_fault(action.into(), &[]);
+                self.network.set_behaviour(*behaviour, &self.resolve_nodes(nodes.as_ref()))?;
             }
             Action::Flood { nodes, idle_count, slow_count } => {
                 let Network { devnet, runtime, .. } = &*self.network;

@@ -3,6 +3,7 @@
 mod damage;
 mod fixture;
 mod hostile;
+mod hostile_seeds;
 mod network;
 mod readiness;
 mod scripted_peer;

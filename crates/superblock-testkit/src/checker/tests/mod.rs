@@ -1,5 +1,6 @@
 //! Plants one fault at a time in a correct history, and expects exactly the promises that it breaks.
 
+mod health;
 mod reachability;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use crate::{
     recording::*,
 };
 
+const SECOND_US: u64 = 1_000_000;
 const NODES: [PublicKey; 3] = [PublicKey([1; 32]), PublicKey([2; 32]), PublicKey([3; 32])];
 
 fn list_headers(prover: &Prover) -> Vec<HeaderId> {
@@ -157,7 +159,10 @@ fn assert_violations(plant_fault: impl FnOnce(&mut Run), expected: &[Promise]) {
 
 #[test]
 fn correct_history_passes_a_check_of_every_promise() {
-    let report = Run::new().check().unwrap();
+    let mut run = Run::new();
+    run.add_fault(700, 1, "block_log");
+    run.add_problem(800, 1, "log_blocked");
+    let report = run.check().unwrap();
     for (promise, result) in &report.promises.0 {
         assert!(
             result.check_count > 0 && result.unchecked_count + result.violation_count == 0,
@@ -250,9 +255,7 @@ fn catches_a_blamed_honest_peer_and_an_oversized_sync() {
 #[test]
 fn old_disk_excuses_lost_blocks_but_not_early_readiness() {
     let restore_old_disk = |run: &mut Run| {
-        let fault =
-            FaultRecord { time_us: 400, action: REPLACE_DISK_ACTION.to_owned(), nodes: vec![NODES[0]] };
-        run.other_records.push(Record::Fault(fault));
+        run.add_fault(400, 0, REPLACE_DISK_ACTION);
         run.nodes[6].tip = run.old.tip();
     };
     assert_violations(restore_old_disk, &[]);

@@ -2,7 +2,6 @@
 
 use super::*;
 
-const SECOND_US: u64 = 1_000_000;
 const BOTH_PROMISES: &[Promise] = &[TipNearHonestPeer, NoLighterTip, LighterForkNeedsSupport];
 
 impl Run {
@@ -65,10 +64,7 @@ fn claim_of_a_stalled_late_closed_or_paused_peer_needs_twelve_supporters() {
         |run| run.sync.contacts[0].longest_wait_us = 5 * SECOND_US,
         |run| run.sync.contacts[0].answered_us = Some(5 * SECOND_US),
         |run| run.sync.contacts[0].has_failed = true,
-        |run| {
-            let fault = FaultRecord { time_us: 260, action: "pause".to_owned(), nodes: vec![NODES[1]] };
-            run.other_records.push(Record::Fault(fault));
-        },
+        |run| run.add_fault(260, 1, "pause"),
     ];
     for impair_peer in impairments {
         for (supporter_count, expected) in [(11, &[LighterForkNeedsSupport][..]), (12, &[])] {
