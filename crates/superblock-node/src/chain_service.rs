@@ -145,17 +145,27 @@ fn requeue_transactions(
 }
 
 impl ChainService {
-    /// Publishes the chain of `store`. If corruption prevents its proof, only the genesis block is
-    /// served until the repair. `failures` receives the error that must stop the node.
+    /// Publishes the chain of `store`. If corruption prevents its proof, the node claims the cached
+    /// proof's height, or else genesis, until the repair: a client must hear of as much work as
+    /// possible. `failures` receives the error that must stop the node.
     pub fn start(
         store: Store,
         proof_cache: ProofCache,
         failures: mpsc::Sender<String>,
     ) -> (Arc<Self>, NodeInbox) {
         let view = store.view();
-        let genesis_view = Arc::new(StoreView::from_genesis(view.consensus()));
-        let (handle, inbox) =
-            NodeHandle::new(Snapshot::new(genesis_view, false).expect("the view is in memory"));
+        let cached_proof = proof_cache.load_proof(view.consensus());
+        let result = match &cached_proof {
+            Some(proof) => Snapshot::with_known_proof(view.clone(), proof),
+            None => Snapshot::new(view.clone(), false),
+        };
+        let cached_snapshot = cached_proof.filter(|_| result.is_err()).and_then(|proof| {
+            Snapshot::with_known_proof(Arc::new(view.to_prefix(proof.tip().header.height).ok()?), &proof).ok()
+        });
+        let (handle, inbox) = NodeHandle::new(cached_snapshot.unwrap_or_else(|| {
+            Snapshot::new(Arc::new(StoreView::from_genesis(view.consensus())), false)
+                .expect("the view is in memory")
+        }));
         let service = Self {
             store,
             handle,
@@ -164,17 +174,17 @@ impl ChainService {
             publish_lock: Mutex::new(()),
             failures,
         };
-        match service.proof_cache.load_proof(view.consensus()) {
-            Some(proof) => service.publish_result(Snapshot::with_known_proof(view, &proof), None, true),
-            None => service.republish_chain(),
-        }
+        service.publish_result(result, None, true);
         service.save_proof();
         (Arc::new(service), inbox)
     }
 
-    /// Saves the published proof for the next start.
+    /// Saves the published proof for the next start, unless it only substitutes for a damaged chain's.
     pub fn save_proof(&self) {
-        self.proof_cache.save_proof(self.handle.load_snapshot().prover().proof());
+        let snapshot = self.handle.load_snapshot();
+        if !snapshot.is_awaiting_repair() {
+            self.proof_cache.save_proof(snapshot.prover().proof());
+        }
     }
 
     /// Returns an empty branch on the block with `hash` at `height`.

@@ -173,6 +173,13 @@ impl StoreView {
             .ok_or_else(|| ReadError::AboveTip { height, tip_height: self.tip_height() })
     }
 
+    /// Returns this chain up to the block at `height`.
+    pub fn to_prefix(&self, height: u64) -> Result<Self, ReadError> {
+        let mut view = self.clone();
+        view.truncate(height + 1, self.read_record(height)?.hash);
+        Ok(view)
+    }
+
     /// Removes the blocks from `end_height` on. A segment that is cut keeps its file.
     pub(crate) fn truncate(&mut self, end_height: u64, last_hash: Hash) {
         if end_height < self.tail.first_height() {

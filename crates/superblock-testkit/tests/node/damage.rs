@@ -63,6 +63,18 @@ async fn node_that_starts_without_a_segment_is_not_ready_until_its_repair() {
 }
 
 #[tokio::test]
+async fn node_that_cannot_prove_its_tip_claims_its_cached_tip() {
+    let chain = create_chain(SEGMENT_BLOCK_COUNT, 2 * SEGMENT_BLOCK_COUNT);
+    let old_setup = TestNode::start(&chain, &[]).await.stop().await;
+    let setup = NodeSetup::new(&extend_chain(&chain, 2 * SEGMENT_BLOCK_COUNT), &[]);
+    let [old_path, path] = [&old_setup, &setup].map(|setup| setup.config.data_directory.join("proof.cache"));
+    fs::copy(old_path, path).unwrap();
+    fs::remove_file(setup.find_segment_path(SECOND_SEGMENT_HEIGHT)).unwrap();
+    let node = setup.start().await;
+    assert_eq!((node.get_tip(), node.is_ready()), (get_tip(&chain), false));
+}
+
+#[tokio::test]
 async fn damage_that_no_client_reads_ends_readiness_until_a_peer_repairs_it() {
     let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 0);
     let changes: [fn(&Path); 2] = [|path| open_file(path).set_len(0).unwrap(), flip_bit_silently];
