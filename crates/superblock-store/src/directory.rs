@@ -74,6 +74,8 @@ pub(crate) trait AppendFile: Send {
 pub(crate) trait MappedFile: AsRef<[u8]> + Send + Sync {
     /// Starts to read `offsets`, which lie within the file, in the background.
     fn prefetch_bytes(&self, _offsets: Range<usize>) {}
+    /// Removes the file's pages from the process's resident memory. They stay in the page cache.
+    fn release_pages(&self) {}
 }
 
 impl MappedFile for Vec<u8> {}

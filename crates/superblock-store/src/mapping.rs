@@ -16,7 +16,7 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use memmap2::{Advice, Mmap};
+use memmap2::{Advice, Mmap, UncheckedAdvice};
 
 use crate::directory::MappedFile;
 
@@ -116,6 +116,11 @@ impl AsRef<[u8]> for Mapping {
 }
 
 impl MappedFile for Mapping {
+    fn release_pages(&self) {
+        // SAFETY: the mapping is read-only, so the next read of a page finds the same bytes.
+        let _ = unsafe { self.0.unchecked_advise(UncheckedAdvice::DontNeed) };
+    }
+
     fn prefetch_bytes(&self, offsets: Range<usize>) {
         // Linux limits one request to the device's read-ahead window, by default 128 KiB.
         const REQUEST_LENGTH: usize = 128 * 1024;

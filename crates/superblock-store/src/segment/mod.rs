@@ -175,6 +175,8 @@ impl Segment {
             );
             transactions.iter().for_each(|transaction| visit_id(&transaction.compute_id()));
         }
+        // Otherwise indexing would keep every payload of the chain resident.
+        self.file.release_pages();
         Ok(())
     }
 
