@@ -205,9 +205,11 @@ impl SeedReports {
     fn compare_tips(&self, tip_work: Work, maximum_age: Duration, lag: Duration, now: Instant) -> Votes {
         let mut votes = Votes::default();
         for (report, claim) in self.list_claims(maximum_age, now) {
+            // An unready seed with the same tip counts, or false claims could keep all of them unready.
+            let is_current = claim.status != SyncStatus::Behind || claim.work >= tip_work;
             if report.unreached_claim.is_some_and(|(time, work)| work > tip_work && now >= time + lag) {
                 votes.opposing_count += 1;
-            } else if claim.status != SyncStatus::Behind && !claim.has_future_tip {
+            } else if is_current && !claim.has_future_tip {
                 votes.supporting_count += 1;
             }
         }

@@ -141,6 +141,16 @@ fn only_a_claim_that_stays_unreached_opposes_the_tip() {
 }
 
 #[test]
+fn unready_seed_supports_only_a_tip_that_it_has_reached() {
+    let Fixture { mut reports, start, .. } = Fixture::new(1);
+    for (work, supporting_count) in [(TIP_WORK - 1, 0), (TIP_WORK, 1)] {
+        let claim = SeedClaim { work, status: SyncStatus::Behind, has_future_tip: false };
+        reports.record_claim(PublicKey([0; 32]), claim, TIP_WORK, start);
+        assert_eq!(reports.count_tip_votes(TIP_WORK, start), Votes { supporting_count, opposing_count: 0 });
+    }
+}
+
+#[test]
 fn future_chain_is_rejected_only_by_a_surveyed_majority_with_the_local_time() {
     let mut fixture = Fixture::new(3);
     fixture.record_times(0..3, 0);
