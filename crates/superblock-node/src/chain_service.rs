@@ -1,25 +1,21 @@
 //! The only path by which a tip changes: write, flush, then publish. Callers validate first.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use superblock_chain::{BlockRecord, ChainView, Hash, ReadError};
-use superblock_store::{Block, Branch, Store, StoreError, StoreView};
+use superblock_store::{Block, Branch, Defect, Store, StoreError, StoreView};
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
-    NodeEvent, NodeHandle, NodeInbox, Reorg, Snapshot, SubmitError, TipState, pool::Origin,
+    NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, SubmitError, TipState, pool::Origin,
     proof_cache::ProofCache,
 };
 
-/// Returns the Unix time.
-pub(crate) fn read_clock() -> std::time::Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-/// Returns whether `view` holds the block with `hash` at `height`.
-pub(crate) fn contains_block(view: &dyn ChainView, height: u64, hash: Hash) -> Result<bool, ReadError> {
-    Ok(height <= view.tip_height() && view.read_record(height)?.hash == hash)
+/// Returns whether `view` holds the block with `hash` at `height`. An unreadable block counts as
+/// absent, so that a heavier chain can replace a damaged branch that no peer can repair.
+pub(crate) fn contains_block(view: &dyn ChainView, height: u64, hash: Hash) -> bool {
+    view.read_record(height).is_ok_and(|record| record.hash == hash)
 }
 
 /// Runs `job` on a thread that may block.
@@ -76,6 +72,7 @@ impl StagedBranch {
     /// means that more blocks follow, so the node does not vouch for the new tip.
     pub fn commit(self, is_partial: bool) -> Result<bool, StoreError> {
         let ChainService { store, handle, commit_lock, .. } = &*self.service;
+        let _operation = handle.progress().commit.begin_operation();
         let _guard = commit_lock.lock();
         let old_view = store.view();
         let (old_tip, new_tip) = (old_view.read_tip()?.to_reference(), self.tip().to_reference());
@@ -96,7 +93,7 @@ impl StagedBranch {
         if depth > 0 {
             metrics.reorg_depth.observe(depth as f64);
             handle.record_reorg(Reorg {
-                timestamp: read_clock().as_secs(),
+                timestamp: handle.clock().read_time().as_secs(),
                 fork_height,
                 depth,
                 old_tip,
@@ -118,9 +115,9 @@ fn find_fork_height(old_view: &StoreView, new_view: &StoreView, mut common_heigh
     let mut last_candidate = old_view.tip_height();
     while common_height < last_candidate {
         let height = (common_height + 1).midpoint(last_candidate);
-        match old_view.read_record(height).and_then(|record| contains_block(new_view, height, record.hash)) {
-            Ok(true) => common_height = height,
-            Ok(false) | Err(_) => last_candidate = height - 1,
+        match old_view.read_record(height).is_ok_and(|record| contains_block(new_view, height, record.hash)) {
+            true => common_height = height,
+            false => last_candidate = height - 1,
         }
     }
     common_height
@@ -148,17 +145,27 @@ fn requeue_transactions(
 }
 
 impl ChainService {
-    /// Publishes the chain of `store`. If corruption prevents its proof, only the genesis block is
-    /// served until the repair. `failures` receives the error that must stop the node.
+    /// Publishes the chain of `store`. If corruption prevents its proof, the node claims the cached
+    /// proof's height, or else genesis, until the repair: a client must hear of as much work as
+    /// possible. `failures` receives the error that must stop the node.
     pub fn start(
         store: Store,
         proof_cache: ProofCache,
         failures: mpsc::Sender<String>,
     ) -> (Arc<Self>, NodeInbox) {
         let view = store.view();
-        let genesis_view = Arc::new(StoreView::from_genesis(view.consensus()));
-        let (handle, inbox) =
-            NodeHandle::new(Snapshot::new(genesis_view, false).expect("the view is in memory"));
+        let cached_proof = proof_cache.load_proof(view.consensus());
+        let result = match &cached_proof {
+            Some(proof) => Snapshot::with_known_proof(view.clone(), proof),
+            None => Snapshot::new(view.clone(), false),
+        };
+        let cached_snapshot = cached_proof.filter(|_| result.is_err()).and_then(|proof| {
+            Snapshot::with_known_proof(Arc::new(view.to_prefix(proof.tip().header.height).ok()?), &proof).ok()
+        });
+        let (handle, inbox) = NodeHandle::new(cached_snapshot.unwrap_or_else(|| {
+            Snapshot::new(Arc::new(StoreView::from_genesis(view.consensus())), false)
+                .expect("the view is in memory")
+        }));
         let service = Self {
             store,
             handle,
@@ -167,17 +174,17 @@ impl ChainService {
             publish_lock: Mutex::new(()),
             failures,
         };
-        match service.proof_cache.load_proof(view.consensus()) {
-            Some(proof) => service.publish_result(Snapshot::with_known_proof(view, &proof), None, true),
-            None => service.republish_chain(),
-        }
+        service.publish_result(result, None, true);
         service.save_proof();
         (Arc::new(service), inbox)
     }
 
-    /// Saves the published proof for the next start.
+    /// Saves the published proof for the next start, unless it only substitutes for a damaged chain's.
     pub fn save_proof(&self) {
-        self.proof_cache.save_proof(self.handle.load_snapshot().prover().proof());
+        let snapshot = self.handle.load_snapshot();
+        if !snapshot.is_awaiting_repair() {
+            self.proof_cache.save_proof(snapshot.prover().proof());
+        }
     }
 
     /// Returns an empty branch on the block with `hash` at `height`.
@@ -191,6 +198,19 @@ impl ChainService {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Removes the blocks dated after `latest_timestamp`, and queues their transactions again.
+    pub fn rewind_chain(&self, latest_timestamp: u64) -> Result<(), StoreError> {
+        let _guard = self.commit_lock.lock();
+        let old_view = self.store.view();
+        let mut height = old_view.tip_height();
+        while height > 0 && old_view.read_record(height)?.header.timestamp > latest_timestamp {
+            height -= 1;
+        }
+        tracing::warn!(block_count = old_view.tip_height() - height, "removing blocks from the future");
+        self.publish_view(self.store.commit(height, [])?, Some(height), false);
+        Ok(requeue_transactions(&self.handle, &old_view, height)?)
     }
 
     /// Publishes the stored chain again, after its files changed.
@@ -224,12 +244,14 @@ impl ChainService {
         let _guard = self.publish_lock.lock();
         let old_snapshot = self.handle.load_snapshot();
         match result {
-            Ok(snapshot) => self.publish_snapshot(
-                snapshot.with_readiness(old_snapshot.is_ready() && can_stay_ready),
-                fork_height,
-            ),
+            Ok(snapshot) => {
+                let is_intact = self.update_damage(&snapshot);
+                let is_ready = old_snapshot.is_ready() && can_stay_ready && is_intact;
+                self.publish_snapshot(snapshot.with_readiness(is_ready), fork_height);
+            }
             Err(error) => {
                 self.handle.report_read_error(&error);
+                self.update_damage(&old_snapshot);
                 self.publish_snapshot(old_snapshot.with_pending_repair(), None);
             }
         }
@@ -246,15 +268,45 @@ impl ChainService {
     }
 
     /// Changes the readiness that was decided for `snapshot`. A node becomes ready only if that
-    /// snapshot still has the published and the stored tip.
+    /// snapshot still has the published and the stored tip, and no fault is reported.
     pub fn set_readiness(&self, snapshot: &Snapshot, is_ready: bool) {
         let _guard = self.publish_lock.lock();
         let current = self.handle.load_snapshot();
         let is_stored =
             || self.store.view().read_tip().is_ok_and(|record| record.hash == snapshot.tip().hash);
-        if current.is_ready() != is_ready && (!is_ready || (current.tip() == snapshot.tip() && is_stored())) {
+        let can_vouch = || {
+            current.tip() == snapshot.tip()
+                && self.update_damage(&current)
+                && !self.handle.problems().has_fault()
+                && is_stored()
+        };
+        if current.is_ready() != is_ready && (!is_ready || can_vouch()) {
             self.publish_snapshot(current.with_readiness(is_ready), None);
         }
+    }
+
+    /// Reports the damage that the store has recorded, which ends the node's readiness.
+    pub fn report_damage(&self) {
+        let _guard = self.publish_lock.lock();
+        self.update_damage(&self.handle.load_snapshot());
+    }
+
+    /// Reports or clears [`Problem::CorruptHistory`], and returns whether `snapshot` can serve an
+    /// audit. After a repair, it has the damaged file until the chain is published again.
+    fn update_damage(&self, snapshot: &Snapshot) -> bool {
+        let mut defects = self.store.view().list_damage();
+        self.handle.metrics().damaged_segment_count.set(defects.len() as i64);
+        if defects.is_empty() {
+            defects = snapshot.view().list_damage();
+        }
+        let message = defects.first().map(|Defect { first_height, last_height, cause, .. }| {
+            let count = defects.len();
+            format!(
+                "heights {first_height} to {last_height} await a repair: {cause} (damaged segments: {count})"
+            )
+        });
+        self.handle.problems().update_problem(Problem::CorruptHistory, message);
+        defects.is_empty()
     }
 
     /// Starts a repair after corrupt data, and stops the node after a failed write or flush.

@@ -29,5 +29,5 @@ pub use responder::{
     RespondError, StreamResponder, build_claim, build_details, build_responses, build_unknown_tip,
     encode_responses, respond,
 };
-pub use text_file::{FileError, TextFile};
+pub use text_file::{FileError, TextFile, read_bounded_file};
 pub use tip_source::{TipSource, encode_update};

@@ -22,7 +22,7 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const NEW_VERSION_FANOUT: usize = 8;
 
 /// Runs until the future is dropped.
-pub(crate) async fn exchange_lists(node: NodeHandle, seeds: Vec<PeerAddress>, source_ip: Option<IpAddr>) {
+pub(crate) async fn exchange_lists(node: NodeHandle, source_ip: Option<IpAddr>) {
     let (mut rounds, mut exchanges, mut last_version) =
         (interval(ROUND_INTERVAL), FuturesUnordered::new(), None);
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -35,7 +35,7 @@ pub(crate) async fn exchange_lists(node: NodeHandle, seeds: Vec<PeerAddress>, so
         let fanout =
             if std::mem::replace(&mut last_version, version) == version { 1 } else { NEW_VERSION_FANOUT };
         let outbound_peers = node.list_peers().into_iter().filter_map(|info| info.peer);
-        let addresses: BTreeSet<_> = outbound_peers.chain(seeds.iter().cloned()).collect();
+        let addresses: BTreeSet<_> = outbound_peers.chain(node.subscribe_seeds().borrow().clone()).collect();
         for address in addresses.into_iter().choose_multiple(&mut rand::rng(), fanout) {
             let node = &node;
             exchanges.push(async move {

@@ -1,12 +1,13 @@
 //! Every record of a run other than its syncs, merged from any number of files.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     path::Path,
 };
 
 use anyhow::ensure;
-use superblock_chain::{ChainView, Hash};
+use superblock_chain::{BlockReference, ChainView, Hash};
 use superblock_store::StoreView;
 use superblock_wire::PublicKey;
 
@@ -20,6 +21,8 @@ pub struct Evidence {
     pub(super) proofs: HashMap<RecordId, ProofRecord>,
     pub(super) nodes: BTreeMap<PublicKey, Vec<NodeRecord>>,
     pub(super) blocks: Vec<BlockRecord>,
+    pub(super) mined_blocks: Vec<MinedBlock>,
+    pub(super) problems: Vec<ProblemRecord>,
     pub(super) reference_chain: HashMap<u64, Hash>,
     pub(super) faults: Vec<FaultRecord>,
     pub(super) disks: Vec<DiskRecord>,
@@ -60,7 +63,11 @@ impl Evidence {
             Record::Reply(reply) => drop(self.replies.insert(reply.id, reply)),
             Record::Proof(proof) => drop(self.proofs.insert(proof.id, proof)),
             Record::Node(record) => self.nodes.entry(record.node).or_default().push(record),
-            Record::Block(block) => self.blocks.push(block),
+            Record::Block(block) => {
+                self.mined_blocks.extend(block.mined);
+                self.blocks.push(block);
+            }
+            Record::Problem(problem) => self.problems.push(problem),
             Record::Fault(fault) => self.faults.push(fault),
             Record::Disk(disk) => self.disks.push(disk),
             Record::Metrics(metrics) => self.metrics.push(metrics),
@@ -72,6 +79,42 @@ impl Evidence {
     /// Returns the keys of the nodes whose events were read. Only these count as honest.
     pub fn list_nodes(&self) -> Vec<PublicKey> {
         self.nodes.keys().copied().collect()
+    }
+
+    /// Returns the lightest tip that `node` can have served during `period`, and its readiness. A
+    /// state is logged before it is served, so the one that it replaces is included.
+    pub(super) fn find_lightest_state(
+        &self,
+        node: &PublicKey,
+        (start_us, end_us): (u64, u64),
+    ) -> Option<(BlockReference, bool)> {
+        let records = self.nodes.get(node)?;
+        let first_index = records.partition_point(|record| record.time_us < start_us).saturating_sub(2);
+        let records = records[first_index..].iter().take_while(|record| record.time_us <= end_us);
+        let lightest = records.min_by_key(|record| (record.tip.work, Reverse(record.time_us)))?;
+        Some((lightest.tip, lightest.is_ready))
+    }
+
+    /// Returns whether the clock of `node` was stepped by `time_us`. Such a node may hold blocks from the
+    /// future, which no client accepts and which it later removes.
+    pub(super) fn has_clock_step(&self, node: &PublicKey, time_us: u64) -> bool {
+        let mut faults = self.faults.iter().take_while(|fault| fault.time_us <= time_us);
+        faults.any(|fault| fault.action == "step_clock" && fault.nodes.contains(node))
+    }
+
+    /// Returns whether an injected fault can have kept `node` from completing a reply during `period`.
+    pub(super) fn is_impaired(&self, node: &PublicKey, (start_us, end_us): (u64, u64)) -> bool {
+        let mut is_paused = false;
+        for fault in self.faults.iter().filter(|fault| fault.time_us <= end_us && fault.nodes.contains(node))
+        {
+            match fault.action.as_str() {
+                "corrupt" | FLIP_BIT_ACTION => return true,
+                "pause" | "resume" | "kill" | "restart" if fault.time_us >= start_us => return true,
+                action @ ("pause" | "resume" | "kill" | "restart") => is_paused = action == "pause",
+                _ => {}
+            }
+        }
+        is_paused
     }
 
     /// Returns the blocks of `view` at every height that the records name.
@@ -88,6 +131,7 @@ impl Evidence {
         let heights: BTreeSet<u64> = headers
             .map(|(height, _)| *height)
             .chain(self.replies.values().map(|reply| reply.tip.height))
+            .chain(self.nodes.values().flatten().map(|record| record.tip.height))
             .chain(self.blocks.iter().map(|record| record.block.height.saturating_sub(1)))
             .filter(|height| *height <= view.tip_height())
             .collect();

@@ -15,6 +15,7 @@ pub type HeaderId = (u64, Hash);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant is documented by its type")]
+#[expect(clippy::large_enum_variant, reason = "most records are syncs, and each is short-lived")]
 pub enum Record {
     Load(LoadRecord),
     Sync(SyncRecord),
@@ -22,6 +23,7 @@ pub enum Record {
     Proof(ProofRecord),
     Node(NodeRecord),
     Block(BlockRecord),
+    Problem(ProblemRecord),
     Chain(ChainRecord),
     Fault(FaultRecord),
     Disk(DiskRecord),
@@ -69,8 +71,26 @@ pub struct SyncRecord {
     pub header_count: u64,
     /// The bytes sent and received.
     pub byte_count: u64,
-    /// The contacted peers.
+    /// The peers that the client reported.
     pub peers: Vec<PeerRecord>,
+    /// The peers to which the link carried a request. A history of version 0.2 has none.
+    #[serde(default)]
+    pub contacts: Vec<ContactRecord>,
+}
+
+/// The traffic with one peer during a sync, as the client's link saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ContactRecord {
+    /// The index in [`LoadRecord::peers`].
+    pub peer: usize,
+    /// When the first request or connect left the client.
+    pub asked_us: u64,
+    /// When the first datagram or stream byte reached the client.
+    pub answered_us: Option<u64>,
+    /// The longest time from a stream's connect or write until its next byte, its close or the sync's end.
+    pub longest_wait_us: u64,
+    /// Whether a port was closed, or the peer or the link ended a stream.
+    pub has_failed: bool,
 }
 
 /// How a sync ended.
@@ -112,7 +132,7 @@ pub struct PeerRecord {
 /// A claim or a proof segment as it arrived. Equal replies are recorded once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplyRecord {
-    /// Derived from the bytes.
+    /// Derived from the bytes, the tip and the readiness.
     pub id: RecordId,
     /// The tip that the connection claimed.
     pub tip: BlockReference,
@@ -170,6 +190,29 @@ pub struct BlockRecord {
     pub block: BlockReference,
     /// The hash of its parent.
     pub parent_hash: Hash,
+    /// Set if an honest node mined it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mined: Option<MinedBlock>,
+}
+
+/// Who mined a block, and when.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MinedBlock {
+    /// The time.
+    pub time_us: u64,
+    /// The miner.
+    pub node: PublicKey,
+}
+
+/// A problem that a node had in its log or its status.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProblemRecord {
+    /// A time at which the problem was visible.
+    pub time_us: u64,
+    /// The node.
+    pub node: PublicKey,
+    /// The problem's code.
+    pub code: String,
 }
 
 impl BlockRecord {
@@ -178,6 +221,7 @@ impl BlockRecord {
         Ok(Self {
             block: chain.read_record(height)?.to_reference(),
             parent_hash: chain.read_record(height - 1)?.hash,
+            mined: None,
         })
     }
 }
@@ -194,7 +238,7 @@ pub struct ChainRecord {
 pub struct FaultRecord {
     /// The time.
     pub time_us: u64,
-    /// What was done. Only [`REPLACE_DISK_ACTION`] has a meaning for the checker.
+    /// What was done: the name of a scenario's action, [`REPLACE_DISK_ACTION`] or [`FLIP_BIT_ACTION`].
     pub action: String,
     /// The affected nodes.
     #[serde(default)]
@@ -203,6 +247,9 @@ pub struct FaultRecord {
 
 /// The action after which a node no longer has the blocks that it acknowledged.
 pub const REPLACE_DISK_ACTION: &str = "replace_disk";
+
+/// The `corrupt` action that keeps a segment's length, so that a starting node finds it only by reading.
+pub const FLIP_BIT_ACTION: &str = "flip_bit";
 
 /// The revalidation of a node's data directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,8 @@
 //! Plants one fault at a time in a correct history, and expects exactly the promises that it breaks.
 
+mod health;
+mod reachability;
+
 use std::sync::Arc;
 
 use superblock_chain::{BlockReference, ChainView, MemoryChain};
@@ -14,6 +17,7 @@ use crate::{
     recording::*,
 };
 
+const SECOND_US: u64 = 1_000_000;
 const NODES: [PublicKey; 3] = [PublicKey([1; 32]), PublicKey([2; 32]), PublicKey([3; 32])];
 
 fn list_headers(prover: &Prover) -> Vec<HeaderId> {
@@ -80,6 +84,7 @@ impl Run {
                 create_peer(1, PeerOutcome::Agreed, vec![0]),
                 create_peer(2, PeerOutcome::Lighter, vec![2]),
             ],
+            contacts: (0..3).map(create_contact).collect(),
         };
         Self {
             replies: vec![
@@ -121,13 +126,18 @@ impl Run {
     }
 }
 
+fn create_contact(peer: usize) -> ContactRecord {
+    ContactRecord { peer, asked_us: 200, answered_us: Some(250), longest_wait_us: 50, has_failed: false }
+}
+
 fn adopt_tip(prover: &Prover) -> SyncResult {
     let stable_tip = prover.proof().get_stable_header(prover.view().consensus()).to_reference();
     SyncResult::Verified { tip: prover.tip(), stable_tip, proof: 3, is_stored_tip_reorged: true }
 }
 
 fn describe_network(chain: &MemoryChain, new: &Prover) -> Vec<Record> {
-    let peers = NODES.map(|key| PeerAddress::new(key, ([127, 0, 0, 1], 1).into())).to_vec();
+    let peers =
+        (1..=32).map(|byte| PeerAddress::new(PublicKey([byte; 32]), ([127, 0, 0, 1], 1).into())).collect();
     let consensus = chain.consensus();
     let load =
         LoadRecord { id: 9, genesis_hash: consensus.genesis().hash, k: consensus.suffix_length(), peers };
@@ -149,7 +159,10 @@ fn assert_violations(plant_fault: impl FnOnce(&mut Run), expected: &[Promise]) {
 
 #[test]
 fn correct_history_passes_a_check_of_every_promise() {
-    let report = Run::new().check().unwrap();
+    let mut run = Run::new();
+    run.add_fault(700, 1, "block_log");
+    run.add_problem(800, 1, "log_blocked");
+    let report = run.check().unwrap();
     for (promise, result) in &report.promises.0 {
         assert!(
             result.check_count > 0 && result.unchecked_count + result.violation_count == 0,
@@ -190,7 +203,7 @@ fn catches_a_tip_served_before_its_acknowledgement() {
 
 #[test]
 fn catches_a_lighter_tip() {
-    assert_violations(Run::adopt_fork, &[TipNearHonestPeer, NoLighterTip]);
+    assert_violations(Run::adopt_fork, &[TipNearHonestPeer, NoLighterTip, LighterForkNeedsSupport]);
     assert_violations(
         |run| run.sync.stored_tip.as_mut().unwrap().work = run.new.tip().work + 1,
         &[NoLighterTip],
@@ -242,9 +255,7 @@ fn catches_a_blamed_honest_peer_and_an_oversized_sync() {
 #[test]
 fn old_disk_excuses_lost_blocks_but_not_early_readiness() {
     let restore_old_disk = |run: &mut Run| {
-        let fault =
-            FaultRecord { time_us: 400, action: REPLACE_DISK_ACTION.to_owned(), nodes: vec![NODES[0]] };
-        run.other_records.push(Record::Fault(fault));
+        run.add_fault(400, 0, REPLACE_DISK_ACTION);
         run.nodes[6].tip = run.old.tip();
     };
     assert_violations(restore_old_disk, &[]);
