@@ -100,6 +100,7 @@ impl<'a> Stream<'a> {
     pub fn connect(peer: &'a SimulatedPeer, mut context: PeerContext, mut loss: Loss<impl Rng>) -> Self {
         let read_time = context.now;
         context.now += loss.draw_delay(2, CONNECT_RETRANSMISSION_DELAY) + peer.round_trip / 2;
+        context.restart_count = peer.count_restarts(context.now);
         let is_refused = !peer.accepts_streams || peer.is_down(context.now);
         let outage_starts =
             peer.outages.iter().map(|outage| outage.start).filter(|start| *start >= context.now);

@@ -57,7 +57,10 @@ fn a_shallow_reorg_needs_no_audit_and_blames_nobody() {
         let record = set_up_new_client(outnumber_honest_peer(peer)).run_sync();
         assert_adopts(&record, &HONEST);
         assert_eq!(list_outcomes(&record)[..7], [expected; 7]);
-        assert_eq!((record.outcome.round_trip_count, record.outcome.peers[7].sample_count), (3, 0));
+        assert_eq!(
+            (record.outcome.round_trip_count, record.outcome.peers[7].sample_count),
+            (CLAIM_ROUND_TRIP_COUNT + 1, 0)
+        );
     }
 }
 
@@ -102,16 +105,18 @@ fn a_tip_that_changes_across_a_restart_is_no_wrong_reply() {
 }
 
 #[test]
-fn a_late_claim_one_block_ahead_does_not_repeat_the_download() {
-    let peers = [
-        list_peers(&build_fork(1, 0), 7),
-        vec![start_late(&HONEST, to_duration(700))],
-        list_peers(&build_fork(1, 0), 12),
-    ];
-    let record = set_up_new_client(peers.concat()).run_sync();
-    assert_adopts_honest_tip(&record);
-    let (header_count, proof_length) = (record.outcome.header_count, HONEST.proof().headers().len());
-    assert!(header_count <= proof_length + 64, "{header_count} headers for a proof of {proof_length}");
+fn a_late_claim_a_few_blocks_ahead_does_not_repeat_the_download() {
+    for lead in [1, 5] {
+        let earlier = build_fork(lead, 0);
+        let peers = [list_peers(&earlier, 7), vec![start_late(&HONEST, to_duration(700))]];
+        let record = set_up_new_client(peers.concat()).run_sync();
+        let is_waived =
+            record.outcome.result.as_ref().is_ok_and(|adopted| lead == 1 && adopted.tip() == earlier.tip());
+        assert_adopts(&record, if is_waived { &earlier } else { &HONEST });
+        assert_ne!(record.outcome.peers[7].outcome, PeerOutcome::Silent, "lead = {lead}");
+        let (header_count, proof_length) = (record.outcome.header_count, HONEST.proof().headers().len());
+        assert!(header_count <= proof_length + 64, "{header_count} headers for a proof of {proof_length}");
+    }
 }
 
 #[test]

@@ -18,6 +18,9 @@ fn check_fault(fault: Fault) {
         for seed in 0..3 {
             let adversary = build_adversary(strategy, fault, seed);
             let facts = oracle.measure_chain(&**adversary.prover().view());
+            // The first strategy is granted the superblocks of its claim beyond its hash share.
+            let has_higher_score =
+                strategy == Strategy::InflatedSuperblocks || facts.real_work > HONEST.tip().work;
             for replacement_count in [0, 12] {
                 let first_peers = outnumber_honest_peer(SimulatedPeer::from_adversary(&adversary));
                 let peers = [first_peers, list_peers(&HONEST, replacement_count)].concat();
@@ -28,7 +31,7 @@ fn check_fault(fault: Fault) {
                         Ok(tip) => *tip == HONEST.tip(),
                         Err(UndecidedReason::TooFewPeers { .. }) => lacks_peers,
                         Err(UndecidedReason::SilentHigherClaim { .. }) => {
-                            lacks_peers || (is_withholding && facts.real_work > HONEST.tip().work)
+                            lacks_peers || (is_withholding && has_higher_score)
                         }
                         Err(UndecidedReason::CloseRace { .. }) => strategy == Strategy::CloseRace,
                         Err(_) => false,

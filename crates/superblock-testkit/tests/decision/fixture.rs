@@ -144,6 +144,15 @@ pub fn assert_blocked_by(record: &SyncRecord, expected_indexes: impl IntoIterato
     assert_eq!(indexes, Vec::from_iter(expected_indexes));
 }
 
+/// Asserts the honest tip, or a refusal that names the peers with `expected_indexes`.
+#[track_caller]
+pub fn assert_honest_or_blocked_by(record: &SyncRecord, expected_indexes: impl IntoIterator<Item = usize>) {
+    match record.outcome.result {
+        Ok(_) => assert_adopts_honest_tip(record),
+        Err(_) => assert_blocked_by(record, expected_indexes),
+    }
+}
+
 #[track_caller]
 pub fn assert_ends_within(record: &SyncRecord, limit_milliseconds: u64) {
     assert!(record.elapsed < to_duration(limit_milliseconds), "{}", describe_record(record));

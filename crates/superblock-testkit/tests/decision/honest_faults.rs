@@ -35,10 +35,7 @@ fn eight_peers_of_a_lighter_fork_never_win_once_an_honest_claim_has_arrived() {
     for kind in [Crash, Freeze, Overload, Damage] {
         for start in (0..1000).step_by(40).map(|offset| CLAIMED_TIME + to_duration(offset)) {
             for record in run_both_clients(oppose_peer(build_faulty_peer(kind, start, 0), 8)) {
-                match record.outcome.result {
-                    Ok(_) => assert_adopts_honest_tip(&record),
-                    Err(_) => assert_blocked_by(&record, [0]),
-                }
+                assert_honest_or_blocked_by(&record, [0]);
             }
         }
     }
@@ -60,11 +57,7 @@ fn a_reset_just_before_the_deadline_gives_no_lighter_tip() {
         let peers = [vec![honest, start_late(&LIGHTER, to_duration(1900))], list_peers(&LIGHTER, 30)];
         for mut setup in set_up_both_clients(peers.concat()) {
             setup.options.deadline = to_duration(3200);
-            let record = setup.run_sync();
-            match record.outcome.result {
-                Ok(_) => assert_adopts_honest_tip(&record),
-                Err(_) => drop(assert_refuses(&record, "deadline")),
-            }
+            assert_honest_or_blocked_by(&setup.run_sync(), [0]);
         }
     }
 }

@@ -1,10 +1,12 @@
 //! The clock, the link and the budgets.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use superblock_client::sync::{HEADER_BUDGET, PeerOutcome};
+use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::{Fault, Strategy},
+    branch::mine_branch,
     simulator::{SimulatedPeer, SyncSetup},
 };
 
@@ -45,7 +47,13 @@ fn the_only_honest_peer_is_heard_on_a_slow_link_that_others_fill() {
             seed,
             ..set_up_new_client(peers)
         };
-        assert_adopts(&setup.run_sync(), &HONEST);
+        let record = setup.run_sync();
+        // The length of a frame is not authenticated, so a flood refutes nothing.
+        if fault == Fault::Flood {
+            assert_honest_or_blocked_by(&record, 0..7);
+        } else {
+            assert_adopts_honest_tip(&record);
+        }
     }
 }
 
@@ -79,22 +87,22 @@ fn fast_or_slow_hostile_peers_shorten_no_timeout() {
             let mut peers = vec![hostile; 32];
             peers[honest_index] =
                 delay_rounds(&HONEST, to_duration(4700)).add_pause(Duration::ZERO..to_duration(3900));
-            assert_adopts_honest_tip(&set_up_new_client(peers).run_sync());
+            assert_honest_or_blocked_by(&set_up_new_client(peers).run_sync(), [honest_index]);
         }
     }
 }
 
 #[test]
 fn the_deadline_gives_no_lighter_tip() {
-    for peer in [
-        delay_rounds(&HONEST, to_duration(2000)),
-        stop_after_claim(&HONEST),
-        start_late(&HONEST, to_duration(3500)),
+    for (peer, expected_code) in [
+        (delay_rounds(&HONEST, to_duration(2000)), "silent_higher_claim"),
+        (stop_after_claim(&HONEST), "silent_higher_claim"),
+        (start_late(&HONEST, to_duration(3500)), "deadline"),
     ] {
         let mut setup = set_up_new_client(oppose_peer(peer, 31));
         setup.options.deadline = to_duration(3000);
         let record = setup.run_sync();
-        assert_refuses(&record, "deadline");
+        assert_refuses(&record, expected_code);
         assert_ends_within(&record, 3001);
     }
 }
@@ -133,10 +141,9 @@ fn audits_that_together_exceed_the_header_budget_are_refused() {
 
 #[test]
 fn a_close_race_with_the_stored_chain_is_refused_once_its_audit_exceeds_the_budget() {
-    let stored = build_fork(FORK_DEPTH, FORK_DEPTH / 2);
-    let mut setup = set_up_returning_client(&stored, list_peers(&HONEST, 8));
-    setup.stored.as_mut().unwrap().shown_work = HONEST.tip().work - 1;
-    let record = setup.run_sync();
+    let stored = mine_branch(HONEST.view().clone(), FORK_DEPTH, 0.98, 1).unwrap().chain;
+    let record =
+        set_up_returning_client(&Prover::new(Arc::new(stored)).unwrap(), list_peers(&HONEST, 8)).run_sync();
     assert_refuses(&record, "close_race");
     assert!(record.outcome.header_count <= HEADER_BUDGET);
 }

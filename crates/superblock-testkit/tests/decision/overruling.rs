@@ -2,7 +2,7 @@
 
 use superblock_testkit::{
     adversary::{Action, ForgedChain},
-    simulator::{SimulatedPeer, SyncRecord, build_branch},
+    simulator::{SimulatedPeer, SyncRecord, build_branch, build_false_claim},
 };
 use superblock_wire::Request;
 
@@ -31,7 +31,7 @@ fn supporters_must_be_three_fifths_of_a_sample_that_includes_silent_peers() {
 #[test]
 fn seven_stallers_block_a_list_of_20_with_two_honest_peers_down() {
     let run_sync = |down_count| {
-        let stallers = vec![stop_after_claim(&build_fork(1, 3)); 7];
+        let stallers = vec![stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0)); 7];
         set_up_new_client(
             [stallers, list_silent_peers(down_count), list_peers(&HONEST, 13 - down_count)].concat(),
         )
@@ -106,17 +106,11 @@ fn supporters_never_select_a_tip_that_is_not_served() {
     assert_blocked_by(&set_up_new_client(peers.concat()).run_sync(), (0..32).filter(|index| *index != 7));
 }
 
-/// Returns `peer`, which is silent to every opening once its connection has sent a proof.
-fn stop_after_proof(peer: SimulatedPeer) -> SimulatedPeer {
-    peer.withhold_datagram_data().alter_responses(|_, request, actions| match request {
-        Request::Opening(opening) if opening.work_points.len() > 16 => vec![Action::StaySilent],
-        _ => actions,
-    })
-}
-
 #[test]
 fn the_score_of_a_silent_claim_prevents_a_decision_against_any_number_of_supporters() {
-    let peer = stop_after_proof(SimulatedPeer::from_prover(&HONEST));
+    // Only the audit of a downloaded proof opens the block k deep.
+    let is_audit = |request: &Request| matches!(request, Request::Opening(opening) if opening.heights.contains(&(HONEST_HEIGHT - 32)));
+    let peer = replace_responses(&HONEST, is_audit, vec![Action::StaySilent]);
     run_both_clients(oppose_peer(peer, 39)).iter().for_each(|record| assert_blocked_by(record, [0]));
 }
 

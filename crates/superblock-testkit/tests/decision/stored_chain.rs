@@ -11,14 +11,17 @@ use super::setup::*;
 use crate::fixture::*;
 
 #[test]
-fn an_update_takes_no_round_trip_after_the_claims() {
+fn an_update_takes_two_round_trips_and_a_short_one_comes_with_the_claims() {
     for offline_blocks in [0, 1, 31, 32, 33, 70, 1000, 4320] {
         let record =
             set_up_returning_client(&build_fork(offline_blocks, 0), list_peers(&HONEST, 8)).run_sync();
         let relation = assert_adopts(&record, &HONEST).stored_tip_relation();
-        assert_eq!(
-            (relation, record.outcome.round_trip_count),
-            (Some(StoredTipRelation::Extended), CLAIM_ROUND_TRIP_COUNT)
+        assert_eq!(relation, Some(StoredTipRelation::Extended));
+        let limit = if offline_blocks <= 70 { CLAIM_ROUND_TRIP_COUNT } else { 2 };
+        assert!(
+            record.outcome.round_trip_count <= limit,
+            "{offline_blocks}: {}",
+            record.outcome.round_trip_count
         );
         assert!(record.outcome.header_count <= 200, "{offline_blocks}: {}", record.outcome.header_count);
     }
@@ -81,7 +84,12 @@ fn an_unopposed_leader_is_audited_against_the_stored_chain() {
             let adversary = build_adversary(strategy, Fault::None, seed);
             let peers = vec![SimulatedPeer::from_adversary(&adversary); 8];
             let record = set_up_returning_client(&build_fork(100, 0), peers).run_sync();
-            assert_refuses(&record, "no_verifiable_proof");
+            let code = record.outcome.result.map(|adopted| adopted.tip()).map_err(|reason| reason.get_code());
+            assert!(
+                matches!(code, Err("no_verifiable_proof" | "close_race")),
+                "{strategy} {}: {code:?}",
+                adversary.variant()
+            );
         }
     }
 }

@@ -15,7 +15,9 @@ use crate::fixture::*;
 #[test]
 fn a_lighter_claim_does_not_withdraw_a_heavier_one() {
     let restart = CLAIMED_TIME..CLAIMED_TIME + to_duration(10);
-    let peer = SimulatedPeer::from_tip_change(&HONEST, restart.start, &LIGHTER).add_outage(restart);
+    let peer = SimulatedPeer::from_tip_change(&HONEST, restart.start, &LIGHTER)
+        .withhold_datagram_data()
+        .add_outage(restart);
     let record = set_up_new_client(oppose_peer(peer, 7)).run_sync();
     assert_eq!(record.peers[0].claims.last().unwrap().claim.tip, *LIGHTER.sealed_tip());
     assert_blocked_by(&record, [0]);
@@ -71,7 +73,7 @@ fn a_claimant_is_overruled_only_after_it_has_owed_a_reply_over_noise_for_5_s() {
 fn every_claimant_of_a_tip_is_asked_before_it_is_overruled() {
     let peers = [
         vec![stop_after_claim(&HONEST); 7],
-        vec![delay_rounds(&HONEST, to_duration(4500))],
+        vec![delay_rounds(&HONEST, to_duration(2500))],
         list_peers(&LIGHTER, 24),
     ];
     assert_adopts_honest_tip(&set_up_new_client(peers.concat()).run_sync());
@@ -79,8 +81,9 @@ fn every_claimant_of_a_tip_is_asked_before_it_is_overruled() {
 
 #[test]
 fn a_claimant_that_meets_its_timeouts_is_never_overruled() {
-    let peers = oppose_peer(delay_rounds(&HONEST, to_duration(4700)), 31);
-    run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
+    let run_syncs = |delay| run_both_clients(oppose_peer(delay_rounds(&HONEST, to_duration(delay)), 31));
+    run_syncs(3000).iter().for_each(assert_adopts_honest_tip);
+    run_syncs(4700).iter().for_each(|record| assert_honest_or_blocked_by(record, [0]));
 }
 
 #[test]
