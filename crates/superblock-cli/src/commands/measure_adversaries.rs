@@ -1,5 +1,7 @@
 //! `superblock measure-adversaries`.
 
+use std::path::PathBuf;
+
 use clap::value_parser;
 use superblock_testkit::{
     adversary::{
@@ -22,12 +24,15 @@ pub struct Arguments {
     /// The length of the history.
     #[arg(long = "blocks", value_name = "N", default_value_t = 4_000_000)]
     block_count: u64,
+    /// The output of `superblock generate` to use as the history, except for `suppression`. It is only read.
+    #[arg(long, value_name = "DIRECTORY")]
+    history_directory: Option<PathBuf>,
     /// A strategy to measure; may be repeated [default: all].
     #[arg(long = "strategy", value_name = "NAME")]
     strategies: Vec<Strategy>,
-    /// The devnets per strategy. Each serves 140 syncs and has 7 new forks, which in turn answer, go
-    /// silent, drip, have datagram faults, or answer "busy".
-    #[arg(long = "batches", value_name = "COUNT", default_value_t = 5, value_parser = value_parser!(u64).range(1..=1000))]
+    /// The devnets per strategy. Each serves 168 syncs and has 7 new forks, which in turn answer, go
+    /// silent, answer late or have datagram faults.
+    #[arg(long = "batches", value_name = "COUNT", default_value_t = 4, value_parser = value_parser!(u64).range(1..=1000))]
     batch_count: u64,
     /// The devnets that run at once, each with 62 processes.
     #[arg(long = "jobs", value_name = "COUNT", default_value_t = 2, value_parser = value_parser!(u8).range(1..=32))]
@@ -41,6 +46,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let options = MeasurementOptions {
         executable: std::env::current_exe()?,
         history: HistoryOptions::new(arguments.block_count, arguments.seed),
+        history_directory: arguments.history_directory,
         strategies: if arguments.strategies.is_empty() {
             Strategy::ALL.to_vec()
         } else {

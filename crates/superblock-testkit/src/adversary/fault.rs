@@ -32,6 +32,8 @@ pub enum Fault {
     UnknownTip,
     /// Like delay, with unknown-tip in place of a response that would refute the claim.
     ClaimsInTurn,
+    /// The claim is sent, and nothing else.
+    ClaimOnly,
     /// Proof headers are sent, and nothing else.
     WithholdAncestry,
     /// A request for proof headers gets all of them, whatever its limit, and any other gets nothing.
@@ -99,7 +101,7 @@ impl Fault {
             | Self::Reset
             | Self::RandomFrame
             | Self::Flood
-            | Self::UnknownTip
+            | Self::ClaimOnly | Self::UnknownTip
             | Self::WithholdAncestry
             | Self::Overrun => Responsiveness::Silent,
             Self::Drip | Self::Trickle | Self::Delay | Self::DelayThenSilence | Self::ClaimsInTurn => {
@@ -126,7 +128,7 @@ impl Fault {
             Self::WithholdAncestry | Self::Overrun if matches!(response, Response::Segment { .. }) => {
                 vec![Action::Send(message)]
             }
-            Self::Silence | Self::UnknownTip | Self::WithholdAncestry | Self::Overrun => {
+            Self::Silence | Self::ClaimOnly | Self::UnknownTip | Self::WithholdAncestry | Self::Overrun => {
                 vec![Action::StaySilent]
             }
             Self::Reset => vec![Action::Close],

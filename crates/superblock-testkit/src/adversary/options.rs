@@ -55,12 +55,17 @@ impl AdversaryOptions {
     /// [`Strategy::Mixed`]. Under a strategy that only describes a chain, they answer every request.
     pub fn list_for_nodes(strategy: Strategy, seed: u64, node_count: usize) -> Vec<Self> {
         let fault = (!strategy.has_fault()).then_some(Fault::None);
-        let get_seed = |index| match strategy {
-            Strategy::Mixed => seed.wrapping_add(index),
-            Strategy::SharedCheapTip => seed ^ (index % 2),
-            _ => seed,
-        };
-        (0..node_count as u64).map(|index| Self { fault, ..Self::new(strategy, get_seed(index)) }).collect()
+        let get_options = |index| Self { fault, ..Self::new(strategy, seed.wrapping_add(index)) };
+        match strategy {
+            Strategy::Mixed => (0..node_count as u64).map(get_options).collect(),
+            _ => get_options(0).list_for_shared_fork(node_count),
+        }
+    }
+
+    /// Returns the options of `node_count` nodes that serve this fork. They alternate between its roles, if it has any.
+    pub(crate) fn list_for_shared_fork(self, node_count: usize) -> Vec<Self> {
+        let role_count = if self.strategy == Strategy::SharedCheapTip { 2 } else { 1 };
+        (0..node_count as u64).map(|index| Self { seed: self.seed ^ (index % role_count), ..self }).collect()
     }
 
     /// Returns the flags of `superblock hostile-node` for the options that it can set.

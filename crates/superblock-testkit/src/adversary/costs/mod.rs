@@ -24,8 +24,8 @@ use crate::table::format_markdown_table;
 const MINIMUM_COST_RATIO: f64 = 0.5;
 /// The promised honest work per hash of the adversary for which a phone is locked out: about three.
 const MAXIMUM_LOCKOUT_RATIO: f64 = 3.5;
-/// The plans with the longest lockouts in the search, which are then mined again.
-const FINALIST_COUNT: usize = 6;
+/// The best plans of the search, which are then mined again.
+const FINALIST_COUNT: usize = 4;
 
 /// Describes a search.
 #[derive(Clone, Copy, Debug)]
@@ -34,7 +34,7 @@ pub struct CostOptions {
     pub seed: u64,
     /// The plans of each technique.
     pub plan_count: u64,
-    /// The new forgeries over which a plan's lockout is averaged.
+    /// The new forgeries over which the gain of one of the best plans is averaged.
     pub repeat_count: u64,
 }
 
@@ -86,19 +86,15 @@ pub fn measure_costs(options: &CostOptions) -> anyhow::Result<CostReport> {
             });
             let trials: Vec<_> =
                 trials.filter(|(_, victim, _)| victim.honest_lag.is_some() == has_honest_peer).collect();
-            let suffix_length = world.honest.view().consensus().suffix_length();
-            let find_cheapest = |count_blocks: &dyn Fn(&Gain) -> u64| {
-                let optima = list_optima(&trials, |gain| gain.cost / count_blocks(gain) as f64);
-                optima.first().copied()
-            };
+            let mut find_optimum = |goal| find_optimum(&world, goal, &trials, options.repeat_count, random.random());
             rows.push(CostRow {
                 technique,
                 has_honest_peer,
                 trial_count: trials.len(),
                 adopted_count: trials.iter().filter(|(.., gain)| gain.is_adopted).count(),
-                confirmation: find_cheapest(&|gain| gain.confirmation_count),
-                stable_tip: find_cheapest(&|gain| suffix_length * u64::from(gain.has_forged_stable_tip)),
-                lockout: find_longest_lockout(&world, &trials, options.repeat_count, random.random())?,
+                confirmation: find_optimum(Goal::Confirmation)?,
+                stable_tip: find_optimum(Goal::StableTip)?,
+                lockout: find_optimum(Goal::Lockout)?,
             });
         }
     }
@@ -109,33 +105,47 @@ pub fn measure_costs(options: &CostOptions) -> anyhow::Result<CostReport> {
     Ok(CostReport { rows, adopted_count, misses })
 }
 
-/// Returns the adopted forgeries that have a finite ratio, by ascending ratio.
-fn list_optima(trials: &[(Plan, Victim, Gain)], compute_ratio: impl Fn(&Gain) -> f64) -> Vec<Optimum> {
-    let adopted = trials.iter().filter(|(.., gain)| gain.is_adopted);
-    let optima =
-        adopted.map(|&(plan, victim, ref gain)| Optimum { ratio: compute_ratio(gain), plan, victim });
-    let mut optima: Vec<_> = optima.filter(|optimum| optimum.ratio.is_finite()).collect();
-    optima.sort_by(|first, second| first.ratio.total_cmp(&second.ratio));
-    optima
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Goal {
+    Confirmation,
+    StableTip,
+    Lockout,
 }
 
-/// The search's maximum includes luck, so the best plans are averaged over new forgeries.
-fn find_longest_lockout(
+impl Goal {
+    /// Returns the gain per unit of cost of `gains` together. A forger can repeat a rejected sync for
+    /// free, so only a lockout, which is promised in expectation, is charged for rejected forgeries.
+    fn compute_yield(self, gains: &[Gain]) -> f64 {
+        let charged = gains.iter().filter(|gain| gain.is_adopted || self == Self::Lockout);
+        let get_gain = |gain: &Gain| match self {
+            Self::Confirmation => gain.confirmation_count as f64,
+            Self::StableTip => gain.stable_block_count as f64,
+            Self::Lockout => gain.lockout,
+        };
+        charged.clone().map(get_gain).sum::<f64>() / charged.map(|gain| gain.cost).sum::<f64>().max(f64::MIN_POSITIVE)
+    }
+}
+
+/// The best results of a search include luck, so their plans are averaged over new forgeries.
+fn find_optimum(
     world: &World,
+    goal: Goal,
     trials: &[(Plan, Victim, Gain)],
     repeat_count: u64,
     first_seed: u64,
 ) -> anyhow::Result<Option<Optimum>> {
-    let mut finalists = list_optima(trials, |gain| gain.lockout / gain.cost);
-    finalists.reverse();
+    let finalists = trials.iter().map(|&(plan, victim, gain)| Optimum { ratio: goal.compute_yield(&[gain]), plan, victim });
+    let mut finalists: Vec<_> = finalists.filter(|finalist| finalist.ratio > 0.0).collect();
+    finalists.sort_by(|first, second| second.ratio.total_cmp(&first.ratio));
     finalists.dedup_by_key(|finalist| finalist.plan);
     finalists.truncate(FINALIST_COUNT);
     for Optimum { ratio, plan, victim } in &mut finalists {
         let run_trial = |index| Ok(world.run_trial(plan, &[*victim], first_seed.wrapping_add(index))?[0]);
         let gains = (0..repeat_count).into_par_iter().map(run_trial).collect::<anyhow::Result<Vec<_>>>()?;
-        *ratio = gains.iter().map(|gain| gain.lockout / gain.cost).sum::<f64>() / repeat_count as f64;
+        *ratio = goal.compute_yield(&gains);
     }
-    Ok(finalists.into_iter().max_by(|first, second| first.ratio.total_cmp(&second.ratio)))
+    let best = finalists.into_iter().filter(|best| best.ratio > 0.0).max_by(|first, second| first.ratio.total_cmp(&second.ratio));
+    Ok(best.map(|best| Optimum { ratio: if goal == Goal::Lockout { best.ratio } else { best.ratio.recip() }, ..best }))
 }
 
 impl CostRow {

@@ -50,7 +50,8 @@ pub(super) struct Gain {
     pub cost: f64,
     pub is_adopted: bool,
     pub confirmation_count: u64,
-    pub has_forged_stable_tip: bool,
+    /// k if the stable tip is forged, and otherwise 0.
+    pub stable_block_count: u64,
     /// The work that the honest chain must gain until the phone always adopts it.
     pub lockout: f64,
 }
@@ -131,7 +132,9 @@ impl World {
                 };
                 gain.is_adopted |= verified.tip() == forger.tip();
                 gain.confirmation_count = gain.confirmation_count.max(count_confirmations(&verified, forger));
-                gain.has_forged_stable_tip |= !self.contains_block(&verified.stable_tip());
+                if !self.contains_block(&verified.stable_tip()) {
+                    gain.stable_block_count = self.honest.view().consensus().suffix_length();
+                }
                 stored = Some(verified.chain().clone());
             }
             if let Some(stored) = stored.filter(|_| gain.is_adopted) {

@@ -1,6 +1,6 @@
 //! One devnet with seven forks, each served by seven nodes, and all the syncs against it.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{sync::Arc, thread};
 
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
@@ -12,7 +12,7 @@ use superblock_wire::PeerAddress;
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
-    HONEST_COUNT, HOSTILE_COUNT,
+    HONEST_COUNT, HOSTILE_COUNT, START_INTERVAL,
     client_memory::measure_client_memory,
     trial::{Condition, HostileSet, Trial, TrialResult},
 };
@@ -24,14 +24,11 @@ use crate::{
     simulator::{build_branch, build_stored_chain},
 };
 
-/// The time between two starts, so that the clients do not queue for one core.
-const START_INTERVAL: Duration = Duration::from_millis(15);
-
 pub(super) struct BatchResult {
     pub strategy: Strategy,
     pub trials: Vec<TrialResult>,
-    /// For each client process, its hostile peers and its peak resident bytes.
-    pub peak_memory: Vec<(Arc<HostileSet>, u64)>,
+    /// The most resident bytes of a client process.
+    pub peak_memory_bytes: u64,
 }
 
 #[derive(Deserialize)]
@@ -52,17 +49,15 @@ pub(super) fn run_batch(options: &DevnetOptions, interrupt: &Interrupt) -> anyho
             .map(|set| {
                 let (peers, network_path) =
                     (set.peers.iter().chain([honest_peer]), devnet.get_network_path());
-                scope.spawn(move || {
-                    Ok((set.clone(), measure_client_memory(&options.executable, &network_path, peers)?))
-                })
+                scope.spawn(move || measure_client_memory(&options.executable, &network_path, peers))
             })
             .collect();
         let trials = tokio::runtime::Runtime::new()?.block_on(run_trials(trials));
         let peak_memory =
             memory_threads.into_iter().map(|thread| thread.join().expect("the thread does not panic"));
-        let peak_memory = peak_memory.collect::<anyhow::Result<_>>()?;
+        let peak_memory_bytes = peak_memory.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max().unwrap_or(0);
         interrupt.check()?;
-        Ok(BatchResult { strategy: options.adversaries[0].strategy, trials, peak_memory })
+        Ok(BatchResult { strategy: options.adversaries[0].strategy, trials, peak_memory_bytes })
     })
 }
 
@@ -75,25 +70,17 @@ fn list_hostile_sets(devnet: &Devnet, options: &DevnetOptions) -> anyhow::Result
         let status: HostileStatus = serde_json::from_slice(&nodes[0].fetch_body("/v1/status")?)?;
         sets.push(Arc::new(HostileSet {
             peers: nodes.iter().map(|node| node.peer_address().clone()).collect(),
-            fork_count: 1,
             responsiveness: status.responsiveness,
             has_close_race,
-            datagram_behaviour: adversary.datagram_fault.map(|fault| fault.to_string()),
             description: format!("{} with seed {} ({})", status.strategy, adversary.seed, status.variant),
         }));
     }
     let responsiveness = sets.iter().map(|set| set.responsiveness).max().expect("a batch has forks");
-    let mut datagram_behaviour = sets[0].datagram_behaviour.clone();
-    if sets.iter().any(|set| set.datagram_behaviour != datagram_behaviour) {
-        datagram_behaviour = Some("seven faults".to_owned());
-    }
     sets.extend((0..HOSTILE_COUNT).map(|index| {
         Arc::new(HostileSet {
             peers: forks.iter().map(|nodes| nodes[index].peer_address().clone()).collect(),
-            fork_count: HOSTILE_COUNT,
             responsiveness,
             has_close_race,
-            datagram_behaviour: datagram_behaviour.clone(),
             description: format!("{HOSTILE_COUNT} forks from seed {}", options.adversaries[0].seed),
         })
     }));

@@ -2,10 +2,12 @@
 
 mod batch;
 mod client_memory;
+mod repeated_syncs;
 mod report;
+mod summary;
 mod trial;
 
-use std::path::{Path, PathBuf};
+use std::{path::{Path, PathBuf}, time::Duration};
 
 use clap::ValueEnum;
 use indicatif::ProgressBar;
@@ -26,6 +28,10 @@ use crate::{
 const HOSTILE_COUNT: usize = 7;
 /// The honest peers in a client's address book.
 const HONEST_COUNT: usize = 13;
+/// The time between two starts, so that the clients do not queue for one core.
+const START_INTERVAL: Duration = Duration::from_millis(15);
+/// The hostile nodes against which phones also sync repeatedly.
+const REPEATED_CASES: [(Strategy, Fault); 2] = [(Strategy::SuperblockFork, Fault::None), (Strategy::Stall, Fault::ClaimOnly)];
 /// One fault of each latency class.
 const CLASS_FAULTS: [Fault; 3] = [Fault::None, Fault::Silence, Fault::Delay];
 
@@ -36,6 +42,8 @@ pub struct MeasurementOptions {
     pub executable: PathBuf,
     /// The honest history. Its seed is also the first adversary's.
     pub history: HistoryOptions,
+    /// The output of `superblock generate` to use instead, except for `suppression`.
+    pub history_directory: Option<PathBuf>,
     /// The strategies to measure.
     pub strategies: Vec<Strategy>,
     /// The batches per strategy. Each has seven new forks, which in turn answer, go silent, drip
@@ -75,14 +83,15 @@ pub fn measure_adversaries(
     directory: &Path,
     interrupt: &Interrupt,
 ) -> anyhow::Result<MeasurementReport> {
-    let get_history_directory = |strategy| {
-        directory.join(if strategy == Strategy::Suppression { "suppressed-history" } else { "history" })
+    let get_history_directory = |strategy| match strategy {
+        Strategy::Suppression => directory.join("suppressed-history"),
+        _ => options.history_directory.clone().unwrap_or_else(|| directory.join("history")),
     };
     let plan = HistoryPlan::new(options.history.clone())?;
     for &strategy in &options.strategies {
         let suppressed_depth = if strategy == Strategy::Suppression { DEFAULT_FORK_DEPTH } else { 0 };
         let history_directory = get_history_directory(strategy);
-        if !history_directory.exists() {
+        if history_directory.starts_with(directory) && !history_directory.exists() {
             write_history(
                 &plan,
                 &history_directory,
@@ -97,27 +106,34 @@ pub fn measure_adversaries(
         .flat_map(|strategy| (0..options.batch_count).map(|index| (*strategy, index)))
         .collect();
     let progress_bar = ProgressBar::new(batches.len() as u64);
+    let describe_devnet = |directory: &Path, adversaries: Vec<AdversaryOptions>| DevnetOptions {
+        history_directory: Some(get_history_directory(adversaries[0].strategy)),
+        adversaries,
+        ..DevnetOptions::new(&options.executable, directory, options.history.clone(), HONEST_COUNT)
+    };
     let run_batch = |(strategy, index): (Strategy, u64)| {
         let first_seed = options.history.seed.wrapping_add(index * HOSTILE_COUNT as u64);
         let forks = (0..HOSTILE_COUNT as u64)
             .map(|offset| choose_fork(strategy, first_seed.wrapping_add(offset), index));
         let devnet_directory = tempfile::tempdir_in(directory)?;
-        let devnet_options = DevnetOptions {
-            history_directory: Some(get_history_directory(strategy)),
-            adversaries: forks.flat_map(|fork| [fork; HOSTILE_COUNT]).collect(),
-            ..DevnetOptions::new(
-                &options.executable,
-                devnet_directory.path(),
-                options.history.clone(),
-                HONEST_COUNT,
-            )
-        };
-        batch::run_batch(&devnet_options, interrupt).inspect(|_| progress_bar.inc(1))
+        let adversaries = forks.flat_map(|fork| fork.list_for_shared_fork(HOSTILE_COUNT)).collect();
+        batch::run_batch(&describe_devnet(devnet_directory.path(), adversaries), interrupt).inspect(|_| progress_bar.inc(1))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.job_count).build()?;
     let results = pool.install(|| {
         batches.into_par_iter().with_max_len(1).map(run_batch).collect::<anyhow::Result<Vec<_>>>()
     });
     progress_bar.finish_and_clear();
-    Ok(MeasurementReport::new(&results?))
+    let mut report = MeasurementReport::new(&results?);
+    for (strategy, fault) in REPEATED_CASES.into_iter().filter(|(strategy, _)| options.strategies.contains(strategy)) {
+        let adversary = AdversaryOptions { fault: Some(fault), ..AdversaryOptions::new(strategy, options.history.seed) };
+        let devnet_directory = tempfile::tempdir_in(directory)?;
+        let devnet_options = describe_devnet(devnet_directory.path(), adversary.list_for_shared_fork(HOSTILE_COUNT));
+        let summaries = repeated_syncs::measure_repeated_syncs(devnet_options, interrupt)?;
+        if summaries.iter().any(|summary| summary.honest_tip_count < summary.sync_count) {
+            report.misses.push(format!("{strategy}: a repeated sync did not give the honest tip"));
+        }
+        report.repeated_syncs.insert(strategy, summaries);
+    }
+    Ok(report)
 }

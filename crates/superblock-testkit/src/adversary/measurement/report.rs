@@ -1,308 +1,177 @@
-//! The worst results per strategy, and every result that misses a target.
+//! The results per strategy, and every result that misses a target.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::Serialize;
-use superblock_client::{UndecidedReason, decision::HEADER_BUDGET};
+use superblock_client::{UndecidedReason, sync::HEADER_BUDGET};
 
 use super::{
     batch::BatchResult,
-    trial::{Condition, HostileSet, TrialResult, Verdict},
+    summary::Summary,
+    trial::{Condition, TrialResult, Verdict},
 };
 use crate::{
     adversary::{Responsiveness, Strategy},
     table::format_markdown_table,
 };
 
-const HEADER_TARGET: usize = 750;
-const ONE_FORK_BYTE_TARGET: u64 = 100_000;
-const SEVEN_FORK_BYTE_TARGET: u64 = 250_000;
+/// The longest sync on a link with a round trip of 100 ms.
+const TIME_TARGET: Duration = Duration::from_secs(20);
 const MEMORY_BYTE_TARGET: u64 = 16_000_000;
-
-fn get_target_seconds(responsiveness: Responsiveness) -> f64 {
-    match responsiveness {
-        Responsiveness::Answering => 1.5,
-        Responsiveness::Silent => 5.0,
-        Responsiveness::Dripping => 10.0,
-    }
-}
-
-/// How many of some syncs had a property.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-struct Fraction {
-    count: usize,
-    total_count: usize,
-}
-
-impl Fraction {
-    fn record_sync(&mut self, has_property: bool) {
-        self.count += usize::from(has_property);
-        self.total_count += 1;
-    }
-}
-
-impl fmt::Display for Fraction {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}/{}", self.count, self.total_count)
-    }
-}
-
-/// The syncs with an address book of 20, against one number of forks.
-#[derive(Debug, Default, Serialize)]
-struct CostRow {
-    honest_tip: Fraction,
-    maximum_header_count: usize,
-    maximum_byte_count: u64,
-    maximum_seconds: BTreeMap<Responsiveness, f64>,
-    maximum_memory_bytes: u64,
-}
 
 #[derive(Debug, Default, Serialize)]
 struct StrategyReport {
-    by_fork_count: BTreeMap<usize, CostRow>,
-    heard_on_slow_link: Fraction,
-    heard_when_late: Fraction,
-    /// With one honest peer and no replacements, against hostile peers that answer.
-    adopted_without_replacements: Fraction,
-    /// The syncs with no honest peer that adopted no hostile tip.
-    returning_client_protected: Fraction,
-    new_client_protected: Fraction,
+    /// The syncs with a list of 20 on the fast link.
+    full_list: BTreeMap<Responsiveness, Summary>,
+    by_condition: BTreeMap<Condition, Summary>,
+    maximum_memory_bytes: u64,
 }
 
 /// The result of [`super::measure_adversaries`]. It displays as Markdown.
 #[derive(Debug, Default, Serialize)]
 pub struct MeasurementReport {
-    sync_count: usize,
-    maximum_header_count: usize,
     strategies: BTreeMap<Strategy, StrategyReport>,
-    /// The costs of all strategies under each datagram fault, which the strategies' rows omit.
-    datagram_behaviours: BTreeMap<String, BTreeMap<usize, CostRow>>,
+    /// All strategies but `close-race`.
+    conditions: BTreeMap<Condition, Summary>,
+    /// The consecutive syncs of phones that keep their state.
+    pub(super) repeated_syncs: BTreeMap<Strategy, Vec<Summary>>,
     /// One description per result that misses a target.
     pub misses: Vec<String>,
 }
 
-impl MeasurementReport {
-    pub(super) fn new(batches: &[BatchResult]) -> Self {
-        let mut report = Self::default();
-        for BatchResult { strategy, trials, peak_memory } in batches {
-            for trial in trials {
-                report.strategies.entry(*strategy).or_default().record_trial(trial);
-                if trial.condition.has_replacements() {
-                    report.get_cost_row(*strategy, &trial.hostile).record_trial(trial);
-                }
-                report.sync_count += 1;
-                report.maximum_header_count = report.maximum_header_count.max(trial.header_count);
-                report.misses.extend(find_miss(trial).map(|miss| {
-                    let client = if trial.is_returning { "returning" } else { "new" };
-                    format!(
-                        "{strategy}: {miss}; {client} client, {:?}, {}",
-                        trial.condition, trial.hostile.description
-                    )
-                }));
-            }
-            for &(ref hostile, byte_count) in peak_memory {
-                let row = report.get_cost_row(*strategy, hostile);
-                row.maximum_memory_bytes = row.maximum_memory_bytes.max(byte_count);
-                if byte_count >= MEMORY_BYTE_TARGET {
-                    report.misses.push(format!("{strategy}: a client held {byte_count} bytes of memory"));
-                }
-            }
-        }
-        report
-    }
-
-    fn get_cost_row(&mut self, strategy: Strategy, hostile: &HostileSet) -> &mut CostRow {
-        let rows = match &hostile.datagram_behaviour {
-            Some(behaviour) => self.datagram_behaviours.entry(behaviour.clone()).or_default(),
-            None => &mut self.strategies.entry(strategy).or_default().by_fork_count,
-        };
-        rows.entry(hostile.fork_count).or_default()
-    }
+fn summarize_by<'a, Key: Ord>(
+    trials: impl Iterator<Item = &'a TrialResult>,
+    get_key: impl Fn(&TrialResult) -> Key,
+) -> BTreeMap<Key, Summary> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    trials.for_each(|trial| groups.entry(get_key(trial)).or_default().push(&trial.sample));
+    groups.into_iter().map(|(key, samples)| (key, Summary::new(&samples))).collect()
 }
 
-impl StrategyReport {
-    fn record_trial(&mut self, trial: &TrialResult) {
-        let is_honest_tip = trial.verdict == Verdict::HonestTip;
-        let is_protected = is_honest_tip || matches!(trial.verdict, Verdict::Refused(_));
-        match trial.condition {
-            Condition::RandomPeers | Condition::OneHonestPeer => {}
-            Condition::SlowLink => self.heard_on_slow_link.record_sync(!trial.has_lost_honest_peer),
-            Condition::LateReply => self.heard_when_late.record_sync(!trial.has_lost_honest_peer),
-            Condition::NoHonestPeer if trial.is_returning => {
-                self.returning_client_protected.record_sync(is_protected)
+impl MeasurementReport {
+    pub(super) fn new(batches: &[BatchResult]) -> Self {
+        let list_trials = |is_selected: &dyn Fn(Strategy) -> bool| -> Vec<_> {
+            batches.iter().filter(|batch| is_selected(batch.strategy)).flat_map(|batch| &batch.trials).collect()
+        };
+        let trials = list_trials(&|strategy| strategy != Strategy::CloseRace).into_iter();
+        let mut report = Self { conditions: summarize_by(trials, |trial| trial.condition), ..Self::default() };
+        for &BatchResult { strategy, ref trials, peak_memory_bytes } in batches {
+            let row = report.strategies.entry(strategy).or_insert_with(|| {
+                let trials = list_trials(&|other| other == strategy).into_iter();
+                let full_list = trials.clone().filter(|trial| trial.condition.has_full_list() && !trial.condition.has_slow_link());
+                StrategyReport {
+                    full_list: summarize_by(full_list, |trial| trial.hostile.responsiveness),
+                    by_condition: summarize_by(trials, |trial| trial.condition),
+                    maximum_memory_bytes: 0,
+                }
+            });
+            row.maximum_memory_bytes = row.maximum_memory_bytes.max(peak_memory_bytes);
+            if peak_memory_bytes >= MEMORY_BYTE_TARGET {
+                report.misses.push(format!("{strategy}: a client held {peak_memory_bytes} bytes of memory"));
             }
-            Condition::NoHonestPeer => self.new_client_protected.record_sync(is_protected),
+            report.misses.extend(trials.iter().filter_map(|trial| {
+                let (miss, client) = (find_miss(trial)?, if trial.is_returning { "returning" } else { "new" });
+                Some(format!("{strategy}: {miss}; {client} client, {}, {}", trial.condition, trial.hostile.description))
+            }));
         }
-        if matches!(trial.condition, Condition::SlowLink | Condition::LateReply)
-            && trial.hostile.responsiveness == Responsiveness::Answering
-        {
-            self.adopted_without_replacements.record_sync(is_honest_tip);
-        }
+        report
     }
 }
 
 /// Returns the most serious target that `trial` misses.
-fn find_miss(trial: &TrialResult) -> Option<String> {
-    let has_replacements = trial.condition.has_replacements();
-    let has_honest_peer = trial.condition != Condition::NoHonestPeer;
-    let is_verdict_allowed = match &trial.verdict {
+fn find_miss(TrialResult { condition, sample, hostile, is_returning, has_blamed_honest_peer }: &TrialResult) -> Option<String> {
+    let has_honest_peer = *condition != Condition::NoHonestPeer;
+    let is_verdict_allowed = match &sample.verdict {
         Verdict::HonestTip => true,
-        Verdict::OtherTip => !has_honest_peer && !trial.is_returning,
-        Verdict::UnverifiableTip => false,
-        Verdict::Refused(UndecidedReason::CloseRace { .. }) if trial.hostile.has_close_race => true,
-        // Silence refutes nothing, so a client that cannot replace silent peers must refuse.
+        Verdict::OtherTip => !has_honest_peer && !is_returning,
+        Verdict::UnverifiableTip | Verdict::Refused(UndecidedReason::Deadline) => false,
+        Verdict::Refused(UndecidedReason::CloseRace { .. }) if hostile.has_close_race => true,
+        // Silence refutes nothing, and a short list has too few supporters to overrule it.
         Verdict::Refused(_) => {
-            !has_honest_peer
-                || (!has_replacements && trial.hostile.responsiveness != Responsiveness::Answering)
+            !has_honest_peer || (!condition.has_full_list() && hostile.responsiveness != Responsiveness::Answering)
         }
     };
-    let header_target = if has_replacements { HEADER_TARGET } else { HEADER_BUDGET };
-    let byte_target =
-        if trial.hostile.fork_count == 1 { ONE_FORK_BYTE_TARGET } else { SEVEN_FORK_BYTE_TARGET };
-    let (seconds, target_seconds) =
-        (trial.elapsed.as_secs_f64(), get_target_seconds(trial.hostile.responsiveness));
     if !is_verdict_allowed {
-        Some(format!("the result is {:?}", trial.verdict))
-    } else if trial.has_lost_honest_peer {
-        Some("the client lost an honest peer".to_owned())
-    } else if trial.header_count > header_target {
-        Some(format!("{} headers exceed {header_target}", trial.header_count))
-    } else if has_replacements && trial.byte_count > byte_target {
-        Some(format!("{} bytes exceed {byte_target}", trial.byte_count))
+        Some(format!("the result is {:?}", sample.verdict))
+    } else if *has_blamed_honest_peer {
+        Some("the client blamed an honest peer, or called it silent".to_owned())
+    } else if sample.header_count > HEADER_BUDGET {
+        Some(format!("{} headers exceed {HEADER_BUDGET}", sample.header_count))
     } else {
-        (has_replacements && seconds > target_seconds)
-            .then(|| format!("{seconds:.2} s exceed {target_seconds} s"))
+        (sample.elapsed > TIME_TARGET && !condition.has_slow_link())
+            .then(|| format!("{:.2?} exceed {TIME_TARGET:?}", sample.elapsed))
     }
 }
 
-impl CostRow {
-    fn record_trial(&mut self, trial: &TrialResult) {
-        self.honest_tip.record_sync(trial.verdict == Verdict::HonestTip);
-        self.maximum_header_count = self.maximum_header_count.max(trial.header_count);
-        self.maximum_byte_count = self.maximum_byte_count.max(trial.byte_count);
-        let seconds = self.maximum_seconds.entry(trial.hostile.responsiveness).or_default();
-        *seconds = seconds.max(trial.elapsed.as_secs_f64());
-    }
-
-    fn format_cells(&self, name: String, fork_count: usize) -> [String; 9] {
-        let format_seconds = |class| {
-            self.maximum_seconds.get(&class).map(|seconds| format!("{seconds:.2}")).unwrap_or_default()
-        };
+impl StrategyReport {
+    fn format_cells(&self, strategy: Strategy) -> [String; 9] {
+        let summaries = self.full_list.values();
+        let format_seconds =
+            |summary: Option<&Summary>| summary.map(|summary| format!("{:.1}", summary.seconds.maximum)).unwrap_or_default();
+        let honest_count: usize = summaries.clone().map(|summary| summary.honest_tip_count).sum();
         [
-            name,
-            fork_count.to_string(),
-            self.honest_tip.to_string(),
-            self.maximum_header_count.to_string(),
-            self.maximum_byte_count.div_ceil(1000).to_string(),
-            format_seconds(Responsiveness::Answering),
-            format_seconds(Responsiveness::Silent),
-            format_seconds(Responsiveness::Dripping),
+            strategy.to_string(),
+            format!("{honest_count}/{}", summaries.clone().map(|summary| summary.sync_count).sum::<usize>()),
+            summaries.clone().map(|summary| summary.maximum_header_count).max().unwrap_or(0).to_string(),
+            format!("{:.0}", summaries.map(|summary| summary.kilobytes.maximum).fold(0.0, f64::max)),
+            format_seconds(self.full_list.get(&Responsiveness::Answering)),
+            format_seconds(self.full_list.get(&Responsiveness::Silent)),
+            format_seconds(self.full_list.get(&Responsiveness::Dripping)),
+            format_seconds(self.by_condition.get(&Condition::SlowLink)),
             format!("{:.1}", self.maximum_memory_bytes as f64 / 1e6),
         ]
     }
 }
 
-fn format_cost_table<'a>(
-    first_heading: &str,
-    groups: impl Iterator<Item = (impl fmt::Display, &'a BTreeMap<usize, CostRow>)>,
-) -> String {
-    format_markdown_table(
-        [
-            first_heading,
-            "forks",
-            "honest tip",
-            "headers",
-            "KB",
-            "s, answering",
-            "s, silent",
-            "s, dripping",
-            "MB",
-        ],
-        groups.flat_map(|(name, rows)| {
-            rows.iter().map(move |(fork_count, row)| row.format_cells(name.to_string(), *fork_count))
-        }),
-    )
-}
-
 impl fmt::Display for MeasurementReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let costs = format_cost_table(
-            "strategy",
-            self.strategies.iter().map(|(name, report)| (name, &report.by_fork_count)),
+        let strategies = format_markdown_table(
+            ["strategy", "honest tip", "headers", "KB", "s, answering", "s, silent", "s, late", "s, slow link", "MB"],
+            self.strategies.iter().map(|(strategy, report)| report.format_cells(*strategy)),
         );
-        let datagram_costs = format_cost_table("datagram fault", self.datagram_behaviours.iter());
-        let decisions = format_markdown_table(
-            [
-                "strategy",
-                "heard, slow link",
-                "heard, late",
-                "honest tip",
-                "no honest peer: returning",
-                "no honest peer: new",
-            ],
-            self.strategies.iter().map(|(strategy, report)| {
-                [
-                    strategy.to_string(),
-                    report.heard_on_slow_link.to_string(),
-                    report.heard_when_late.to_string(),
-                    report.adopted_without_replacements.to_string(),
-                    report.returning_client_protected.to_string(),
-                    report.new_client_protected.to_string(),
-                ]
-            }),
-        );
-        writeln!(formatter, "{costs}\n\n{datagram_costs}\n\n{decisions}\n")?;
-        writeln!(
-            formatter,
-            "{} syncs, at most {} headers, {} missed targets",
-            self.sync_count,
-            self.maximum_header_count,
-            self.misses.len()
-        )?;
+        let conditions = self.conditions.iter().map(|(condition, summary)| (condition.to_string(), summary));
+        let repeated_syncs = self.repeated_syncs.iter().flat_map(|(strategy, summaries)| {
+            summaries.iter().zip(1..).map(move |(summary, ordinal)| (format!("{strategy}, sync {ordinal}"), summary))
+        });
+        let cases = Summary::format_table(conditions.chain(repeated_syncs));
+        writeln!(formatter, "{strategies}\n\n{cases}\n\n{} missed targets", self.misses.len())?;
         self.misses.iter().try_for_each(|miss| writeln!(formatter, "- {miss}"))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::Arc, time::Duration};
+    use std::sync::Arc;
 
-    use super::*;
+    use super::{
+        super::{summary::Sample, trial::HostileSet},
+        *,
+    };
 
-    fn build_trial() -> TrialResult {
-        let hostile = HostileSet {
-            peers: Vec::new(),
-            fork_count: 1,
-            responsiveness: Responsiveness::Answering,
-            has_close_race: false,
-            datagram_behaviour: None,
-            description: String::new(),
-        };
-        TrialResult {
-            condition: Condition::OneHonestPeer,
-            hostile: Arc::new(hostile),
-            is_returning: true,
-            verdict: Verdict::HonestTip,
-            has_lost_honest_peer: false,
-            header_count: HEADER_TARGET,
-            byte_count: ONE_FORK_BYTE_TARGET,
-            elapsed: Duration::from_millis(1500),
-        }
+    fn build_trial(condition: Condition, change_sample: impl FnOnce(&mut Sample)) -> TrialResult {
+        let responsiveness = Responsiveness::Answering;
+        let hostile = HostileSet { peers: Vec::new(), responsiveness, has_close_race: false, description: String::new() };
+        let mut sample = Sample { verdict: Verdict::HonestTip, header_count: HEADER_BUDGET, byte_count: 1, elapsed: TIME_TARGET };
+        change_sample(&mut sample);
+        TrialResult { condition, hostile: Arc::new(hostile), is_returning: true, has_blamed_honest_peer: false, sample }
     }
 
     #[test]
     fn each_missed_target_is_reported() {
-        assert_eq!(find_miss(&build_trial()), None);
+        use Condition::{NoHonestPeer, OneHonestPeer, ShortList, SlowLink};
+        assert_eq!(find_miss(&build_trial(OneHonestPeer, |_| {})), None);
         let close_race = UndecidedReason::CloseRace { fork_height: 1, leader_work: 10, rival_work: 9 };
-        let trials = [
-            TrialResult { verdict: Verdict::OtherTip, ..build_trial() },
-            TrialResult { verdict: Verdict::OtherTip, condition: Condition::NoHonestPeer, ..build_trial() },
-            TrialResult { verdict: Verdict::Refused(close_race), ..build_trial() },
-            TrialResult { has_lost_honest_peer: true, condition: Condition::SlowLink, ..build_trial() },
-            TrialResult { header_count: HEADER_TARGET + 1, ..build_trial() },
-            TrialResult { byte_count: ONE_FORK_BYTE_TARGET + 1, ..build_trial() },
-            TrialResult { elapsed: Duration::from_millis(1501), ..build_trial() },
+        let cases = [
+            (build_trial(ShortList, |sample| sample.verdict = Verdict::OtherTip), "OtherTip"),
+            (build_trial(NoHonestPeer, |sample| sample.verdict = Verdict::OtherTip), "OtherTip"),
+            (build_trial(OneHonestPeer, |sample| sample.verdict = Verdict::Refused(close_race)), "CloseRace"),
+            (build_trial(NoHonestPeer, |sample| sample.verdict = Verdict::Refused(UndecidedReason::Deadline)), "Deadline"),
+            (TrialResult { has_blamed_honest_peer: true, ..build_trial(SlowLink, |_| {}) }, "blamed"),
+            (build_trial(OneHonestPeer, |sample| sample.header_count += 1), "headers exceed"),
+            (build_trial(OneHonestPeer, |sample| sample.elapsed += Duration::from_millis(1)), "exceed 20s"),
         ];
-        assert_eq!(trials.iter().position(|trial| find_miss(trial).is_none()), None);
+        for (trial, expected_text) in cases {
+            assert!(find_miss(&trial).is_some_and(|miss| miss.contains(expected_text)), "{expected_text}");
+        }
     }
 }
