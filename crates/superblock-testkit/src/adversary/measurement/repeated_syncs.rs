@@ -45,7 +45,7 @@ pub(super) fn measure_repeated_syncs(options: DevnetOptions, interrupt: &Interru
     let phones = runtime.block_on(tasks.join_all()).into_iter().collect::<anyhow::Result<Vec<_>>>()?;
     interrupt.check()?;
     let honest = open_honest_chain()?;
-    // Honest miners can orphan a tip, but no hostile chain has a stable tip of the honest one and as much work.
+    // Honest miners can orphan a tip. These hostile nodes serve no chain with an honest stable tip.
     let build_sample = |report: &SyncReport| Sample {
         verdict: match &report.result {
             Ok(verified) => {

@@ -1,0 +1,7 @@
+//! Simulated syncs against forgers and stallers, which send only well-formed responses.
+
+mod cheap_extensions;
+mod costs;
+mod denial;
+mod fixture;
+mod recovery;
