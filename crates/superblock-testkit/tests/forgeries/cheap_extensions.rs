@@ -9,10 +9,10 @@ use superblock_testkit::{
 use crate::fixture::*;
 
 /// A sample hit an unmined block.
-const UNSOLVED_PUZZLE: &str = "does not meet";
+const UNSOLVED_PUZZLE: &str = "has no proof of work";
 const SKIPPED_SUPERBLOCK: &str = "but its proof omits only levels below";
 /// The pair check: the unmined blocks commit to less than their timestamps require.
-const INFEASIBLE_WORK: &str = "at least";
+const INFEASIBLE_WORK: &str = "contradicts the difficulty rule";
 
 #[test]
 fn a_cheap_extension_is_refuted_whatever_the_honest_peers_lag() {
