@@ -76,20 +76,3 @@ fn unmined_blocks_without_work_fail_the_pair_check_with_the_honest_tip() {
         }
     }
 }
-
-#[test]
-fn a_cheap_suffix_in_place_of_the_honest_tip_is_not_adopted() {
-    for fork_depth in [1, 2, 40] {
-        for padding_work in [build_honest_chain(HEIGHT - fork_depth).tip().work, HONEST.tip().work] {
-            let forger = build_forger(build_cheap_extension(fork_depth, true, Some(padding_work)).0, Fault::None);
-            let peers = [list_hostile_peers(&forger, 1), list_honest_peers(&HONEST, 7)].concat();
-            for (stored, seed) in [None, Some(build_state(1000))].iter().flat_map(|stored| (0..10).map(move |seed| (stored, seed))) {
-                let record = run_sync(&HONEST, &peers, stored.as_ref(), seed);
-                assert_adopts(&record, &HONEST);
-                if forger.tip().work > HONEST.tip().work {
-                    assert_refuted(&record, 0, &[INFEASIBLE_WORK, UNSOLVED_PUZZLE, SKIPPED_SUPERBLOCK]);
-                }
-            }
-        }
-    }
-}

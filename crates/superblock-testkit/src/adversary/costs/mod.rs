@@ -1,14 +1,14 @@
 //! What it costs to forge confirmations or a stable tip, and how long a forgery locks a phone out.
 //!
-//! The adversary draws plans of each technique and runs each against simulated phones. It is charged
-//! the expected hashes of a plan once, however often a phone rejects the result.
+//! The adversary draws plans of each technique, runs each against simulated phones, and varies the
+//! best. It is charged the expected hashes of a plan.
 
 mod plan;
 mod trial;
 
 use std::fmt;
 
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -26,6 +26,7 @@ const MINIMUM_COST_RATIO: f64 = 0.5;
 const MAXIMUM_LOCKOUT_RATIO: f64 = 3.5;
 /// The best plans of the search, which are then mined again.
 const FINALIST_COUNT: usize = 4;
+const GENERATION_COUNT: u64 = 4;
 
 /// Describes a search.
 #[derive(Clone, Copy, Debug)]
@@ -72,20 +73,14 @@ pub struct CostReport {
 
 /// Searches for the cheapest forgeries, with a lagging honest peer and with none.
 pub fn measure_costs(options: &CostOptions) -> anyhow::Result<CostReport> {
-    let (world, victims) = (World::new(options.seed)?, list_victims());
+    let world = World::new(options.seed)?;
     let mut random = Pcg64Mcg::seed_from_u64(options.seed);
     let mut rows = Vec::new();
     for &technique in Technique::VARIANTS {
-        let draw_plan = |_| (Plan::draw(technique, &**world.honest.view(), &mut random), random.random());
-        let plans: Vec<(Plan, u64)> = (0..options.plan_count).map(draw_plan).collect();
-        let gains = plans.par_iter().map(|(plan, seed)| world.run_trial(plan, &victims, *seed));
-        let gains = gains.collect::<anyhow::Result<Vec<_>>>()?;
+        let trials = search_plans(&world, technique, options.plan_count, &mut random)?;
         for has_honest_peer in [false, true] {
-            let trials = plans.iter().zip(&gains).flat_map(|((plan, _), gains)| {
-                victims.iter().zip(gains).map(|(victim, gain)| (*plan, *victim, *gain))
-            });
-            let trials: Vec<_> =
-                trials.filter(|(_, victim, _)| victim.honest_lag.is_some() == has_honest_peer).collect();
+            let trials = trials.iter().copied().filter(|(_, victim, _)| victim.honest_lag.is_some() == has_honest_peer);
+            let trials: Vec<_> = trials.collect();
             let mut find_optimum = |goal| find_optimum(&world, goal, &trials, options.repeat_count, random.random());
             rows.push(CostRow {
                 technique,
@@ -105,7 +100,38 @@ pub fn measure_costs(options: &CostOptions) -> anyhow::Result<CostReport> {
     Ok(CostReport { rows, adopted_count, misses })
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+type Trial = (Plan, Victim, Gain);
+
+/// Runs random plans, and then generations of variations of the best ones.
+fn search_plans(world: &World, technique: Technique, plan_count: u64, random: &mut impl Rng) -> anyhow::Result<Vec<Trial>> {
+    let (victims, mut trials) = (list_victims(), Vec::new());
+    for _ in 0..GENERATION_COUNT {
+        let parents: Vec<_> = Goal::VARIANTS.iter().flat_map(|goal| list_finalists(*goal, &trials)).collect();
+        let draw_plan = |_| {
+            let plan = Plan::draw(technique, &**world.honest.view(), random);
+            let parent = parents.choose(random).filter(|_| random.random());
+            (parent.map_or(plan, |parent| parent.plan.cross(plan, random)), random.random())
+        };
+        let plans: Vec<(Plan, u64)> = (0..plan_count.div_ceil(GENERATION_COUNT)).map(draw_plan).collect();
+        let gains = plans.par_iter().map(|(plan, seed)| world.run_trial(plan, &victims, *seed));
+        for ((plan, _), gains) in plans.iter().zip(gains.collect::<anyhow::Result<Vec<_>>>()?) {
+            trials.extend(victims.iter().zip(gains).map(|(victim, gain)| (*plan, *victim, gain)));
+        }
+    }
+    Ok(trials)
+}
+
+/// Returns the plans with the highest yields for `goal`.
+fn list_finalists(goal: Goal, trials: &[Trial]) -> Vec<Optimum> {
+    let finalists = trials.iter().map(|&(plan, victim, gain)| Optimum { ratio: goal.compute_yield(&[gain]), plan, victim });
+    let mut finalists: Vec<_> = finalists.filter(|finalist| finalist.ratio > 0.0).collect();
+    finalists.sort_by(|first, second| second.ratio.total_cmp(&first.ratio));
+    finalists.dedup_by_key(|finalist| finalist.plan);
+    finalists.truncate(FINALIST_COUNT);
+    finalists
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, VariantArray)]
 enum Goal {
     Confirmation,
     StableTip,
@@ -130,15 +156,11 @@ impl Goal {
 fn find_optimum(
     world: &World,
     goal: Goal,
-    trials: &[(Plan, Victim, Gain)],
+    trials: &[Trial],
     repeat_count: u64,
     first_seed: u64,
 ) -> anyhow::Result<Option<Optimum>> {
-    let finalists = trials.iter().map(|&(plan, victim, gain)| Optimum { ratio: goal.compute_yield(&[gain]), plan, victim });
-    let mut finalists: Vec<_> = finalists.filter(|finalist| finalist.ratio > 0.0).collect();
-    finalists.sort_by(|first, second| second.ratio.total_cmp(&first.ratio));
-    finalists.dedup_by_key(|finalist| finalist.plan);
-    finalists.truncate(FINALIST_COUNT);
+    let mut finalists = list_finalists(goal, trials);
     for Optimum { ratio, plan, victim } in &mut finalists {
         let run_trial = |index| Ok(world.run_trial(plan, &[*victim], first_seed.wrapping_add(index))?[0]);
         let gains = (0..repeat_count).into_par_iter().map(run_trial).collect::<anyhow::Result<Vec<_>>>()?;

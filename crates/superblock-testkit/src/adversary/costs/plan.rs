@@ -67,7 +67,7 @@ impl Plan {
         let [has_timestamps, has_padding, has_inflation, has_grinding, has_history] =
             [Timestamps, UnminedPadding, InflatedWork, SuperblockGrinding, ForgedHistory].map(&mut uses);
         let has_inflation = has_inflation || has_grinding;
-        let inflation = if has_inflation { 2f64.powf(random.random_range(-1.0..5.0)) } else { 0.0 };
+        let inflation = if has_inflation { 2f64.powf(random.random_range(-1.5..3.5)) } else { 0.0 };
         let mut choose = |is_used: bool, values: &[u64]| {
             if is_used { *values.choose(random).expect("each list has a value") } else { 0 }
         };
@@ -94,9 +94,30 @@ impl Plan {
             inflation,
             inflation_part_count: choose(has_inflation, &[1, 3, 15]),
             extra_level_count: choose(has_grinding, &[1, 2, 3, 4, 5]) as Level,
-            steady_count: choose(true, &[1, 8, k / 2, k + 1, 3 * k / 2, 2 * k, 3 * k, 6 * k, 16 * k]),
+            steady_count: choose(true, &[1, 8, k / 2, k + 1, 3 * k / 2, 2 * k, 3 * k, 6 * k, 16 * k, 32 * k]),
             stage_count: choose(true, &[1, 1, 2, 3]),
         }
+    }
+
+    /// Returns this plan with about a quarter of its parts taken from `other`.
+    pub fn cross(mut self, other: Self, random: &mut impl Rng) -> Self {
+        let factor = random.random_range(0.7..1.4);
+        for part in (0..7).filter(|_| random.random_bool(0.25)) {
+            match part {
+                0 => self.fork_depth = other.fork_depth,
+                // These three constrain each other.
+                1 => {
+                    let Self { skipped_depth, payment_position, padding_count, .. } = other;
+                    self = Self { skipped_depth, payment_position, padding_count, ..self };
+                }
+                2 => self.late_count = other.late_count,
+                3 => self.inflation *= factor,
+                4 => (self.inflation_part_count, self.extra_level_count) = (other.inflation_part_count, other.extra_level_count),
+                5 => self.steady_count = other.steady_count,
+                _ => self.stage_count = other.stage_count,
+            }
+        }
+        self
     }
 
     /// Returns the chain after each stage.
