@@ -24,8 +24,8 @@ use crate::table::format_markdown_table;
 const MINIMUM_COST_RATIO: f64 = 0.5;
 /// The promised honest work per hash of the adversary for which a phone is locked out: about three.
 const MAXIMUM_LOCKOUT_RATIO: f64 = 3.5;
-/// The best plans of the search, which are then mined again.
-const FINALIST_COUNT: usize = 4;
+/// The ranks of the plans that are varied and mined again. The first ones may owe theirs to luck.
+const FINALIST_RANKS: [usize; 10] = [0, 1, 2, 4, 7, 11, 17, 26, 40, 60];
 const GENERATION_COUNT: u64 = 4;
 
 /// Describes a search.
@@ -121,14 +121,13 @@ fn search_plans(world: &World, technique: Technique, plan_count: u64, random: &m
     Ok(trials)
 }
 
-/// Returns the plans with the highest yields for `goal`.
+/// Returns plans with high yields for `goal`.
 fn list_finalists(goal: Goal, trials: &[Trial]) -> Vec<Optimum> {
     let finalists = trials.iter().map(|&(plan, victim, gain)| Optimum { ratio: goal.compute_yield(&[gain]), plan, victim });
     let mut finalists: Vec<_> = finalists.filter(|finalist| finalist.ratio > 0.0).collect();
     finalists.sort_by(|first, second| second.ratio.total_cmp(&first.ratio));
     finalists.dedup_by_key(|finalist| finalist.plan);
-    finalists.truncate(FINALIST_COUNT);
-    finalists
+    FINALIST_RANKS.iter().filter_map(|rank| finalists.get(*rank).copied()).collect()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, VariantArray)]
