@@ -14,13 +14,14 @@ pub struct ForgedChain {
     pub(super) fork_height: u64,
     /// The blocks of the history tree up to `fork_height`, if they are not the honest ones.
     history: Option<Arc<dyn ChainView>>,
+    /// The blocks to skip after the next unmined block.
+    skipped_depth: u64,
     expected_hash_count: Work,
 }
 
 impl ForgedChain {
-    /// Starts after the block of `honest` at `fork_height`. With `skips_interlink`, the new blocks'
-    /// interlinks omit every honest block after the highest superblock, while their history has them.
-    /// The first new block then lacks its parent, so it must be an unmined one.
+    /// Starts after the block of `honest` at `fork_height`. With `skips_interlink`, the interlinks after
+    /// the first unmined block omit every block between it and the highest superblock. The history has them.
     pub fn new(
         honest: Arc<dyn ChainView>,
         fork_height: u64,
@@ -37,9 +38,8 @@ impl ForgedChain {
         skipped_depth: u64,
         seed: u64,
     ) -> Result<Self, ReadError> {
-        let base = SewnView::with_skipped_depth(honest, skipped_depth);
-        let miner = Miner::new(MemoryChain::fork(base, fork_height)?, u64::MAX, 0, seed);
-        Ok(Self { miner, fork_height, history: None, expected_hash_count: 0 })
+        let miner = Miner::new(MemoryChain::fork(honest, fork_height)?, u64::MAX, 0, seed);
+        Ok(Self { miner, fork_height, history: None, skipped_depth, expected_hash_count: 0 })
     }
 
     /// Starts after the block of `honest` at `fork_height`, with the honest interlink and a history
@@ -81,6 +81,10 @@ impl ForgedChain {
         for _ in 0..block_count {
             let valid_work = self.tip().work + self.miner.compute_next_difficulty();
             self.miner.pad_to_work(work.unwrap_or(valid_work), step_seconds);
+            if let depth @ 1.. = std::mem::take(&mut self.skipped_depth) {
+                let base = SewnView::with_skipped_depth(Arc::new(self.miner.chain.clone()), depth);
+                self.miner.switch_chain(base, self.tip().height).expect("a chain in memory has its tip");
+            }
         }
     }
 

@@ -12,18 +12,23 @@ pub(super) struct SewnView {
     older: Arc<dyn ChainView>,
     last_older_height: u64,
     newer: Arc<dyn ChainView>,
-    /// An interlink omits the entries among this many preceding blocks, except the highest superblock.
-    skipped_depth: u64,
+    /// If set, the interlink continues at this height after the tip.
+    skip_height: Option<u64>,
 }
 
 impl SewnView {
     pub fn new(older: Arc<dyn ChainView>, last_older_height: u64, newer: Arc<dyn ChainView>) -> Arc<Self> {
-        Arc::new(Self { older, last_older_height, newer, skipped_depth: 0 })
+        Arc::new(Self { older, last_older_height, newer, skip_height: None })
     }
 
-    /// Returns `base` with interlinks that skip its newest `skipped_depth` blocks.
+    /// Returns `base` with a next interlink that omits the `skipped_depth` blocks before the tip, but
+    /// not the highest superblock.
     pub fn with_skipped_depth(base: Arc<dyn ChainView>, skipped_depth: u64) -> Arc<Self> {
-        Arc::new(Self { older: base.clone(), last_older_height: u64::MAX, newer: base, skipped_depth })
+        let tip_height = base.tip_height();
+        let records = base.read_interlink(tip_height + 1).expect("a chain in memory has its interlink");
+        let mut heights = records.iter().map(|record| record.header.height).filter(|height| (1..tip_height).contains(height));
+        let skip_height = heights.clone().find(|height| height + skipped_depth < tip_height).or(heights.next_back());
+        Arc::new(Self { older: base.clone(), last_older_height: u64::MAX, newer: base, skip_height })
     }
 
     fn select_chain(&self, height: u64) -> &dyn ChainView {
@@ -41,7 +46,9 @@ impl ChainView for SewnView {
     }
 
     fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
-        self.select_chain(height).read_record(height)
+        let record = self.select_chain(height).read_record(height)?;
+        let skip_height = self.skip_height.filter(|_| height == self.tip_height());
+        Ok(BlockRecord { higher_level_height: skip_height.unwrap_or(record.higher_level_height), ..record })
     }
 
     fn read_history_node(&self, position: NodePosition) -> Result<Hash, ReadError> {
@@ -57,9 +64,9 @@ impl ChainView for SewnView {
     }
 
     fn read_interlink(&self, height: u64) -> Result<Vec<BlockRecord>, ReadError> {
-        let mut records = self.select_chain(height).read_interlink(height)?;
-        let skipped = records.iter().take_while(|record| record.header.height + self.skipped_depth >= height);
-        records.drain(..skipped.count().min(records.len().saturating_sub(2)));
-        Ok(records)
+        match self.skip_height {
+            Some(_) => self.read_partial_interlink(height, 0),
+            None => self.select_chain(height).read_interlink(height),
+        }
     }
 }

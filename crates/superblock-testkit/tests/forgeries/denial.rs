@@ -34,7 +34,7 @@ fn the_same_update_blocks_a_list_without_12_supporters() {
 
 #[test]
 fn two_peers_that_share_a_cheap_tip_cannot_spend_the_header_budget() {
-    let chain = build_cheap_tip(HONEST.view().clone(), 15, 0).unwrap();
+    let chain = build_cheap_tip(HONEST.view().clone(), 16, 0).unwrap();
     let [streamer, voucher] = [(0, Fault::Overrun), (1, Fault::Reset)].map(|(seed, fault)| {
         let options = build_options(Strategy::SharedCheapTip, seed, fault);
         Adversary::from_chain(options, HONEST.view().clone(), chain.clone()).unwrap()
@@ -53,31 +53,35 @@ fn two_peers_that_share_a_cheap_tip_cannot_spend_the_header_budget() {
     }
 }
 
-/// Returns the longest of the syncs against 1, 3 and 7 of 20 peers, each with its own fork.
-fn measure_longest_sync(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault, round_trip: Duration) -> Duration {
+/// Syncs against 1, 3 and 7 of 20 peers, each with its own fork, and describes each sync that lacks the
+/// honest tip, or takes more than 20 s on a link of 100 ms.
+fn list_misses(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) -> Vec<String> {
     let build_peer = |seed| {
         let mut options = build_options(strategy, seed, fault);
         options.datagram_fault = Some(datagram_fault);
         SimulatedPeer::from_adversary(&Adversary::build(options, HONEST.view().clone()).unwrap())
     };
-    let hostile: Vec<_> = (0..7).map(build_peer).collect();
-    let mut longest = Duration::ZERO;
-    for (range, stored) in [0..1, 1..4, 0..7].into_iter().flat_map(|range| [(range.clone(), None), (range, Some(build_state(4320)))]) {
-        let mut peers = [hostile[range.clone()].to_vec(), list_honest_peers(&HONEST, 20 - range.len())].concat();
-        peers.iter_mut().for_each(|peer| peer.round_trip = round_trip);
-        let record = run_sync(&HONEST, &peers, stored.as_ref(), 0);
-        let (result, is_returning) = (record.outcome.result.map(|verified| verified.tip()), stored.is_some());
-        let case = format!("{strategy}, {fault}, {datagram_fault}, seeds {range:?}, {round_trip:?}, returning: {is_returning}");
-        assert_eq!(result, Ok(HONEST.tip()), "{case}, after {:?}", record.elapsed);
-        longest = longest.max(record.elapsed);
+    let (hostile, mut misses) = (Vec::from_iter((0..7).map(build_peer)), Vec::new());
+    for (seeds, round_trip_ms) in [0..1, 1..4, 0..7].into_iter().flat_map(|seeds| [(seeds.clone(), 100), (seeds, 400)]) {
+        let mut peers = [hostile[seeds.clone()].to_vec(), list_honest_peers(&HONEST, 20 - seeds.len())].concat();
+        peers.iter_mut().for_each(|peer| peer.round_trip = Duration::from_millis(round_trip_ms));
+        for stored in [None, Some(build_state(4320))] {
+            let record = run_sync(&HONEST, &peers, stored.as_ref(), 0);
+            let result = record.outcome.result.map(|verified| verified.tip() == HONEST.tip());
+            if result != Ok(true) || (round_trip_ms == 100 && record.elapsed > Duration::from_secs(20)) {
+                let case = format!("{strategy}, {fault}, {datagram_fault}, seeds {seeds:?}, {round_trip_ms} ms");
+                misses.push(format!("{case}, returning {}: {result:?} after {:.1?}", stored.is_some(), record.elapsed));
+            }
+        }
     }
-    longest
+    misses
 }
 
-fn assert_bounded_delay(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) {
-    let longest = measure_longest_sync(strategy, fault, datagram_fault, Duration::from_millis(100));
-    assert!(longest <= Duration::from_secs(20), "{strategy}, {fault}, {datagram_fault}: {longest:?}");
-    measure_longest_sync(strategy, fault, datagram_fault, Duration::from_millis(400));
+#[track_caller]
+fn assert_bounded_delays(cases: impl IntoIterator<Item = (Strategy, Fault, DatagramFault)>) {
+    let misses = cases.into_iter().flat_map(|(strategy, fault, datagram_fault)| list_misses(strategy, fault, datagram_fault));
+    let misses = Vec::from_iter(misses);
+    assert!(misses.is_empty(), "{}", misses.join("\n"));
 }
 
 const SLOW_FAULTS: [Fault; 8] = [
@@ -93,18 +97,17 @@ const SLOW_FAULTS: [Fault; 8] = [
 
 #[test]
 fn heavier_claims_that_are_late_or_made_in_turn_delay_a_sync_by_at_most_20_seconds() {
-    SLOW_FAULTS.into_iter().for_each(|fault| assert_bounded_delay(Strategy::Stall, fault, DatagramFault::None));
+    assert_bounded_delays(SLOW_FAULTS.map(|fault| (Strategy::Stall, fault, DatagramFault::None)));
 }
 
 #[test]
 fn lighter_claims_that_stall_delay_a_sync_by_at_most_20_seconds() {
-    SLOW_FAULTS.into_iter().for_each(|fault| assert_bounded_delay(Strategy::StallingRival, fault, DatagramFault::None));
+    assert_bounded_delays(SLOW_FAULTS.map(|fault| (Strategy::StallingRival, fault, DatagramFault::None)));
 }
 
 #[test]
 fn no_datagram_fault_causes_a_refusal() {
-    for &datagram_fault in DatagramFault::value_variants() {
-        assert_bounded_delay(Strategy::Impostor, Fault::None, datagram_fault);
-        assert_bounded_delay(Strategy::Stall, Fault::ClaimsInTurn, datagram_fault);
-    }
+    assert_bounded_delays(DatagramFault::value_variants().iter().flat_map(|&fault| {
+        [(Strategy::Impostor, Fault::None, fault), (Strategy::Stall, Fault::ClaimOnly, fault)]
+    }));
 }

@@ -83,13 +83,13 @@ impl Plan {
             0 => PaymentPosition::AfterPadding,
             depth => PaymentPosition::History(depth),
         };
-        let may_skip = has_unmined_block && payment_position == PaymentPosition::AfterPadding;
+        let may_skip = has_unmined_block && !has_history;
         let skipped_depth = choose(may_skip, &[0, 0, 100, 2000, honest.tip_height()]);
         Self {
             fork_depth,
             skipped_depth,
             payment_position,
-            padding_count: padding_count.max((skipped_depth > 0).into()),
+            padding_count,
             late_count,
             inflation,
             inflation_part_count: choose(has_inflation, &[1, 3, 15]),
@@ -102,14 +102,11 @@ impl Plan {
     /// Returns this plan with about a quarter of its parts taken from `other`.
     pub fn cross(mut self, other: Self, random: &mut impl Rng) -> Self {
         let factor = random.random_range(0.7..1.4);
-        for part in (0..7).filter(|_| random.random_bool(0.25)) {
+        for part in (0..8).filter(|_| random.random_bool(0.25)) {
             match part {
                 0 => self.fork_depth = other.fork_depth,
-                // These three constrain each other.
-                1 => {
-                    let Self { skipped_depth, payment_position, padding_count, .. } = other;
-                    self = Self { skipped_depth, payment_position, padding_count, ..self };
-                }
+                1 => self.padding_count = other.padding_count,
+                6 => (self.skipped_depth, self.payment_position) = (other.skipped_depth, other.payment_position),
                 2 => self.late_count = other.late_count,
                 3 => self.inflation *= factor,
                 4 => (self.inflation_part_count, self.extra_level_count) = (other.inflation_part_count, other.extra_level_count),
