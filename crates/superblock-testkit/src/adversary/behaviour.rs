@@ -59,7 +59,9 @@ impl Behaviour {
 fn list_triggers(strategy: Strategy, fault: Fault) -> &'static [Trigger] {
     use Trigger::{FromRandomResponse, FromResponse, Refutation};
     match (strategy, fault) {
-        (_, Fault::ClaimOnly | Fault::WithholdAncestry | Fault::Overrun) | (Strategy::SharedCheapTip, _) => &[FromResponse(1)],
+        (_, Fault::ClaimOnly | Fault::WithholdAncestry | Fault::Overrun) | (Strategy::SharedCheapTip, _) => {
+            &[FromResponse(1)]
+        }
         (_, Fault::DelayThenSilence | Fault::ClaimsInTurn) => &[FromResponse(0), FromResponse(1)],
         (Strategy::Impostor, _) => &[FromResponse(1), FromRandomResponse(8)],
         (Strategy::Stall, _) => {

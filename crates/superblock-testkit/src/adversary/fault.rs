@@ -101,7 +101,8 @@ impl Fault {
             | Self::Reset
             | Self::RandomFrame
             | Self::Flood
-            | Self::ClaimOnly | Self::UnknownTip
+            | Self::ClaimOnly
+            | Self::UnknownTip
             | Self::WithholdAncestry
             | Self::Overrun => Responsiveness::Silent,
             Self::Drip | Self::Trickle | Self::Delay | Self::DelayThenSilence | Self::ClaimsInTurn => {

@@ -26,8 +26,12 @@ impl SewnView {
     pub fn with_skipped_depth(base: Arc<dyn ChainView>, skipped_depth: u64) -> Arc<Self> {
         let tip_height = base.tip_height();
         let records = base.read_interlink(tip_height + 1).expect("a chain in memory has its interlink");
-        let mut heights = records.iter().map(|record| record.header.height).filter(|height| (1..tip_height).contains(height));
-        let skip_height = heights.clone().find(|height| height + skipped_depth < tip_height).or(heights.next_back());
+        let mut heights = records
+            .iter()
+            .map(|record| record.header.height)
+            .filter(|height| (1..tip_height).contains(height));
+        let skip_height =
+            heights.clone().find(|height| height + skipped_depth < tip_height).or(heights.next_back());
         Arc::new(Self { older: base.clone(), last_older_height: u64::MAX, newer: base, skip_height })
     }
 

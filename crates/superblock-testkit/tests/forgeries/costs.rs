@@ -30,5 +30,8 @@ fn one_cheap_sync_does_not_make_the_next_confirmations_cheap() {
     let second = sync_with_forgers(&chain, first.chain().clone());
     let confirmation_count = second.count_confirmations(consensus, payment_height, payment_height);
     let cost = chain.get_expected_hash_count() / consensus.compute_block_work(&HONEST.proof().tip().header);
-    assert!(u128::from(confirmation_count) <= 2 * cost, "{confirmation_count} confirmations for {cost} blocks");
+    assert!(
+        u128::from(confirmation_count) <= 2 * cost,
+        "{confirmation_count} confirmations for {cost} blocks"
+    );
 }

@@ -19,7 +19,10 @@ fn an_update_with_cheap_blocks_and_no_ancestry_is_overruled() {
         let record = run_sync(&HONEST, &peers, Some(&build_state(age)), seed);
         assert_adopts(&record, &HONEST);
         let report = &record.outcome.peers[0];
-        assert_eq!((report.tip, report.outcome, report.is_overruled), (Some(forger.tip()), PeerOutcome::Silent, true));
+        assert_eq!(
+            (report.tip, report.outcome, report.is_overruled),
+            (Some(forger.tip()), PeerOutcome::Silent, true)
+        );
     }
 }
 
@@ -29,7 +32,10 @@ fn the_same_update_blocks_a_list_without_12_supporters() {
     let peers = [list_hostile_peers(&forger, 1), list_honest_peers(&HONEST, 11)].concat();
     let (claimed_work, work) = (forger.tip().work, HONEST.tip().work);
     let expected_reason = UndecidedReason::SilentHigherClaim { claimed_work, work, peers: vec![0] };
-    assert_eq!(run_sync(&HONEST, &peers, Some(&build_state(100)), 0).outcome.result.err(), Some(expected_reason));
+    assert_eq!(
+        run_sync(&HONEST, &peers, Some(&build_state(100)), 0).outcome.result.err(),
+        Some(expected_reason)
+    );
 }
 
 #[test]
@@ -40,9 +46,14 @@ fn two_peers_that_share_a_cheap_tip_cannot_spend_the_header_budget() {
         Adversary::from_chain(options, HONEST.view().clone(), chain.clone()).unwrap()
     });
     assert!(streamer.prover().proof().headers().len() + HONEST.proof().headers().len() > 1000);
-    for hostile in [[&streamer, &voucher], [&voucher, &streamer], [&streamer, &streamer], [&voucher, &voucher]] {
-        let peers = [hostile.map(SimulatedPeer::from_adversary).to_vec(), list_honest_peers(&HONEST, 30)].concat();
-        for (stored, seed) in [None, Some(build_state(4320))].iter().flat_map(|stored| (0..5).map(move |seed| (stored, seed))) {
+    for hostile in
+        [[&streamer, &voucher], [&voucher, &streamer], [&streamer, &streamer], [&voucher, &voucher]]
+    {
+        let peers =
+            [hostile.map(SimulatedPeer::from_adversary).to_vec(), list_honest_peers(&HONEST, 30)].concat();
+        for (stored, seed) in
+            [None, Some(build_state(4320))].iter().flat_map(|stored| (0..5).map(move |seed| (stored, seed)))
+        {
             let record = run_sync(&HONEST, &peers, stored.as_ref(), seed);
             assert_adopts(&record, &HONEST);
             assert!(record.outcome.header_count <= 600, "{} headers", record.outcome.header_count);
@@ -62,15 +73,23 @@ fn list_misses(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) 
         SimulatedPeer::from_adversary(&Adversary::build(options, HONEST.view().clone()).unwrap())
     };
     let (hostile, mut misses) = (Vec::from_iter((0..7).map(build_peer)), Vec::new());
-    for (seeds, round_trip_ms) in [0..1, 1..4, 0..7].into_iter().flat_map(|seeds| [(seeds.clone(), 100), (seeds, 400)]) {
-        let mut peers = [hostile[seeds.clone()].to_vec(), list_honest_peers(&HONEST, 20 - seeds.len())].concat();
+    for (seeds, round_trip_ms) in
+        [0..1, 1..4, 0..7].into_iter().flat_map(|seeds| [(seeds.clone(), 100), (seeds, 400)])
+    {
+        let mut peers =
+            [hostile[seeds.clone()].to_vec(), list_honest_peers(&HONEST, 20 - seeds.len())].concat();
         peers.iter_mut().for_each(|peer| peer.round_trip = Duration::from_millis(round_trip_ms));
         for stored in [None, Some(build_state(4320))] {
             let record = run_sync(&HONEST, &peers, stored.as_ref(), 0);
             let result = record.outcome.result.map(|verified| verified.tip() == HONEST.tip());
             if result != Ok(true) || (round_trip_ms == 100 && record.elapsed > Duration::from_secs(20)) {
-                let case = format!("{strategy}, {fault}, {datagram_fault}, seeds {seeds:?}, {round_trip_ms} ms");
-                misses.push(format!("{case}, returning {}: {result:?} after {:.1?}", stored.is_some(), record.elapsed));
+                let case =
+                    format!("{strategy}, {fault}, {datagram_fault}, seeds {seeds:?}, {round_trip_ms} ms");
+                misses.push(format!(
+                    "{case}, returning {}: {result:?} after {:.1?}",
+                    stored.is_some(),
+                    record.elapsed
+                ));
             }
         }
     }
@@ -79,7 +98,9 @@ fn list_misses(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) 
 
 #[track_caller]
 fn assert_bounded_delays(cases: impl IntoIterator<Item = (Strategy, Fault, DatagramFault)>) {
-    let misses = cases.into_iter().flat_map(|(strategy, fault, datagram_fault)| list_misses(strategy, fault, datagram_fault));
+    let misses = cases
+        .into_iter()
+        .flat_map(|(strategy, fault, datagram_fault)| list_misses(strategy, fault, datagram_fault));
     let misses = Vec::from_iter(misses);
     assert!(misses.is_empty(), "{}", misses.join("\n"));
 }

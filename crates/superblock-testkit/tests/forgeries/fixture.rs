@@ -37,7 +37,11 @@ pub fn build_options(strategy: Strategy, seed: u64, fault: Fault) -> AdversaryOp
 
 /// Returns 22 hours of unmined blocks, which commit to `padding_work` or to valid work, and 64 cheap
 /// blocks, with the work of those.
-pub fn build_cheap_extension(fork_depth: u64, skips_interlink: bool, padding_work: Option<Work>) -> (ForgedChain, Work) {
+pub fn build_cheap_extension(
+    fork_depth: u64,
+    skips_interlink: bool,
+    padding_work: Option<Work>,
+) -> (ForgedChain, Work) {
     let mut chain = ForgedChain::new(HONEST.view().clone(), HEIGHT - fork_depth, skips_interlink).unwrap();
     chain.append_padding(132, 600, padding_work);
     let mined_work = chain.mine_blocks(64, 60);
@@ -53,14 +57,19 @@ pub fn build_forger(chain: ForgedChain, fault: Fault) -> Arc<Adversary> {
     (0..).map(build).find(|forger| forger.variant().contains("forged_ancestors=false")).unwrap()
 }
 
-pub fn run_sync(now: &Prover, peers: &[SimulatedPeer], stored: Option<&StoredChain>, seed: u64) -> SyncRecord {
+pub fn run_sync(
+    now: &Prover,
+    peers: &[SimulatedPeer],
+    stored: Option<&StoredChain>,
+    seed: u64,
+) -> SyncRecord {
     SyncSetup { stored: stored.cloned(), seed, ..SyncSetup::new(now, peers.to_vec()) }.run_sync()
 }
 
 #[track_caller]
 pub fn assert_adopts(record: &SyncRecord, expected: &Prover) {
     let result = record.outcome.result.as_ref().map(|verified| verified.tip());
-    assert_eq!(result, Ok(expected.tip()), "{:#?}", record.outcome.peers);
+    assert_eq!(result, Ok(expected.tip()), "after {:?}: {:?}", record.elapsed, record.outcome.peers[0]);
 }
 
 /// Asserts that the peer with `index` is refuted with one of `expected_causes`, and returns that one.

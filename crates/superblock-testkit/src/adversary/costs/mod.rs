@@ -79,9 +79,13 @@ pub fn measure_costs(options: &CostOptions) -> anyhow::Result<CostReport> {
     for &technique in Technique::VARIANTS {
         let trials = search_plans(&world, technique, options.plan_count, &mut random)?;
         for has_honest_peer in [false, true] {
-            let trials = trials.iter().copied().filter(|(_, victim, _)| victim.honest_lag.is_some() == has_honest_peer);
+            let trials = trials
+                .iter()
+                .copied()
+                .filter(|(_, victim, _)| victim.honest_lag.is_some() == has_honest_peer);
             let trials: Vec<_> = trials.collect();
-            let mut find_optimum = |goal| find_optimum(&world, goal, &trials, options.repeat_count, random.random());
+            let mut find_optimum =
+                |goal| find_optimum(&world, goal, &trials, options.repeat_count, random.random());
             rows.push(CostRow {
                 technique,
                 has_honest_peer,
@@ -103,7 +107,12 @@ pub fn measure_costs(options: &CostOptions) -> anyhow::Result<CostReport> {
 type Trial = (Plan, Victim, Gain);
 
 /// Runs random plans, and then generations of variations of the best ones.
-fn search_plans(world: &World, technique: Technique, plan_count: u64, random: &mut impl Rng) -> anyhow::Result<Vec<Trial>> {
+fn search_plans(
+    world: &World,
+    technique: Technique,
+    plan_count: u64,
+    random: &mut impl Rng,
+) -> anyhow::Result<Vec<Trial>> {
     let (victims, mut trials) = (list_victims(), Vec::new());
     for _ in 0..GENERATION_COUNT {
         let parents: Vec<_> = Goal::VARIANTS.iter().flat_map(|goal| list_finalists(*goal, &trials)).collect();
@@ -123,7 +132,11 @@ fn search_plans(world: &World, technique: Technique, plan_count: u64, random: &m
 
 /// Returns plans with high yields for `goal`.
 fn list_finalists(goal: Goal, trials: &[Trial]) -> Vec<Optimum> {
-    let finalists = trials.iter().map(|&(plan, victim, gain)| Optimum { ratio: goal.compute_yield(&[gain]), plan, victim });
+    let finalists = trials.iter().map(|&(plan, victim, gain)| Optimum {
+        ratio: goal.compute_yield(&[gain]),
+        plan,
+        victim,
+    });
     let mut finalists: Vec<_> = finalists.filter(|finalist| finalist.ratio > 0.0).collect();
     finalists.sort_by(|first, second| second.ratio.total_cmp(&first.ratio));
     finalists.dedup_by_key(|finalist| finalist.plan);
@@ -147,7 +160,8 @@ impl Goal {
             Self::StableTip => gain.stable_block_count as f64,
             Self::Lockout => gain.lockout,
         };
-        charged.clone().map(get_gain).sum::<f64>() / charged.map(|gain| gain.cost).sum::<f64>().max(f64::MIN_POSITIVE)
+        charged.clone().map(get_gain).sum::<f64>()
+            / charged.map(|gain| gain.cost).sum::<f64>().max(f64::MIN_POSITIVE)
     }
 }
 
@@ -165,8 +179,14 @@ fn find_optimum(
         let gains = (0..repeat_count).into_par_iter().map(run_trial).collect::<anyhow::Result<Vec<_>>>()?;
         *ratio = goal.compute_yield(&gains);
     }
-    let best = finalists.into_iter().filter(|best| best.ratio > 0.0).max_by(|first, second| first.ratio.total_cmp(&second.ratio));
-    Ok(best.map(|best| Optimum { ratio: if goal == Goal::Lockout { best.ratio } else { best.ratio.recip() }, ..best }))
+    let best = finalists
+        .into_iter()
+        .filter(|best| best.ratio > 0.0)
+        .max_by(|first, second| first.ratio.total_cmp(&second.ratio));
+    Ok(best.map(|best| Optimum {
+        ratio: if goal == Goal::Lockout { best.ratio } else { best.ratio.recip() },
+        ..best
+    }))
 }
 
 impl CostRow {

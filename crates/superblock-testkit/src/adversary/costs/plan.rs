@@ -106,10 +106,16 @@ impl Plan {
             match part {
                 0 => self.fork_depth = other.fork_depth,
                 1 => self.padding_count = other.padding_count,
-                6 => (self.skipped_depth, self.payment_position) = (other.skipped_depth, other.payment_position),
+                6 => {
+                    (self.skipped_depth, self.payment_position) =
+                        (other.skipped_depth, other.payment_position)
+                }
                 2 => self.late_count = other.late_count,
                 3 => self.inflation *= factor,
-                4 => (self.inflation_part_count, self.extra_level_count) = (other.inflation_part_count, other.extra_level_count),
+                4 => {
+                    (self.inflation_part_count, self.extra_level_count) =
+                        (other.inflation_part_count, other.extra_level_count)
+                }
                 5 => self.steady_count = other.steady_count,
                 _ => self.stage_count = other.stage_count,
             }

@@ -55,7 +55,8 @@ pub(super) fn run_batch(options: &DevnetOptions, interrupt: &Interrupt) -> anyho
         let trials = tokio::runtime::Runtime::new()?.block_on(run_trials(trials));
         let peak_memory =
             memory_threads.into_iter().map(|thread| thread.join().expect("the thread does not panic"));
-        let peak_memory_bytes = peak_memory.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max().unwrap_or(0);
+        let peak_memory_bytes =
+            peak_memory.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max().unwrap_or(0);
         interrupt.check()?;
         Ok(BatchResult { strategy: options.adversaries[0].strategy, trials, peak_memory_bytes })
     })

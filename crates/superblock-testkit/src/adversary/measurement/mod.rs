@@ -7,7 +7,10 @@ mod report;
 mod summary;
 mod trial;
 
-use std::{path::{Path, PathBuf}, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use clap::ValueEnum;
 use indicatif::ProgressBar;
@@ -31,7 +34,8 @@ const HONEST_COUNT: usize = 13;
 /// The time between two starts, so that the clients do not queue for one core.
 const START_INTERVAL: Duration = Duration::from_millis(15);
 /// The hostile nodes against which phones also sync repeatedly.
-const REPEATED_CASES: [(Strategy, Fault); 2] = [(Strategy::SuperblockFork, Fault::None), (Strategy::Stall, Fault::ClaimOnly)];
+const REPEATED_CASES: [(Strategy, Fault); 2] =
+    [(Strategy::SuperblockFork, Fault::None), (Strategy::Stall, Fault::ClaimOnly)];
 /// One fault of each latency class.
 const CLASS_FAULTS: [Fault; 3] = [Fault::None, Fault::Silence, Fault::Delay];
 
@@ -117,7 +121,8 @@ pub fn measure_adversaries(
             .map(|offset| choose_fork(strategy, first_seed.wrapping_add(offset), index));
         let devnet_directory = tempfile::tempdir_in(directory)?;
         let adversaries = forks.flat_map(|fork| fork.list_for_shared_fork(HOSTILE_COUNT)).collect();
-        batch::run_batch(&describe_devnet(devnet_directory.path(), adversaries), interrupt).inspect(|_| progress_bar.inc(1))
+        batch::run_batch(&describe_devnet(devnet_directory.path(), adversaries), interrupt)
+            .inspect(|_| progress_bar.inc(1))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.job_count).build()?;
     let results = pool.install(|| {
@@ -125,10 +130,14 @@ pub fn measure_adversaries(
     });
     progress_bar.finish_and_clear();
     let mut report = MeasurementReport::new(&results?);
-    for (strategy, fault) in REPEATED_CASES.into_iter().filter(|(strategy, _)| options.strategies.contains(strategy)) {
-        let adversary = AdversaryOptions { fault: Some(fault), ..AdversaryOptions::new(strategy, options.history.seed) };
+    for (strategy, fault) in
+        REPEATED_CASES.into_iter().filter(|(strategy, _)| options.strategies.contains(strategy))
+    {
+        let adversary =
+            AdversaryOptions { fault: Some(fault), ..AdversaryOptions::new(strategy, options.history.seed) };
         let devnet_directory = tempfile::tempdir_in(directory)?;
-        let devnet_options = describe_devnet(devnet_directory.path(), adversary.list_for_shared_fork(HOSTILE_COUNT));
+        let devnet_options =
+            describe_devnet(devnet_directory.path(), adversary.list_for_shared_fork(HOSTILE_COUNT));
         let summaries = repeated_syncs::measure_repeated_syncs(devnet_options, interrupt)?;
         if summaries.iter().any(|summary| summary.honest_tip_count < summary.sync_count) {
             report.misses.push(format!("{strategy}: a repeated sync did not give the honest tip"));

@@ -25,12 +25,19 @@ const SYNC_COUNT: usize = 4;
 const BLOCK_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Returns one summary for the phones' first syncs, one for their second syncs, and so on.
-pub(super) fn measure_repeated_syncs(options: DevnetOptions, interrupt: &Interrupt) -> anyhow::Result<Vec<Summary>> {
+pub(super) fn measure_repeated_syncs(
+    options: DevnetOptions,
+    interrupt: &Interrupt,
+) -> anyhow::Result<Vec<Summary>> {
     let options = DevnetOptions { mining_interval: Some(BLOCK_INTERVAL), ..options };
     let devnet = Devnet::start(&options, interrupt)?;
     let open_honest_chain = || StoreView::open(devnet.nodes[0].get_data_directory());
     let (first_tip, state_path) = (open_honest_chain()?.read_tip()?.header, options.directory.join("state"));
-    write_client_state(open_honest_chain()?, first_tip.height.saturating_sub(OFFLINE_BLOCK_COUNT), &state_path)?;
+    write_client_state(
+        open_honest_chain()?,
+        first_tip.height.saturating_sub(OFFLINE_BLOCK_COUNT),
+        &state_path,
+    )?;
     let runtime = tokio::runtime::Runtime::new()?;
     let mut tasks = JoinSet::new();
     for index in 0..PHONE_COUNT {
@@ -50,7 +57,8 @@ pub(super) fn measure_repeated_syncs(options: DevnetOptions, interrupt: &Interru
         verdict: match &report.result {
             Ok(verified) => {
                 let stable_hash = honest.read_record(verified.stable_tip.height).map(|record| record.hash);
-                let is_honest = stable_hash == Ok(verified.stable_tip.hash) && verified.tip.work >= first_tip.work;
+                let is_honest =
+                    stable_hash == Ok(verified.stable_tip.hash) && verified.tip.work >= first_tip.work;
                 if is_honest { Verdict::HonestTip } else { Verdict::OtherTip }
             }
             Err(reason) => Verdict::Refused(reason.clone()),

@@ -51,14 +51,21 @@ fn summarize_by<'a, Key: Ord>(
 impl MeasurementReport {
     pub(super) fn new(batches: &[BatchResult]) -> Self {
         let list_trials = |is_selected: &dyn Fn(Strategy) -> bool| -> Vec<_> {
-            batches.iter().filter(|batch| is_selected(batch.strategy)).flat_map(|batch| &batch.trials).collect()
+            batches
+                .iter()
+                .filter(|batch| is_selected(batch.strategy))
+                .flat_map(|batch| &batch.trials)
+                .collect()
         };
         let trials = list_trials(&|strategy| strategy != Strategy::CloseRace).into_iter();
-        let mut report = Self { conditions: summarize_by(trials, |trial| trial.condition), ..Self::default() };
+        let mut report =
+            Self { conditions: summarize_by(trials, |trial| trial.condition), ..Self::default() };
         for &BatchResult { strategy, ref trials, peak_memory_bytes } in batches {
             let row = report.strategies.entry(strategy).or_insert_with(|| {
                 let trials = list_trials(&|other| other == strategy).into_iter();
-                let full_list = trials.clone().filter(|trial| trial.condition.has_full_list() && !trial.condition.has_slow_link());
+                let full_list = trials
+                    .clone()
+                    .filter(|trial| trial.condition.has_full_list() && !trial.condition.has_slow_link());
                 StrategyReport {
                     full_list: summarize_by(full_list, |trial| trial.hostile.responsiveness),
                     by_condition: summarize_by(trials, |trial| trial.condition),
@@ -70,8 +77,12 @@ impl MeasurementReport {
                 report.misses.push(format!("{strategy}: a client held {peak_memory_bytes} bytes of memory"));
             }
             report.misses.extend(trials.iter().filter_map(|trial| {
-                let (miss, client) = (find_miss(trial)?, if trial.is_returning { "returning" } else { "new" });
-                Some(format!("{strategy}: {miss}; {client} client, {}, {}", trial.condition, trial.hostile.description))
+                let (miss, client) =
+                    (find_miss(trial)?, if trial.is_returning { "returning" } else { "new" });
+                Some(format!(
+                    "{strategy}: {miss}; {client} client, {}, {}",
+                    trial.condition, trial.hostile.description
+                ))
             }));
         }
         report
@@ -79,7 +90,9 @@ impl MeasurementReport {
 }
 
 /// Returns the most serious target that `trial` misses.
-fn find_miss(TrialResult { condition, sample, hostile, is_returning, has_blamed_honest_peer }: &TrialResult) -> Option<String> {
+fn find_miss(
+    TrialResult { condition, sample, hostile, is_returning, has_blamed_honest_peer }: &TrialResult,
+) -> Option<String> {
     let has_honest_peer = *condition != Condition::NoHonestPeer;
     let is_verdict_allowed = match &sample.verdict {
         Verdict::HonestTip => true,
@@ -88,7 +101,8 @@ fn find_miss(TrialResult { condition, sample, hostile, is_returning, has_blamed_
         Verdict::Refused(UndecidedReason::CloseRace { .. }) if hostile.has_close_race => true,
         // Silence refutes nothing, and a short list has too few supporters to overrule it.
         Verdict::Refused(_) => {
-            !has_honest_peer || (!condition.has_full_list() && hostile.responsiveness != Responsiveness::Answering)
+            !has_honest_peer
+                || (!condition.has_full_list() && hostile.responsiveness != Responsiveness::Answering)
         }
     };
     if !is_verdict_allowed {
@@ -106,8 +120,9 @@ fn find_miss(TrialResult { condition, sample, hostile, is_returning, has_blamed_
 impl StrategyReport {
     fn format_cells(&self, strategy: Strategy) -> [String; 9] {
         let summaries = self.full_list.values();
-        let format_seconds =
-            |summary: Option<&Summary>| summary.map(|summary| format!("{:.1}", summary.seconds.maximum)).unwrap_or_default();
+        let format_seconds = |summary: Option<&Summary>| {
+            summary.map(|summary| format!("{:.1}", summary.seconds.maximum)).unwrap_or_default()
+        };
         let honest_count: usize = summaries.clone().map(|summary| summary.honest_tip_count).sum();
         [
             strategy.to_string(),
@@ -126,12 +141,25 @@ impl StrategyReport {
 impl fmt::Display for MeasurementReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let strategies = format_markdown_table(
-            ["strategy", "honest tip", "headers", "KB", "s, answering", "s, silent", "s, late", "s, slow link", "MB"],
+            [
+                "strategy",
+                "honest tip",
+                "headers",
+                "KB",
+                "s, answering",
+                "s, silent",
+                "s, late",
+                "s, slow link",
+                "MB",
+            ],
             self.strategies.iter().map(|(strategy, report)| report.format_cells(*strategy)),
         );
         let conditions = self.conditions.iter().map(|(condition, summary)| (condition.to_string(), summary));
         let repeated_syncs = self.repeated_syncs.iter().flat_map(|(strategy, summaries)| {
-            summaries.iter().zip(1..).map(move |(summary, ordinal)| (format!("{strategy}, sync {ordinal}"), summary))
+            summaries
+                .iter()
+                .zip(1..)
+                .map(move |(summary, ordinal)| (format!("{strategy}, sync {ordinal}"), summary))
         });
         let cases = Summary::format_table(conditions.chain(repeated_syncs));
         writeln!(formatter, "{strategies}\n\n{cases}\n\n{} missed targets", self.misses.len())?;
@@ -150,10 +178,26 @@ mod tests {
 
     fn build_trial(condition: Condition, change_sample: impl FnOnce(&mut Sample)) -> TrialResult {
         let responsiveness = Responsiveness::Answering;
-        let hostile = HostileSet { peers: Vec::new(), responsiveness, has_close_race: false, description: String::new() };
-        let mut sample = Sample { verdict: Verdict::HonestTip, header_count: HEADER_BUDGET, byte_count: 1, elapsed: TIME_TARGET };
+        let hostile = HostileSet {
+            peers: Vec::new(),
+            responsiveness,
+            has_close_race: false,
+            description: String::new(),
+        };
+        let mut sample = Sample {
+            verdict: Verdict::HonestTip,
+            header_count: HEADER_BUDGET,
+            byte_count: 1,
+            elapsed: TIME_TARGET,
+        };
         change_sample(&mut sample);
-        TrialResult { condition, hostile: Arc::new(hostile), is_returning: true, has_blamed_honest_peer: false, sample }
+        TrialResult {
+            condition,
+            hostile: Arc::new(hostile),
+            is_returning: true,
+            has_blamed_honest_peer: false,
+            sample,
+        }
     }
 
     #[test]
@@ -165,7 +209,12 @@ mod tests {
             (build_trial(ShortList, |sample| sample.verdict = Verdict::OtherTip), "OtherTip"),
             (build_trial(NoHonestPeer, |sample| sample.verdict = Verdict::OtherTip), "OtherTip"),
             (build_trial(OneHonestPeer, |sample| sample.verdict = Verdict::Refused(close_race)), "CloseRace"),
-            (build_trial(NoHonestPeer, |sample| sample.verdict = Verdict::Refused(UndecidedReason::Deadline)), "Deadline"),
+            (
+                build_trial(NoHonestPeer, |sample| {
+                    sample.verdict = Verdict::Refused(UndecidedReason::Deadline)
+                }),
+                "Deadline",
+            ),
             (TrialResult { has_blamed_honest_peer: true, ..build_trial(SlowLink, |_| {}) }, "blamed"),
             (build_trial(OneHonestPeer, |sample| sample.header_count += 1), "headers exceed"),
             (build_trial(OneHonestPeer, |sample| sample.elapsed += Duration::from_millis(1)), "exceed 20s"),

@@ -32,7 +32,11 @@ impl Distribution {
 impl fmt::Display for Distribution {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let digit_count = formatter.precision().unwrap_or(0);
-        write!(formatter, "{:.digit_count$} / {:.digit_count$} / {:.digit_count$}", self.median, self.p99, self.maximum)
+        write!(
+            formatter,
+            "{:.digit_count$} / {:.digit_count$} / {:.digit_count$}",
+            self.median, self.p99, self.maximum
+        )
     }
 }
 
@@ -81,6 +85,9 @@ impl Summary {
                 format!("{:.0}", summary.kilobytes),
             ]
         });
-        format_markdown_table(["case", "honest tip", "other tip", "refusals", "s: p50 / p99 / worst", "KB"], rows)
+        format_markdown_table(
+            ["case", "honest tip", "other tip", "refusals", "s: p50 / p99 / worst", "KB"],
+            rows,
+        )
     }
 }

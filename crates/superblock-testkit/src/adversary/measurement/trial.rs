@@ -25,7 +25,9 @@ use crate::{
 const LATE_REPLY_DELAY: Duration = Duration::from_secs(2);
 
 /// A client's peers and link. The link has 100 ms and 20 Mbit/s, unless it is slow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, strum::Display, strum::VariantArray)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, strum::Display, strum::VariantArray,
+)]
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
 pub(super) enum Condition {
@@ -70,8 +72,11 @@ impl Condition {
     }
 
     pub fn get_link_profile(self) -> LinkProfile {
-        let (round_trip_ms, kilobits, loss) =
-            if matches!(self, Self::SlowLink | Self::ShortList) { (400, 400, 0.02) } else { (100, 20_000, 0.0) };
+        let (round_trip_ms, kilobits, loss) = if matches!(self, Self::SlowLink | Self::ShortList) {
+            (400, 400, 0.02)
+        } else {
+            (100, 20_000, 0.0)
+        };
         LinkProfile {
             round_trip: Duration::from_millis(round_trip_ms),
             kilobits_per_second: NonZeroU64::new(kilobits),
@@ -137,14 +142,30 @@ impl Trial {
                 .map_or(Verdict::UnverifiableTip, |_| Verdict::OtherTip),
             Err(reason) => Verdict::Refused(reason),
         };
-        let sample = Sample { verdict, header_count: outcome.header_count, byte_count: session.count_bytes(), elapsed };
+        let sample = Sample {
+            verdict,
+            header_count: outcome.header_count,
+            byte_count: session.count_bytes(),
+            elapsed,
+        };
         let is_returning = self.stored.is_some();
-        TrialResult { condition: self.condition, hostile: self.hostile, is_returning, has_blamed_honest_peer, sample }
+        TrialResult {
+            condition: self.condition,
+            hostile: self.hostile,
+            is_returning,
+            has_blamed_honest_peer,
+            sample,
+        }
     }
 
     fn create_environment(&self) -> Environment {
         let (hostile, is_late) = (self.hostile.clone(), self.condition == Condition::LateReply);
-        let get_delay = move |peer: &PeerAddress| LATE_REPLY_DELAY * u32::from(is_late && !hostile.peers.contains(peer));
-        Link::new(self.condition.get_link_profile(), self.seed).create_environment(&Environment::default(), None, get_delay)
+        let get_delay =
+            move |peer: &PeerAddress| LATE_REPLY_DELAY * u32::from(is_late && !hostile.peers.contains(peer));
+        Link::new(self.condition.get_link_profile(), self.seed).create_environment(
+            &Environment::default(),
+            None,
+            get_delay,
+        )
     }
 }
