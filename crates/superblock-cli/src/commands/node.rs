@@ -14,8 +14,8 @@ use anyhow::Context;
 use serde::Deserialize;
 use serde_json::json;
 use superblock_chain::ChainView;
-use superblock_node::{MinerConfig, Node, NodeConfig, NodeHandle, PeerConfig, Problem};
-use superblock_wire::{NetworkFile, PeerAddress, TextFile};
+use superblock_node::{AdoptListError, MinerConfig, Node, NodeConfig, NodeHandle, PeerConfig, Problem};
+use superblock_wire::{MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, TextFile, read_bounded_file};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{
@@ -24,7 +24,7 @@ use self::{
 };
 use crate::output::{ExitStatus, Output};
 
-/// Run one full node until SIGINT or SIGTERM. SIGHUP reloads the seeds, --log-level and --drain.
+/// Run one full node until SIGINT or SIGTERM. SIGHUP reloads the seeds, --peer-list, --log-level and --drain.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     superblock node --network history/network.toml --data-directory history --listen 127.0.0.1:7400 --mine\n  \
@@ -73,6 +73,9 @@ struct Settings {
     /// Dial only the seeds, and exchange no addresses.
     #[arg(long)]
     no_discovery: bool,
+    /// Serve this list from `superblock peer-list sign` to wallets, and pass it to other nodes.
+    #[arg(long, value_name = "FILE")]
+    peer_list: Option<PathBuf>,
     /// Mine while the node is ready.
     #[arg(long)]
     mine: bool,
@@ -108,6 +111,7 @@ impl Settings {
             advertise: self.advertise.or(file.advertise),
             source_ip: self.source_ip.or(file.source_ip),
             no_discovery: self.no_discovery || file.no_discovery,
+            peer_list: self.peer_list.or(resolve_path(file.peer_list)),
             mine: self.mine || file.mine,
             mining_interval: self.mining_interval.or(file.mining_interval),
             drain: self.drain || file.drain,
@@ -183,6 +187,17 @@ async fn follow_clock_offset(path: PathBuf, node: NodeHandle) {
     }
 }
 
+/// A file that is older than the node's list is no error, because other nodes pass on newer ones.
+fn adopt_peer_list(settings: &Settings, node: &NodeHandle) -> anyhow::Result<()> {
+    let Some(path) = &settings.peer_list else { return Ok(()) };
+    match node.peer_list().adopt_list(read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?) {
+        Err(AdoptListError::Stale { version, current_version }) if version == current_version => {}
+        Err(error @ AdoptListError::Stale { .. }) => tracing::warn!(path = %path.display(), "{error}"),
+        result => result.with_context(|| format!("cannot use --peer-list {}", path.display()))?,
+    }
+    Ok(())
+}
+
 /// Applies the settings that can change while the node runs. An invalid file changes nothing.
 fn reload_config(
     arguments: &Arguments,
@@ -198,13 +213,14 @@ fn reload_config(
         hash == expected_hash,
         "the network file has the genesis hash {hash}, expected {expected_hash}"
     );
+    adopt_peer_list(&settings, node)?;
     logging.set_level(settings.log_level)?;
     tracing::info!(seed_count = config.network.peers.len(), "reloaded the configuration");
     node.replace_seeds(config.network.peers);
     node.set_draining(settings.drain);
-    let Settings { peers, log_level, drain, .. } = initial.clone();
-    if (Settings { peers, log_level, drain, ..settings }) != *initial {
-        tracing::warn!("changes other than `peers`, `log_level` and `drain` need a restart");
+    let Settings { peers, peer_list, log_level, drain, .. } = initial.clone();
+    if (Settings { peers, peer_list, log_level, drain, ..settings }) != *initial {
+        tracing::warn!("changes other than `peers`, `peer_list`, `log_level` and `drain` need a restart");
     }
     Ok(())
 }
@@ -242,6 +258,7 @@ async fn run_node(
             .await?;
     let handle = node.handle().clone();
     identity.save(&handle)?;
+    adopt_peer_list(&settings, &handle)?;
     offset_path.map(|path| tokio::spawn(follow_clock_offset(path, handle.clone())));
     announce_node(&node, output);
     let reload_on_hangup = async {

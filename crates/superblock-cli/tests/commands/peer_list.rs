@@ -1,8 +1,9 @@
 use std::fs;
 
+use rustix::process::Signal;
 use superblock_wire::{KeyPair, NetworkFile, PeerList};
 
-use crate::support::Workspace;
+use crate::support::{Workspace, fetch_body, wait_until};
 
 /// Writes `network.toml`, which names `publisher.key`, and returns the public keys of `node.key`.
 fn create_network(workspace: &Workspace) -> String {
@@ -46,4 +47,42 @@ fn a_signed_list_verifies_and_replaces_only_a_list() {
     workspace.assert_error(&format!("{command} publisher.key"), &["publisher.key", "not a peer list"]);
     let many_peers: String = (2..400).map(|port| format!(" --peer {peer}{port}")).collect();
     workspace.assert_error(&format!("{command} peers.toml{many_peers}"), &["the limit is 50000"]);
+}
+
+#[test]
+fn a_node_loads_its_list_at_the_start_and_on_sighup_and_keeps_it_after_a_bad_one() {
+    let workspace = Workspace::new();
+    let peer = format!("{}@a.example:1", create_network(&workspace));
+    let sign_list = |key_file: &str| {
+        workspace.run_command(
+            &format!("peer-list sign --key-file {key_file} --peer {peer} --output peers.toml"),
+            0,
+        );
+        fs::read(workspace.get_path("peers.toml")).unwrap()
+    };
+    let read_saved_list = || fs::read(workspace.get_path("history/peer-list.toml")).unwrap();
+    let command = "node --data-directory history --key-file node.key --listen 127.0.0.1:0 --http 127.0.0.1:0 \
+        --peer-list peers.toml --network";
+    sign_list("node.key");
+    workspace
+        .assert_error(&format!("{command} network.toml"), &["peers.toml", "not signed by the publisher"]);
+    let first_list = sign_list("publisher.key");
+    workspace.assert_error(&format!("{command} history/network.toml"), &["names no publisher"]);
+
+    let (mut process, node) = workspace.start_server(&format!("{command} network.toml"));
+    assert_eq!(read_saved_list(), first_list);
+    let second_list = sign_list("publisher.key");
+    process.send_signal(Signal::HUP);
+    wait_until("the node adopts the list", || (read_saved_list() == second_list).then_some(()));
+    sign_list("node.key");
+    process.send_signal(Signal::HUP);
+    let fetch_status = || String::from_utf8(fetch_body(&node, "/v1/status")?).ok();
+    wait_until("the node warns", || {
+        fetch_status().filter(|status| status.contains("not signed by the publisher"))
+    });
+    assert!(process.stop_with_signal(Signal::INT).success());
+
+    workspace.write_file("peers.toml", first_list);
+    let _restarted = workspace.start_server(&format!("{command} network.toml"));
+    assert_eq!(read_saved_list(), second_list);
 }

@@ -3,14 +3,17 @@
 mod exchange;
 
 use std::{
-    fs, io,
+    io,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use superblock_wire::{FileAccess, PeerList, PeerListError, SigningKey, write_atomically};
+use superblock_wire::{
+    FileAccess, MAXIMUM_PEER_LIST_BYTES, PeerList, PeerListError, SigningKey, read_bounded_file,
+    write_atomically,
+};
 
 pub(crate) use exchange::exchange_lists;
 
@@ -49,7 +52,7 @@ impl PeerListStore {
     /// Loads the saved list. One that is damaged or has another publisher is replaced from peers.
     pub(crate) fn open(&self, publisher: SigningKey, data_directory: &Path) {
         let (_, path) = self.publisher_and_path.get_or_init(|| (publisher, data_directory.join(FILE_NAME)));
-        let Ok(bytes) = fs::read(path) else { return };
+        let Ok(bytes) = read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES) else { return };
         match PeerList::verify(&bytes, &publisher) {
             Ok(list) => self.current.store(Some(Arc::new(SignedList { list, bytes }))),
             Err(error) => tracing::warn!(path = %path.display(), %error, "ignored the saved peer list"),
