@@ -1,31 +1,19 @@
-//! One attempt of a call: draw peers, sync, query and save.
+//! One attempt of a call: sync, query and save.
 
 use std::time::Duration;
 
 use superblock_proof::Proof;
-use superblock_wire::{
-    PeerAddress,
-    datagram::{DatagramReply, DatagramRequest, Tag},
-};
 
-use super::{Call, Client, Memory, progress::ProgressMachine, queries::Queries};
+use super::{Call, Client, Memory, queries::Queries};
 use crate::{
     ClientError, PaymentReport, PeerSummary, Phase, Progress, UndecidedReason, VerifiedTip,
-    environment::create_generator,
-    io::Session,
-    peers::draw_peers,
     query::Suspended,
     state::State,
-    sync::{
-        Action, Candidate, Endpoint, Input, SUSPENSION_THRESHOLD, SyncOptions, SyncOutcome, Transport,
-        VerifiedChain,
-    },
+    sync::{SUSPENSION_THRESHOLD, VerifiedChain},
 };
 
 /// More time than this between the decision and the return, queries aside, shows a suspension.
 const MAXIMUM_RESULT_AGE: Duration = Duration::from_secs(30);
-/// The peers that get a datagram while UDP is believed to be blocked.
-const UDP_PROBE_COUNT: usize = 2;
 
 pub(super) struct Attempt {
     pub(super) report: PaymentReport,
@@ -51,16 +39,12 @@ impl Client {
         memory.load_state(self.state_file.as_deref())?;
         let mut state = memory.state.clone();
         let list = self.select_list(&state);
-        let mut session = self.create_session(&list.peers, &state);
-        let mut candidates = session.list_candidates();
-        state.peer_memory.annotate_candidates(&mut candidates, clock.get_unix_time());
         if clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD {
             let report = PaymentReport::new_undecided(UndecidedReason::Suspended);
             return Ok(Attempt { report, proof: None, has_new_list: false });
         }
-        let outcome = self.run_sync(&mut session, &candidates, &mut state, deadline, &mut progress).await;
+        let (mut session, outcome) = self.run_sync(&list.peers, &mut state, deadline, &mut progress).await;
         let decision_time = clock.get_elapsed_time();
-        self.record_peers(&mut state, &list.peers, &candidates, &outcome);
 
         let mut report = PaymentReport::new_undecided(UndecidedReason::Suspended);
         let mut queries = Queries::new(self, &mut session, &outcome.peers, deadline);
@@ -105,80 +89,6 @@ impl Client {
         if let Some(listener) = &self.options.on_progress {
             listener(progress);
         }
-    }
-
-    /// Returns a session with all of `list` in draw order.
-    fn create_session(&self, list: &[PeerAddress], state: &State) -> Session {
-        let environment = self.options.environment.clone();
-        let unix_time = environment.clock.get_unix_time();
-        let is_avoided = |key: &_| state.peer_memory.has_wrong_reply(key, unix_time);
-        Session::new(
-            &self.network.consensus,
-            &draw_peers(list, is_avoided, &mut create_generator()),
-            environment,
-        )
-    }
-
-    /// On a network that blocks UDP the sync uses streams at once. A reply to a datagram that is sent
-    /// beside it shows that the phone has left that network.
-    async fn run_sync(
-        &self,
-        session: &mut Session,
-        candidates: &[Candidate],
-        state: &mut State,
-        deadline: Duration,
-        progress: &mut Progress,
-    ) -> SyncOutcome {
-        let environment = &self.options.environment;
-        let mut options = SyncOptions {
-            deadline: deadline.saturating_sub(environment.clock.get_elapsed_time()),
-            minimum_work: self.network.minimum_work.max(self.options.sync.minimum_work),
-            reference_difficulty: self
-                .options
-                .sync
-                .reference_difficulty
-                .or(self.network.reference_difficulty),
-            ..self.options.sync.clone()
-        };
-        let uses_datagrams = environment.select_transport(options.transport) == Transport::Datagrams;
-        if uses_datagrams && state.is_udp_blocked {
-            options.transport = Transport::Streams;
-            let datagram =
-                DatagramRequest::Claim { tag: Tag::default(), nonce: [0; 16], stripe: None }.encode();
-            for peer in 0..UDP_PROBE_COUNT.min(candidates.len()) {
-                let endpoint = Endpoint { peer, replica: 0 };
-                session.perform_action(Action::SendDatagram { endpoint, datagram: datagram.clone() });
-            }
-        }
-        let machine = session.create_sync(options, candidates.to_vec(), state.chain.clone());
-        let mut has_reply = false;
-        let on_input = |input: &Input<'_>| {
-            has_reply = has_reply
-                || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
-        };
-        let outcome =
-            session.run_machine(ProgressMachine { client: self, machine, progress }, on_input).await;
-        if has_reply || (session.has_sent_datagram() && outcome.result.is_ok()) {
-            state.is_udp_blocked = !has_reply;
-        }
-        outcome
-    }
-
-    fn record_peers(
-        &self,
-        state: &mut State,
-        list: &[PeerAddress],
-        candidates: &[Candidate],
-        outcome: &SyncOutcome,
-    ) {
-        let (unix_time, is_verified) =
-            (self.options.environment.clock.get_unix_time(), outcome.result.is_ok());
-        for report in &outcome.peers {
-            state.peer_memory.record_report(&candidates[report.peer], report, is_verified, unix_time);
-        }
-        state
-            .peer_memory
-            .prune_records(|key| list.iter().chain(&self.network.peers).any(|peer| peer.key == *key));
     }
 
     async fn save_state(&self, memory: &mut Memory, progress: Progress) -> Result<(), String> {

@@ -7,6 +7,7 @@ mod payment;
 mod peer_list;
 mod progress;
 mod queries;
+mod sync_run;
 
 use std::{fs, path::Path, pin::pin, sync::Arc, time::Duration};
 

@@ -1,8 +1,11 @@
 //! The signed list of peers.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, convert::Infallible, future::pending, time::Duration};
 
-use superblock_wire::{Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, Request, Response, SigningKey};
+use superblock_wire::{
+    Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, PublicKey, Request, Response, SigningKey,
+};
+use tokio::{sync::watch, time::sleep};
 
 use super::{
     Client,
@@ -22,7 +25,7 @@ const SOURCES_PER_VERSION: usize = 2;
 const MAXIMUM_RESPONSE_BYTES: usize = MAXIMUM_PEER_LIST_BYTES + 16;
 
 /// A peer that may have a newer list, with the version that it named.
-type Source = (Endpoint, u64);
+pub(super) type Source = (Endpoint, u64);
 
 impl Client {
     /// Returns `None` if no signed list applies.
@@ -44,67 +47,103 @@ impl Client {
 }
 
 impl Queries<'_> {
-    /// Stores the newest list above `list`'s version that the sync's peers deliver.
+    /// Fetches the newer lists that the peers of a running sync name, once that has lasted `delay`. With
+    /// most of its list gone, a sync can use up the call's whole timeout.
+    pub(super) async fn watch_list_versions(
+        &mut self,
+        state: &mut State,
+        mut answers: watch::Receiver<Vec<Source>>,
+        delay: Duration,
+    ) -> Infallible {
+        sleep(delay).await;
+        let mut asked_peers = Vec::new();
+        while answers.changed().await.is_ok() {
+            let mut sources = self.select_sources(state, answers.borrow_and_update().clone());
+            sources.retain(|(endpoint, _)| !asked_peers.contains(&endpoint.peer));
+            asked_peers.extend(sources.iter().map(|(endpoint, _)| endpoint.peer));
+            // The sync notices a suspension too.
+            let _ = self.fetch_list(state, &sources, QUERY_TIMEOUT).await;
+        }
+        pending().await
+    }
+
+    /// Stores the newest list that the peers of a sync with `list` deliver.
     pub(super) async fn update_list(
         &mut self,
         state: &mut State,
         list: &PeerList,
         is_verified: bool,
     ) -> Result<(), Suspended> {
-        let Some(publisher) = self.client.get_publisher() else { return Ok(()) };
-        let unix_time = self.client.options.environment.clock.get_unix_time();
         let create_source = |report: &PeerReport| {
             (Endpoint { peer: report.peer, replica: report.replica }, report.list_version)
         };
-        let mut sources: Vec<Source> =
+        let sources: Vec<_> =
             self.peers.iter().map(create_source).filter(|(_, version)| *version > list.version).collect();
-        if is_verified {
-            // Anyone can name a version, so a peer that did not deliver is not waited for at each sync.
-            sources.retain(|(endpoint, _)| {
-                !state.peer_memory.has_list_failure(&self.session.get_address(*endpoint).key, unix_time)
-            });
-            sources.sort_by_key(|(_, version)| Reverse(*version));
-            let groups = sources.chunk_by(|first, second| first.1 == second.1);
-            sources = groups.flat_map(|group| group.iter().take(SOURCES_PER_VERSION)).copied().collect();
-        } else if sources.is_empty() && list.version > 0 {
-            sources = self.add_shipped_sources(list);
+        if !is_verified {
+            let has_answer = self.peers.iter().any(|report| report.tip.is_some());
+            let sources =
+                if has_answer || list.version == 0 { sources } else { self.add_shipped_sources(list) };
+            return self.fetch_list(state, &sources, QUERY_TIMEOUT).await.map(drop);
         }
+        let sources = self.select_sources(state, sources);
+        let unix_time = self.client.options.environment.clock.get_unix_time();
+        for peer in self.fetch_list(state, &sources, SHORT_QUERY_TIMEOUT).await? {
+            state.peer_memory.record_list_failure(self.get_key(peer), unix_time);
+        }
+        Ok(())
+    }
 
-        let mut owed_versions: BTreeMap<_, _> =
-            sources.iter().map(|(endpoint, version)| (endpoint.peer, *version)).collect();
-        let mut best_version = list.version;
-        let on_response = |peer, _: &Claim, response| {
-            let Response::PeerList(Some(bytes)) = response else { return Step::FinishPeer };
-            let Ok(PeerList { version, .. }) = PeerList::verify(&bytes, publisher) else {
-                return Step::FinishPeer;
-            };
-            if version > best_version {
-                (best_version, state.peer_list) = (version, Some(SignedList { version, bytes }));
-            }
-            owed_versions.retain(|other, owed_version| {
-                *owed_version > if *other == peer { version } else { best_version }
-            });
-            if owed_versions.is_empty() { Step::FinishAll } else { Step::FinishPeer }
+    fn get_key(&self, peer: usize) -> PublicKey {
+        self.session.get_address(Endpoint { peer, replica: 0 }).key
+    }
+
+    /// Anyone can name a version, so a peer that has failed to deliver one is not waited for again.
+    fn select_sources(&self, state: &State, mut sources: Vec<Source>) -> Vec<Source> {
+        let unix_time = self.client.options.environment.clock.get_unix_time();
+        sources.retain(|(endpoint, _)| {
+            !state.peer_memory.has_list_failure(&self.get_key(endpoint.peer), unix_time)
+        });
+        sources.sort_by_key(|(_, version)| Reverse(*version));
+        let groups = sources.chunk_by(|first, second| first.1 == second.1);
+        groups.flat_map(|group| group.iter().take(SOURCES_PER_VERSION)).copied().collect()
+    }
+
+    /// Asks the `sources` that name a higher version than that of `state`, and stores the newest valid
+    /// list. Returns the peers that named a still higher one.
+    async fn fetch_list(
+        &mut self,
+        state: &mut State,
+        sources: &[Source],
+        timeout: Duration,
+    ) -> Result<Vec<usize>, Suspended> {
+        let Some(publisher) = self.client.get_publisher().filter(|_| !sources.is_empty()) else {
+            return Ok(Vec::new());
         };
+        let mut best_version = self.client.select_list(state).version;
+        let sources: Vec<_> = sources.iter().filter(|(_, version)| *version > best_version).collect();
         let queries = sources
             .iter()
             .map(|(endpoint, _)| self.create_query(*endpoint, None, Request::PeerList))
             .collect();
-        let timeout = if is_verified { SHORT_QUERY_TIMEOUT } else { QUERY_TIMEOUT };
+        let mut owed_versions: BTreeMap<_, _> =
+            sources.iter().map(|(endpoint, version)| (endpoint.peer, *version)).collect();
+        let on_response = |_, _: &Claim, response| {
+            if let Response::PeerList(Some(bytes)) = response
+                && let Ok(PeerList { version, .. }) = PeerList::verify(&bytes, publisher)
+                && version > best_version
+            {
+                (best_version, state.peer_list) = (version, Some(SignedList { version, bytes }));
+                owed_versions.retain(|_, owed_version| *owed_version > version);
+            }
+            if owed_versions.is_empty() { Step::FinishAll } else { Step::FinishPeer }
+        };
         self.run_queries(queries, timeout, MAXIMUM_RESPONSE_BYTES, on_response).await?;
-        for peer in owed_versions.into_keys().filter(|_| is_verified) {
-            let key = self.session.get_address(Endpoint { peer, replica: 0 }).key;
-            state.peer_memory.record_list_failure(key, unix_time);
-        }
-        Ok(())
+        Ok(owed_versions.into_keys().collect())
     }
 
     /// An updated app can ship peers that are newer than the stored list. If none of that list's peers
     /// answered, the shipped ones are asked for a newer list.
     fn add_shipped_sources(&mut self, list: &PeerList) -> Vec<Source> {
-        if self.peers.iter().any(|report| report.tip.is_some()) {
-            return Vec::new();
-        }
         let shipped: Vec<PeerAddress> =
             self.client.network.peers.iter().filter(|peer| !list.peers.contains(peer)).cloned().collect();
         let drawn = draw_peers(&shipped, |_| false, &mut create_generator());

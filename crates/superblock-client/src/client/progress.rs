@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::Client;
+use tokio::sync::watch;
+
+use super::{Client, peer_list::Source};
 use crate::{
     Phase, Progress,
     sync::{Action, ConnectionId, Input, StateMachine, SyncMachine, SyncOutcome},
@@ -13,6 +15,8 @@ pub(super) struct ProgressMachine<'a> {
     pub(super) client: &'a Client,
     pub(super) machine: SyncMachine,
     pub(super) progress: &'a mut Progress,
+    /// Receives the peers that have answered.
+    pub(super) answers: watch::Sender<Vec<Source>>,
 }
 
 impl StateMachine for ProgressMachine<'_> {
@@ -25,7 +29,10 @@ impl StateMachine for ProgressMachine<'_> {
         };
         self.machine.handle_input(now, input);
         self.progress.received_byte_count += byte_count as u64;
-        self.progress.answered_peer_count = self.machine.list_answers().count();
+        let answers: Vec<_> = self.machine.list_answers().collect();
+        if answers.len() > std::mem::replace(&mut self.progress.answered_peer_count, answers.len()) {
+            self.answers.send_replace(answers);
+        }
         if byte_count > 0 && self.progress.answered_peer_count > 0 {
             self.progress.phase = Phase::Verifying;
             self.client.report_progress(*self.progress);

@@ -100,6 +100,11 @@ impl Session {
         self.stream_counter.count_bytes() + self.datagram_byte_count
     }
 
+    /// Counts the bytes of another session as this one's.
+    pub(crate) fn add_bytes(&mut self, byte_count: u64) {
+        self.stream_counter.record_sent(byte_count as usize);
+    }
+
     /// Returns whether a datagram was sent.
     pub(crate) fn has_sent_datagram(&self) -> bool {
         self.datagram_byte_count > 0

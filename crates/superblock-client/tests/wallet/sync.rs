@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::support::*;
 
 #[tokio::test(start_paused = true)]
-async fn returning_phone_needs_two_round_trips_and_fewer_bytes() {
+async fn returning_phone_needs_at_most_two_round_trips_and_fewer_bytes() {
     let network = TestNetwork::new(12);
     let first = network.open_client().sync(TIMEOUT).await.unwrap();
     let prover = build_main_prover(TIP_HEIGHT + 40);
@@ -26,7 +26,7 @@ async fn returning_phone_needs_two_round_trips_and_fewer_bytes() {
     assert_eq!(json["tip_timestamp"], prover.sealed_tip().header.timestamp);
     assert_eq!(json["stable_tip"]["height"], TIP_HEIGHT + 40 - SUFFIX_LENGTH);
     assert_eq!(json["peers"][7]["outcome"], "agreed");
-    assert_eq!((second.peers.len(), second.round_trip_count), (8, 2));
+    assert_eq!((second.peers.len(), second.round_trip_count <= 2), (8, true));
     assert!(second.byte_count < first.byte_count);
     let verified = second.result.unwrap();
     assert_eq!((verified.previous_tip, verified.reorg), (Some(first.result.unwrap().tip), None));

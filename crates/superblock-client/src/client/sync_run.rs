@@ -1,0 +1,99 @@
+//! One sync of a wallet: the draw before it, and what the state learns from it.
+
+use std::time::Duration;
+
+use superblock_wire::{
+    PeerAddress,
+    datagram::{DatagramReply, DatagramRequest, Tag},
+};
+use tokio::sync::watch;
+
+use super::{Client, progress::ProgressMachine, queries::Queries};
+use crate::{
+    Progress,
+    environment::create_generator,
+    io::Session,
+    peers::draw_peers,
+    state::State,
+    sync::{Action, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
+};
+
+/// The peers that get a datagram while UDP is believed to be blocked.
+const UDP_PROBE_COUNT: usize = 2;
+
+/// A reply to these shows that the phone has left the network that blocked UDP.
+fn send_udp_probes(session: &mut Session, peer_count: usize) {
+    let datagram = DatagramRequest::Claim { tag: Tag::default(), nonce: [0; 16], stripe: None }.encode();
+    for peer in 0..UDP_PROBE_COUNT.min(peer_count) {
+        let endpoint = Endpoint { peer, replica: 0 };
+        session.perform_action(Action::SendDatagram { endpoint, datagram: datagram.clone() });
+    }
+}
+
+impl Client {
+    /// Syncs with the peers of `list` until the clock reading `deadline`, and updates all of `state` but
+    /// its chain. The session serves the queries that follow.
+    pub(super) async fn run_sync(
+        &self,
+        list: &[PeerAddress],
+        state: &mut State,
+        deadline: Duration,
+        progress: &mut Progress,
+    ) -> (Session, SyncOutcome) {
+        let environment = &self.options.environment;
+        let unix_time = environment.clock.get_unix_time();
+        let is_avoided = |key: &_| state.peer_memory.has_wrong_reply(key, unix_time);
+        let drawn = draw_peers(list, is_avoided, &mut create_generator());
+        let mut session = Session::new(&self.network.consensus, &drawn, environment.clone());
+        let mut candidates = session.list_candidates();
+        state.peer_memory.annotate_candidates(&mut candidates, unix_time);
+        let mut options = self.build_sync_options(deadline);
+        if state.is_udp_blocked && environment.select_transport(options.transport) == Transport::Datagrams {
+            options.transport = Transport::Streams;
+            send_udp_probes(&mut session, candidates.len());
+        }
+
+        let (list_delay, (answers, answer_receiver)) =
+            (options.claim_timeout.min(options.deadline / 2), watch::channel(Vec::new()));
+        let machine = session.create_sync(options, candidates.clone(), state.chain.clone());
+        let mut has_reply = false;
+        let on_input = |input: &Input<'_>| {
+            has_reply = has_reply
+                || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
+        };
+        let mut list_session = Session::new(&self.network.consensus, &drawn, environment.clone());
+        let mut list_queries = Queries::new(self, &mut list_session, &[], deadline);
+        let outcome = tokio::select! {
+            biased;
+            outcome = session.run_machine(ProgressMachine { client: self, machine, progress, answers }, on_input) => outcome,
+            never = list_queries.watch_list_versions(state, answer_receiver, list_delay) => match never {},
+        };
+        session.add_bytes(list_session.count_bytes());
+
+        if has_reply || (session.has_sent_datagram() && outcome.result.is_ok()) {
+            state.is_udp_blocked = !has_reply;
+        }
+        for report in &outcome.peers {
+            state.peer_memory.record_report(
+                &candidates[report.peer],
+                report,
+                outcome.result.is_ok(),
+                unix_time,
+            );
+        }
+        state
+            .peer_memory
+            .prune_records(|key| list.iter().chain(&self.network.peers).any(|peer| peer.key == *key));
+        (session, outcome)
+    }
+
+    fn build_sync_options(&self, deadline: Duration) -> SyncOptions {
+        let (options, network) = (&self.options.sync, &self.network);
+        SyncOptions {
+            deadline: deadline.saturating_sub(self.options.environment.clock.get_elapsed_time()),
+            minimum_work: options.minimum_work.max(network.minimum_work),
+            reference_difficulty: options.reference_difficulty.or(network.reference_difficulty),
+            ..options.clone()
+        }
+    }
+}
