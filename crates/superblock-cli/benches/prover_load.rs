@@ -140,10 +140,9 @@ fn start_devnet(arguments: &Arguments, directory: &Path) -> Result<Devnet> {
 
 /// Runs the phases and returns the readings at their boundaries.
 fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Result<Vec<Reading>> {
-    let peers = devnet.network.peers.iter().cloned().zip(0..);
     let options = LoadOptions {
         network: devnet.network.clone(),
-        peers: peers.map(|(address, rank)| LoadPeer::new(address, rank, arguments.zipf_exponent)).collect(),
+        peers: LoadPeer::list_by_rank(&devnet.network.peers, arguments.zipf_exponent),
         groups: vec![ClientGroup {
             distinct_sources: !arguments.one_source,
             link: LinkProfile { round_trip: *arguments.round_trip, ..LinkProfile::default() },

@@ -46,7 +46,7 @@ pub struct Arguments {
     /// Keep the history for `superblock check`.
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
-    /// A node, as key@host:port. Replaces the network file's address book.
+    /// A node, as key@host:port. Replaces the network file's address book. A repeated key is a replica.
     #[arg(long = "peer", value_name = "PEER")]
     peers: Vec<PeerAddress>,
     /// The base URL of a node's HTTP API, from which the report takes CPU time and memory. Repeatable.
@@ -152,9 +152,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     for url in &arguments.metrics_urls {
         fetch_metrics(url).with_context(|| format!("cannot read the metrics of {url}"))?;
     }
-    let peers = addresses.iter().cloned().zip(0..);
     let options = LoadOptions {
-        peers: peers.map(|(address, rank)| LoadPeer::new(address, rank, arguments.zipf_exponent)).collect(),
+        peers: LoadPeer::list_by_rank(addresses, arguments.zipf_exponent),
         groups: vec![group],
         chain: arguments.open_chain(&network)?,
         seed: arguments.seed.unwrap_or_else(rand::random),

@@ -4,10 +4,11 @@
 //! [`LinkProxy`] applies it to those of another process. Only received data is shaped, by a whole
 //! round trip, which gives both ends the same intervals between messages as a symmetric delay.
 
+mod datagram;
 mod proxy;
 mod stream;
 
-use std::{future::pending, io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 pub use proxy::LinkProxy;
@@ -16,14 +17,16 @@ use rand_pcg::Pcg64Mcg;
 use serde::Deserialize;
 pub use stream::ShapedStream;
 use superblock_client::{
-    DatagramExchange, Dialer, Environment, Stream,
-    driver::{dial_tcp, exchange_udp},
+    DatagramSocket, Dialer, Environment, Stream,
+    io::{UdpSockets, dial_tcp},
 };
-use superblock_wire::{PeerAddress, transport::datagram::Probe};
+use superblock_wire::PeerAddress;
 use tokio::{
     net::{TcpSocket, TcpStream},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep},
 };
+
+use self::datagram::ShapedSocket;
 
 /// The TCP payload of an Ethernet frame.
 const PACKET_BYTES: usize = 1448;
@@ -36,9 +39,8 @@ const MAXIMUM_RETRANSMISSIONS: u32 = 6;
 /// A reset connection delivers `2^x - 1` bytes first, with `x` uniform below this value.
 const RESET_OFFSET_BITS: f64 = 14.0;
 
-/// A repeated probe whose real reply takes longer is lost. Busy nodes send none, so waiting clients would
-/// exhaust the machine's ports, and the search for a free one would stall the load.
-const PROBE_SOCKET_LIFETIME: Duration = Duration::from_millis(100);
+/// Returns a peer's addition to the round trip.
+type GetExtraDelay = Arc<dyn Fn(&PeerAddress) -> Duration + Send + Sync>;
 
 /// The properties of a link. The default changes nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
@@ -94,27 +96,6 @@ impl Link {
         Ok(ShapedStream::new(dial.await?, self.clone(), extra_delay))
     }
 
-    /// Runs the datagram `exchange` with a peer whose round trip is `extra_delay` longer than the
-    /// link's. It never ends if either datagram is lost.
-    pub async fn exchange_datagram(
-        &self,
-        exchange: impl Future<Output = io::Result<Vec<u8>>>,
-        extra_delay: Duration,
-    ) -> io::Result<Vec<u8>> {
-        if self.draw_loss() {
-            return pending().await;
-        }
-        let reply = exchange.await;
-        if self.draw_loss() {
-            return pending().await;
-        }
-        let delay = self.draw_delay(0, Duration::ZERO) + extra_delay;
-        if !delay.is_zero() || self.profile.kilobits_per_second.is_some() {
-            sleep_until(self.occupy_link(reply.as_ref().map_or(0, Vec::len)) + delay).await;
-        }
-        reply
-    }
-
     /// Returns an environment whose streams and datagrams cross this link. `get_extra_delay` gives
     /// each peer's addition to the round trip, and `source` is the local address of the streams.
     pub fn create_environment(
@@ -123,6 +104,7 @@ impl Link {
         source: Option<Ipv4Addr>,
         get_extra_delay: impl Fn(&PeerAddress) -> Duration + Send + Sync + 'static,
     ) -> Environment {
+        let get_extra_delay: GetExtraDelay = Arc::new(get_extra_delay);
         let stream_context = Arc::new((self.clone(), direct.clone(), get_extra_delay));
         let datagram_context = stream_context.clone();
         let dialer: Dialer = Arc::new(move |peer| {
@@ -133,28 +115,13 @@ impl Link {
                 Ok(Box::new(stream) as Box<dyn Stream>)
             })
         });
-        let exchange: DatagramExchange = Arc::new(move |peer, request| {
-            let (context, peer, request) = (datagram_context.clone(), peer.clone(), request.to_vec());
-            Box::pin(async move {
-                let (link, direct, get_extra_delay) = &*context;
-                if link.profile.blocks_udp {
-                    return pending().await;
-                }
-                let exchange = async {
-                    let lifetime = if request == Probe::Repeated.encode() {
-                        PROBE_SOCKET_LIFETIME
-                    } else {
-                        Duration::MAX
-                    };
-                    match timeout(lifetime, exchange_udp(direct, &peer, &request)).await {
-                        Ok(reply) => reply,
-                        Err(_) => pending().await,
-                    }
-                };
-                link.exchange_datagram(exchange, get_extra_delay(&peer)).await
-            })
-        });
-        Environment { dialer: Some(dialer), datagram_exchange: Some(exchange), ..direct.clone() }
+        let create_socket = move || -> Box<dyn DatagramSocket> {
+            let (link, direct, get_extra_delay) = &*datagram_context;
+            let create_inner = direct.datagram_socket.as_ref();
+            let inner = create_inner.map_or_else(|| Box::<UdpSockets>::default() as _, |create| create());
+            Box::new(ShapedSocket::new(inner, link.clone(), get_extra_delay.clone()))
+        };
+        Environment { dialer: Some(dialer), datagram_socket: Some(Arc::new(create_socket)), ..direct.clone() }
     }
 
     fn draw_loss(&self) -> bool {

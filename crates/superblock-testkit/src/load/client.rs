@@ -1,44 +1,42 @@
-//! One client: the real driver and state machine, with its stored chain, link and retries.
+//! One client: the wallet's session and state machine, with its stored chain, link and retries.
 
-use std::{collections::HashMap, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{net::Ipv4Addr, sync::Arc};
 
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 use superblock_client::{
-    Environment, PeerOutcome,
-    decision::{StoredChain, StoredTipRelation, SyncOptions},
-    driver::Session,
+    DatagramSocket, Environment, PeerOutcome,
+    io::Session,
+    sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions},
 };
-use superblock_wire::{NetworkFile, PeerAddress, PublicKey};
+use superblock_wire::{NetworkFile, PeerAddress};
 
 use super::{
-    ClientGroup, LoadPeer,
-    contacts::observe_environment,
-    observer::{Observer, PeerReplies},
-    peers::draw_candidates,
+    ClientGroup,
+    contacts::{SyncTraffic, observe_environment},
+    messages::ObservedMachine,
+    observer::Observer,
+    peers::AddressBook,
+    sockets::SharedSocket,
     stored_chains::StoredChains,
 };
 use crate::{
     link::{Link, LinkProfile},
-    recording::{
-        ContactLog, PeerRecord, Record, RecordId, Recorder, SyncRecord, SyncResult, get_unix_micros,
-    },
+    recording::{PeerRecord, Record, RecordId, Recorder, SyncRecord, SyncResult, get_unix_micros},
 };
 
-/// The reason of a sync that was not started, because the process has too few descriptors.
+/// The reason of a sync that was not started, because the process has too many clients or descriptors.
 const DESCRIPTOR_LIMIT_REASON: &str = "load_generator_descriptor_limit";
 
 /// What all clients of one load share.
 pub(super) struct LoadContext {
     pub id: RecordId,
     pub network: NetworkFile,
-    pub peers: Vec<LoadPeer>,
-    /// Each key's index in `peers`.
-    pub indexes: Arc<HashMap<PublicKey, usize>>,
-    /// The peers' extra delays that are not zero.
-    pub extra_delays: Arc<HashMap<PublicKey, Duration>>,
+    pub address_book: AddressBook,
+    /// A client uses one of them.
+    pub sockets: Vec<Arc<SharedSocket>>,
     pub recorder: Recorder,
-    pub observer: Observer,
+    pub observer: Arc<Observer>,
 }
 
 /// What all clients of one group share.
@@ -102,48 +100,50 @@ impl GroupContext {
         stored: Option<StoredChain>,
         random: &mut Pcg64Mcg,
     ) -> SyncRecord {
-        let LoadContext { network, peers, observer, .. } = &*self.load;
+        let LoadContext { network, address_book, observer, .. } = &*self.load;
         let mut record = self.create_skipped_record(scheduled_us);
         record.stored_tip = stored.as_ref().map(|stored| {
             let mut tip = stored.proof.tip().to_reference();
             tip.work = stored.shown_work;
             tip
         });
-        let indexes = draw_candidates(peers, &self.settings, random);
-        let candidates: Vec<_> = indexes.iter().map(|index| peers[*index].address.clone()).collect();
+        let indexes = address_book.draw_candidates(&self.settings, random);
+        let mut addresses = Vec::with_capacity(indexes.len());
+        for index in &indexes {
+            let start = addresses.len();
+            addresses.extend_from_slice(address_book.get_replicas(*index));
+            addresses[start..].shuffle(random);
+        }
         let options = SyncOptions {
             minimum_work: network.minimum_work,
+            reference_difficulty: network.reference_difficulty,
             deadline: self.settings.timeout,
             ..Default::default()
         };
-        let mut replies = vec![PeerReplies::default(); candidates.len()];
-        let log = ContactLog::default();
-        let environment =
-            observe_environment(self.create_environment(random.random()), &log, &self.load.indexes);
-        let mut session = Session::new(&network.consensus, &candidates, environment);
-        let outcome = session
-            .run_sync(options, stored, |reply| {
-                observer.observe_reply(reply, &mut replies[reply.connection.peer])
-            })
-            .await;
+        let traffic = Arc::new(SyncTraffic {
+            indexes: address_book.indexes.clone(),
+            observer: observer.clone(),
+            contacts: Default::default(),
+            replies: Default::default(),
+        });
+        let environment = observe_environment(self.create_environment(random.random()), &traffic);
+        let mut session = Session::new(&network.consensus, &addresses, environment);
+        let machine = session.create_sync(options, session.list_candidates(), stored);
+        let outcome = session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), |_| {}).await;
         record.end_us = get_unix_micros();
-        record.contacts = log.list_contacts(record.end_us);
+        record.contacts = traffic.contacts.list_contacts(record.end_us);
         (record.header_count, record.byte_count) = (outcome.header_count as u64, session.count_bytes());
-        record.peers.extend(outcome.peers.into_iter().map(|report| PeerRecord {
-            peer: indexes[report.peer],
-            outcome: report.outcome,
-            cause: report.cause.filter(|_| report.outcome == PeerOutcome::WrongReply),
-            replies: std::mem::take(&mut replies[report.peer].ids),
-        }));
+        let replies = std::mem::take(&mut *traffic.replies.lock()).finish_replies(observer);
+        record.peers = build_peer_records(outcome.peers, &indexes, &replies);
         record.result = match outcome.result {
             Ok(adopted) => {
-                self.adopted_chains.insert_chain(&adopted.chain);
+                self.adopted_chains.insert_chain(adopted.chain());
                 SyncResult::Verified {
-                    tip: adopted.tip,
-                    stable_tip: adopted.stable_tip,
-                    proof: observer.observe_proof(&adopted.chain.proof),
+                    tip: adopted.tip(),
+                    stable_tip: adopted.stable_tip(),
+                    proof: observer.observe_proof(adopted.proof()),
                     is_stored_tip_reorged: matches!(
-                        adopted.stored_tip_relation,
+                        adopted.stored_tip_relation(),
                         Some(StoredTipRelation::Reorged { .. })
                     ),
                 }
@@ -153,18 +153,45 @@ impl GroupContext {
         record
     }
 
-    /// Returns an environment whose connections share one new link, unless nothing is shaped.
+    /// Returns an environment whose traffic shares one new link, unless nothing is shaped.
     fn create_environment(&self, seed: u64) -> Environment {
+        let LoadContext { address_book, sockets, .. } = &*self.load;
+        let socket = sockets[seed as usize % sockets.len()].clone();
+        let create_socket = move || Box::new(socket.create_client_socket()) as Box<dyn DatagramSocket>;
+        let direct =
+            Environment { datagram_socket: Some(Arc::new(create_socket)), ..self.environment.clone() };
         let source = self
             .settings
             .distinct_sources
             .then(|| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (seed % (1 << 23)) as u32));
-        let extra_delays = self.load.extra_delays.clone();
+        let extra_delays = address_book.extra_delays.clone();
         if self.settings.link == LinkProfile::default() && extra_delays.is_empty() && source.is_none() {
-            return self.environment.clone();
+            return direct;
         }
-        let get_extra_delay =
-            move |peer: &PeerAddress| extra_delays.get(&peer.key).copied().unwrap_or_default();
-        Link::new(self.settings.link, seed).create_environment(&self.environment, source, get_extra_delay)
+        let get_extra_delay = move |peer: &PeerAddress| extra_delays.get(peer).copied().unwrap_or_default();
+        Link::new(self.settings.link, seed).create_environment(&direct, source, get_extra_delay)
     }
+}
+
+/// Returns the peers of `reports`, and as silent ones any others that sent one of `replies`.
+fn build_peer_records(
+    reports: Vec<PeerReport>,
+    indexes: &[usize],
+    replies: &[(usize, RecordId)],
+) -> Vec<PeerRecord> {
+    let create_record = |peer, outcome, cause| {
+        let replies = replies.iter().filter(|(sender, _)| *sender == peer).map(|(_, id)| *id).collect();
+        PeerRecord { peer, outcome, cause, replies }
+    };
+    let records = reports.into_iter().map(|report| {
+        let cause = report.cause.filter(|_| report.outcome == PeerOutcome::WrongReply);
+        create_record(indexes[report.peer], report.outcome, cause)
+    });
+    let mut records: Vec<_> = records.collect();
+    for (peer, _) in replies {
+        if records.iter().all(|record| record.peer != *peer) {
+            records.push(create_record(*peer, PeerOutcome::Silent, None));
+        }
+    }
+    records
 }

@@ -1,54 +1,116 @@
-//! Puts a [`ContactLog`] between a client and its link.
+//! Records a client's traffic between the client and its link.
 
-use std::{collections::HashMap, sync::Arc};
-
-use superblock_client::{
-    DatagramExchange, Dialer, Environment, Stream,
-    driver::{dial_tcp, exchange_udp},
+use std::{
+    collections::HashMap,
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    task::{Context, Poll, ready},
 };
-use superblock_wire::PublicKey;
 
+use parking_lot::Mutex;
+use superblock_client::{
+    DatagramSocket, Dialer, Environment, Stream,
+    io::{UdpSockets, dial_tcp},
+};
+use superblock_wire::{
+    PeerAddress, PublicKey,
+    datagram::{DatagramReply, DatagramRequest},
+};
+
+use super::{observer::Observer, replies::SyncReplies};
 use crate::recording::ContactLog;
 
-/// An admission probe and its reply are no request for a claim and no answer.
-const PROBE_BYTES: usize = 1;
+/// What the link of one sync has carried.
+pub(super) struct SyncTraffic {
+    /// Each key's index in the address book.
+    pub indexes: Arc<HashMap<PublicKey, usize>>,
+    pub observer: Arc<Observer>,
+    pub contacts: ContactLog,
+    pub replies: Mutex<SyncReplies>,
+}
 
-/// Returns `inner` with its traffic recorded in `log`. `indexes` has each key's index in the address book.
-pub(super) fn observe_environment(
-    inner: Environment,
-    log: &ContactLog,
-    indexes: &Arc<HashMap<PublicKey, usize>>,
-) -> Environment {
-    let stream_context = Arc::new((inner.clone(), log.clone(), indexes.clone()));
+/// Returns `inner` with its traffic recorded in `traffic`.
+pub(super) fn observe_environment(inner: Environment, traffic: &Arc<SyncTraffic>) -> Environment {
+    let stream_context = Arc::new((inner.clone(), traffic.clone()));
     let datagram_context = stream_context.clone();
     let dialer: Dialer = Arc::new(move |peer| {
         let (context, peer) = (stream_context.clone(), peer.clone());
         Box::pin(async move {
-            let (inner, log, indexes) = &*context;
+            let (inner, traffic) = &*context;
             let connect = async {
                 match &inner.dialer {
                     Some(dialer) => dialer(&peer).await,
                     None => Ok(Box::new(dial_tcp(inner, &peer).await?) as Box<dyn Stream>),
                 }
             };
-            Ok(Box::new(log.observe_stream(indexes[&peer.key], connect).await?) as Box<dyn Stream>)
+            let stream = traffic.contacts.observe_stream(traffic.indexes[&peer.key], connect).await?;
+            Ok(Box::new(stream) as Box<dyn Stream>)
         })
     });
-    let exchange: DatagramExchange = Arc::new(move |peer, request| {
-        let (context, peer, request) = (datagram_context.clone(), peer.clone(), request.to_vec());
-        Box::pin(async move {
-            let (inner, log, indexes) = &*context;
-            let index = (request.len() > PROBE_BYTES).then(|| indexes[&peer.key]);
-            index.inspect(|index| log.record_request(*index));
-            let reply = match &inner.datagram_exchange {
-                Some(exchange) => exchange(&peer, &request).await,
-                None => exchange_udp(inner, &peer, &request).await,
-            };
-            index.inspect(
-                |index| if reply.is_ok() { log.record_reply(*index) } else { log.record_failure(*index) },
-            );
-            reply
-        })
-    });
-    Environment { dialer: Some(dialer), datagram_exchange: Some(exchange), ..inner }
+    let create_socket = move || -> Box<dyn DatagramSocket> {
+        let (inner, traffic) = &*datagram_context;
+        let inner = inner
+            .datagram_socket
+            .as_ref()
+            .map_or_else(|| Box::<UdpSockets>::default() as _, |create| create());
+        Box::new(ObservedSocket { inner, traffic: traffic.clone(), requests: Vec::new() })
+    };
+    Environment { dialer: Some(dialer), datagram_socket: Some(Arc::new(create_socket)), ..inner }
+}
+
+struct ObservedSocket {
+    inner: Box<dyn DatagramSocket>,
+    traffic: Arc<SyncTraffic>,
+    requests: Vec<(PeerAddress, DatagramRequest)>,
+}
+
+impl ObservedSocket {
+    /// A reply counts only if it comes from the address of its request.
+    fn observe_reply(&self, source: SocketAddr, datagram: &[u8]) -> Option<()> {
+        let reply = DatagramReply::decode(datagram)?;
+        let (DatagramReply::Claim { tag, .. } | DatagramReply::Data { tag, .. }) = reply else { return None };
+        let (peer, request) = self.requests.iter().rfind(|(peer, request)| {
+            let (DatagramRequest::Claim { tag: request_tag, .. }
+            | DatagramRequest::Data { tag: request_tag, .. }) = request;
+            *request_tag == tag && peer.to_socket_address() == Some(source)
+        })?;
+        let SyncTraffic { indexes, observer, contacts, replies } = &*self.traffic;
+        let index = indexes[&peer.key];
+        match (*request, reply) {
+            (
+                DatagramRequest::Claim { nonce, stripe: range, .. },
+                DatagramReply::Claim { signed, stripe, .. },
+            ) => {
+                let claim = observer.authenticate_claim(peer, &nonce, &signed)?;
+                let mut replies = replies.lock();
+                let tip = replies.add_claim(observer, index, &claim);
+                range
+                    .zip(stripe)
+                    .into_iter()
+                    .for_each(|(range, chunk)| replies.add_chunk(index, Some(tip), range, chunk));
+            }
+            (DatagramRequest::Data { tip, range, .. }, DatagramReply::Data { chunk, .. }) => {
+                replies.lock().add_chunk(index, tip, range, chunk);
+            }
+            _ => return None,
+        }
+        contacts.record_reply(index);
+        Some(())
+    }
+}
+
+impl DatagramSocket for ObservedSocket {
+    fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
+        let index = self.traffic.indexes[&peer.key];
+        self.traffic.contacts.record_request(index);
+        self.requests.extend(DatagramRequest::decode(datagram).map(|request| (peer.clone(), request)));
+        self.inner.send_datagram(peer, datagram).inspect_err(|_| self.traffic.contacts.record_failure(index))
+    }
+
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        let (source, datagram) = ready!(self.inner.poll_datagram(context));
+        self.observe_reply(source, &datagram);
+        Poll::Ready((source, datagram))
+    }
 }

@@ -4,7 +4,7 @@ use std::{fmt::Display, ops::RangeInclusive, time::Duration};
 
 use anyhow::ensure;
 use serde::Deserialize;
-use superblock_client::decision::SyncOptions;
+use superblock_client::sync::SyncOptions;
 
 use crate::link::LinkProfile;
 
@@ -50,7 +50,7 @@ pub struct ClientGroup {
     pub peers: Option<Vec<usize>>,
     /// Forces this many honest nodes among the first 8 peers. The others follow as replacements.
     pub honest_peer_count: Option<usize>,
-    /// Gives each client its own source address in 127.0.0.0/8, for nodes on Linux's loopback.
+    /// Gives each client's streams their own source address in 127.0.0.0/8, for nodes on Linux's loopback.
     pub distinct_sources: bool,
     /// Each client's own access link.
     pub link: LinkProfile,

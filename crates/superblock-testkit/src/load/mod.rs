@@ -3,10 +3,13 @@
 mod client;
 mod contacts;
 mod group;
+mod messages;
 mod metrics;
 mod observer;
 mod peers;
+mod replies;
 mod scheduler;
+mod sockets;
 mod stored_chains;
 
 use std::{
@@ -32,7 +35,9 @@ use tokio::{runtime::Handle, sync::Semaphore};
 use self::{
     client::{GroupContext, LoadContext},
     observer::{Observer, compute_id},
+    peers::AddressBook,
     scheduler::{Arrivals, Command, Scheduler},
+    sockets::SharedSocket,
     stored_chains::StoredChains,
 };
 use crate::{
@@ -40,7 +45,7 @@ use crate::{
     recording::{LoadRecord, Record, Recorder},
 };
 
-const MAXIMUM_RUNNING_CLIENTS: usize = 100_000;
+const MAXIMUM_RUNNING_CLIENTS: usize = 500_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Describes a load.
@@ -71,7 +76,7 @@ impl Load {
         let descriptor_limit =
             rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the descriptor limit")?;
         let mut random = Pcg64Mcg::seed_from_u64(options.seed);
-        let contexts = build_group_contexts(options, recorder, &mut random)?;
+        let contexts = build_group_contexts(options, recorder, runtime, &mut random)?;
         let start = Instant::now();
         let groups = contexts.into_iter().map(|context| {
             let (random, rate) = (Pcg64Mcg::seed_from_u64(random.random()), context.settings.rate);
@@ -120,6 +125,7 @@ impl Load {
 fn build_group_contexts(
     LoadOptions { network, peers, groups, chain, .. }: LoadOptions,
     recorder: &Recorder,
+    runtime: &Handle,
     random: &mut Pcg64Mcg,
 ) -> anyhow::Result<Vec<GroupContext>> {
     let id = compute_id([rand::random::<u64>()]);
@@ -129,12 +135,16 @@ fn build_group_contexts(
         k: network.consensus.suffix_length(),
         peers: peers.iter().map(|peer| peer.address.clone()).collect(),
     }));
-    let delayed_peers = peers.iter().filter(|peer| !peer.extra_delay.is_zero());
-    let extra_delays = Arc::new(delayed_peers.map(|peer| (peer.address.key, peer.extra_delay)).collect());
-    let observer = Observer::new(network.consensus.clone(), recorder.clone());
-    let indexes = Arc::new(peers.iter().enumerate().map(|(index, peer)| (peer.address.key, index)).collect());
-    let recorder = recorder.clone();
-    let load = Arc::new(LoadContext { id, network, peers, indexes, extra_delays, recorder, observer });
+    let _context = runtime.enter();
+    let sockets = (0..runtime.metrics().num_workers()).map(|_| SharedSocket::bind().map(Arc::new));
+    let load = Arc::new(LoadContext {
+        id,
+        address_book: AddressBook::new(peers)?,
+        sockets: sockets.collect::<Result<_, _>>().context("cannot bind a UDP socket")?,
+        recorder: recorder.clone(),
+        observer: Arc::new(Observer::new(network.consensus.clone(), recorder.clone())),
+        network,
+    });
     let adopted_chains: Vec<Arc<StoredChains>> = groups.iter().map(|_| Arc::default()).collect();
     let build_context = |(index, group): (usize, &ClientGroup)| {
         let stored_chains = match (&group.stored_from, &chain) {

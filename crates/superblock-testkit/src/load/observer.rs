@@ -2,27 +2,26 @@
 
 use std::hash::{BuildHasher, Hash, Hasher};
 
-use foldhash::{HashSet, quality::FixedState};
+use foldhash::{HashMap, HashSet, quality::FixedState};
 use parking_lot::RwLock;
 use superblock_chain::{BlockReference, Consensus};
-use superblock_client::driver::Reply;
-use superblock_proof::Proof;
-use superblock_wire::{Response, decode};
+use superblock_proof::{Proof, Segment};
+use superblock_wire::{
+    Claim, PeerAddress,
+    datagram::{Nonce, SignedClaim},
+    encode,
+};
 
 use crate::recording::{ProofRecord, Record, RecordId, Recorder, ReplyRecord};
-
-/// The replies of one peer in one sync.
-#[derive(Clone, Default)]
-pub(super) struct PeerReplies {
-    /// The last claim's tip and readiness.
-    claim: Option<(BlockReference, bool)>,
-    pub ids: Vec<RecordId>,
-}
 
 pub(super) struct Observer {
     consensus: Consensus,
     recorder: Recorder,
     recorded_ids: RwLock<HashSet<RecordId>>,
+    /// Whether each recorded segment ends in its tip; `None` if it has no valid header.
+    segments: RwLock<HashMap<RecordId, Option<bool>>>,
+    /// The digests of the peers and their claims whose signature was valid.
+    authentic_claims: RwLock<HashSet<RecordId>>,
 }
 
 /// Returns a 53-bit digest of `values`.
@@ -34,7 +33,8 @@ pub(super) fn compute_id(values: impl IntoIterator<Item = impl Hash>) -> RecordI
 
 impl Observer {
     pub(super) fn new(consensus: Consensus, recorder: Recorder) -> Self {
-        Self { consensus, recorder, recorded_ids: RwLock::default() }
+        let (recorded_ids, segments, authentic_claims) = Default::default();
+        Self { consensus, recorder, recorded_ids, segments, authentic_claims }
     }
 
     fn record_once(&self, id: RecordId, build_record: impl FnOnce() -> Record) -> RecordId {
@@ -45,24 +45,43 @@ impl Observer {
         id
     }
 
-    /// Adds `reply` to `replies` if it is a claim or a segment with headers.
-    pub(super) fn observe_reply(&self, reply: Reply<'_>, replies: &mut PeerReplies) {
-        let is_segment = match decode(reply.message) {
-            Ok(Response::Claim(claim)) => {
-                replies.claim =
-                    Some((claim.tip.header.to_reference(claim.tip.compute_hash()), claim.is_ready));
-                false
+    /// Returns the claim in a reply from the address of `peer`, if `peer` has signed it. The client
+    /// verifies every signature, but this verifies only one per peer and claim.
+    pub(super) fn authenticate_claim(
+        &self,
+        peer: &PeerAddress,
+        nonce: &Nonce,
+        signed: &SignedClaim,
+    ) -> Option<Claim> {
+        let (claim, _) = signed.get_unverified_claim();
+        let id = compute_id([&peer.key.0[..], &encode(&claim)]);
+        if !self.authentic_claims.read().contains(&id) {
+            signed.verify(&self.consensus.genesis().hash, &peer.key, &peer.signing_key?, nonce)?;
+            self.authentic_claims.write().insert(id);
+        }
+        Some(claim)
+    }
+
+    /// Returns the id of a claim.
+    pub(super) fn observe_claim(&self, tip: BlockReference, is_ready: bool) -> RecordId {
+        let id = compute_id([(tip.hash, is_ready)]);
+        self.record_once(id, || Record::Reply(ReplyRecord { id, tip, is_ready, headers: Vec::new() }))
+    }
+
+    /// Returns the id of a `segment` that has headers, and whether the last of them is `tip`.
+    pub(super) fn observe_segment(&self, tip: BlockReference, segment: &Segment) -> Option<(RecordId, bool)> {
+        let id = compute_id([&tip.hash.0[..], &encode(segment)]);
+        let known = self.segments.read().get(&id).copied();
+        let ends_in_tip = known.unwrap_or_else(|| {
+            let decoded = segment.decode(&self.consensus).unwrap_or_default();
+            let headers: Vec<_> = decoded.iter().map(|header| (header.header.height, header.hash)).collect();
+            let ends_in_tip = headers.last().map(|(_, hash)| *hash == tip.hash);
+            if self.segments.write().insert(id, ends_in_tip).is_none() && ends_in_tip.is_some() {
+                self.recorder.write_record(&Record::Reply(ReplyRecord { id, tip, is_ready: false, headers }));
             }
-            Ok(Response::Segment { segment, .. }) if segment.header_count > 0 => true,
-            _ => return,
-        };
-        let Some((tip, is_ready)) = replies.claim else { return };
-        let id = compute_id([&tip.hash.0[..], &[u8::from(is_ready)], reply.message]);
-        replies.ids.push(self.record_once(id, || {
-            let blocks = if is_segment { reply.decode_blocks(&self.consensus) } else { Vec::new() };
-            let headers = blocks.iter().map(|block| (block.height, block.hash)).collect();
-            Record::Reply(ReplyRecord { id, tip, is_ready, headers })
-        }));
+            ends_in_tip
+        });
+        ends_in_tip.map(|ends_in_tip| (id, ends_in_tip))
     }
 
     /// Returns the id of an adopted proof. A new one is verified again, as a file.

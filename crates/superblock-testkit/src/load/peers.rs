@@ -1,17 +1,18 @@
-//! Draws the peers of one sync.
+//! The nodes of a load, and the draw of one sync's peers.
 
-use std::time::Duration;
+use std::{collections::HashMap, net::ToSocketAddrs, sync::Arc, time::Duration};
 
+use anyhow::Context;
 use rand::Rng;
-use superblock_client::decision::SyncOptions;
-use superblock_wire::PeerAddress;
+use superblock_client::sync::SyncOptions;
+use superblock_wire::{Host, PeerAddress, PublicKey};
 
 use super::ClientGroup;
 
 /// The most peers that one sync is offered, replacements included.
-const CANDIDATE_LIMIT: usize = 64;
+const CANDIDATE_LIMIT: usize = 96;
 
-/// One node of the address book.
+/// One machine of the address book. Those with one key are replicas, and the first sets their weight.
 #[derive(Clone, Debug)]
 pub struct LoadPeer {
     /// The node's key and address.
@@ -30,45 +31,102 @@ impl LoadPeer {
         let weight = (rank as f64 + 1.0).powf(-zipf_exponent);
         Self { address, weight, extra_delay: Duration::ZERO, is_honest: true }
     }
+
+    /// Returns honest peers that are ranked by the first occurrence of their key in `addresses`.
+    pub fn list_by_rank(addresses: &[PeerAddress], zipf_exponent: f64) -> Vec<Self> {
+        let mut ranks = HashMap::new();
+        let create_peer = |address: &PeerAddress| {
+            let next_rank = ranks.len();
+            Self::new(address.clone(), *ranks.entry(address.key).or_insert(next_rank), zipf_exponent)
+        };
+        addresses.iter().map(create_peer).collect()
+    }
 }
 
-/// Returns indexes into `peers`, drawn by weight without replacement.
-pub(super) fn draw_candidates(peers: &[LoadPeer], group: &ClientGroup, random: &mut impl Rng) -> Vec<usize> {
-    let indexes =
-        (0..peers.len()).filter(|index| group.peers.as_ref().is_none_or(|list| list.contains(index)));
-    // Exponential variates in ascending order are successive weighted draws.
-    let mut draws: Vec<_> =
-        indexes.map(|index| (-(1.0 - random.random::<f64>()).ln() / peers[index].weight, index)).collect();
-    draws.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
-    let mut candidates: Vec<_> = draws.into_iter().map(|(_, index)| index).collect();
-    if let Some(honest_count) = group.honest_peer_count {
-        let mut quotas = [SyncOptions::default().peer_count.saturating_sub(honest_count), honest_count];
-        let (first, rest): (Vec<_>, Vec<_>) = candidates.iter().partition(|index| {
-            let quota = &mut quotas[usize::from(peers[**index].is_honest)];
-            quota.checked_sub(1).map(|remaining| *quota = remaining).is_some()
-        });
-        candidates = [first, rest].concat();
+/// The peers of a load. A peer's index is that of its first machine.
+pub(super) struct AddressBook {
+    machines: Vec<LoadPeer>,
+    /// By index, the peer's machines with their IP addresses. It is empty for any other machine.
+    replicas: Vec<Vec<PeerAddress>>,
+    /// Each key's index.
+    pub indexes: Arc<HashMap<PublicKey, usize>>,
+    /// The extra delays that are not zero.
+    pub extra_delays: Arc<HashMap<PeerAddress, Duration>>,
+}
+
+/// Returns `address` with the first IP address of its host, of IPv4 if it has one.
+fn resolve_address(address: &PeerAddress) -> anyhow::Result<PeerAddress> {
+    let Host::Name(name) = &address.host else { return Ok(address.clone()) };
+    let context = || format!("cannot resolve {name}");
+    let resolved = (name.as_str(), address.port).to_socket_addrs().with_context(context)?;
+    let first = resolved.min_by_key(|resolved| resolved.is_ipv6()).with_context(context)?;
+    Ok(PeerAddress { host: Host::Ip(first.ip()), ..address.clone() })
+}
+
+impl AddressBook {
+    /// Resolves each host name, once for the whole load.
+    pub(super) fn new(machines: Vec<LoadPeer>) -> anyhow::Result<Self> {
+        let (mut indexes, mut extra_delays) = (HashMap::new(), HashMap::new());
+        let mut replicas = vec![Vec::new(); machines.len()];
+        for (index, machine) in machines.iter().enumerate() {
+            let address = resolve_address(&machine.address)?;
+            extra_delays
+                .extend((!machine.extra_delay.is_zero()).then(|| (address.clone(), machine.extra_delay)));
+            replicas[*indexes.entry(address.key).or_insert(index)].push(address);
+        }
+        Ok(Self { machines, replicas, indexes: Arc::new(indexes), extra_delays: Arc::new(extra_delays) })
     }
-    candidates.truncate(CANDIDATE_LIMIT);
-    candidates
+
+    /// Returns the machines of the peer with `index`.
+    pub(super) fn get_replicas(&self, index: usize) -> &[PeerAddress] {
+        &self.replicas[index]
+    }
+
+    /// Returns the indexes of peers, drawn by weight without replacement.
+    pub(super) fn draw_candidates(&self, group: &ClientGroup, random: &mut impl Rng) -> Vec<usize> {
+        let peers = &self.machines;
+        let is_listed = |index: &usize| group.peers.as_ref().is_none_or(|list| list.contains(index));
+        let indexes = (0..peers.len()).filter(|index| !self.replicas[*index].is_empty()).filter(is_listed);
+        // Exponential variates in ascending order are successive weighted draws.
+        let mut draws: Vec<_> = indexes
+            .map(|index| (-(1.0 - random.random::<f64>()).ln() / peers[index].weight, index))
+            .collect();
+        draws.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        let mut candidates: Vec<_> = draws.into_iter().map(|(_, index)| index).collect();
+        if let Some(honest_count) = group.honest_peer_count {
+            let mut quotas = [SyncOptions::default().peer_count.saturating_sub(honest_count), honest_count];
+            let (first, rest): (Vec<_>, Vec<_>) = candidates.iter().partition(|index| {
+                let quota = &mut quotas[usize::from(peers[**index].is_honest)];
+                quota.checked_sub(1).map(|remaining| *quota = remaining).is_some()
+            });
+            candidates = [first, rest].concat();
+        }
+        candidates.truncate(CANDIDATE_LIMIT);
+        candidates
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
     use rand_pcg::Pcg64Mcg;
-    use superblock_wire::PublicKey;
 
     use super::*;
 
-    /// Returns 1,000 draws from 20 peers, of which the first 13 are honest.
+    /// Returns 1,000 draws from 20 peers, of which the first 13 are honest. Each has a replica.
     fn draw_many(group: &ClientGroup) -> Vec<Vec<usize>> {
-        let create_peer = |rank| {
-            let address = PeerAddress::new(PublicKey([rank as u8; 32]), ([127, 0, 0, 1], 1).into());
+        let create_peer = |port: u16| {
+            let rank = usize::from(port % 20);
+            let address = PeerAddress::new(PublicKey([rank as u8; 32]), ([127, 0, 0, 1], port).into());
             LoadPeer { is_honest: rank < 13, ..LoadPeer::new(address, rank, 1.0) }
         };
-        let (peers, mut random) = ((0..20).map(create_peer).collect::<Vec<_>>(), Pcg64Mcg::seed_from_u64(1));
-        (0..1000).map(|_| draw_candidates(&peers, group, &mut random)).collect()
+        let address_book = AddressBook::new((0..40).map(create_peer).collect()).unwrap();
+        assert_eq!(
+            address_book.get_replicas(3).iter().map(|replica| replica.port).collect::<Vec<_>>(),
+            [3, 23]
+        );
+        let mut random = Pcg64Mcg::seed_from_u64(1);
+        (0..1000).map(|_| address_book.draw_candidates(group, &mut random)).collect()
     }
 
     #[test]

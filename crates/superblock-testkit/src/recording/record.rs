@@ -134,9 +134,9 @@ pub struct PeerRecord {
 pub struct ReplyRecord {
     /// Derived from the bytes, the tip and the readiness.
     pub id: RecordId,
-    /// The tip that the connection claimed.
+    /// The tip that was claimed, or for which the segment was requested.
     pub tip: BlockReference,
-    /// Whether the claim vouched for the tip.
+    /// Whether the claim vouched for the tip; false for a segment.
     pub is_ready: bool,
     /// The segment's headers; empty for a claim.
     pub headers: Vec<HeaderId>,
