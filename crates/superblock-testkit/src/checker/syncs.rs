@@ -6,7 +6,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, ensure};
 use superblock_chain::{BlockReference, Hash};
-use superblock_client::decision::PeerOutcome;
+use superblock_client::sync::PeerOutcome;
 
 use super::{
     Evidence,

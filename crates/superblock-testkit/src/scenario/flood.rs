@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_chain::Hash;
-use superblock_client::{Environment, driver::dial_tcp};
+use superblock_client::{Environment, io::dial_tcp};
 use superblock_wire::{
     PeerAddress, Request, encode,
     message::MAXIMUM_MESSAGE_BYTES,
