@@ -5,8 +5,8 @@ use std::{path::Path, time::Duration};
 use superblock_chain::BlockReference;
 use superblock_client::{
     Environment, PeerOutcome,
-    decision::{SyncOptions, SyncOutcome},
-    driver::Session,
+    io::Session,
+    sync::{SyncOptions, SyncOutcome},
 };
 use superblock_testkit::{
     adversary::{AdversaryOptions, DatagramFault, Fault, Strategy},
