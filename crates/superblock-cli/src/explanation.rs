@@ -52,6 +52,7 @@ fn write_group(
     let label = match peer.outcome {
         PeerOutcome::Agreed => "Agreed",
         PeerOutcome::Behind => "Behind",
+        PeerOutcome::Ahead => "Ahead",
         PeerOutcome::Lighter => "Lighter fork",
         PeerOutcome::WrongReply => "Wrong reply",
         PeerOutcome::Silent => "Silent",

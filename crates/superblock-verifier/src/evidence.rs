@@ -127,17 +127,21 @@ impl Evidence {
         self.claims[index].service = self.claims[index].service.max(service);
     }
 
-    /// Records that `peer` gave a reply that no honest node gives.
+    /// Records that `peer` gave a reply that no honest node gives. Past the budget, replies are not examined.
     pub fn refute_peer(&mut self, peer: PeerIndex, wrong_reply: WrongReply) {
-        self.peers[peer.0].hearing = Hearing::Answered;
-        self.peers[peer.0].wrong_reply.get_or_insert(wrong_reply);
+        if !self.is_over_budget {
+            self.peers[peer.0].hearing = Hearing::Answered;
+            self.peers[peer.0].wrong_reply.get_or_insert(wrong_reply);
+        }
     }
 
-    /// Adds a claim, unless the peer has claimed as much work before. Its earlier claims stand.
+    /// Adds a claim, unless the peer has claimed that tip or more work before. Its earlier claims stand.
     pub fn add_claim(&mut self, peer: PeerIndex, claim: Claim, service: Service) {
         self.peers[peer.0].hearing = Hearing::Answered;
         let (header, hash) = (claim.tip.header, claim.tip.compute_hash());
-        if self.find_heaviest_claim(peer).is_some_and(|known| known.claim.tip.header.work >= header.work) {
+        let is_known =
+            |known: &HeardClaim| known.claim.tip.header.work > header.work || known.claim.tip == claim.tip;
+        if self.claims.iter().any(|known| known.peer == peer && is_known(known)) {
             return;
         }
         self.charge_headers(peer, 1);

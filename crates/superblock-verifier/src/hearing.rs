@@ -84,7 +84,10 @@ impl Evidence {
         for peer in self.list_peers().filter(|peer| self.get_wrong_reply(*peer).is_none()) {
             let heard = self.find_heaviest_claim(peer);
             let is_supporter = heard.is_some_and(|heard| heard.claim.is_ready && self.is_near(winner, heard));
-            let is_opposed = heard.is_none_or(|heard| heard.claim.is_ready && unserved.contains(&heard.tip));
+            let is_at_stake = |heard: &HeardClaim| {
+                heard.peer == peer && heard.claim.is_ready && unserved.contains(&heard.tip)
+            };
+            let is_opposed = heard.is_none() || self.claims.iter().any(is_at_stake);
             support.supporter_count += usize::from(is_supporter);
             support.sample_size += usize::from(is_supporter || is_opposed);
         }

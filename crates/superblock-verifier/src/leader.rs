@@ -4,7 +4,7 @@ use superblock_chain::Work;
 use superblock_proof::Proof;
 
 use crate::{
-    Hearing, ProofExtent, StoredTipRelation, TipIndex, UndecidedReason, VerifiedChain,
+    Hearing, ProofExtent, Service, StoredTipRelation, TipIndex, UndecidedReason, VerifiedChain,
     audit::Requirement,
     chain::compute_dense_work,
     needs::{Halt, Step, wait_until},
@@ -25,7 +25,9 @@ impl<'a> Rule<'a> {
     ) -> Step<(VerifiedChain, Vec<TipIndex>)> {
         let (evidence, tip) = (self.evidence, self.evidence.get_tip(leader));
         self.check_floor(tip.block.work).map_err(Halt::Refuse)?;
-        self.needs.get_query(leader);
+        // Each round of a slow claimant takes seconds, so it is asked at once for all that can expose it.
+        let needs_suffix = self.get_service(leader) > Service::Prompt && tip.walk().headers().is_empty();
+        self.needs.get_query(leader).proof = needs_suffix.then_some(ProofExtent::Suffix);
         let (mut requirements, unserved) = self.list_rival_requirements(leader, lighter)?;
         let proof = self.require_proof(leader, lighter.is_empty())?;
         requirements.extend(self.find_stored_requirement(leader, proof)?);

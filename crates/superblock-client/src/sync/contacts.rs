@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use superblock_verifier::{Hearing, PeerIndex, Service};
+use superblock_verifier::{HeardClaim, Hearing, PeerIndex, Service};
 use superblock_wire::{
     Claim, ClaimDetails, SigningKey,
     datagram::{Cookie, DatagramRequest, Nonce, SignedClaim},
@@ -14,7 +14,6 @@ use super::{
     Endpoint, SyncMachine, Transport,
     datagrams::{Purpose, SentDatagram},
     pacing::PROBE_COUNT,
-    rounds::Assignment,
     timing::{CLOSED_PORT_DURATION, Timing},
 };
 
@@ -77,11 +76,34 @@ impl SyncMachine {
                 self.ask_next_peer();
             }
         }
+        self.ask_other_replicas();
         if self.pacer.take_probe_round(&mut self.clock) {
             for peer in 0..self.contacts.len() {
                 self.contacts[peer].cookie.inspect(|(replica, _)| {
                     self.send_claim_request(Endpoint { peer, replica: *replica }, PROBE_COUNT)
                 });
+            }
+        }
+    }
+
+    /// Asks the next machine of each peer whose answer was unready or lighter than another peer's.
+    fn ask_other_replicas(&mut self) {
+        let heaviest_work = self.evidence.claims().iter().map(|heard| heard.claim.tip.header.work).max();
+        for peer in 0..self.contacts.len() {
+            let Contact { datagram_count, stream_count, .. } = self.contacts[peer];
+            let is_lagging = |heard: &HeardClaim| {
+                !heard.claim.is_ready || Some(heard.claim.tip.header.work) < heaviest_work
+            };
+            if (datagram_count.max(stream_count) as usize) < self.candidates[peer].replica_count
+                && self.evidence.get_wrong_reply(PeerIndex(peer)).is_none()
+                && self.evidence.find_heaviest_claim(PeerIndex(peer)).is_some_and(is_lagging)
+            {
+                if self.contacts[peer].cookie.is_some() {
+                    self.send_next_datagram(peer);
+                } else {
+                    self.contacts[peer].next_stream_at = Duration::ZERO;
+                    self.open_claim_stream(peer);
+                }
             }
         }
     }
@@ -235,6 +257,7 @@ impl SyncMachine {
             .and_then(|signing_key| signed.verify(&genesis_hash, &candidate.key, &signing_key, nonce));
         let Some((claim, details)) = verified else { return false };
         self.has_datagram_answer = true;
+        self.has_seen_loss |= !is_first && self.is_window_open(endpoint.peer);
         self.contacts[endpoint.peer].cookie = Some((endpoint.replica, cookie));
         self.timing.record_round_trip(self.clock.elapsed() - sent.elapsed);
         match probe_count {
@@ -243,16 +266,10 @@ impl SyncMachine {
             _ => self.send_claim_request(endpoint, probe_count - 1),
         }
         self.accept_claim(endpoint, claim, details);
-        let heaviest_work = self.evidence.claims().iter().map(|heard| heard.claim.tip.header.work).max();
-        let has_unasked_replica = (self.contacts[endpoint.peer].datagram_count as usize)
-            < self.candidates[endpoint.peer].replica_count;
-        if has_unasked_replica && (!claim.is_ready || Some(claim.tip.header.work) < heaviest_work) {
-            self.send_next_datagram(endpoint.peer);
-        }
         true
     }
 
-    /// Adds an authenticated claim, and returns its index unless the peer has claimed as much before.
+    /// Adds an authenticated claim, and returns its index unless it adds nothing.
     pub(super) fn accept_claim(
         &mut self,
         Endpoint { peer, replica }: Endpoint,
@@ -276,7 +293,7 @@ impl SyncMachine {
             self.evidence.add_claim(PeerIndex(peer), claim, service);
         }
         (self.evidence.claims().len() > index).then(|| {
-            self.assignments.push(Assignment::new(replica));
+            self.add_assignment(peer, replica);
             index
         })
     }

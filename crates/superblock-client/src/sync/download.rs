@@ -19,8 +19,8 @@ use super::{
 
 /// Bounds the bytes that bad updates can cost.
 const DOWNLOAD_LIMIT: usize = 3;
-/// The rounds of requests of one download, without pacing and with it.
-const ATTEMPT_LIMITS: [u32; 2] = [3, 8];
+/// The rounds of requests of one download, before any loss has been seen and after it.
+const ATTEMPT_LIMITS: [u32; 2] = [3, 5];
 /// The bytes of a proof header, and of the rest of an update, for estimates.
 const HEADER_LENGTH: f64 = 43.0;
 const UPDATE_OVERHEAD: f64 = 1500.0;
@@ -258,14 +258,16 @@ impl SyncMachine {
             })
             .collect();
         let download = &mut self.downloads[index];
-        if sources.is_empty() || attempt_count >= ATTEMPT_LIMITS[usize::from(self.pacer.has_begun())] {
+        if sources.is_empty()
+            || attempt_count >= ATTEMPT_LIMITS[usize::from(self.has_seen_loss)].min(1 + sources.len() as u32)
+        {
             download.has_ended = true;
             return;
         }
         let (endpoint, cookie) = sources[(index + attempt_count as usize) % sources.len()];
         download.attempt_count += 1;
-        download.next_attempt_at = self.clock.now()
-            + self.timing.get_retransmission_delay() * (1 << attempt_count.saturating_sub(2).min(4));
+        download.next_attempt_at =
+            self.clock.now() + self.timing.get_retransmission_delay() * (1 + attempt_count / 3);
         let (tip, cookie) = (Some(shorten_hash(&self.evidence.get_tip(tip).block().hash)), Some(cookie));
         for gap in gaps.into_iter().take(self.options.peer_count) {
             let range = ByteRange { rounded_height, offset: gap.start, length: gap.end - gap.start };

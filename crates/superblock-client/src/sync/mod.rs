@@ -58,6 +58,8 @@ pub struct SyncMachine {
     assignments: Vec<Assignment>,
     session: u32,
     has_datagram_answer: bool,
+    /// Whether a peer has answered only a repeated datagram.
+    has_seen_loss: bool,
     sent_datagrams: Vec<SentDatagram>,
     /// The data that came with claims, until a download takes it.
     early_chunks: Vec<(PeerIndex, Chunk)>,
@@ -98,6 +100,7 @@ impl SyncMachine {
             contacts: Vec::new(),
             assignments: Vec::new(),
             has_datagram_answer: false,
+            has_seen_loss: false,
             sent_datagrams: Vec::new(),
             early_chunks: Vec::new(),
             downloads: Vec::new(),
@@ -149,24 +152,22 @@ impl SyncMachine {
     /// Returns the refusal if the deadline has passed, or if slow claims have blocked a tip for too long.
     fn find_expiry(&mut self, needs: &Needs) -> Option<UndecidedReason> {
         let (elapsed, now) = (self.clock.elapsed(), self.clock.now());
-        let is_past_deadline = elapsed >= self.options.deadline;
-        match &needs.blocker {
-            Some(blocker) => {
-                let has_stalled =
-                    blocker.has_stalled && needs.peer_count == 0 && !self.evidence.has_open_window();
-                // On a link that is busy most of the time, the peers have had less than half of it.
-                let remaining =
-                    self.timing.get_refusal_time(has_stalled).saturating_sub(elapsed.min(2 * now));
-                (is_past_deadline || self.clock.has_reached(now + remaining)).then(|| blocker.reason.clone())
+        let has_stalled = needs.blocker.as_ref().is_some_and(|blocker| blocker.has_stalled)
+            && needs.peer_count == 0
+            && !self.evidence.has_open_window();
+        let has_liar =
+            (0..self.contacts.len()).any(|peer| self.evidence.get_wrong_reply(PeerIndex(peer)).is_some());
+        // On a link that is busy most of the time, the peers have had less than half of it.
+        let remaining = self.timing.get_refusal_time(has_stalled).saturating_sub(elapsed.min(2 * now));
+        let is_blocked = (needs.blocker.is_some() || (has_liar && !self.pacer.is_active()))
+            && self.clock.has_reached(now + remaining);
+        (is_blocked || elapsed >= self.options.deadline).then(|| match &needs.blocker {
+            Some(blocker) => blocker.reason.clone(),
+            None if self.evidence.rank_tips().is_empty() => {
+                UndecidedReason::NoVerifiableProof { tried_count: self.contacts.len() }
             }
-            None if is_past_deadline
-                && elapsed >= self.options.claim_timeout
-                && self.evidence.rank_tips().is_empty() =>
-            {
-                Some(UndecidedReason::NoVerifiableProof { tried_count: self.contacts.len() })
-            }
-            None => is_past_deadline.then_some(UndecidedReason::Deadline),
-        }
+            None => UndecidedReason::Deadline,
+        })
     }
 
     fn get_stored_height(&self) -> Option<u64> {

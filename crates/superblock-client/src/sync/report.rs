@@ -16,6 +16,8 @@ pub enum PeerOutcome {
     Agreed,
     /// It claimed an ancestor of the adopted tip.
     Behind,
+    /// It claimed a descendant of the adopted tip, which did not arrive in time.
+    Ahead,
     /// It claimed another branch, with no more work than the adopted tip.
     Lighter,
     /// It gave a reply that no honest node gives.
@@ -125,6 +127,7 @@ impl SyncMachine {
                 Some(adopted_tip) if block.work <= adopted_tip.work && !is_overruled => {
                     (PeerOutcome::Lighter, None)
                 }
+                Some(_) if !is_overruled => (PeerOutcome::Ahead, None),
                 _ => describe_silence("it did not serve its claim in time"),
             },
         };

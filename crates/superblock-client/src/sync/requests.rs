@@ -8,6 +8,8 @@ use super::{SyncMachine, streams::Expected};
 
 /// The samples of a round's first opening. They expose most liars, and bound what a wrong reply costs.
 const FIRST_OPENING_POINT_COUNT: usize = 12;
+/// The headers that a claimant is asked for first, once another claimant of its tip has given a wrong reply.
+const TRIAL_HEADER_COUNT: u16 = 4;
 /// The limit of a second request for a proof, when the first ended too early for a merge.
 const MERGE_RETRY_HEADER_COUNT: u16 = 2 * SEGMENT_HEADER_LIMIT as u16;
 
@@ -60,12 +62,12 @@ impl SyncMachine {
     }
 
     /// A claimant is asked first for the headers above the shared height. If the merge fails, after a deep
-    /// reorg for example, it is asked for more and then for all. `attempt_count` counts its earlier answers.
+    /// reorg for example, it is asked for more and then for all. `attempt_count` counts its earlier answers, and is `None` for a trial.
     pub(super) fn build_proof_request(
         &self,
         tip: TipIndex,
         extent: ProofExtent,
-        attempt_count: u32,
+        attempt_count: Option<u32>,
     ) -> (Request, Vec<Expected>) {
         let (consensus, headers) = (self.evidence.consensus(), self.evidence.get_tip(tip).walk().headers());
         let before_height = headers.last().map_or(u64::MAX, |oldest| oldest.header.height);
@@ -73,16 +75,20 @@ impl SyncMachine {
             (consensus.get_stable_height(self.find_shared_height(tip)), consensus.suffix_length() as u16 + 1);
         let (after_height, header_limit, minimum_length) = match (extent, attempt_count) {
             (ProofExtent::Suffix, _) => (0, suffix_length, suffix_length.into()),
-            (_, 0) if (1..before_height - 1).contains(&shared_height) => {
+            (_, None) => (0, TRIAL_HEADER_COUNT, headers.len() + usize::from(TRIAL_HEADER_COUNT)),
+            (_, Some(0)) if (1..before_height - 1).contains(&shared_height) => {
                 (shared_height, u16::MAX, headers.len() + usize::from(headers.is_empty()))
             }
-            (_, 0 | 1) if shared_height > 0 => {
+            (_, Some(0 | 1)) if shared_height > 0 => {
                 (0, MERGE_RETRY_HEADER_COUNT, headers.len() + usize::from(MERGE_RETRY_HEADER_COUNT))
             }
             _ => (0, u16::MAX, usize::MAX),
         };
-        let expected =
-            Expected::Segment { position: headers.len(), header_limit: SEGMENT_HEADER_LIMIT, minimum_length };
+        let expected = Expected::Segment {
+            position: headers.len(),
+            header_limit: SEGMENT_HEADER_LIMIT.min(header_limit.into()),
+            minimum_length,
+        };
         (Request::Proof { after_height, before_height, header_limit }, vec![expected])
     }
 }

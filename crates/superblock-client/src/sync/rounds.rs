@@ -28,13 +28,11 @@ pub(super) struct Assignment {
     /// Whether its current round asks for the whole proof, and the number of such rounds that it has answered.
     is_proof_round: bool,
     proof_round_count: u32,
+    /// Whether that round asks for only a few headers, because another claimant of the tip gave a wrong reply.
+    is_trial: bool,
 }
 
 impl Assignment {
-    pub(super) fn new(replica: usize) -> Self {
-        Self { replica, ..Self::default() }
-    }
-
     pub(super) fn start_round(&mut self, now: Duration) {
         self.owed_since.get_or_insert(now);
         self.sent_at = now;
@@ -42,6 +40,14 @@ impl Assignment {
 }
 
 impl SyncMachine {
+    /// Adds the assignment of the newest claim. It inherits the debt of its peer, so a new claim buys no time.
+    pub(super) fn add_assignment(&mut self, peer: usize, replica: usize) {
+        let earlier =
+            self.evidence.claims().iter().zip(&self.assignments).filter(|(heard, _)| heard.peer.0 == peer);
+        let owed_since = earlier.filter_map(|(_, assignment)| assignment.owed_since).min();
+        self.assignments.push(Assignment { replica, owed_since, ..Assignment::default() });
+    }
+
     fn list_pending(&self, claim: usize) -> impl Iterator<Item = &Pending> {
         self.streams
             .iter()
@@ -139,7 +145,7 @@ impl SyncMachine {
         if !self.is_busy(claim) {
             let assignment = &mut self.assignments[claim];
             assignment.answered_round_count += 1;
-            assignment.proof_round_count += u32::from(assignment.is_proof_round);
+            assignment.proof_round_count += u32::from(assignment.is_proof_round && !assignment.is_trial);
             self.forgive_idle_claims(tip);
         }
     }
@@ -195,8 +201,15 @@ impl SyncMachine {
 
     fn dispatch_query(&mut self, tip: TipIndex, query: &Query) {
         let openings = self.build_openings(tip, query);
-        let is_downloading = self.is_downloading(tip)
-            || (query.proof == Some(ProofExtent::Whole) && self.is_streaming_proof());
+        // A claimant whose timeout is running must be asked, whatever else is under way.
+        let is_owed = self
+            .list_claim_indexes(tip)
+            .into_iter()
+            .any(|claim| self.assignments[claim].owed_since.is_some() && !self.is_refuted(claim));
+        let is_downloading = !is_owed
+            && (self.is_downloading(tip)
+                || (query.proof == Some(ProofExtent::Whole) && self.is_streaming_proof()));
+        let has_wrong_reply = self.list_claim_indexes(tip).into_iter().any(|claim| self.is_refuted(claim));
         let (proof, needs_ancestry) =
             (query.proof.filter(|_| !is_downloading), query.needs_ancestry && !is_downloading);
         if openings.is_empty() && proof.is_none() && !needs_ancestry {
@@ -204,7 +217,7 @@ impl SyncMachine {
         }
         for (position, claim) in self.select_claims(tip).into_iter().enumerate() {
             let endpoint = self.get_endpoint(claim);
-            if self.is_download_imminent() {
+            if self.is_download_imminent() && !is_owed {
                 // The leader's proof makes the search for a fork shorter, and often needless.
                 self.open_stream(endpoint);
                 continue;
@@ -214,8 +227,11 @@ impl SyncMachine {
             let assignment = &mut self.assignments[claim];
             assignment.start_round(self.clock.now());
             assignment.is_proof_round = proof == Some(ProofExtent::Whole);
-            let proof_round_count = assignment.proof_round_count;
-            requests.extend(proof.map(|extent| self.build_proof_request(tip, extent, proof_round_count)));
+            let is_trial =
+                assignment.is_proof_round && has_wrong_reply && assignment.answered_round_count == 0;
+            let attempt = if is_trial { None } else { Some(assignment.proof_round_count) };
+            assignment.is_trial = is_trial;
+            requests.extend(proof.map(|extent| self.build_proof_request(tip, extent, attempt)));
             let stored_height = self.get_stored_height().filter(|_| needs_ancestry);
             requests.extend(
                 stored_height

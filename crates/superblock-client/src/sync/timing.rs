@@ -90,8 +90,9 @@ impl Timing {
         self.get_request_timeout().mul_f64(if has_stalled { 2.4 } else { 3.9 })
     }
 
-    /// The wait before a connection is tried again after `failure_count` failures.
+    /// The wait before a connection is tried again after `failure_count` failures. It stays short for the
+    /// first 5 s, in which a node can restart.
     pub(super) fn get_backoff(failure_count: u32) -> Duration {
-        Duration::from_millis(50 << failure_count.min(4))
+        Duration::from_millis(50 << if failure_count > 8 { 6 } else { failure_count.min(4) })
     }
 }

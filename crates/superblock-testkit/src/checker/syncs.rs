@@ -113,8 +113,10 @@ impl<'a> SyncChecker<'a> {
         });
         // Without a node's log, only the client's own judgement says that a claim was sound.
         let is_accepted = |peer: &&PeerRecord| {
-            matches!(peer.outcome, PeerOutcome::Agreed | PeerOutcome::Behind | PeerOutcome::Lighter)
-                && !self.evidence.nodes.contains_key(&adoption.load.peers[peer.peer].key)
+            matches!(
+                peer.outcome,
+                PeerOutcome::Agreed | PeerOutcome::Ahead | PeerOutcome::Behind | PeerOutcome::Lighter
+            ) && !self.evidence.nodes.contains_key(&adoption.load.peers[peer.peer].key)
         };
         for claim in
             sync.peers.iter().filter(is_accepted).filter_map(|peer| adoption.list_claims(peer.peer).last())
