@@ -1,5 +1,7 @@
 //! Random syncs against the chains of a [`Trial`].
 
+use std::time::Duration;
+
 use rand::{Rng, seq::SliceRandom};
 use superblock_client::sync::Transport;
 
@@ -17,6 +19,8 @@ const LIST_LENGTHS: [usize; 9] = [8, 12, 16, 20, 24, 24, 32, 32, 100];
 const HOSTILE_SHARES: [f64; 8] = [0.0, 0.0, 0.0, 0.0, 0.2, 0.33, 0.6, 1.0];
 /// The share of the honest peers that have a fault.
 const FAULT_SHARES: [f64; 5] = [0.05, 0.05, 0.2, 0.5, 1.0];
+/// The deadline of a wallet behind a proxy, whose timeouts are five times as long.
+const PROXY_DEADLINE: Duration = Duration::from_secs(120);
 
 /// What a candidate of a sync is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,6 +157,9 @@ impl Trial {
             1 => Transport::Proxy,
             _ => Transport::Datagrams,
         };
+        if setup.options.transport == Transport::Proxy {
+            setup.options.deadline = PROXY_DEADLINE;
+        }
         TrialSync { setup, roles, stored: stored.map(|stored| stored.facts) }
     }
 }

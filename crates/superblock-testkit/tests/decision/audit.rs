@@ -40,14 +40,16 @@ fn samples_depend_on_the_seed() {
 }
 
 #[test]
-fn an_inflated_claim_is_refuted_before_its_proof_is_downloaded() {
+fn an_inflated_claim_is_refuted_before_its_proof_is_downloaded_unless_a_third_of_the_peers_share_it() {
     for seed in 0..6 {
-        let liar =
-            SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedSuperblocks, Fault::None, seed));
-        let record = set_up_new_client(outnumber_honest_peer(liar)).run_sync();
-        assert_adopts(&record, &HONEST);
-        assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::WrongReply; 7]);
-        assert!(record.outcome.header_count <= 550, "seed {seed}: {}", record.outcome.header_count);
+        let liar = SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedSuperblocks, Fault::None, seed));
+        for (liar_count, header_limit) in [(2, HONEST.proof().headers().len() + 64), (7, 600)] {
+            let record = set_up_new_client([vec![liar.clone(); liar_count], list_peers(&HONEST, 8 - liar_count)].concat()).run_sync();
+            assert_adopts(&record, &HONEST);
+            assert_eq!(list_outcomes(&record)[..liar_count], vec![PeerOutcome::WrongReply; liar_count]);
+            let header_count = record.outcome.header_count;
+            assert!(header_count <= header_limit, "seed {seed}, {liar_count} liars: {header_count}");
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use superblock_client::sync::PeerOutcome;
 use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::{Action, Fault, Strategy},
-    simulator::{SimulatedPeer, SyncRecord, SyncSetup, build_false_claim},
+    simulator::{DatagramService, SimulatedPeer, SyncRecord, SyncSetup, build_false_claim},
 };
 use superblock_wire::{
     KeyPair,
@@ -53,23 +53,28 @@ fn substitute_update(other: Arc<Prover>) -> SimulatedPeer {
     })
 }
 
-/// Syncs with `peer` as the only honest one, and as all eight.
+/// Syncs with `peer` as the only honest one and as all eight. It must cost no more headers than an
+/// honest peer whose datagrams, or their data, are lost.
 #[track_caller]
 fn assert_harmless(peer: &SimulatedPeer) {
-    let build_lists = |peer: &SimulatedPeer| [oppose_peer(peer.clone(), 7), vec![peer.clone(); 8]];
-    let clean_lists = build_lists(&SimulatedPeer::from_prover(&HONEST).withhold_datagram_data());
-    for (peers, clean_peers) in build_lists(peer).into_iter().zip(clean_lists) {
-        for (record, clean_record) in run_both_clients(peers).iter().zip(run_both_clients(clean_peers)) {
-            assert_adopts_honest_tip(record);
-            assert_eq!(list_outcomes(record), list_outcomes(&clean_record));
-            let [header_count, clean_count] =
-                [record, &clean_record].map(|record| record.outcome.header_count);
-            assert!(
-                header_count <= clean_count + 64,
-                "{header_count} headers, and {clean_count} without forgeries"
-            );
-            assert_ends_within(record, 2500);
-        }
+    let run_syncs = |peer: &SimulatedPeer| {
+        [oppose_peer(peer.clone(), 7), vec![peer.clone(); 8]].map(run_both_clients).concat()
+    };
+    let honest = SimulatedPeer::from_prover(&HONEST);
+    let without_datagrams =
+        run_syncs(&SimulatedPeer { datagrams: DatagramService::Dropped, ..honest.clone() });
+    let without_data = run_syncs(&honest.withhold_datagram_data());
+    for (index, record) in run_syncs(peer).iter().enumerate() {
+        assert_adopts_honest_tip(record);
+        assert_eq!(list_outcomes(record), list_outcomes(&without_data[index]));
+        let limit =
+            without_data[index].outcome.header_count.max(without_datagrams[index].outcome.header_count);
+        assert!(
+            record.outcome.header_count <= limit,
+            "{} headers, expected at most {limit}",
+            record.outcome.header_count
+        );
+        assert_ends_within(record, 2500);
     }
 }
 

@@ -24,6 +24,17 @@ fn a_lighter_claim_does_not_withdraw_a_heavier_one() {
 }
 
 #[test]
+fn a_second_claim_with_equal_work_stands_too() {
+    let build_sibling = |seed| build_branch(&HONEST, HONEST_HEIGHT - 1, 2, seed);
+    let (child, restart) = (build_branch(&HONEST, HONEST_HEIGHT, 1, 0), CLAIMED_TIME..CLAIMED_TIME + to_duration(10));
+    let sibling = (0..1000).map(build_sibling).find(|sibling| sibling.tip().work == child.tip().work).unwrap();
+    let peer = SimulatedPeer::from_tip_change(&child, restart.start, &sibling).withhold_datagram_data().add_outage(restart);
+    let record = set_up_new_client([vec![peer], list_peers(&HONEST, 6), vec![start_late(&HONEST, to_duration(2000))]].concat()).run_sync();
+    assert_eq!(record.peers[0].claims.last().unwrap().claim.tip, *sibling.sealed_tip());
+    assert_adopts(&record, &sibling);
+}
+
+#[test]
 fn any_claimant_of_a_tip_can_serve_it() {
     let mut peers = [vec![stop_after_claim(&HONEST)], list_peers(&HONEST, 7)].concat();
     peers[0].round_trip /= 2;
