@@ -24,7 +24,7 @@ fn get_peer(node: &Value) -> &str {
 }
 
 fn get_key(node: &Value) -> &str {
-    get_peer(node).split_once('@').unwrap().0
+    &node["peer"].as_str().unwrap()[..64]
 }
 
 fn fetch_status(node: &Value) -> Value {

@@ -10,7 +10,8 @@ fn create_network(workspace: &Workspace) -> String {
     workspace.run_command("generate --blocks 100 --output-directory history", 0);
     let publisher = workspace.run_command("key generate publisher.key", 0).stdout;
     let command = "network-file --network history/network.toml --output network.toml --publisher";
-    workspace.assert_error(&format!("{command} {}", &publisher[..64]), &["128 hexadecimal digits"]);
+    let output = workspace.run_command(&format!("{command} {}", &publisher[..64]), 2);
+    assert!(output.stderr.contains("128 hexadecimal digits"), "{}", output.stderr);
     workspace.run_command(&format!("{command} {publisher}"), 0);
     workspace.run_command("key generate node.key", 0).stdout.trim().to_owned()
 }
