@@ -108,9 +108,7 @@ impl World {
     /// Mines `plan` once, and returns its gain against each of `victims`.
     pub fn run_trial(&self, plan: &Plan, victims: &[Victim], seed: u64) -> anyhow::Result<Vec<Gain>> {
         let chains = plan.mine_stages(self.honest.view(), seed)?;
-        let last_chain = chains.last().expect("a plan has a stage").clone();
-        let unit = self.compute_reference_difficulty() as f64;
-        let cost = last_chain.get_expected_hash_count() as f64 / unit;
+        let hash_count = chains.last().expect("a plan has a stage").get_expected_hash_count();
         let options = AdversaryOptions {
             fault: Some(Fault::None),
             ..AdversaryOptions::new(Strategy::CheapExtension, seed)
@@ -118,12 +116,13 @@ impl World {
         let stages =
             chains.into_iter().map(|chain| Adversary::from_chain(options, self.honest.view().clone(), chain));
         let stages = stages.collect::<Result<Vec<_>, _>>()?;
-        let mut lockouts: Vec<(StoredChain, f64)> = Vec::new();
+        let mut lockouts: Vec<(StoredChain, Work)> = Vec::new();
         let measure_gain = |victim: &Victim| {
             let mut stored = victim
                 .stored_age
                 .map(|age| build_stored_chain(&build_branch(&self.honest, HONEST_HEIGHT - age, 0, 0)));
-            let mut gain = Gain { cost, ..Gain::default() };
+            let unit = stored.as_ref().map_or(self.compute_reference_difficulty(), |stored| stored.reference_difficulty) as f64;
+            let mut gain = Gain { cost: hash_count as f64 / unit, ..Gain::default() };
             for forger in &stages {
                 let Some(verified) =
                     self.run_sync(&self.honest, self.list_peers(victim, forger), stored.clone(), seed)
@@ -139,8 +138,9 @@ impl World {
             }
             if let Some(stored) = stored.filter(|_| gain.is_adopted) {
                 let known = lockouts.iter().find(|(known, _)| *known == stored).map(|(_, lockout)| *lockout);
-                gain.lockout = known.unwrap_or_else(|| self.measure_lockout(&stored) as f64 / unit);
-                lockouts.push((stored, gain.lockout));
+                let lockout = known.unwrap_or_else(|| self.measure_lockout(&stored));
+                gain.lockout = lockout as f64 / unit;
+                lockouts.push((stored, lockout));
             }
             gain
         };
