@@ -18,25 +18,34 @@ use tokio::task::JoinSet;
 
 use crate::support::{Workspace, wait_until};
 
+/// One more than the supporters that overrule a silent claim.
+const HONEST_COUNT: usize = 13;
+
 fn start_devnet(
     workspace: &Workspace,
+    honest_count: usize,
     adversaries: Vec<AdversaryOptions>,
     mining_interval: Option<Duration>,
 ) -> Devnet {
     let executable = Path::new(env!("CARGO_BIN_EXE_superblock"));
-    let options = DevnetOptions::new(executable, &workspace.get_path("net"), HistoryOptions::new(4000, 1), 1);
+    let options = DevnetOptions::new(
+        executable,
+        &workspace.get_path("net"),
+        HistoryOptions::new(4000, 1),
+        honest_count,
+    );
     Devnet::start(&DevnetOptions { adversaries, mining_interval, ..options }, &Interrupt::default()).unwrap()
 }
 
-/// Syncs once per adversary, concurrently. Its node is the first 7 candidates, and the honest node
-/// is the other 13. Returns the honest tip and the outcomes.
+/// Syncs once per adversary, concurrently. Its node is the first candidate, and the honest nodes
+/// follow. Returns the honest tip and the outcomes.
 fn sync_against_each(adversaries: &[AdversaryOptions]) -> (BlockReference, Vec<SyncOutcome>) {
     let workspace = Workspace::new();
-    let devnet = start_devnet(&workspace, adversaries.to_vec(), None);
+    let devnet = start_devnet(&workspace, HONEST_COUNT, adversaries.to_vec(), None);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let mut tasks = JoinSet::new();
-    for (index, hostile_peer) in devnet.network.peers[1..].iter().enumerate() {
-        let candidates = [vec![hostile_peer.clone(); 7], vec![devnet.network.peers[0].clone(); 13]].concat();
+    for (index, hostile_peer) in devnet.network.peers[HONEST_COUNT..].iter().enumerate() {
+        let candidates = [std::slice::from_ref(hostile_peer), &devnet.network.peers[..HONEST_COUNT]].concat();
         let consensus = devnet.network.consensus.clone();
         let timeout = Duration::from_secs(8);
         let options = SyncOptions {
@@ -69,7 +78,7 @@ fn client_adopts_the_honest_tip_under_every_strategy() {
         assert!(outcome.peers[0].tip.is_some(), "{adversary:?} made no claim");
         assert_eq!(outcome.peers[0].tip == Some(honest_tip), adversary.strategy == Strategy::Impostor);
         match outcome.result {
-            Ok(adopted) => assert_eq!(adopted.tip, honest_tip, "{adversary:?}"),
+            Ok(verified) => assert_eq!(verified.tip(), honest_tip, "{adversary:?}"),
             Err(reason) => {
                 assert_eq!((adversary.strategy, reason.get_code()), (Strategy::CloseRace, "close_race"))
             }
@@ -82,6 +91,8 @@ fn each_kind_of_fault_reaches_the_client_through_the_socket() {
     let cases = [
         (Fault::Silence, PeerOutcome::Silent),
         (Fault::Reset, PeerOutcome::Silent),
+        (Fault::ClaimOnly, PeerOutcome::Silent),
+        (Fault::UnknownTip, PeerOutcome::Silent),
         (Fault::Drip, PeerOutcome::Silent),
         (Fault::RandomFrame, PeerOutcome::Silent),
         (Fault::Flood, PeerOutcome::Silent),
@@ -93,7 +104,7 @@ fn each_kind_of_fault_reaches_the_client_through_the_socket() {
     let (honest_tip, outcomes) =
         sync_against_each(&cases.map(|(fault, _)| build_options(Strategy::InflatedWork, fault)));
     for ((fault, expected_outcome), outcome) in cases.into_iter().zip(outcomes) {
-        assert_eq!(outcome.result.map(|adopted| adopted.tip), Ok(honest_tip), "{fault}");
+        assert_eq!(outcome.result.map(|verified| verified.tip()), Ok(honest_tip), "{fault}");
         assert_eq!(outcome.peers[0].outcome, expected_outcome, "{fault}");
     }
 }
@@ -105,10 +116,12 @@ fn each_datagram_fault_reaches_the_client_through_the_socket() {
         (DatagramFault::LateFallback, PeerOutcome::WrongReply),
         (DatagramFault::Garbage, PeerOutcome::WrongReply),
         (DatagramFault::Oversized, PeerOutcome::WrongReply),
+        (DatagramFault::LateClaim, PeerOutcome::WrongReply),
+        (DatagramFault::BadSignature, PeerOutcome::WrongReply),
+        (DatagramFault::Replay, PeerOutcome::WrongReply),
         (DatagramFault::Repeat, PeerOutcome::WrongReply),
         (DatagramFault::RefuseStream, PeerOutcome::Silent),
-        // A reconnect asks for a new claim, so it resumes nothing.
-        (DatagramFault::ResetStream, PeerOutcome::WrongReply),
+        (DatagramFault::ResetStream, PeerOutcome::Silent),
         (DatagramFault::SilentStream, PeerOutcome::Silent),
         (DatagramFault::LateStream, PeerOutcome::WrongReply),
         (DatagramFault::OtherTip, PeerOutcome::WrongReply),
@@ -118,11 +131,9 @@ fn each_datagram_fault_reaches_the_client_through_the_socket() {
         ..build_options(Strategy::InflatedWork, Fault::None)
     }));
     for ((fault, expected_outcome), outcome) in cases.into_iter().zip(outcomes) {
-        assert_eq!(outcome.result.map(|adopted| adopted.tip), Ok(honest_tip), "{fault}");
-        let has_expected_report = outcome.peers[..7]
-            .iter()
-            .any(|report| report.tip.is_some() && report.outcome == expected_outcome);
-        assert!(has_expected_report, "{fault}: {:?}", outcome.peers);
+        assert_eq!(outcome.result.map(|verified| verified.tip()), Ok(honest_tip), "{fault}");
+        assert!(outcome.peers[0].tip.is_some(), "{fault}");
+        assert_eq!(outcome.peers[0].outcome, expected_outcome, "{fault}");
     }
 }
 
@@ -131,7 +142,7 @@ fn hostile_nodes_keep_up_with_a_growing_chain() {
     let workspace = Workspace::new();
     let adversaries =
         [Strategy::Impostor, Strategy::Stall].map(|strategy| build_options(strategy, Fault::None));
-    let devnet = start_devnet(&workspace, adversaries.to_vec(), Some(Duration::from_millis(200)));
+    let devnet = start_devnet(&workspace, 1, adversaries.to_vec(), Some(Duration::from_millis(200)));
     let fetch_tips =
         || [0, 1, 2].map(|index| devnet.nodes[index].fetch_status().ok().map(|status| status.tip));
     let first_claim = wait_until("the stalling node answers", || fetch_tips()[2]);

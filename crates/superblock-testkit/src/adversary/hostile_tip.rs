@@ -5,7 +5,7 @@ use std::sync::Arc;
 use superblock_chain::{ChainView, ReadError};
 use superblock_proof::{KnownHeaders, Opening, OpeningRequest, ProofError, Prover};
 use superblock_wire::{
-    Claim, ClaimDetails, Request, Response, build_claim, build_details,
+    Claim, ClaimDetails, Request, Response, TipSource, build_claim, build_details,
     message::{get_ancestor_heights, get_parent_heights, shorten_hash},
 };
 
@@ -76,7 +76,9 @@ impl HostileTip {
             (Request::Opening(request), Response::Opening(opening)) => {
                 self.check_opening(request, opening).is_err()
             }
-            (_, Response::Segment { .. }) => self.proof_headers.is_none(),
+            (_, Response::Segment { .. }) => {
+                self.proof_headers.is_none() || self.claim != self.history_prover.get_claim()
+            }
             _ => false,
         }
     }

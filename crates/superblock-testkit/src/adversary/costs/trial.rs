@@ -121,7 +121,10 @@ impl World {
             let mut stored = victim
                 .stored_age
                 .map(|age| build_stored_chain(&build_branch(&self.honest, HONEST_HEIGHT - age, 0, 0)));
-            let unit = stored.as_ref().map_or(self.compute_reference_difficulty(), |stored| stored.reference_difficulty) as f64;
+            let unit = stored
+                .as_ref()
+                .map_or(self.compute_reference_difficulty(), |stored| stored.reference_difficulty)
+                as f64;
             let mut gain = Gain { cost: hash_count as f64 / unit, ..Gain::default() };
             for forger in &stages {
                 let Some(verified) =
