@@ -1,5 +1,7 @@
 //! The audit: uniform samples of the leader's work, until less real work than required is improbable.
 
+use std::cmp::Reverse;
+
 use superblock_chain::{BlockReference, Work};
 use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof, compute_score};
 
@@ -40,6 +42,14 @@ impl Rule<'_> {
         self.require_more_samples(tip, start, count.saturating_sub(drawn_count))
     }
 
+    /// Like [`Self::require_samples`] for a screen. Two thirds of its samples suffice, so that a fork point
+    /// that moves a little costs no further round.
+    pub(crate) fn require_screen(&mut self, tip: TipIndex, start: &BlockReference) -> bool {
+        let is_sufficient =
+            3 * self.evidence.get_tip(tip).samples.count_samples_after(start.work) >= 2 * SCREEN_SAMPLE_COUNT;
+        self.require_samples(tip, start, if is_sufficient { 0 } else { SCREEN_SAMPLE_COUNT })
+    }
+
     /// Requests `count` new samples after `start`, or all blocks after it if those are fewer. Returns
     /// whether that takes nothing, and every sample that was ever drawn for the tip has been answered.
     fn require_more_samples(&mut self, index: TipIndex, start: &BlockReference, count: usize) -> bool {
@@ -51,7 +61,11 @@ impl Rule<'_> {
             (start.height..tip.block.height).filter(|height| !self.require_block(index, *height)).count() == 0
         } else {
             // Samples of a longer span also serve the shorter ones, so the longest is drawn first.
-            query.draw = query.draw.filter(|(work, _)| *work <= start.work).or(Some((start.work, count)));
+            query.draw = query
+                .draw
+                .into_iter()
+                .chain([(start.work, count)])
+                .min_by_key(|(work, count)| (*work, Reverse(*count)));
             false
         };
         is_complete && tip.unanswered_points.is_empty()
@@ -122,7 +136,7 @@ impl Rule<'_> {
         // Opening the block k deep binds the history to the proof's contiguous headers.
         let is_bound = self.require_block(leader, self.evidence.consensus.get_stable_height(tip.height));
         let has_passed = self.require_samples(leader, &fork_point, MINIMUM_SAMPLE_COUNT)
-            & self.require_samples(leader, start, SCREEN_SAMPLE_COUNT)
+            & self.require_screen(leader, start)
             & self.require_more_samples(leader, start, sample_count);
         Ok(is_anchored && is_bound && has_passed)
     }

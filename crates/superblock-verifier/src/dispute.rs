@@ -65,10 +65,13 @@ impl Rule<'_> {
     /// Returns false while `tip` owes the few samples that expose most liars before their proof is
     /// downloaded. It opens the block before them too, so that the pair check bounds the work after it.
     fn screen_tip(&mut self, tip: TipIndex, fork: &Fork) -> bool {
-        self.evidence.get_tip(tip).proof().is_some()
+        let has_proof = self.evidence.get_tip(tip).proof().is_some();
+        let is_audit_next =
+            has_proof && self.get_service(tip) == Service::Prompt && fork.ratio <= EXPENSIVE_RATIO;
+        is_audit_next
             || !fork.is_bracketed()
-            || self.require_block(tip, fork.start.height)
-                & self.require_samples(tip, &fork.start, SCREEN_SAMPLE_COUNT)
+            || (self.require_block(tip, fork.start.height) || has_proof)
+                & self.require_screen(tip, &fork.start)
     }
 
     /// Once any peer has misbehaved, screens the tips after the first of `ranking` in parallel, so that
@@ -138,7 +141,8 @@ impl Rule<'_> {
     }
 
     /// Returns the work that `rival` requires the leader to show, or the refusal for a close race.
-    /// A rival whose claim is expensive must first answer samples itself, unless it has stalled.
+    /// A rival whose claim is expensive must first answer samples itself, unless it is slow and
+    /// the leader can afford the audit without that.
     fn examine_rival(
         &mut self,
         leader: TipIndex,
@@ -156,17 +160,22 @@ impl Rule<'_> {
         let screen_ratio =
             if rival_count > UNSCREENED_RIVAL_COUNT { NEGLIGIBLE_RATIO } else { EXPENSIVE_RATIO };
         let is_examined = fork.is_bracketed()
-            && (fork.ratio <= screen_ratio || self.require_samples(rival, &fork.start, SCREEN_SAMPLE_COUNT))
+            && (fork.ratio <= screen_ratio || self.require_screen(rival, &fork.start))
             && fork.is_located();
+        let is_slow = self.get_service(rival) > Service::Prompt;
         if let Some(reason) = self.find_close_race(leader_block, &requirement) {
+            if is_slow && fork.is_bracketed() {
+                // Each of its rounds takes seconds, so it gets all its samples in one.
+                self.require_samples(rival, &fork.start, CLOSE_RACE_SAMPLE_COUNT + SCREEN_SAMPLE_COUNT);
+            }
+
             wait_until(is_examined && self.require_block(leader, fork.common_height))?;
             let have_passed =
                 [leader, rival].map(|tip| self.require_samples(tip, &fork.start, CLOSE_RACE_SAMPLE_COUNT));
             wait_until(have_passed == [true; 2])?;
             return Err(Halt::Refuse(reason));
         }
-        let is_affordable =
-            self.get_service(rival) == Service::Stalled && self.is_affordable(leader, &requirement);
+        let is_affordable = is_slow && self.is_affordable(leader, &requirement);
         wait_until(is_examined || is_affordable)?;
         Ok(requirement)
     }

@@ -25,11 +25,17 @@ impl<'a> Rule<'a> {
     ) -> Step<(VerifiedChain, Vec<TipIndex>)> {
         let (evidence, tip) = (self.evidence, self.evidence.get_tip(leader));
         self.check_floor(tip.block.work).map_err(Halt::Refuse)?;
-        // Each round of a slow claimant takes seconds, so it is asked at once for all that can expose it.
-        let needs_suffix = self.get_service(leader) > Service::Prompt && tip.walk().headers().is_empty();
-        self.needs.get_query(leader).proof = needs_suffix.then_some(ProofExtent::Suffix);
-        let (mut requirements, unserved) = self.list_rival_requirements(leader, lighter)?;
-        let proof = self.require_proof(leader, lighter.is_empty())?;
+        // Each round of a slow claimant takes seconds, so it is asked at once for all that can expose it,
+        // and for its proof together with its screen. A wrong opening ends the round before the proof.
+        let is_slow = self.get_service(leader) > Service::Prompt;
+        self.needs.get_query(leader).proof =
+            (is_slow && tip.walk().headers().is_empty()).then_some(ProofExtent::Suffix);
+        let rival_requirements = self.list_rival_requirements(leader, lighter);
+        if rival_requirements.is_err() && is_slow && tip.sample_count() > 0 {
+            self.request_proof(leader, lighter.is_empty());
+        }
+        let (mut requirements, unserved) = rival_requirements?;
+        let proof = self.request_proof(leader, lighter.is_empty()).ok_or(Halt::Pending)?;
         requirements.extend(self.find_stored_requirement(leader, proof)?);
         requirements.extend(self.find_sparse_requirement(proof));
         let mut has_passed = tip.unanswered_points.is_empty();
@@ -58,11 +64,12 @@ impl<'a> Rule<'a> {
     }
 
     /// Returns the proof of `leader`, once it is also known whether its chain contains the stored tip.
-    fn require_proof(&mut self, leader: TipIndex, is_last_tip: bool) -> Step<&'a Proof> {
+    /// Until then, it requests what is missing.
+    fn request_proof(&mut self, leader: TipIndex, is_last_tip: bool) -> Option<&'a Proof> {
         let (evidence, tip) = (self.evidence, self.evidence.get_tip(leader));
         let needs_ancestry = self.lacks_ancestry(leader);
         if let Some(proof) = tip.proof().filter(|_| !needs_ancestry) {
-            return Ok(proof);
+            return Some(proof);
         }
         let may_start = !evidence.has_open_window()
             || evidence.count_peers(&[Hearing::Answered]) >= self.policy.peer_count
@@ -73,7 +80,7 @@ impl<'a> Rule<'a> {
             query.proof = tip.proof().is_none().then_some(ProofExtent::Whole);
             query.needs_ancestry = needs_ancestry && !evidence.has_unchecked_ancestry(leader);
         }
-        Err(Halt::Pending)
+        None
     }
 
     /// The merge drops old headers whether or not the stored tip survived, so below the last k blocks

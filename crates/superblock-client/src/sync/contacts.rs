@@ -232,7 +232,7 @@ impl SyncMachine {
         let (start, count) = contact.refusals.unwrap_or((now, 0));
         contact.refusals = is_unreachable.then_some((start, count + 1));
         contact.next_stream_at =
-            now + Timing::get_backoff(contact.stream_count).min(CLOSED_PORT_DURATION / 4);
+            now + Timing::get_backoff(contact.stream_count.saturating_sub(1), is_unreachable);
         contact.last_error = Some(cause);
         if is_unreachable && !self.has_datagram_answer {
             self.pacer.record_clear_path();

@@ -215,6 +215,7 @@ impl SyncMachine {
     fn is_downloadable(&self, tip: TipIndex) -> bool {
         let walk = self.evidence.get_tip(tip).walk();
         !walk.is_complete()
+            && self.evidence.get_tip(tip).unanswered_points().is_empty()
             && walk.headers().len() as u64 <= self.evidence.consensus().suffix_length() + 1
             && self.downloads.iter().all(|download| download.tip != tip)
             && !self.is_streaming_proof()

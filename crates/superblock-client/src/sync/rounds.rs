@@ -109,7 +109,7 @@ impl SyncMachine {
                     .has_reached(sent_at + 2 * if has_untried_replica { hedge_delay } else { timeout })
             {
                 self.close_round_stream(claim);
-                self.fail_round(claim);
+                self.fail_round(claim, false);
             }
         }
         let refuted_peers: Vec<_> = (0..self.contacts.len())
@@ -119,11 +119,12 @@ impl SyncMachine {
     }
 
     /// The round is repeated after a backoff, on the peer's next machine. Its timeout keeps running.
-    pub(super) fn fail_round(&mut self, claim: usize) {
+    pub(super) fn fail_round(&mut self, claim: usize, is_unreachable: bool) {
         let replica_count = self.candidates[self.get_endpoint(claim).peer].replica_count.max(1);
         let assignment = &mut self.assignments[claim];
         assignment.failure_count += 1;
-        assignment.retry_at = self.clock.now() + Timing::get_backoff(assignment.failure_count);
+        assignment.retry_at =
+            self.clock.now() + Timing::get_backoff(assignment.failure_count, is_unreachable);
         assignment.replica = (assignment.replica + 1) % replica_count;
         self.evidence.lower_service(claim, Service::Slow);
     }

@@ -85,14 +85,17 @@ impl Timing {
     }
 
     /// The age of a sync at which it refuses for claims that block it: 12 s by default if they have all
-    /// stalled, and 19.5 s if they meet their timeouts.
+    /// stalled, and 19.5 s if they meet their timeouts. A slower link adds up to 15 s.
     pub(super) fn get_refusal_time(&self, has_stalled: bool) -> Duration {
+        let link_allowance = 40 * self.get_round_trip().saturating_sub(Duration::from_millis(110));
         self.get_request_timeout().mul_f64(if has_stalled { 2.4 } else { 3.9 })
+            + link_allowance.min(3 * self.request_timeout)
     }
 
-    /// The wait before a connection is tried again after `failure_count` failures. It stays short for the
-    /// first 5 s, in which a node can restart.
-    pub(super) fn get_backoff(failure_count: u32) -> Duration {
-        Duration::from_millis(50 << if failure_count > 8 { 6 } else { failure_count.min(4) })
+    /// The wait before a connection is tried again after `failure_count` failures. A refused connect costs
+    /// nothing, and its node may be restarting, so it is repeated sooner.
+    pub(super) fn get_backoff(failure_count: u32, is_unreachable: bool) -> Duration {
+        let longest = if is_unreachable { CLOSED_PORT_DURATION / 4 } else { 2 * CLOSED_PORT_DURATION };
+        Duration::from_millis(100 << failure_count.min(5)).min(longest)
     }
 }
