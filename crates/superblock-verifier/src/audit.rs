@@ -6,7 +6,7 @@ use superblock_chain::{BlockReference, Work};
 use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof, compute_score};
 
 use crate::{
-    HEADER_BUDGET, RememberedAudit, TipIndex, UndecidedReason, dispute::NEGLIGIBLE_RATIO,
+    HEADER_BUDGET, RememberedAudit, Service, TipIndex, UndecidedReason, dispute::NEGLIGIBLE_RATIO,
     fork::compute_work_ratio, rule::Rule,
 };
 
@@ -39,7 +39,10 @@ impl Rule<'_> {
     /// Returns whether `tip` has answered `count` samples after `start`, and otherwise requests them.
     pub(crate) fn require_samples(&mut self, tip: TipIndex, start: &BlockReference, count: usize) -> bool {
         let drawn_count = self.evidence.get_tip(tip).samples.count_samples_after(start.work);
-        self.require_more_samples(tip, start, count.saturating_sub(drawn_count))
+        // A slow claimant gets spare samples, because one that is missing later would cost it a round.
+        let spare_count =
+            if drawn_count < count && self.get_service(tip) > Service::Prompt { count / 4 } else { 0 };
+        self.require_more_samples(tip, start, count.saturating_sub(drawn_count) + spare_count)
     }
 
     /// Like [`Self::require_samples`] for a screen. Two thirds of its samples suffice, so that a fork point

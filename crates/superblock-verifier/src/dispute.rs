@@ -33,7 +33,13 @@ impl Rule<'_> {
             }
         }
         // A rival is sampled only for a leader that has passed its own screen.
-        wait_until(rivals.iter().filter(|(_, fork)| !self.screen_tip(leader, fork)).count() == 0)?;
+        let tip = self.evidence.get_tip(leader);
+        let has_passed_before =
+            tip.proof().is_some() && tip.sample_count() >= SCREEN_SAMPLE_COUNT + tip.unanswered_points.len();
+        wait_until(
+            rivals.iter().filter(|(_, fork)| !self.screen_tip(leader, fork)).count() == 0
+                || has_passed_before,
+        )?;
         let (mut requirements, mut unresolved) = (Vec::new(), Vec::new());
         for (rival, fork) in &rivals {
             match self.examine_rival(leader, *rival, fork, rivals.len()) {
@@ -166,7 +172,7 @@ impl Rule<'_> {
         if let Some(reason) = self.find_close_race(leader_block, &requirement) {
             if is_slow && fork.is_bracketed() {
                 // Each of its rounds takes seconds, so it gets all its samples in one.
-                self.require_samples(rival, &fork.start, CLOSE_RACE_SAMPLE_COUNT + SCREEN_SAMPLE_COUNT);
+                self.require_samples(rival, &fork.start, CLOSE_RACE_SAMPLE_COUNT);
             }
 
             wait_until(is_examined && self.require_block(leader, fork.common_height))?;

@@ -39,6 +39,8 @@ pub enum UndecidedReason {
     HeaderBudget,
     #[error("the deadline passed before a tip was verified")]
     Deadline,
+    #[error("some peers gave wrong replies, and the others verified no tip within {seconds} s")]
+    Delayed { seconds: u64 },
     #[error("the process was suspended during the sync, so the peers' claims expired")]
     Suspended,
 }
@@ -58,6 +60,7 @@ impl UndecidedReason {
             Self::FutureChain { .. } => "future_chain",
             Self::HeaderBudget => "header_budget",
             Self::Deadline => "deadline",
+            Self::Delayed { .. } => "delayed",
             Self::Suspended => "suspended",
         }
     }

@@ -19,6 +19,8 @@ const SHORTEST_BYTE_DURATION: Duration = Duration::from_micros(20);
 pub struct LinkClock {
     elapsed: Duration,
     paused_duration: Duration,
+    /// The part of `paused_duration` in which the process was stalled.
+    stalled_duration: Duration,
     last_read: Duration,
     read_byte_count: u32,
     /// An upper bound from the best rate that the link has shown.
@@ -31,6 +33,7 @@ impl Default for LinkClock {
         Self {
             elapsed: Duration::ZERO,
             paused_duration: Duration::ZERO,
+            stalled_duration: Duration::ZERO,
             last_read: Duration::ZERO,
             read_byte_count: 0,
             byte_duration: LONGEST_BYTE_DURATION,
@@ -45,6 +48,11 @@ impl LinkClock {
         self.elapsed
     }
 
+    /// Returns the time for which the process has run, in which round trips are measured.
+    pub fn get_run_time(&self) -> Duration {
+        self.elapsed - self.stalled_duration
+    }
+
     /// Returns this clock's time.
     pub fn now(&self) -> Duration {
         self.elapsed - self.paused_duration
@@ -56,6 +64,7 @@ impl LinkClock {
         if stall > SCHEDULING_TOLERANCE {
             self.paused_duration += stall;
             self.last_read += stall;
+            self.stalled_duration += stall;
         }
         self.elapsed = self.elapsed.max(elapsed);
         stall <= SUSPENSION_THRESHOLD
@@ -65,7 +74,7 @@ impl LinkClock {
     pub fn record_read(&mut self, byte_count: usize) {
         let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
         self.read_byte_count = self.read_byte_count.saturating_add(byte_count);
-        let mean_duration = self.elapsed / self.read_byte_count.max(1);
+        let mean_duration = self.get_run_time() / self.read_byte_count.max(1);
         self.byte_duration = mean_duration.clamp(SHORTEST_BYTE_DURATION, self.byte_duration);
         // The first bytes waited for a round trip, not for the link.
         if self.read_byte_count > byte_count {

@@ -259,7 +259,7 @@ impl SyncMachine {
         self.has_datagram_answer = true;
         self.has_seen_loss |= !is_first && self.is_window_open(endpoint.peer);
         self.contacts[endpoint.peer].cookie = Some((endpoint.replica, cookie));
-        self.timing.record_round_trip(self.clock.elapsed() - sent.elapsed);
+        self.timing.record_round_trip(self.clock.get_run_time() - sent.run_time);
         match probe_count {
             0 => self.pacer.record_answer(is_first && endpoint.peer >= self.options.peer_count),
             1 => self.pacer.record_clear_path(),

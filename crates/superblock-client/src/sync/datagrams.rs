@@ -24,8 +24,8 @@ pub(super) struct SentDatagram {
     pub(super) endpoint: Endpoint,
     pub(super) purpose: Purpose,
     pub(super) range: Option<ByteRange>,
-    /// The driver's time at which it was sent.
-    pub(super) elapsed: Duration,
+    /// The run time at which it was sent.
+    pub(super) run_time: Duration,
     /// The number of round trips that its reply completes.
     round_trip_count: usize,
     /// The bytes that it may still deliver, so that a flood of replies cannot fill the memory.
@@ -47,7 +47,7 @@ impl SyncMachine {
             endpoint,
             purpose,
             range,
-            elapsed: self.clock.elapsed(),
+            run_time: self.clock.get_run_time(),
             round_trip_count: self.round_trip_count + 1,
             remaining_length: range.map_or(0, |range| range.length as usize),
         });

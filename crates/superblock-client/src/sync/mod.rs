@@ -166,6 +166,9 @@ impl SyncMachine {
             None if self.evidence.rank_tips().is_empty() => {
                 UndecidedReason::NoVerifiableProof { tried_count: self.contacts.len() }
             }
+            None if elapsed < self.options.deadline => {
+                UndecidedReason::Delayed { seconds: elapsed.as_secs() }
+            }
             None => UndecidedReason::Deadline,
         })
     }

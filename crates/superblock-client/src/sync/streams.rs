@@ -48,7 +48,7 @@ pub(super) struct Pending {
 pub(super) struct Stream {
     pub(super) id: ConnectionId,
     pub(super) pending: VecDeque<Pending>,
-    /// The driver's time of its connect, and the number of round trips that the connect completes.
+    /// The run time of its connect, and the number of round trips that the connect completes.
     opened: (Duration, usize),
 }
 
@@ -71,7 +71,7 @@ impl SyncMachine {
             self.serial += 1;
             let id = ConnectionId { endpoint, serial: self.serial };
             self.actions.push_back(Action::Connect { connection: id });
-            let opened = (self.clock.elapsed(), self.round_trip_count + 1);
+            let opened = (self.clock.get_run_time(), self.round_trip_count + 1);
             self.streams.push(Stream { id, pending: VecDeque::new(), opened });
             self.streams.len() - 1
         })
@@ -174,7 +174,7 @@ impl SyncMachine {
                     .push_front(Pending { expected: Expected::Claim(details), ..pending });
             }
             (Expected::Claim(details), Response::Claim(claim)) => {
-                self.timing.record_round_trip((self.clock.elapsed() - opened_at) / 2);
+                self.timing.record_round_trip((self.clock.get_run_time() - opened_at) / 2);
                 self.pacer.record_answer(false);
                 if !self.has_datagram_answer
                     && self.candidates[id.endpoint.peer].signing_key.is_some()
