@@ -46,6 +46,17 @@ Three client threads kept 192 claim requests in flight over loopback for 4 s. CP
 
 The anonymous memory stayed under 38 MB. The kernel's share includes loopback delivery and waking the client.
 
+Two threads then sent about 300,000 claim requests a second without waiting, 5 times the capacity at a load average
+of 60, while a client alternated an opening of 32 blocks on a new connection and a data request with a cookie (3 runs each):
+
+| flood | claims answered a second | openings: answered, median | data: answered, median |
+|---|---|---|---|
+| none | | 233 of 233, 1.3 ms | 233 of 233, 0.2 ms |
+| one height | 61,000 to 73,000 | 498 of 498, 4.6 to 4.9 ms | 497 of 498, 1.0 to 1.2 ms |
+| any height | 33,000 to 49,000 | 172 of 172, 5.7 to 7.2 ms | 143 of 172, 3 to 20 ms |
+
+The share for cookies begins in the node's queue, so it does not protect a request that the socket drops.
+
 `sendmmsg` is not used. In a C loop that sent 32 datagrams of 1,150 bytes, it took 5.05 to 5.24 µs per datagram
 against 5.35 to 5.37 for `sendmsg` (3 runs each). It would need a second code path for the source address, which
 the socket library sets for each reply. Reads use `recvmmsg`, and the chunks of one reply use segmentation offload.

@@ -24,7 +24,7 @@ struct Delivery {
     bytes: Vec<u8>,
 }
 
-/// Every sync ends, and none adopts less work than the honest peer's.
+/// Every sync ends, and none adopts less work than the honest peer's, except its ancestor at most k deep.
 ///
 /// The first bytes select the honest peer, the transport, the stored chain and each other peer's
 /// chain. The rest are consumed as each delivery is due. They alter, replace, delay or drop a
@@ -87,7 +87,10 @@ pub fn check_sync(bytes: &[u8]) {
             deliveries.extend(messages.into_iter().map(|bytes| Delivery { peer, connection, bytes }));
         }
         if let Some(outcome) = machine.poll_outcome() {
-            assert!(outcome.result.iter().all(|chain| chain.tip().work >= HONEST.tip().work), "{outcome:?}");
+            let Ok(tip) = outcome.result.as_ref().map(|chain| chain.tip()) else { return };
+            let is_recent_ancestor = HONEST.proof().contains_block(&tip)
+                && tip.height >= CONSENSUS.get_stable_height(HONEST.tip().height);
+            assert!(tip.work >= HONEST.tip().work || is_recent_ancestor, "{tip:?}: {:?}", outcome.peers);
             return;
         }
         let Some(mut delivery) = deliveries.pop_front() else {

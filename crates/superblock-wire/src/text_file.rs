@@ -9,6 +9,7 @@ use std::{
 };
 
 use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
 
 /// A file could not be read, parsed or written.
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +29,8 @@ const MAXIMUM_TEXT_BYTES: usize = 4 << 20;
 
 /// Reads the file at `path`, which may be a pipe or a device, unless it exceeds `byte_limit`.
 pub fn read_bounded_file(path: &Path, byte_limit: usize) -> Result<Vec<u8>, FileError> {
-    let mut bytes = Vec::new();
+    // A key file fits without a reallocation, which would leave a copy behind.
+    let mut bytes = Vec::with_capacity(256);
     let cause = match File::open(path)
         .and_then(|file| file.take(byte_limit as u64 + 1).read_to_end(&mut bytes))
     {
@@ -44,13 +46,14 @@ pub fn read_bounded_file(path: &Path, byte_limit: usize) -> Result<Vec<u8>, File
 /// The contents of a UTF-8 file.
 pub struct TextFile {
     path: PathBuf,
-    text: String,
+    /// It can be a private key.
+    text: Zeroizing<String>,
 }
 
 impl TextFile {
     /// Reads the file at `path`, of at most 4 MiB.
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        match io::read_to_string(&read_bounded_file(path, MAXIMUM_TEXT_BYTES)?[..]) {
+        match io::read_to_string(&Zeroizing::new(read_bounded_file(path, MAXIMUM_TEXT_BYTES)?)[..]) {
             Ok(text) => Ok(Self::new(path, text)),
             Err(cause) => Err(FileError::Read { path: path.to_owned(), cause }),
         }
@@ -58,7 +61,7 @@ impl TextFile {
 
     /// Wraps `text`. Errors name `path` as its origin.
     pub fn new(path: &Path, text: String) -> Self {
-        Self { path: path.to_owned(), text }
+        Self { path: path.to_owned(), text: text.into() }
     }
 
     /// Returns the contents without a byte order mark and surrounding white space.

@@ -1,6 +1,7 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::Value;
 use superblock_wire::{KeyPair, NetworkFile, PeerList};
 
 use crate::support::{Workspace, fetch_body, wait_until};
@@ -84,6 +85,9 @@ fn a_node_loads_its_list_at_the_start_and_on_sighup_and_keeps_it_after_a_bad_one
     assert!(process.stop_with_signal(Signal::INT).success());
 
     workspace.write_file("peers.toml", first_list);
-    let _restarted = workspace.start_server(&format!("{command} network.toml"));
+    let (_process, node) = workspace.start_server(&format!("{command} network.toml"));
+    let status: Value = serde_json::from_slice(&fetch_body(&node, "/v1/status").unwrap()).unwrap();
+    let version_line = format!("version = {}\n", status["peer_list_version"]);
+    assert!(second_list.starts_with(version_line.as_bytes()), "{status}");
     assert_eq!(read_saved_list(), second_list);
 }

@@ -31,6 +31,7 @@ pub(super) struct Status {
     tip_timestamp: u64,
     stable_tip: BlockReference,
     peer_count: usize,
+    peer_list_version: u64,
     genesis_hash: Hash,
     version: &'static str,
 }
@@ -46,6 +47,7 @@ pub(super) async fn get_status(State(state): State<Arc<HttpState>>) -> Json<Stat
         tip_timestamp: snapshot.prover().sealed_tip().header.timestamp,
         stable_tip: snapshot.prover().proof().get_stable_header(consensus).to_reference(),
         peer_count: state.node.list_peers().len(),
+        peer_list_version: state.node.peer_list().get_version(),
         genesis_hash: consensus.genesis().hash,
         version: env!("CARGO_PKG_VERSION"),
     })
