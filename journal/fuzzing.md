@@ -31,3 +31,40 @@ until it finds a high enough level, and relies on genesis having level 255. The 
 from reading the code, and wrongly thought unreachable with the store's small fixture. `read_record` now
 refuses a link that does not descend, and a block 0 that is not genesis. The check is in the store and
 not in the prover, so that every walk gets it. Its cost, one comparison per read, was not measured.
+
+## Recorded run of 0.2.0
+
+`fuzz/run 300` in two groups, with `TMPDIR=/dev/shm`, on a 32-core virtual AMD EPYC at a load average
+falling from about 45 to 3. `store_log` ran for 200 s after its last fix, from the corpus of its earlier run; the other
+targets ran before that fix. `datagram`, `request` and `sync` are from a later `fuzz/run 120` with 3 jobs,
+at a load average of about 20. Edges include those of dependencies.
+
+| target | executions | edges at the start | edges at the end |
+|---|---|---|---|
+| `ancestry` | 43,949,766 | 678 | 776 |
+| `datagram` | 754,782 | 557 | 602 |
+| `history_file` | 1,058,200 | 1,849 | 4,049 |
+| `inclusion` | 25,625,016 | 694 | 952 |
+| `mined_proof` | 341,164 | 982 | 1,203 |
+| `network_file` | 3,063,034 | 1,009 | 2,998 |
+| `opening` | 13,132,430 | 1,005 | 1,343 |
+| `peer_address` | 7,251,090 | 282 | 401 |
+| `peer_message` | 35,365,150 | 913 | 1,662 |
+| `proof_file` | 8,546,578 | 803 | 1,114 |
+| `request` | 5,486,303 | 1,693 | 2,475 |
+| `response` | 25,586,148 | 422 | 1,123 |
+| `scenario_file` | 1,758,293 | 2,257 | 4,511 |
+| `store_log` | 1,586,539 | 2,289 | 2,367 |
+| `store_segment` | 384,433 | 1,694 | 2,011 |
+| `sync` | 33,750 | 3,347 | 4,471 |
+| `transport` | 1,063,186 | 907 | 954 |
+| `wallet_state` | 616,033 | 587 | 1,112 |
+
+Fuzzing found three defects, all in store files with wrong contents under a right checksum. Each is now
+an error, with a test in [`forged_checksums.rs`](../crates/superblock-store/tests/store/forged_checksums.rs).
+
+| target | defect |
+|---|---|
+| `store_log` | a panic on a commit whose block had too few history nodes for its height |
+| `store_log` | an endless loop in the prover |
+| `store_segment` | an overflow on a payload offset |
