@@ -1,0 +1,82 @@
+//! The limit on the headers of a sync.
+
+use superblock_proof::{Opening, OpeningRequest};
+use superblock_verifier::{PeerIndex, UndecidedReason, WrongReply};
+
+use crate::{
+    audit::{build_leader, compute_required_bits, compute_sample_bits},
+    chains::*,
+    harness::*,
+};
+
+#[test]
+fn claims_proof_headers_and_opened_blocks_are_charged_to_their_peers() {
+    let [honest, ancestor] = [TIP_HEIGHT, 1999].map(build_honest);
+    let mut driver = Driver::from_chains(&[&honest, &ancestor]);
+    driver.send_headers(PeerIndex(0), &honest, 10);
+    driver.send_unrequested(&ancestor, &[5, 6, 7].map(Request::Block));
+    let header_counts = [0, 1].map(|peer| driver.evidence.get_header_count(PeerIndex(peer)));
+    assert_eq!((header_counts, driver.evidence.count_headers()), ([11, 4], 15));
+}
+
+#[test]
+fn unrequested_blocks_refute_their_sender_and_spend_no_budget() {
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver = Driver::from_chains(&[&honest, &honest]);
+    let build_request =
+        |end_height| OpeningRequest { heights: (1..end_height).collect(), ..OpeningRequest::default() };
+    let opening = Opening::build(&**honest.view(), &build_request(1100)).unwrap();
+    driver.evidence.add_opening(PeerIndex(0), driver.find_tip(&honest), &build_request(2), &opening);
+    let error = superblock_proof::ProofError::UnrequestedBlock { height: 2 };
+    assert_eq!(
+        (driver.get_wrong_reply(0), driver.evidence.count_headers()),
+        (Some(WrongReply::Audit(error)), 3)
+    );
+}
+
+#[test]
+fn a_sync_may_have_999_headers_and_the_next_one_ends_it_without_blame() {
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver = Driver::from_chains(&[&honest]);
+    driver.expect_adoption(&honest);
+    driver.spend_headers(&honest, 999);
+    driver.expect_adoption(&honest);
+    driver.send_unrequested(&honest, &[Request::Block(5)]);
+    driver.evidence.refute_peer(PeerIndex(0), WrongReply::Malformed(String::new()));
+    assert_eq!(driver.expect_refusal(), UndecidedReason::HeaderBudget);
+    assert_eq!((driver.evidence.count_headers(), driver.get_wrong_reply(0)), (999, None));
+}
+
+/// Returns a sync in which the leader owes only samples or blocks after `fork_height`.
+fn start_audit(fork_height: u64, rival_count: u64, header_count: usize) -> (Driver, Chain) {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(fork_height, rival_count)];
+    let mut driver = Driver::new(repeat_peers([(1, Peer::new(&honest)), (49, Peer::new(&rival))]));
+    driver.locate_fork([&honest, &rival], fork_height);
+    driver.send_unrequested(&honest, &[WHOLE_PROOF, Request::Block(TIP_HEIGHT - K)]);
+    driver.spend_headers(&honest, header_count);
+    (driver, honest)
+}
+
+#[test]
+fn an_audit_that_cannot_fit_is_refused_before_its_samples_and_the_lighter_tip_is_not_adopted() {
+    let fork_height = build_leader().1;
+    let sample_count =
+        (compute_required_bits(1) / compute_sample_bits(260, TIP_HEIGHT - fork_height)).ceil() as usize;
+    let (mut driver, honest) = start_audit(fork_height, 260, 999 - sample_count);
+    driver.expect_adoption(&honest);
+    let (mut driver, honest) = start_audit(fork_height, 260, 1000 - sample_count);
+    assert_eq!(driver.expect_refusal(), UndecidedReason::HeaderBudget);
+    assert_eq!((driver.count_samples(&honest), driver.asked_count), (0, 8));
+}
+
+#[test]
+fn an_audit_of_all_blocks_needs_room_for_the_unopened_ones() {
+    let fork_height = find_proof_height(&build_honest(TIP_HEIGHT), 1920);
+    // The common block, the block k deep and the tip are opened.
+    let unopened_count = (TIP_HEIGHT - fork_height) as usize - 2;
+    let rival_count = (TIP_HEIGHT - fork_height) * 6 / 10;
+    let (mut driver, _) = start_audit(fork_height, rival_count, 1000 - unopened_count);
+    assert_eq!(driver.expect_refusal(), UndecidedReason::HeaderBudget);
+    let (mut driver, honest) = start_audit(fork_height, rival_count, 999 - unopened_count - 16);
+    driver.expect_adoption(&honest);
+}

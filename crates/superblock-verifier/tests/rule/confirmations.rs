@@ -1,0 +1,162 @@
+//! Confirmations, the stable tip and the reference difficulty.
+
+use superblock_chain::{Parameters, Work};
+use superblock_verifier::{StoredChain, VerifiedChain};
+
+use crate::{chains::*, harness::*};
+
+const STORED_HEIGHT: u64 = 1701;
+
+/// Returns a miner whose last block, at [`STORED_HEIGHT`], is in the proof of all its descendants.
+fn mine_stored_tip() -> Miner {
+    Miner::fork_honest(STORED_HEIGHT - 1, 1).mine_at_level(1, 9)
+}
+
+/// Adopts the chain of `miner` on a client that has stored it up to `stored_height`.
+fn adopt_chain(miner: Miner, stored_height: u64, reference_difficulty: Work) -> VerifiedChain {
+    let chain = miner.build_chain();
+    let stored = store_chain(&Miner::fork_chain(&chain, stored_height, 0).build_chain());
+    Driver::with_stored(StoredChain { reference_difficulty, ..stored }, [Peer::new(&chain)])
+        .expect_adoption(&chain)
+}
+
+fn count_confirmations(chain: &VerifiedChain, block_height: u64, root_height: u64) -> u64 {
+    chain.count_confirmations(build_honest(0).view().consensus(), block_height, root_height)
+}
+
+#[test]
+fn at_a_steady_difficulty_confirmations_are_the_depth_and_the_stable_tip_is_k_deep() {
+    let chain = adopt_chain(Miner::fork_honest(TIP_HEIGHT, 0), 1000, DIFFICULTY);
+    assert_eq!(chain.stable_tip(), read_block(&build_honest(TIP_HEIGHT), TIP_HEIGHT - K));
+    assert_eq!(chain.chain().reference_difficulty, DIFFICULTY);
+    for header in &chain.proof().headers()[1..] {
+        let height = header.header.height;
+        assert_eq!(count_confirmations(&chain, height, height), TIP_HEIGHT + 1 - height);
+    }
+    assert_eq!(count_confirmations(&chain, TIP_HEIGHT + 1, TIP_HEIGHT), 0);
+}
+
+#[test]
+fn confirmations_are_at_most_twice_the_shown_work_in_reference_blocks() {
+    let chain = adopt_chain(mine_stored_tip().mine_at_level(40, BASE_LEVEL), STORED_HEIGHT, 4 * DIFFICULTY);
+    assert_eq!(count_confirmations(&chain, STORED_HEIGHT + 1, STORED_HEIGHT + 1), 20);
+    assert_eq!(count_confirmations(&chain, STORED_HEIGHT + 2, STORED_HEIGHT + 2), 19);
+}
+
+#[test]
+fn only_the_headers_from_the_one_that_commits_to_the_payment_count() {
+    let chain = adopt_chain(Miner::fork_honest(TIP_HEIGHT, 0), 1000, DIFFICULTY);
+    assert_eq!(count_confirmations(&chain, 1000, TIP_HEIGHT - 9), 20);
+}
+
+/// The proof has 63 of the 200 blocks.
+#[test]
+fn shown_work_is_the_headers_own_or_seven_eighths_of_their_capped_best_argument() {
+    for (level, shown_work) in [(BASE_LEVEL, 63 * 16), (4, 63 * 32 * 7 / 8), (5, 200 * 16 * 7 / 8)] {
+        let chain = adopt_chain(mine_stored_tip().mine_at_level(200, level), STORED_HEIGHT, 2 * DIFFICULTY);
+        assert_eq!(
+            count_confirmations(&chain, STORED_HEIGHT + 1, STORED_HEIGHT + 1),
+            shown_work / 16,
+            "{level}"
+        );
+    }
+}
+
+#[test]
+fn the_stable_tip_has_k_confirmations_above_it() {
+    for (reference_difficulty, depth) in [(32, K), (33, K + 1), (48, 48)] {
+        let chain =
+            adopt_chain(mine_stored_tip().mine_at_level(60, BASE_LEVEL), STORED_HEIGHT, reference_difficulty);
+        assert_eq!(chain.stable_tip().height, STORED_HEIGHT + 60 - depth);
+    }
+    assert_eq!(adopt_chain(mine_stored_tip(), STORED_HEIGHT, 1 << 40).stable_tip().height, 0);
+}
+
+#[test]
+fn blocks_with_the_latest_timestamps_buy_no_cheap_confirmations() {
+    let miner = mine_stored_tip().set_step(600).mine_blocks(132).mine_at_level(64, 0);
+    let chain = adopt_chain(miner, STORED_HEIGHT, DIFFICULTY);
+    let height = chain.tip().height - 61;
+    assert_eq!(count_confirmations(&chain, height, height), 2 * 62 * 2 / 16);
+    assert!(chain.stable_tip().height < STORED_HEIGHT + 132);
+}
+
+#[test]
+fn the_reference_follows_a_rise_at_once_but_counts_only_from_the_next_sync() {
+    let chain = adopt_chain(Miner::fork_honest(TIP_HEIGHT, 0), TIP_HEIGHT - 1, 1);
+    assert_eq!(
+        (chain.chain().reference_difficulty, count_confirmations(&chain, 1, TIP_HEIGHT)),
+        (DIFFICULTY, 32)
+    );
+}
+
+#[test]
+fn the_reference_is_the_lowest_difficulty_of_the_last_k_blocks() {
+    let rising = mine_stored_tip().set_step(1).mine_blocks(200).build_chain();
+    let header = rising.view().read_record(rising.tip().height + 1 - K).unwrap().header;
+    let expected = rising.view().consensus().compute_block_work(&header);
+    assert!(expected < rising.tip().work - read_block(&rising, rising.tip().height - 1).work);
+    assert_eq!(store_chain(&rising).reference_difficulty, expected);
+}
+
+/// 288 blocks of difficulty 16 show 7/8 * 4608 = 4032, which is 63 blocks of difficulty 64.
+#[test]
+fn halving_the_reference_takes_a_half_life_of_shown_work() {
+    let miner = mine_stored_tip().mine_at_level(288, 6);
+    assert_eq!(
+        adopt_chain(miner.clone(), STORED_HEIGHT, 64).chain().reference_difficulty,
+        64 - 32 * 63 / 288
+    );
+    assert_eq!(adopt_chain(miner.clone(), STORED_HEIGHT + 288, 64).chain().reference_difficulty, 64);
+    assert_eq!(adopt_chain(miner, STORED_HEIGHT + 288, 17).chain().reference_difficulty, 17);
+}
+
+#[test]
+fn honest_work_does_not_pay_for_a_forgers_fall_of_the_reference() {
+    let forged = Miner::fork_honest(TIP_HEIGHT, 1).set_step(600).mine_blocks(132 + K);
+    let reference_difficulty = adopt_chain(forged, 500, DIFFICULTY).chain().reference_difficulty;
+    assert!((DIFFICULTY - 3..=DIFFICULTY).contains(&reference_difficulty), "{reference_difficulty}");
+}
+
+#[test]
+fn hard_blocks_in_the_past_do_not_raise_the_reference() {
+    let miner = mine_stored_tip().set_step(1).mine_blocks(300).set_step(600).mine_blocks(80);
+    assert!(adopt_chain(miner, STORED_HEIGHT, DIFFICULTY).chain().reference_difficulty <= DIFFICULTY);
+}
+
+#[test]
+fn a_new_client_counts_in_the_network_files_reference_or_the_mean_up_to_minimum_work() {
+    let honest = build_honest(TIP_HEIGHT);
+    let below_minimum = StoredChain { reference_difficulty: 1, ..store_chain(&build_honest(999)) };
+    let at_minimum = StoredChain { reference_difficulty: 4, ..store_chain(&build_honest(1000)) };
+    let cases = [
+        (None, Some(64), 64),
+        (None, None, 8),
+        (Some(below_minimum), None, 8),
+        (Some(at_minimum), Some(64), 4),
+    ];
+    for (stored, reference_difficulty, expected) in cases {
+        let mut driver = Driver::with_stored(stored, [Peer::new(&honest)]);
+        (driver.policy.minimum_work, driver.policy.reference_difficulty) =
+            (compute_work(1000), reference_difficulty);
+        assert_eq!(
+            count_confirmations(&driver.expect_adoption(&honest), 1, TIP_HEIGHT - 9),
+            2 * 160 / expected
+        );
+    }
+}
+
+#[test]
+fn the_network_files_reference_falls_only_with_the_work_after_minimum_work() {
+    let chain = mine_stored_tip().mine_at_level(288, 6).build_chain();
+    let mut driver = Driver::from_chains(&[&chain]);
+    (driver.policy.minimum_work, driver.policy.reference_difficulty) =
+        (compute_work(STORED_HEIGHT), Some(64));
+    assert_eq!(driver.expect_adoption(&chain).chain().reference_difficulty, 57);
+}
+
+#[test]
+fn a_chain_of_only_genesis_is_its_own_stable_tip() {
+    let genesis = Miner::new(Parameters::default()).build_chain();
+    assert_eq!(Driver::from_chains(&[&genesis]).expect_adoption(&genesis).stable_tip(), genesis.tip());
+}

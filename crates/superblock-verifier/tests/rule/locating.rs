@@ -1,0 +1,96 @@
+//! Step 5: the search for the last common block.
+
+use superblock_proof::{MAXIMUM_PREFIX_SIZES, OpeningRequest};
+use superblock_verifier::Service;
+
+use crate::{chains::*, harness::*};
+
+fn find_common_height(driver: &Driver, leader: &Chain, rival: &Chain) -> u64 {
+    driver.evidence.find_common_height(driver.find_tip(leader), driver.find_tip(rival))
+}
+
+#[test]
+fn only_a_prefix_that_both_tips_have_opened_with_equal_roots_is_common() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1800, 100)];
+    let mut driver = Driver::from_chains(&[&honest, &rival]);
+    driver.send_unrequested(&rival, &[1001, 1801, 1802].map(Request::Prefix));
+    assert_eq!(find_common_height(&driver, &honest, &rival), 0);
+    for (size, expected_height) in [(1802, 0), (1001, 1000), (1801, 1800)] {
+        driver.send_unrequested(&honest, &[Request::Prefix(size)]);
+        assert_eq!(find_common_height(&driver, &honest, &rival), expected_height);
+    }
+}
+
+#[test]
+fn an_ancestor_is_located_without_any_answer_of_its_claimant() {
+    let [honest, ancestor] = [TIP_HEIGHT, 1500].map(build_honest);
+    let mut driver = Driver::new([Peer::new(&honest), Peer::without_data(&ancestor, Service::Prompt)]);
+    driver.expect_adoption(&honest);
+    assert_eq!(find_common_height(&driver, &honest, &ancestor), 1500);
+}
+
+/// The search is close where that saves samples: to a 32nd of the depth above a ratio of 0.6, and
+/// otherwise to a quarter.
+#[test]
+fn a_fork_of_any_depth_is_located_in_few_rounds() {
+    let honest = build_honest(TIP_HEIGHT);
+    for depth in [40, 77, 150, 333, 700, 1201, 1999] {
+        // The round limits are those without and with the leader's proof, and include the audit.
+        for (percentage, divisor, round_limits) in [(3, 4, [5, 2]), (30, 4, [5, 2]), (65, 32, [8, 6])] {
+            let rival = build_fork(TIP_HEIGHT - depth, depth * percentage / 100);
+            for (requests, round_limit) in [&[][..], &[WHOLE_PROOF]].into_iter().zip(round_limits) {
+                let mut driver = Driver::from_chains(&[&honest, &rival]);
+                driver.send_unrequested(&honest, requests);
+                driver.expect_adoption(&honest);
+                let located_depth = TIP_HEIGHT - find_common_height(&driver, &honest, &rival);
+                let answered = driver.list_answered(&rival);
+                let prefix_count =
+                    answered.iter().filter(|request| matches!(request, Request::Prefix(_))).count();
+                let case = format!("depth {depth}, {percentage}%, {requests:?}");
+                assert!(
+                    (depth..=depth + located_depth / divisor).contains(&located_depth),
+                    "{case}: {located_depth}"
+                );
+                assert!(driver.round_count <= round_limit, "{case}: {} rounds", driver.round_count);
+                assert!(prefix_count <= MAXIMUM_PREFIX_SIZES, "{case}: {prefix_count} prefixes");
+            }
+        }
+    }
+}
+
+#[test]
+fn nothing_is_requested_twice_or_beyond_a_tip() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1203, 555)];
+    for has_proof in [false, true] {
+        let mut driver = Driver::from_chains(&[&honest, &rival]);
+        driver.send_unrequested(&honest, Vec::from_iter(has_proof.then_some(WHOLE_PROOF)).as_slice());
+        driver.expect_adoption(&honest);
+        for chain in [&honest, &rival] {
+            let requests = driver.list_answered(chain);
+            for (index, request) in requests.iter().enumerate().filter(|(_, request)| !is_sample(**request)) {
+                assert!(!requests[..index].contains(request), "{request:?}");
+                assert!(
+                    !matches!(request, Request::Prefix(size) if *size > chain.tip().height),
+                    "{request:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_request_is_answered_once_its_prefixes_blocks_and_samples_all_are() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1800, 100)];
+    let mut driver = Driver::from_chains(&[&honest, &rival]);
+    driver.locate_fork([&honest, &rival], 1800);
+    driver.expect_needs();
+    let tip = driver.get_tip(&honest);
+    let has_answered = |size, height, work_points: &[u128]| {
+        let work_points = work_points.to_vec();
+        tip.has_answered(&OpeningRequest { prefix_sizes: vec![size], heights: vec![height], work_points })
+    };
+    assert!(has_answered(1801, 1800, &[1]));
+    assert!(!has_answered(1001, 1800, &[]));
+    assert!(!has_answered(1801, 1000, &[]));
+    assert!(!has_answered(1801, 1800, &tip.unanswered_points()[..1]));
+}

@@ -1,0 +1,222 @@
+//! The stored chain as a floor, as an ancestor and as a rival.
+
+use superblock_chain::Work;
+use superblock_proof::{AncestryProof, ProofError};
+use superblock_verifier::{Hearing, PeerIndex, StoredChain, StoredTipRelation, UndecidedReason, WrongReply};
+
+use crate::{
+    audit::{build_leader, compute_required_bits, compute_sample_bits},
+    chains::*,
+    harness::*,
+};
+
+fn start_sync(stored: &Chain, leader: &Chain, list_size: usize) -> Driver {
+    Driver::with_stored(store_chain(stored), vec![Peer::new(leader); list_size])
+}
+
+#[test]
+fn no_tip_below_the_stored_work_is_adopted() {
+    let [stored, parent, sibling] =
+        [build_honest(TIP_HEIGHT), build_honest(TIP_HEIGHT - 1), build_fork(TIP_HEIGHT - 1, 1)];
+    let (work, stored_work) = (parent.tip().work, stored.tip().work);
+    assert_eq!(
+        start_sync(&stored, &parent, 8).expect_refusal(),
+        UndecidedReason::BelowStoredWork { work, stored_work }
+    );
+    let common_block = parent.tip();
+    let relation = start_sync(&stored, &sibling, 8).expect_adoption(&sibling).stored_tip_relation();
+    assert_eq!(relation, Some(StoredTipRelation::Reorged { common_block }));
+}
+
+#[test]
+fn an_ancestry_proof_is_needed_only_below_the_block_k_deep() {
+    let honest = build_honest(TIP_HEIGHT);
+    for (depth, expected) in [
+        (0, vec![]),
+        (K, vec![WHOLE_PROOF]),
+        (K + 1, vec![WHOLE_PROOF, Request::Ancestry]),
+        (900, vec![WHOLE_PROOF, Request::Ancestry]),
+    ] {
+        let mut driver = start_sync(&build_honest(TIP_HEIGHT - depth), &honest, 1);
+        let chain = driver.expect_adoption(&honest);
+        assert_eq!(chain.stored_tip_relation(), Some(StoredTipRelation::Extended));
+        assert_eq!(chain.chain(), &store_chain(&honest));
+        assert_eq!(
+            (driver.list_answered(&honest), driver.get_tip(&honest).has_ancestry()),
+            (expected, depth > K)
+        );
+    }
+}
+
+#[test]
+fn the_proof_and_the_ancestry_are_each_requested_until_they_arrive() {
+    let honest = build_honest(TIP_HEIGHT);
+    for [first, second] in [[WHOLE_PROOF, Request::Ancestry], [Request::Ancestry, WHOLE_PROOF]] {
+        let mut driver = start_sync(&build_honest(1500), &honest, 1);
+        driver.send_unrequested(&honest, &[first]);
+        assert_eq!(driver.list_pending(&honest), [second]);
+        driver.expect_adoption(&honest);
+    }
+}
+
+#[test]
+fn an_ancestry_proof_serves_only_its_own_tip() {
+    let [honest, other] = [build_honest(TIP_HEIGHT), build_fork(1999, 1)];
+    let mut driver =
+        Driver::with_stored(store_chain(&build_honest(1500)), [Peer::new(&honest), Peer::new(&other)]);
+    driver.send_unrequested(&other, &[Request::Ancestry]);
+    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
+    assert_eq!(driver.list_pending(&honest), [Request::Ancestry]);
+}
+
+#[test]
+fn a_wrong_ancestry_proof_refutes_only_its_sender() {
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver = start_sync(&build_honest(1500), &honest, 2);
+    let ancestry = AncestryProof::build(&**build_fork(1400, 600).view(), 1500).unwrap().unwrap();
+    driver.evidence.add_ancestry(PeerIndex(0), driver.find_tip(&honest), ancestry);
+    assert_eq!(driver.expect_adoption(&honest).stored_tip_relation(), Some(StoredTipRelation::Extended));
+    let expected =
+        WrongReply::Proof(ProofError::WrongHistory { hash: read_block(&honest, TIP_HEIGHT - K).hash });
+    assert_eq!([0, 1].map(|peer| driver.get_wrong_reply(peer)), [Some(expected), None]);
+}
+
+#[test]
+fn a_replaced_stored_tip_is_a_reorg_even_if_no_proof_header_shows_it() {
+    let (honest, fork_height) = build_leader();
+    let stored = build_fork(fork_height, 1);
+    assert_eq!(find_proof_height(&honest, fork_height + 1), fork_height);
+    let relation = start_sync(&stored, &honest, 1).expect_adoption(&honest).stored_tip_relation();
+    assert_eq!(relation, Some(StoredTipRelation::Reorged { common_block: read_block(&honest, fork_height) }));
+}
+
+#[test]
+fn a_proof_that_bypasses_the_stored_chain_is_a_reorg_whatever_its_history_has() {
+    let stored = build_honest(1900);
+    let miner = Miner::fork_honest(1880, 1).mine_at_level(20, 5).replace_history(&stored);
+    let forgery = miner.mine_blocks(60).build_chain();
+    let mut driver = start_sync(&stored, &forgery, 1);
+    driver.send_unrequested(&forgery, &[WHOLE_PROOF]);
+    let mut ancestry = AncestryProof::build(&**forgery.view(), 1900).unwrap().unwrap();
+    let record = stored.view().read_tip().unwrap();
+    (ancestry.hash, ancestry.payload_root) = (record.hash, record.payload_root);
+    driver.evidence.add_ancestry(PeerIndex(0), driver.find_tip(&forgery), ancestry);
+    assert!(driver.get_tip(&forgery).has_ancestry());
+    assert!(!driver.list_pending(&forgery).is_empty());
+}
+
+#[test]
+fn a_contiguous_reorg_needs_no_opening() {
+    let [stored, honest] = [build_fork(1960, 30), build_honest(TIP_HEIGHT)];
+    let mut driver = start_sync(&stored, &honest, 1);
+    driver.expect_adoption(&honest);
+    assert_eq!(driver.list_answered(&honest), [WHOLE_PROOF]);
+}
+
+#[test]
+fn a_forgery_that_does_not_extend_the_stored_tip_fails_its_audit() {
+    let forgery = Miner::fork_honest(1800, 1).append_unmined(150).mine_at_level(150, 6).build_chain();
+    Driver::from_chains(&[&forgery]).expect_adoption(&forgery);
+    let mut driver = start_sync(&build_honest(TIP_HEIGHT), &forgery, 1);
+    assert_eq!(driver.expect_refusal(), UndecidedReason::NoVerifiableProof { tried_count: 1 });
+    assert!(has_unmined_block(driver.get_wrong_reply(0)));
+}
+
+/// Returns the samples that show `work` after the last header that both proofs have.
+fn compute_sample_count(stored: &Chain, leader: &Chain, work: Work) -> usize {
+    let height = leader.proof().find_common_header(stored.proof()).header.height;
+    let sample_bits = compute_sample_bits((work / DIFFICULTY) as u64 - height, leader.tip().height - height);
+    (compute_required_bits(1) / sample_bits).ceil() as usize
+}
+
+#[test]
+fn a_reorg_is_audited_against_the_stored_floor() {
+    let (honest, fork_height) = build_leader();
+    let stored = build_fork(fork_height, 300);
+    for shown_work in [stored.tip().work, stored.tip().work - compute_work(100)] {
+        let state = StoredChain { shown_work, ..store_chain(&stored) };
+        let mut driver = Driver::with_stored(state, vec![Peer::new(&honest); 50]);
+        assert_eq!(driver.expect_adoption(&honest).chain().audit, None);
+        assert_eq!(driver.count_samples(&honest), compute_sample_count(&stored, &honest, shown_work));
+        assert_eq!(driver.asked_count, 8);
+    }
+}
+
+#[test]
+fn a_stored_forgery_is_neither_a_floor_nor_a_rival_beyond_its_sparse_span() {
+    let [forgery, honest] = [build_forgery(1900, 3000), build_honest(TIP_HEIGHT)];
+    assert!(store_chain(&forgery).shown_work <= compute_work(1900));
+    for shown_work in [store_chain(&forgery).shown_work, honest.tip().work] {
+        let mut driver =
+            Driver::with_stored(StoredChain { shown_work, ..store_chain(&forgery) }, [Peer::new(&honest)]);
+        assert_eq!(driver.expect_adoption(&honest).chain().shown_work, honest.tip().work);
+        assert!(driver.count_samples(&honest) <= 32);
+    }
+}
+
+#[test]
+fn the_floor_never_falls() {
+    let stored = build_honest(TIP_HEIGHT);
+    let sparse = Miner::fork_chain(&stored, TIP_HEIGHT, 1).mine_at_level(300, BASE_LEVEL).build_chain();
+    assert!(store_chain(&sparse).shown_work < stored.tip().work);
+    assert_eq!(
+        start_sync(&stored, &sparse, 1).expect_adoption(&sparse).chain().shown_work,
+        stored.tip().work
+    );
+}
+
+/// Returns a stored chain and a leader that fork at genesis, with `stored_count` and 1000 blocks.
+fn build_race(stored_count: u64) -> (Chain, Chain) {
+    (build_fork(0, stored_count), build_honest(1000))
+}
+
+#[test]
+fn a_stored_close_race_within_580_headers_is_audited_in_full_without_widening() {
+    let (stored, leader) = build_race(850);
+    let mut driver = start_sync(&stored, &leader, 50);
+    driver.expect_adoption(&leader);
+    assert_eq!(
+        (driver.count_samples(&leader), driver.asked_count),
+        (compute_sample_count(&stored, &leader, stored.tip().work), 8)
+    );
+}
+
+#[test]
+fn with_twelve_supporters_a_costlier_stored_close_race_is_audited_up_to_the_ratio() {
+    let (stored, leader) = build_race(930);
+    for (list_size, work) in [(11, stored.tip().work), (12, compute_work(800)), (50, compute_work(800))] {
+        let mut driver = start_sync(&stored, &leader, list_size);
+        driver.expect_adoption(&leader);
+        assert_eq!(driver.count_samples(&leader), compute_sample_count(&stored, &leader, work));
+        assert_eq!(driver.asked_count, list_size.min(32));
+    }
+}
+
+#[test]
+fn the_ratio_of_a_stored_close_race_is_measured_from_the_common_block() {
+    let (honest, fork_height) = build_leader();
+    let stored = build_fork(fork_height, TIP_HEIGHT - fork_height - 1);
+    let mut driver = start_sync(&stored, &honest, 12);
+    driver.expect_adoption(&honest);
+    assert_eq!(
+        driver.count_samples(&honest),
+        (compute_required_bits(1) / compute_sample_bits(8, 10)).ceil() as usize
+    );
+}
+
+#[test]
+fn the_full_audit_of_a_stored_close_race_waits_for_possible_supporters() {
+    let (stored, leader) = build_race(930);
+    let peers = repeat_peers([(11, Peer::new(&leader)), (1, Peer::without_claim(Hearing::Overdue))]);
+    let mut driver = Driver::with_stored(store_chain(&stored), peers);
+    driver.expect_pending();
+    assert_eq!((driver.asked_count, driver.count_samples(&leader)), (12, 0));
+}
+
+#[test]
+fn a_stored_close_race_beyond_the_budget_is_refused_without_supporters() {
+    let (stored, leader) = build_race(990);
+    let (leader_work, rival_work) = (leader.tip().work, stored.tip().work);
+    let expected = UndecidedReason::CloseRace { fork_height: 0, leader_work, rival_work };
+    assert_eq!(start_sync(&stored, &leader, 11).expect_refusal(), expected);
+}
