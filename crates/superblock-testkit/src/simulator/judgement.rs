@@ -112,7 +112,8 @@ impl TrialSync {
             if is_timely(fault, record.elapsed, record.peers[index].retransmission_delay))
     }
 
-    fn is_eclipsed(&self, record: &SyncRecord) -> bool {
+    /// Returns whether the ready, current and timely honest peers among the first 32 are too few to overrule a claim.
+    pub fn is_eclipsed(&self, record: &SyncRecord) -> bool {
         let sample_count = self.roles.len().min(SAMPLE_LIMIT);
         let is_healthy = |index: &usize| {
             matches!(self.roles[*index], PeerRole::Honest { is_current: true, .. })

@@ -47,6 +47,8 @@ pub struct ForkTally {
 pub struct SyncTally {
     /// The syncs, by how they ended.
     pub judgement_counts: BTreeMap<Judgement, u64>,
+    /// The syncs whose healthy honest peers were too few to overrule a claim.
+    pub eclipsed_count: u64,
     /// The honest peers that were reported for a wrong reply.
     pub blamed_honest_count: u64,
     /// The adopted heavier forks whose block k deep is not on the honest chain.
@@ -103,6 +105,7 @@ impl SyncTally {
         for (judgement, count) in &other.judgement_counts {
             *self.judgement_counts.entry(*judgement).or_default() += count;
         }
+        self.eclipsed_count += other.eclipsed_count;
         self.blamed_honest_count += other.blamed_honest_count;
         self.deep_adoption_count += other.deep_adoption_count;
         self.maximum_header_count = self.maximum_header_count.max(other.maximum_header_count);
@@ -180,6 +183,7 @@ impl ForksReport {
         let mut tally = SyncTally { judgement_counts: [(judgement, 1)].into(), ..SyncTally::default() };
         let mut kind = judgement.to_string();
         if let Some(record) = record {
+            tally.eclipsed_count = sync.is_eclipsed(record).into();
             tally.blamed_honest_count = sync.count_blamed_honest_peers(record) as u64;
             tally.deep_adoption_count = trial.is_deep_adoption(record).into();
             tally.maximum_header_count = record.outcome.header_count;

@@ -144,6 +144,7 @@ impl fmt::Display for ForksReport {
             "Forks: {} on {} independent histories.",
             self.fork_count, self.forked_history_count
         )?;
+        writeln!(formatter, "Syncs with an eclipsed list: {}.", total.eclipsed_count)?;
         writeln!(formatter, "Heavier forks adopted more than k blocks deep: {}.", total.deep_adoption_count)?;
         writeln!(formatter, "Panics: {}.", total.get_count(Judgement::Panic))?;
         for (kind, findings) in &self.findings {
