@@ -1,10 +1,10 @@
 //! Changes to the answers of any [`SimulatedPeer`].
 
-use std::{sync::Arc, time::Duration};
+use std::{iter, sync::Arc, time::Duration};
 
 use superblock_wire::{
     Request, Response,
-    datagram::{DatagramReply, DatagramRequest},
+    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
     decode, encode,
 };
 
@@ -95,6 +95,17 @@ impl SimulatedPeer {
             alter(context, &request, answer_datagram(context, datagram))
         });
         Self { answer_datagram, ..self }
+    }
+
+    /// Returns this peer, whose first reply is followed by `datagram_count` full datagrams of junk. They
+    /// start 400 ms later, when the claims of fast peers have arrived.
+    pub fn add_flood(self, datagram_count: usize) -> Self {
+        self.alter_datagrams(move |context, _, mut actions| {
+            let junk = iter::repeat_with(|| Action::SendRaw(vec![0; MAXIMUM_DATAGRAM_SIZE]));
+            actions.push(Action::Delay(Duration::from_millis(400)));
+            actions.extend(junk.take(if context.index == 0 { datagram_count } else { 0 }));
+            actions
+        })
     }
 
     /// Returns this peer without proof data in its datagrams, so that all data is requested over Noise.

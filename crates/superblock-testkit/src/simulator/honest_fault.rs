@@ -12,9 +12,9 @@ use super::{
 };
 use crate::adversary::Action;
 
-/// The delay that a peer's fault and TCP's retransmissions may add to an answer that is in time. It
-/// is half of the window, whose rest is for the fallback to TCP and two round trips of 400 ms.
-const TOLERATED_DELAY: Duration = Duration::from_secs(2);
+/// The time in which a timely peer connects and answers. The rest of the 4 s window is for the wait
+/// before the fallback to TCP.
+const TOLERATED_DELAY: Duration = Duration::from_millis(3300);
 /// The longest restart that is in time: half of the second for which a closed port is retried.
 const TOLERATED_OUTAGE: Duration = Duration::from_millis(500);
 
@@ -93,13 +93,9 @@ impl HonestFault {
     }
 }
 
-/// Returns whether a peer with `fault` could answer everything in time, in a sync that took `elapsed`
-/// and in which TCP's retransmissions cost it `retransmission_delay`.
-pub(super) fn is_timely(
-    fault: Option<HonestFault>,
-    elapsed: Duration,
-    retransmission_delay: Duration,
-) -> bool {
+/// Returns whether a peer with `fault` could answer everything in time, in a sync that took `elapsed`.
+/// `network_delay` is what its route adds to an answer.
+pub(super) fn is_timely(fault: Option<HonestFault>, elapsed: Duration, network_delay: Duration) -> bool {
     use HonestFaultKind::*;
     let delay = match fault.filter(|fault| fault.start <= elapsed) {
         None | Some(HonestFault { kind: Reset | Corruption, .. }) => Duration::ZERO,
@@ -107,5 +103,5 @@ pub(super) fn is_timely(
         Some(HonestFault { kind: Restart, duration, .. }) if duration <= TOLERATED_OUTAGE => duration,
         Some(_) => return false,
     };
-    delay + retransmission_delay <= TOLERATED_DELAY
+    delay + network_delay <= TOLERATED_DELAY
 }

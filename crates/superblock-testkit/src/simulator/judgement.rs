@@ -1,6 +1,8 @@
 //! The check of both promises. It takes only the adopted tip from the client: who was asked, who
 //! could answer and whose claim arrived come from the plan of the sync and the network's record.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use superblock_chain::{BlockReference, ChainView, Hash, Work};
 use superblock_client::sync::{PeerOutcome, UndecidedReason};
@@ -66,7 +68,6 @@ impl Judgement {
 struct KnownChain<'a> {
     view: &'a dyn ChainView,
     facts: ChainFacts,
-    is_honest: bool,
 }
 
 fn is_supermajority(supporter_count: usize, sample_count: usize) -> bool {
@@ -108,8 +109,12 @@ impl KnownChain<'_> {
 impl TrialSync {
     /// Returns whether the peer with `index` is honest and could answer everything in time.
     fn is_timely(&self, index: usize, record: &SyncRecord) -> bool {
+        let peer = &self.setup.peers[index];
+        // A connect and a request take two round trips, and so does the hedge to another replica.
+        let machines = [peer].into_iter().chain(&peer.replicas);
+        let route_delay: Duration = machines.map(|machine| 2 * machine.round_trip + machine.jitter).sum();
         matches!(self.roles[index], PeerRole::Honest { fault, .. }
-            if is_timely(fault, record.elapsed, record.peers[index].retransmission_delay))
+            if is_timely(fault, record.elapsed, route_delay + record.peers[index].retransmission_delay))
     }
 
     /// Returns whether the ready, current and timely honest peers among the first 32 are too few to overrule a claim.
@@ -132,13 +137,13 @@ impl TrialSync {
 impl Trial {
     fn find_chain(&self, hash: Hash) -> Option<KnownChain<'_>> {
         let honest = [&self.honest].into_iter().chain(&self.honest_variants).chain(&self.stored_chains);
-        let honest = honest.map(|chain| (&*chain.prover, chain.facts, true));
+        let honest = honest.map(|chain| (&*chain.prover, chain.facts));
         let hostile = self.adversaries.iter().flat_map(|hostile| {
-            hostile.adversary.provers().zip(&hostile.facts).map(|(prover, facts)| (prover, *facts, false))
+            hostile.adversary.provers().zip(&hostile.facts).map(|(prover, facts)| (prover, *facts))
         });
-        let (prover, facts, is_honest): (&Prover, _, _) =
-            honest.chain(hostile).find(|(_, facts, _)| facts.tip.hash == hash)?;
-        Some(KnownChain { view: &**prover.view(), facts, is_honest })
+        let (prover, facts): (&Prover, _) =
+            honest.chain(hostile).find(|(_, facts)| facts.tip.hash == hash)?;
+        Some(KnownChain { view: &**prover.view(), facts })
     }
 
     fn list_claimed_chains<'a>(&'a self, peer: &'a PeerRecord) -> impl Iterator<Item = KnownChain<'a>> {
@@ -195,7 +200,7 @@ impl Trial {
             } else {
                 Judgement::UnsupportedTip
             }
-        } else if adopted.is_honest {
+        } else if self.is_current(&adopted.facts) || heard.iter().any(|chain| chain.facts == adopted.facts) {
             Judgement::HonestTip
         } else if adopted.facts.is_fully_mined && heard.iter().any(|chain| self.is_current(&chain.facts)) {
             Judgement::HeavierFork

@@ -1,6 +1,6 @@
 //! Random syncs against the chains of a [`Trial`].
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use rand::{Rng, seq::SliceRandom};
 use superblock_client::sync::Transport;
@@ -16,7 +16,11 @@ use super::{
 pub(super) const FIRST_PEER_COUNT: usize = 8;
 const LIST_LENGTHS: [usize; 9] = [8, 12, 16, 20, 24, 24, 32, 32, 100];
 /// The hostile share of the list after its first eight peers.
-const HOSTILE_SHARES: [f64; 8] = [0.0, 0.0, 0.0, 0.0, 0.2, 0.33, 0.6, 1.0];
+const HOSTILE_SHARES: [f64; 8] = [0.0, 0.0, 0.0, 0.0, 0.2, 0.4, 0.7, 1.0];
+/// The share of the hostile peers that are accomplices.
+const ACCOMPLICE_SHARES: [f64; 5] = [0.0, 0.0, 0.0, 0.8, 1.0];
+/// Fills a link of 1 Mbit/s for longer than the window.
+const FLOOD_DATAGRAM_COUNT: usize = 600;
 /// The share of the honest peers that have a fault.
 const FAULT_SHARES: [f64; 5] = [0.05, 0.05, 0.2, 0.5, 1.0];
 /// The deadline of a wallet behind a proxy, whose timeouts are five times as long.
@@ -36,6 +40,8 @@ pub enum PeerRole {
     },
     /// A peer of the adversary with this index.
     Hostile(usize),
+    /// A hostile peer that follows the protocol for a lighter chain, to be counted as its supporter.
+    Accomplice,
 }
 
 /// One sync with what only the oracle may know about it.
@@ -110,7 +116,16 @@ impl Trial {
         is_hostile.resize_with(draw_element(random, &LIST_LENGTHS), || random.random_bool(hostile_share));
         let fault_share = draw_element(random, &FAULT_SHARES);
         let common_fault = random.random_bool(0.25).then(|| HonestFault::draw(random));
+        let accomplice_share = draw_element(random, &ACCOMPLICE_SHARES);
+        let accomplice = SimulatedPeer::from_prover(
+            &self.stored_chains[random.random_range(0..HONEST_STORED_COUNT)].prover,
+        );
+        let mut has_flood = random.random_bool(0.05);
         let draw_peer = |is_hostile| {
+            if is_hostile && random.random_bool(accomplice_share) {
+                let datagram_count = if mem::take(&mut has_flood) { FLOOD_DATAGRAM_COUNT } else { 0 };
+                return (accomplice.clone().add_flood(datagram_count), PeerRole::Accomplice);
+            }
             if is_hostile {
                 let index = random.random_range(0..self.adversaries.len());
                 return (

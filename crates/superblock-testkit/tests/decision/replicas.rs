@@ -60,3 +60,32 @@ fn the_claim_of_a_remembered_peer_stands() {
     assert_adopts_honest_tip(&set_up(SimulatedPeer::from_prover(&HONEST)).run_sync());
     assert_blocked_by(&set_up(stop_after_claim(&HONEST)).run_sync(), [0]);
 }
+
+#[test]
+fn further_addresses_take_no_time_from_a_machine_that_meets_its_timeouts() {
+    let distant = SimulatedPeer { round_trip: to_duration(450), ..SimulatedPeer::from_prover(&HONEST) };
+    for machine in [distant, delay_rounds(&HONEST, to_duration(1000)), delay_rounds(&HONEST, to_duration(4300))] {
+        for replicas in [list_silent_peers(1), list_silent_peers(3), vec![machine.clone()]] {
+            for record in run_both_clients(oppose_peer(SimulatedPeer { replicas, ..machine.clone() }, 19)) {
+                assert_honest_or_blocked_by(&record, [0]);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_heaviest_replica_is_heard_after_any_number_of_lagging_ones() {
+    let lagging = (0..6).map(|index| SimulatedPeer::from_prover(&build_fork(1600 - 100 * index, 0)));
+    let mut replicas: Vec<_> = lagging.chain(list_peers(&HONEST, 1)).collect();
+    let first = replicas.remove(0);
+    let record = set_up_new_client(oppose_peer(SimulatedPeer { replicas, ..first }, 7)).run_sync();
+    let is_heard = record.peers[0].claims.iter().any(|delivered| delivered.claim.tip == *HONEST.sealed_tip());
+    assert!(is_heard, "{:?}", record.peers[0].claims);
+    assert_honest_or_blocked_by(&record, [0]);
+}
+
+#[test]
+fn a_ready_replica_vouches_for_the_tip_of_an_unready_one() {
+    let peer = add_replica(SimulatedPeer::from_syncing_prover(&HONEST), SimulatedPeer::from_prover(&HONEST));
+    assert_adopts_honest_tip(&set_up_new_client(vec![peer; 8]).run_sync());
+}

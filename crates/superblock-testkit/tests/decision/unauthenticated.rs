@@ -171,3 +171,31 @@ fn a_flood_of_datagrams_does_not_stop_the_timeouts() {
         assert_ends_within(&record, 20_000);
     }
 }
+
+#[test]
+fn a_flood_that_fills_the_link_closes_no_window() {
+    let slow = SimulatedPeer { response_delay: to_duration(500), ..SimulatedPeer::from_prover(&HONEST) };
+    let peers = [oppose_peer(slow, 6), vec![SimulatedPeer::from_prover(&LIGHTER).add_flood(1000)]].concat();
+    for setup in set_up_both_clients(peers) {
+        assert_adopts_honest_tip(&SyncSetup { link_bits_per_second: 2_000_000, ..setup }.run_sync());
+    }
+}
+
+#[test]
+fn chunks_of_one_byte_do_not_stop_the_timeouts() {
+    let send_single_bytes = |lead| {
+        stop_after_claim(&build_fork(0, lead)).alter_datagrams(|_, request, actions| {
+            let DatagramRequest::Data { tag, range, .. } = *request else { return actions };
+            let build_steps = |offset| {
+                let chunk = Chunk { update_length: MAXIMUM_UPDATE_LENGTH, offset, bytes: vec![0] };
+                [Action::Delay(to_duration(1) / 3), Action::Send(DatagramReply::Data { tag, chunk }.encode())]
+            };
+            (range.offset..range.offset + range.length).flat_map(build_steps).collect()
+        })
+    };
+    let record =
+        SyncSetup::new(&HONEST, (1..=3).map(send_single_bytes).chain(list_peers(&HONEST, 13)).collect())
+            .run_sync();
+    assert_adopts_honest_tip(&record);
+    assert_ends_within(&record, 20_000);
+}

@@ -9,6 +9,7 @@ fn describe_peers(text: &mut String, sync: &TrialSync, record: &SyncRecord) -> f
         let (Some(asked_time), peer) = (traffic.asked_time, &sync.setup.peers[index]) else { continue };
         let role = match sync.roles[index] {
             PeerRole::Honest { fault, .. } => format!("honest, fault {fault:?}"),
+            PeerRole::Accomplice => "accomplice".to_owned(),
             PeerRole::Hostile(adversary) => format!("adversary {adversary}"),
         };
         writeln!(
