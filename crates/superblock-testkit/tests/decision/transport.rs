@@ -121,12 +121,16 @@ fn no_datagram_fault_prevents_the_honest_tip() {
 fn two_claims_of_one_peer_do_not_use_up_each_others_timeout() {
     // A block arrives between a datagram and its retransmission, and both are answered.
     let parent = build_fork(1, 0);
-    let peer = SimulatedPeer::from_tip_change(&parent, to_duration(200), &HONEST).withhold_datagram_data();
-    let peer =
-        SimulatedPeer { response_delay: to_duration(250), ..peer.delay_messages(|_, _| to_duration(2750)) };
-    let record = SyncSetup::new(&HONEST, oppose_peer(peer, 19)).run_sync();
-    assert!(record.peers[0].claims.iter().any(|delivered| delivered.claim.tip == *HONEST.sealed_tip()));
-    if !record.outcome.result.as_ref().is_ok_and(|adopted| adopted.tip() == parent.tip()) {
-        assert_honest_or_blocked_by(&record, [0]);
+    let peer = SimulatedPeer::from_tip_change(&parent, to_duration(400), &HONEST).withhold_datagram_data();
+    for delay in (2000..4500).step_by(400).map(to_duration) {
+        let peer = SimulatedPeer {
+            response_delay: to_duration(250),
+            ..peer.clone().delay_messages(move |_, _| delay)
+        };
+        let record = SyncSetup::new(&HONEST, oppose_peer(peer, 19)).run_sync();
+        assert_ne!(record.peers[0].claims[0].claim, record.peers[0].claims[1].claim);
+        if !record.outcome.result.as_ref().is_ok_and(|adopted| adopted.tip() == parent.tip()) {
+            assert_honest_or_blocked_by(&record, [0]);
+        }
     }
 }
