@@ -89,3 +89,12 @@ fn a_ready_replica_vouches_for_the_tip_of_an_unready_one() {
     let peer = add_replica(SimulatedPeer::from_syncing_prover(&HONEST), SimulatedPeer::from_prover(&HONEST));
     assert_adopts_honest_tip(&set_up_new_client(vec![peer; 8]).run_sync());
 }
+
+#[test]
+fn a_dead_replica_does_not_take_the_retry_after_a_reset() {
+    for time in (0..1500).step_by(50).map(|offset| CLAIMED_TIME + to_duration(offset)) {
+        let machine = delay_rounds(&HONEST, to_duration(200)).add_outage(time..time);
+        let peers = oppose_peer(add_replica(machine, SimulatedPeer::new_silent()), 19);
+        run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
+    }
+}
