@@ -68,3 +68,18 @@ an error, with a test in [`forged_checksums.rs`](../crates/superblock-store/test
 | `store_log` | a panic on a commit whose block had too few history nodes for its height |
 | `store_log` | an endless loop in the prover |
 | `store_segment` | an overflow on a payload offset |
+
+## Signed claims and the new client
+
+All 20 targets ran for 25 to 100 s each on a busy machine, without a defect. The new or rewritten ones:
+
+| target | executions | edges at the start | edges at the end |
+|---|---|---|---|
+| `datagram` | 774,562 | 1,017 | 1,444 |
+| `update` | 1,796,135 | 845 | 1,189 |
+| `peer_list` | 468,831 | 931 | 2,414 |
+| `request` | 2,057,610 | 1,924 | 2,654 |
+| `sync` | 13,320 | 6,069 | 6,762 |
+
+`sync` first failed on its own assertion, which was that of 0.2.0. The target now also drops and delays the honest peer's
+datagrams, and the client adopted that peer's grandparent, which the rule permits. It now checks the rule's promise.

@@ -81,3 +81,6 @@ Three nodes on loopback with 100,000 blocks, and 3 syncs of the 0.2.0 wallet for
 A new wallet waits for its unanswered datagrams and then uses TCP. An empty 0.2.0 node downloaded the chain from
 a new one, and the new ones adopted the blocks that it mined, with no warning or ban. If the new nodes have a
 publisher, their version requests raise the old node's `refused_connections_total{reason="invalid"}`.
+
+A new wallet with a network file of 0.2.0 verified the new nodes in 3 round trips, and in 1 once it had learned their
+signing keys. Against three 0.2.0 nodes it refused after 8 s (2 runs), so nodes must be upgraded first.
