@@ -28,6 +28,11 @@ fn superblock_fork_loses_against_one_honest_peer() {
 }
 
 #[test]
+fn slow_honest_peer_outweighs_eight_fast_hostile_ones() {
+    run_small_version("slow-honest-peer.toml", 50_000);
+}
+
+#[test]
 fn burst_during_a_reorg_gets_consistent_proofs() {
     run_small_version("reorg-burst.toml", 5000);
 }

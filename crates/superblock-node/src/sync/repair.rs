@@ -1,11 +1,16 @@
 //! Replaces damaged segments, each in a task of its own, from local data or with blocks from peers.
 
-use std::{collections::HashSet, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, TryStreamExt, future::join, stream::FuturesUnordered};
-use rand::seq::IteratorRandom;
 use superblock_chain::{ChainState, ChainView};
 use superblock_store::{Block, Defect, StoreError, StoreView};
+use superblock_wire::PublicKey;
 use tokio::{
     sync::{Notify, Semaphore, mpsc},
     time::{sleep, timeout},
@@ -22,6 +27,9 @@ const MAXIMUM_BACKOFF: Duration = Duration::from_secs(4);
 const INITIAL_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the memory and the disk rate. Attempts take turns in first-in, first-out order.
 const CONCURRENT_ATTEMPT_COUNT: usize = 2;
+
+/// The downloads of one segment by outbound key. Inbound peers cost nothing, so they share the key `None`.
+type AttemptCounts = HashMap<Option<PublicKey>, u32>;
 
 struct Repairs<'a> {
     context: &'a SyncContext,
@@ -64,13 +72,16 @@ impl Repairs<'_> {
     async fn repair_file(&self, file_name: &str) {
         let chain = &self.context.chain;
         let (mut backoff, mut download_timeout) = (INITIAL_BACKOFF, INITIAL_DOWNLOAD_TIMEOUT);
+        let mut attempt_counts = AttemptCounts::new();
         let find_defect =
             || chain.store.view().list_damage().into_iter().find(|defect| defect.file_name == file_name);
         loop {
             let permit = self.attempt_permits.acquire().await.expect("the semaphore is never closed");
             let Some(Defect { first_height, last_height, .. }) = find_defect() else { break };
             let completion = self.completions.notified();
-            let result = self.attempt_repair(first_height, last_height, &mut download_timeout).await;
+            let result = self
+                .attempt_repair(first_height, last_height, &mut download_timeout, &mut attempt_counts)
+                .await;
             drop(permit);
             match result {
                 Ok(()) if find_defect().is_none() => {
@@ -92,21 +103,21 @@ impl Repairs<'_> {
         run_blocking(move || chain.republish_chain()).await;
     }
 
-    /// Tries the local data, and then one random peer.
+    /// Tries the local data, and then one peer.
     async fn attempt_repair(
         &self,
         first_height: u64,
         last_height: u64,
         download_timeout: &mut Duration,
+        attempt_counts: &mut AttemptCounts,
     ) -> Result<(), SyncError> {
         let chain = self.context.chain.clone();
         match run_blocking(move || chain.store.rewrite_segment(first_height)).await {
             Err(StoreError::Read(_)) => {}
             result => return Ok(result.map(drop)?),
         }
-        let has_segment = |peer: &Arc<Peer>| peer.announcement.borrow().tip.height >= last_height;
-        let peers = self.context.chain.handle.list_connections().into_iter();
-        let leader = peers.filter(has_segment).choose(&mut rand::rng()).ok_or(SyncError::Undelivered)?;
+        let leader = self.choose_leader(last_height, attempt_counts).ok_or(SyncError::Undelivered)?;
+        *attempt_counts.entry(leader.get_key()).or_default() += 1;
         let download = download_segment(self.context, &leader, first_height, last_height);
         match timeout(*download_timeout, download).await {
             Ok(Err(SyncError::Violation(violation))) => leader.close(violation.into()),
@@ -114,6 +125,16 @@ impl Repairs<'_> {
             Err(_) => *download_timeout *= 2,
         }
         Err(SyncError::Undelivered)
+    }
+
+    /// A peer that stalls costs a timeout, so each key gets one attempt before any gets another, and
+    /// outbound peers come first.
+    fn choose_leader(&self, last_height: u64, attempt_counts: &AttemptCounts) -> Option<Arc<Peer>> {
+        let peers = self.context.chain.handle.list_connections().into_iter();
+        peers.filter(|peer| peer.announcement.borrow().tip.height >= last_height).min_by_key(|peer| {
+            let attempt_count = attempt_counts.get(&peer.get_key()).copied().unwrap_or(0);
+            (attempt_count, !peer.is_outbound(), rand::random::<u32>())
+        })
     }
 }
 

@@ -4,12 +4,17 @@ use std::{
     fs,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use superblock_chain::MemoryChain;
 use superblock_node::{MinerConfig, Problem};
 use superblock_store::{Limits, StoreView};
+use superblock_testkit::hostile_peer::{PeerScript, ScriptPlayer};
 
 use crate::fixture::*;
 
@@ -167,4 +172,25 @@ async fn scrub_and_merges_beside_a_miner_report_no_damage() {
     wait_until("a scrub ends", || metrics.scrub_pass_count.get() > 0).await;
     assert_eq!((metrics.repair_count.get(), metrics.damaged_segment_count.get()), (0, 0));
     assert!(metrics.mined_block_count.get() > 0);
+}
+
+#[tokio::test]
+async fn repair_asks_an_outbound_peer_before_any_inbound_one() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 0);
+    let seed = TestNode::start(&chain, &[]).await;
+    let node = TestNode::start(&chain, &[seed.address()]).await;
+    node.wait_for_chain(&chain).await;
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    let staller = ScriptPlayer::from(PeerScript::new(&chain).unwrap().filter_responses(move |_, _| {
+        counter.fetch_add(1, Relaxed);
+        None
+    }));
+    for _ in 0..30 {
+        let (staller, link) = (staller.clone(), staller.connect(node.address()).await.unwrap());
+        tokio::spawn(async move { staller.run_session(link).await });
+    }
+    open_file(&node.setup.find_segment_path(SECOND_SEGMENT_HEIGHT)).set_len(0).unwrap();
+    wait_for_repairs(&node, &chain, 1).await;
+    assert_eq!(request_count.load(Relaxed), 0);
 }
