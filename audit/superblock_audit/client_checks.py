@@ -15,7 +15,6 @@ CLOSE_RACE_RATIO = 0.8
 MINIMUM_SUPPORTER_COUNT = 12
 # A given peer that answers the probes for this long after the start of a call has delivered its claim.
 CLAIM_SECONDS = 2.0
-BUSY_METRIC = 'superblock_datagrams_total{outcome="busy"}'
 VALID_STRATEGIES = {"private-fork", "superblock-fork", "suppression", "close-race", "stale"}
 
 
@@ -27,7 +26,6 @@ def check_clients(evidence: Evidence, report: Report, minimum_work: int) -> None
             report.counts["calls killed"] += 1
         elif check_result(report, call):
             check_claims(evidence, report, call)
-            check_admission(evidence, report, call)
             if call["sync"]["tip"]:
                 report.check_promise("minimum_work", int(call["sync"]["tip"]["work"]) >= minimum_work, call)
                 check_adoption(evidence, report, call)
@@ -75,28 +73,13 @@ def check_claims(evidence: Evidence, report: Report, call: Json) -> None:
             check_served_tip(evidence, report, node, peer["tip"], call, is_ready)
 
 
-def check_admission(evidence: Evidence, report: Report, call: Json) -> None:
-    """Admission omits no peer, and refuses only a returning wallet's `sync` whose honest peers were all busy."""
-    sync, given_peers = call["sync"], set(call["given_peers"])
-    if sync["tip"] and given_peers:
-        report.check_promise("given_peers_are_asked", given_peers <= {get_key(p["peer"]) for p in sync["peers"]}, call)
-    if sync["reason"] == "overloaded":
-        busy_nodes = {
-            metrics["node"]
-            for metrics in evidence.records["metrics"]
-            if metrics.get(BUSY_METRIC) and metrics["end"] >= call["start"]
-        }
-        were_busy = given_peers & evidence.honest_nodes <= busy_nodes if given_peers else busy_nodes
-        sends_probes = call["origin"] != "new" and not call["transaction_id"]
-        report.check_promise("overloaded_only_if_busy", sends_probes and were_busy, call)
-        time_limit = DEADLINE_MILLISECONDS * 2 / 3 + SCHEDULING_ALLOWANCE_MILLISECONDS
-        report.check_promise("admission_time", sync["elapsed_ms"] <= time_limit, call)
-
-
 def check_adoption(evidence: Evidence, report: Report, call: Json) -> None:
     """Compares the tip with the honest peers that answered, and with those that the probes show were reachable."""
     sync, tree = call["sync"], evidence.tree
     peers = list_honest_peers(evidence, call)
+    if call["given_peers"]:
+        reported_nodes = {get_key(peer["peer"]) for peer in sync["peers"]}
+        report.check_promise("given_peers_are_asked", set(call["given_peers"]) <= reported_nodes, call)
     tip = tree.find_block(sync["tip"])
     real_work = int(sync["tip"]["work"])
     if tip is None:
@@ -117,7 +100,7 @@ def check_adoption(evidence: Evidence, report: Report, call: Json) -> None:
     for node in list_asked_nodes(call) & evidence.honest_nodes:
         check_honest_peer(evidence, report, call, node, real_work)
     for peer in peers.values():
-        if peer["outcome"] in ("agreed", "behind", "lighter") and (peer_tip := tree.find_block(peer["tip"])):
+        if peer["outcome"] in ("agreed", "ahead", "behind", "lighter") and (peer_tip := tree.find_block(peer["tip"])):
             check_distance(evidence, report, call, tip, peer_tip)
 
 

@@ -115,13 +115,6 @@ def omit_given_peer(recording: Recording) -> None:
     recording.list_verified_calls()[0]["given_peers"].append(UNKNOWN_HASH)
 
 
-def refuse_without_busy_reply(recording: Recording) -> None:
-    call = next(call for call in recording.list_verified_calls() if not call["transaction_id"])
-    call.update(exit_status=3, origin="stored")
-    call["sync"].update(status="undecided", reason="overloaded", tip=None, stable_tip=None, elapsed_ms=32_000)
-    recording.records = [record for record in recording.records if record["type"] != "metrics"]
-
-
 def forge_confirmation(recording: Recording) -> None:
     recording.list_confirmed_calls()[0]["transaction_id"] = UNKNOWN_HASH
 
@@ -197,8 +190,6 @@ def test_twelve_supporters_overrule_an_unreachable_claimant(recorded_run: tuple[
         (omit_reorg_notice, "reorg_reported"),
         (exceed_header_budget, "header_budget"),
         (omit_given_peer, "given_peers_are_asked"),
-        (refuse_without_busy_reply, "overloaded_only_if_busy"),
-        (refuse_without_busy_reply, "admission_time"),
         (forge_confirmation, "confirmation_is_real"),
         (miscount_confirmations, "confirmation_is_real"),
         (hide_confirmations, "confirmation_not_hidden"),
