@@ -45,12 +45,16 @@ One such sync, on a 60-block chain, is kept as `overruled_honest_peer.jsonl` in 
 `scenarios/hostile-third.toml` with each strategy: 4 million blocks, a block every 2 s, 50 syncs/s for 10 s (519 syncs, a fifth of them new phones), 100 ms links with
 20 ms of jitter, seed 1. One run each, with a development build on a shared 32-core machine. No run had a violation.
 
-| strategy | 0.2.0 refusals | 0.2.0 p99 |
-|---|---|---|
-| `mixed` | none | 5.2 s |
-| `private-fork` | none | 1.2 s |
-| `superblock-fork` | none | 1.1 s |
-| `stall` | none | 7.3 s |
-| `impostor` | none | 5.6 s |
-| `inflated-work` | none | 3.5 s |
-| `close-race` | none | 0.7 s |
+| strategy | 0.2.0 refusals | 0.2.0 p99 | 0.3 refusals | 0.3 p99 |
+|---|---|---|---|---|
+| `mixed` | none | 5.2 s | none | 14.8 s |
+| `private-fork` | none | 1.2 s | none | 0.5 s |
+| `superblock-fork` | none | 1.1 s | none | 0.5 s |
+| `stall` | none | 7.3 s | none | 15.1 s |
+| `impostor` | none | 5.6 s | none | 1.1 s |
+| `inflated-work` | none | 3.5 s | none | 1.4 s |
+| `close-race` | none | 0.7 s | 510 `close_race` | |
+
+The 0.3 columns are from the first build of the new rule, at a higher load average. The hostile nodes changed with it, and a
+seed now draws another variant of each strategy, so the rows compare strategies and not equal forks. That may explain the
+`close-race` row; it was not examined. The same build adopted the honest tip in all 40 syncs of `slow-honest-peer.toml`.

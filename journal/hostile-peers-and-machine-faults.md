@@ -24,7 +24,8 @@ A devnet's segments are hard links to one file, so a node that will be damaged g
    future blocks, and 3,588 of 14,841 syncs were refused. A majority of the seeds now decides. After that change no
    sync with the whole list was refused, also with three of a healthy node's five seeds wrong and that node restarted.
 2. **Stallers slow a repair.** With three peers that claim work and answer nothing, nodes that started without a
-   segment were ready after 24.7 s, against 1.8 s beside peers that serve.
+   segment were ready after 24.7 s, against 1.8 s beside peers that serve. A repair drew any connection. It now asks
+   outbound peers first and each key once, which took 17.0 s in one run: a hostile seed still costs one 10 s timeout.
 3. **Hostile seeds delay a restart** by the grace periods of the readiness rule: 3 s for dials that hang or are
    refused, and 5 s for a claim that is never served. Without them it takes 0.06 s.
 
@@ -36,5 +37,5 @@ waiting for that would add 7 s to every restart. The order is now required for l
 Under a running node, the injected bit flip changes the file's modification time, which the node checks every second.
 A flip that leaves that time alone waits for the scrub, up to 200 s at 4 million blocks, and would miss the deadline.
 
-Three of these scenarios at once, at a load average of 40, kept every promise, but the p99 of a sync rose to 16 s. The
-figures in `docs/reliability.md` are from runs one after another.
+Three of these scenarios at once, at a load average of 40, kept every promise, but the p99 of a sync rose to 16 s. That
+was the 0.2.0 client; run one after another, its p99 was 0.24 to 0.80 s.
