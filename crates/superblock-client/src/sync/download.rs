@@ -35,7 +35,9 @@ pub(super) struct Download {
     uses_early_chunks: bool,
     attempt_count: u32,
     next_attempt_at: Duration,
+    /// Whether it sends no more requests. Chunks that were queued on a slow link can still complete it.
     has_ended: bool,
+    is_complete: bool,
 }
 
 impl Download {
@@ -152,7 +154,7 @@ impl SyncMachine {
                 Update::round_height(self.evidence.consensus(), self.find_shared_height(tip));
             self.start_download(tip, rounded_height, rounded_height == self.round_stored_height());
         }
-        let Some(download) = self.downloads.last_mut().filter(|download| !download.has_ended) else {
+        let Some(download) = self.downloads.last_mut().filter(|download| !download.is_complete) else {
             return false;
         };
         let Download { tip, rounded_height, uses_early_chunks, .. } = *download;
@@ -164,10 +166,12 @@ impl SyncMachine {
             .extend(self.early_chunks.extract_if(.., |chunk| uses_early_chunks && is_from_claimant(chunk)));
         let gaps = download.list_gaps();
         if !gaps.is_empty() {
-            self.request_gaps(gaps);
+            if !download.has_ended {
+                self.request_gaps(gaps);
+            }
             return false;
         }
-        download.has_ended = true;
+        (download.has_ended, download.is_complete) = (true, true);
         let peer = download.chunks[download.chunks.len() - 1].0;
         let has_one_source = download.chunks.iter().all(|(source, _)| *source == peer);
         let is_accepted =
@@ -231,6 +235,7 @@ impl SyncMachine {
             attempt_count: 0,
             next_attempt_at,
             has_ended: false,
+            is_complete: false,
         });
     }
 

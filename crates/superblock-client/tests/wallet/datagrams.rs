@@ -6,7 +6,10 @@ use std::{
 };
 
 use superblock_client::PeerOutcome;
-use superblock_wire::datagram::{DatagramRequest, Tag};
+use superblock_wire::{
+    Request,
+    datagram::{DatagramRequest, Tag},
+};
 
 use crate::support::*;
 
@@ -177,4 +180,18 @@ async fn missing_or_wrong_signing_key_is_learned_and_stored() {
         expect_verified(&network.open_client()).await;
         assert_eq!(network.count_connections(), connection_count);
     }
+}
+
+/// On a slow link with a deep queue, the chunks of the first request arrive before anything else.
+#[tokio::test(start_paused = true)]
+async fn chunks_that_arrive_after_the_last_retransmission_complete_the_proof() {
+    let network = create_network();
+    network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, reply| Some(remove_stripe(&reply))));
+    network.set_behavior(|request| match request {
+        Request::Update { .. } => Reaction::AnswerAfter(Duration::from_secs(3)),
+        Request::Proof { .. } => Reaction::Ignore,
+        _ => Reaction::Answer,
+    });
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert_eq!((report.result.is_ok(), report.elapsed.as_secs()), (true, 3), "{report:?}");
 }
