@@ -134,3 +134,17 @@ fn two_claims_of_one_peer_do_not_use_up_each_others_timeout() {
         }
     }
 }
+
+#[test]
+fn a_claim_that_crosses_the_fallback_to_noise_leaves_the_first_round_its_timeout() {
+    for claim_delay in (0..1500).step_by(100).map(to_duration) {
+        let peer = SimulatedPeer::from_prover(&HONEST)
+            .withhold_datagram_data()
+            .delay_messages(|_, _| to_duration(3000));
+        let peer =
+            peer.alter_datagrams(move |_, _, actions| [vec![Action::Delay(claim_delay)], actions].concat());
+        run_both_clients(oppose_peer(peer, 19))
+            .iter()
+            .for_each(|record| assert_honest_or_blocked_by(record, [0]));
+    }
+}
