@@ -4,7 +4,7 @@
 peer has the best tip, or it can ask after the claims. The first saves a round trip and may waste a download. The hedge
 delay trades repeated requests against waiting for a slow peer. Both defaults were guesses.
 
-**Method.** `cargo run --release -p superblock-testkit --example measure_request_timing` runs the real state machine on
+**Method.** `cargo run --release -p superblock-testkit --example measure_request_timing` (in 0.2.0 only) ran the real state machine on
 the simulator's clock, so the results do not depend on the machine: 200,000 blocks, a phone 4,320 behind, 20 shuffled
 peers, round trips of 80 to 120 ms, 4,000 syncs per cell. No sync was refused. The simulator has no congestion window,
 and a lost SYN costs it a full second, where the real driver repeats the connect after 300 ms.
