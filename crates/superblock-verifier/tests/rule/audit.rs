@@ -218,3 +218,26 @@ fn a_located_rival_that_stalls_before_its_screen_is_audited_instead_of_overruled
     let sample_bits = compute_sample_bits(350, TIP_HEIGHT - fork_height);
     assert_eq!(driver.count_samples(&honest), (compute_required_bits(1) / sample_bits).ceil() as usize);
 }
+
+#[test]
+fn the_bound_is_required_also_after_the_fewest_samples_are_answered() {
+    let (honest, fork_height) = build_leader();
+    let (mut driver, _) = start_audit(&honest, fork_height, 1);
+    driver.expect_adoption(&honest);
+    driver.policy.security_bits = 200;
+    let missing_count = (201.0 / compute_sample_bits(1, TIP_HEIGHT - fork_height)).ceil() as usize - 16;
+    assert_eq!(driver.list_pending(&honest).len(), missing_count);
+}
+
+#[test]
+fn the_screen_does_not_replace_the_samples_after_the_proofs_fork_point() {
+    let leader = build_leader_with_gap();
+    let (mut driver, _) = start_audit(&leader, 1900, 1);
+    driver.policy.security_bits = 1;
+    driver.evidence.lower_service(0, Service::Slow);
+    driver.send_unrequested(&leader, &[1000, TIP_HEIGHT - K].map(Request::Block));
+    driver.run_round();
+    let screen_count = driver.count_samples(&leader);
+    driver.expect_adoption(&leader);
+    assert!(driver.count_samples(&leader) >= screen_count + 16);
+}

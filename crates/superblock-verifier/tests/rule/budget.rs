@@ -72,11 +72,15 @@ fn an_audit_that_cannot_fit_is_refused_before_its_samples_and_the_lighter_tip_is
 #[test]
 fn an_audit_of_all_blocks_needs_room_for_the_unopened_ones() {
     let fork_height = find_proof_height(&build_honest(TIP_HEIGHT), 1920);
-    // The common block, the block k deep and the tip are opened.
-    let unopened_count = (TIP_HEIGHT - fork_height) as usize - 2;
-    let rival_count = (TIP_HEIGHT - fork_height) * 6 / 10;
-    let (mut driver, _) = start_audit(fork_height, rival_count, 1000 - unopened_count);
-    assert_eq!(driver.expect_refusal(), UndecidedReason::HeaderBudget);
-    let (mut driver, honest) = start_audit(fork_height, rival_count, 999 - unopened_count - 16);
-    driver.expect_adoption(&honest);
+    // The common block, the block k deep and the tip are opened, and every audit has 16 samples.
+    let header_count = (TIP_HEIGHT - fork_height) as usize - 2 + 16;
+    for has_room in [true, false] {
+        let (mut driver, honest) = start_audit(fork_height, 45, 1000 - header_count - usize::from(has_room));
+        driver.policy.security_bits = 500;
+        if has_room {
+            driver.expect_adoption(&honest);
+        } else {
+            assert_eq!((driver.expect_refusal(), driver.round_count), (UndecidedReason::HeaderBudget, 0));
+        }
+    }
 }

@@ -28,7 +28,7 @@ fn a_lighter_or_repeated_claim_of_the_same_peer_changes_nothing() {
     let honest = build_honest(TIP_HEIGHT);
     let mut driver = Driver::from_chains(&[&honest]);
     for chain in [&build_honest(TIP_HEIGHT - 1), &honest] {
-        driver.evidence.add_claim(PeerIndex(0), build_claim(chain), Service::Prompt);
+        driver.add_claim(0, chain);
     }
     assert_eq!((list_ranked_work(&driver), driver.evidence.claims().len()), (vec![honest.tip().work], 1));
 }
@@ -37,7 +37,7 @@ fn a_lighter_or_repeated_claim_of_the_same_peer_changes_nothing() {
 fn a_heavier_claim_of_the_same_peer_leaves_its_earlier_one_standing() {
     let [older, newer] = [TIP_HEIGHT, TIP_HEIGHT + 1].map(build_honest);
     let mut driver = Driver::from_chains(&[&older, &older]);
-    driver.evidence.add_claim(PeerIndex(0), build_claim(&newer), Service::Prompt);
+    driver.add_claim(0, &newer);
     assert_eq!(list_ranked_work(&driver), [newer.tip().work, older.tip().work]);
     let heaviest = [0, 1].map(|peer| driver.evidence.find_heaviest_claim(PeerIndex(peer)).unwrap().tip);
     assert_eq!(heaviest, [driver.find_tip(&newer), driver.find_tip(&older)]);
@@ -47,7 +47,7 @@ fn a_heavier_claim_of_the_same_peer_leaves_its_earlier_one_standing() {
 fn a_second_tip_of_equal_work_stands_too() {
     let [first, second] = [1, 2].map(|id| Miner::fork_honest(TIP_HEIGHT, id).mine_blocks(1).build_chain());
     let mut driver = Driver::from_chains(&[&first]);
-    driver.evidence.add_claim(PeerIndex(0), build_claim(&second), Service::Prompt);
+    driver.add_claim(0, &second);
     assert_eq!(list_ranked_work(&driver), [first.tip().work; 2]);
 }
 
@@ -139,7 +139,7 @@ fn an_opening_of_another_chain_refutes_only_its_sender_and_answers_nothing() {
 #[test]
 fn a_wrong_reply_removes_all_claims_of_its_peer_and_the_first_reason_is_kept() {
     let mut driver = Driver::from_chains(&[&build_honest(TIP_HEIGHT)]);
-    driver.evidence.add_claim(PeerIndex(0), build_claim(&build_honest(TIP_HEIGHT + 1)), Service::Prompt);
+    driver.add_claim(0, &build_honest(TIP_HEIGHT + 1));
     let replies = ["first", "second"].map(|cause| WrongReply::Malformed(cause.to_owned()));
     replies.iter().for_each(|reply| driver.evidence.refute_peer(PeerIndex(0), reply.clone()));
     assert_eq!((list_ranked_work(&driver), driver.get_wrong_reply(0)), (vec![], Some(replies[0].clone())));
@@ -209,4 +209,18 @@ fn an_opened_block_between_proof_headers_must_have_a_level_below_the_tag() {
         let expected = (level >= tag).then_some(WrongReply::SkippedSuperblock { height: 1902, level, tag });
         assert_eq!(find_contradiction(&chain, 1902), expected);
     }
+}
+
+#[test]
+fn a_contradiction_outlasts_later_openings_and_refutes_later_claimants() {
+    let miner = Miner::fork_honest(1900, 1).mine_at_level(1, BASE_LEVEL).mine_inflated(BASE_LEVEL, 1);
+    let inflated = miner.mine_blocks(100).build_chain();
+    let mut driver = Driver::new([Peer::new(&inflated), Peer::without_claim(Hearing::Silent)]);
+    driver.send_unrequested(&inflated, &[1901, 1902].map(Request::Block));
+    let request = OpeningRequest { heights: vec![5], ..OpeningRequest::default() };
+    let opening = Opening::build(&**inflated.view(), &request).unwrap();
+    driver.evidence.add_opening(PeerIndex(0), driver.find_tip(&inflated), &request, &opening);
+    driver.add_claim(1, &inflated);
+    assert!(driver.get_wrong_reply(1).is_some());
+    assert_eq!(driver.get_wrong_reply(1), driver.get_wrong_reply(0));
 }

@@ -76,3 +76,37 @@ fn a_race_is_reported_at_the_located_fork() {
     assert!((970..=1001).contains(&fork_height), "{fork_height}");
     assert_eq!(reason, build_reason(TIP_HEIGHT - fork_height, rival.tip().height - fork_height));
 }
+
+#[test]
+fn a_side_that_has_passed_its_samples_owes_no_more_when_it_becomes_slow() {
+    let (mut driver, honest, _) = start_race(200, 190);
+    driver.expect_refusal();
+    driver.evidence.lower_service(0, Service::Slow);
+    assert_eq!((driver.expect_refusal(), driver.count_samples(&honest)), (build_reason(200, 190), 48));
+}
+
+#[test]
+fn a_stalled_rival_that_owes_only_its_samples_or_blocks_needs_supporters_to_be_overruled() {
+    for depth in [200, 40] {
+        let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(TIP_HEIGHT - depth, depth - 1)];
+        let mut driver = Driver::new([Peer::new(&honest), Peer::without_data(&rival, Service::Stalled)]);
+        driver.locate_fork([&honest, &rival], TIP_HEIGHT - depth);
+        assert_eq!(
+            driver.expect_pending().blocker.unwrap().reason,
+            build_silent_claim_reason(&rival, &honest, &[1])
+        );
+    }
+}
+
+#[test]
+fn a_rival_that_is_shorter_than_all_guided_prefixes_is_located() {
+    let honest = build_honest(TIP_HEIGHT);
+    let rival = Miner::fork_honest(0, 1).set_step(1).mine_blocks(720).build_chain();
+    let mut driver = Driver::from_chains(&[&honest, &rival]);
+    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
+    let (leader_work, rival_work) = (honest.tip().work, rival.tip().work);
+    assert_eq!(
+        driver.expect_refusal(),
+        UndecidedReason::CloseRace { fork_height: 0, leader_work, rival_work }
+    );
+}

@@ -160,3 +160,11 @@ fn a_chain_of_only_genesis_is_its_own_stable_tip() {
     let genesis = Miner::new(Parameters::default()).build_chain();
     assert_eq!(Driver::from_chains(&[&genesis]).expect_adoption(&genesis).stable_tip(), genesis.tip());
 }
+
+#[test]
+fn the_reference_survives_a_forgers_fall_at_a_higher_difficulty_too() {
+    let miner = Miner::new(Parameters { initial_difficulty: 128, ..Parameters::default() }).mine_blocks(500);
+    let reference_difficulty =
+        adopt_chain(miner.set_step(600).mine_blocks(64), 10, 128).chain().reference_difficulty;
+    assert!((112..=128).contains(&reference_difficulty), "{reference_difficulty}");
+}

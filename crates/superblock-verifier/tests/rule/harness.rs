@@ -191,6 +191,12 @@ impl Driver {
         self.asked_count += peer_count;
     }
 
+    /// Makes the asked peer at `index` claim and serve `chain`.
+    pub fn add_claim(&mut self, index: usize, chain: &Chain) {
+        self.peers[index] = Peer::new(chain);
+        self.evidence.add_claim(PeerIndex(index), build_claim(chain), Service::Prompt);
+    }
+
     /// Returns whether anything was answered. The first claimant that serves a request answers it.
     fn answer_needs(&mut self, needs: &Needs) -> bool {
         let answered_count = self.answered.len();

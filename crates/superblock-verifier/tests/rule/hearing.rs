@@ -1,6 +1,6 @@
 //! Step 1: who is asked and awaited, and the quorum.
 
-use superblock_verifier::{Hearing, PeerIndex, Service, UndecidedReason, WrongReply};
+use superblock_verifier::{Hearing, PeerIndex, UndecidedReason, WrongReply};
 
 use crate::{chains::*, harness::*};
 
@@ -70,8 +70,7 @@ fn the_last_claim_of_the_window_can_win() {
     let heavier = build_fork(TIP_HEIGHT - 100, 200);
     let (mut driver, _) = start_sync(1, Peer::without_claim(Hearing::Overdue), 50);
     driver.expect_pending();
-    driver.peers[0] = Peer::new(&heavier);
-    driver.evidence.add_claim(PeerIndex(0), build_claim(&heavier), Service::Prompt);
+    driver.add_claim(0, &heavier);
     driver.expect_adoption(&heavier);
 }
 

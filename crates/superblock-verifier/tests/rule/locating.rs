@@ -60,19 +60,23 @@ fn a_fork_of_any_depth_is_located_in_few_rounds() {
 
 #[test]
 fn nothing_is_requested_twice_or_beyond_a_tip() {
-    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1203, 555)];
-    for has_proof in [false, true] {
-        let mut driver = Driver::from_chains(&[&honest, &rival]);
-        driver.send_unrequested(&honest, Vec::from_iter(has_proof.then_some(WHOLE_PROOF)).as_slice());
-        driver.expect_adoption(&honest);
-        for chain in [&honest, &rival] {
-            let requests = driver.list_answered(chain);
-            for (index, request) in requests.iter().enumerate().filter(|(_, request)| !is_sample(**request)) {
-                assert!(!requests[..index].contains(request), "{request:?}");
-                assert!(
-                    !matches!(request, Request::Prefix(size) if *size > chain.tip().height),
-                    "{request:?}"
-                );
+    let honest = build_honest(TIP_HEIGHT);
+    let longer = Miner::fork_honest(1800, 1).set_step(600).mine_blocks(250).build_chain();
+    for rival in [build_fork(1203, 555), longer] {
+        for known in [&[][..], &[WHOLE_PROOF]] {
+            let mut driver = Driver::from_chains(&[&honest, &rival]);
+            driver.send_unrequested(&honest, known);
+            driver.expect_adoption(&honest);
+            for chain in [&honest, &rival] {
+                let requests = driver.list_answered(chain);
+                for (index, request) in requests.iter().enumerate() {
+                    if let Request::Prefix(height) | Request::Block(height) = request {
+                        assert!(
+                            *height <= chain.tip().height && !requests[..index].contains(request),
+                            "{request:?}"
+                        );
+                    }
+                }
             }
         }
     }
@@ -93,4 +97,26 @@ fn a_request_is_answered_once_its_prefixes_blocks_and_samples_all_are() {
     assert!(!has_answered(1001, 1800, &[]));
     assert!(!has_answered(1801, 1000, &[]));
     assert!(!has_answered(1801, 1800, &tip.unanswered_points()[..1]));
+}
+
+#[test]
+fn the_root_that_covers_a_tip_locates_it_as_an_ancestor() {
+    let [honest, ancestor] = [TIP_HEIGHT, 1500].map(build_honest);
+    let mut driver = Driver::from_chains(&[&honest, &ancestor]);
+    driver.send_unrequested(&honest, &[Request::Prefix(1501)]);
+    driver.send_unrequested(&ancestor, &[Request::Prefix(1)]);
+    assert_eq!(find_common_height(&driver, &honest, &ancestor), 1500);
+}
+
+#[test]
+fn the_leaders_proof_guides_the_search_to_one_round_of_few_prefixes() {
+    let honest = build_honest(TIP_HEIGHT);
+    for depth in [77, 150, 333, 700] {
+        let rival = build_fork(TIP_HEIGHT - depth, depth * 3 / 10);
+        let mut driver = Driver::from_chains(&[&honest, &rival]);
+        driver.send_unrequested(&honest, &[WHOLE_PROOF, Request::Prefix(1)]);
+        assert!(driver.list_pending(&rival).len() <= 18);
+        driver.run_round();
+        assert_eq!(driver.list_pending(&rival), [], "{depth}");
+    }
 }

@@ -1,6 +1,6 @@
 //! Step 6: the samples that precede a download.
 
-use superblock_verifier::{PeerIndex, ProofExtent, Service, WrongReply};
+use superblock_verifier::{Hearing, PeerIndex, ProofExtent, Service, WrongReply};
 
 use crate::{chains::*, harness::*};
 
@@ -126,4 +126,52 @@ fn a_claim_that_settles_a_lighter_one_is_screened_by_its_last_blocks() {
     driver.evidence.lower_service(2, Service::Slow);
     let requests = [&first, &second, &third].map(|chain| driver.list_pending(chain));
     assert_eq!(requests, [vec![WHOLE_PROOF], vec![Request::Proof(ProofExtent::Suffix)], vec![]]);
+}
+
+#[test]
+fn a_slow_leader_gets_spare_samples_and_is_asked_for_its_proof_with_them() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(FORK_HEIGHT, 50)];
+    let mut driver = Driver::from_chains(&[&honest, &rival]);
+    driver.evidence.lower_service(0, Service::Slow);
+    assert!(!driver.list_pending(&honest).contains(&WHOLE_PROOF));
+    driver.locate_fork([&honest, &rival], FORK_HEIGHT);
+    assert!(driver.list_pending(&honest).contains(&WHOLE_PROOF));
+    assert_eq!(driver.count_samples(&honest), 15);
+}
+
+#[test]
+fn eight_earlier_samples_after_a_later_fork_point_suffice_as_its_screen() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1000, 50)];
+    for (earlier_count, expected_count) in [(8, 12), (7, 17)] {
+        let mut driver =
+            Driver::new([Peer::new(&honest), Peer::new(&rival), Peer::without_claim(Hearing::Silent)]);
+        driver.locate_fork([&honest, &rival], 1000);
+        driver.expect_needs();
+        let last_excluded_point = driver.get_tip(&honest).unanswered_points()[11 - earlier_count];
+        let fork_height = last_excluded_point.div_ceil(DIFFICULTY) as u64;
+        let later_rival = build_fork(fork_height, 30);
+        driver.add_claim(2, &later_rival);
+        driver.locate_fork([&honest, &later_rival], fork_height);
+        driver.expect_needs();
+        assert_eq!(driver.count_samples(&honest), expected_count);
+    }
+}
+
+#[test]
+fn a_rival_is_sampled_only_for_a_leader_that_has_passed_a_screen() {
+    let [honest, rival, later_rival] =
+        [build_honest(TIP_HEIGHT), build_fork(500, 1000), build_fork(1900, 70)];
+    let mut driver =
+        Driver::new([Peer::new(&honest), Peer::new(&rival), Peer::without_claim(Hearing::Silent)]);
+    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
+    driver.locate_fork([&honest, &rival], 500);
+    assert_eq!([&honest, &rival].map(|chain| driver.list_pending(chain).len()), [12, 0]);
+    driver.run_round();
+    driver.add_claim(2, &later_rival);
+    driver.locate_fork([&honest, &later_rival], 1900);
+    assert!(
+        [&honest, &rival, &later_rival]
+            .iter()
+            .all(|chain| driver.list_pending(chain).into_iter().any(is_sample))
+    );
 }
