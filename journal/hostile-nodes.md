@@ -57,7 +57,7 @@ searching, and the processes confirmed.
 
 ## Left as misses
 
-`docs/adversaries.md` lists them. With late answers, 10 s allows only four rounds, and a fork search with
+These are 0.2.0's; its last run is below. With late answers, 10 s allows only four rounds, and a fork search with
 its screen can take five. A budget for a peer's total time would meet the target, but it would break the
 rule that an honest peer that keeps answering is never dropped. The slowest silent case is a shallow fork
 that resets and claims a sibling tip on each reconnect; the backoffs of its seven nodes appear to run in
@@ -96,3 +96,66 @@ handshake keeps the whole claim timeout.
 Two runs of one binary differ more than we expected: `hidden-fork-point` cost 41 KB in one and 69 KB in the
 next. The generated history ends at the current time, so each run has other hashes. That is the likely cause, and
 we did not confirm it.
+
+## The last run of 0.2.0
+
+11,200 syncs at 4 million blocks, at a load average of 30 to 65, with 13 honest and 7 hostile nodes on a 100 ms link.
+Every sync gave the honest tip, except 93 of 168 under `close-race`. The worst syncs, without datagram faults:
+
+| hostile peers | headers | KB | s, answering | s, silent | s, late |
+|---|---|---|---|---|---|
+| `superblock-fork` | 508 | 116 | 1.06 | 5.01 | 9.05 |
+| `near-claim` | 556 | 131 | 1.04 | 4.95 | 11.16 |
+| `stall` | 679 | 129 | 1.16 | 4.94 | 9.03 |
+| `mixed` | 583 | 189 | 1.17 | 4.98 | 11.30 |
+| `close-race` | 635 | 200 | 1.04 | 7.40 | 17.94 |
+
+Those times were bought by dropping a peer after 2.5 s, an honest one too. The targets of that version (1.5, 5 and 10 s;
+750 headers; 100 and 250 KB) are no longer checked: a claim now stands for 5 s per round, and the bound is 20 s.
+
+## Forgers that were eliminated for their encoding
+
+An opening omits the interlink entries that follow from the preceding opened block, and the prover finds the rest by
+following the history's own links. Where a forger's interlink leaves its history, that opening does not hash to the
+tip. The client eliminated the skipping forger and the sewn interlink for that, so the tests passed with the rule
+under test removed. A forger now checks its opening, and lists whole interlinks if it fails.
+`every_forger_opens_each_block_that_it_can` fails without that step.
+
+The same fault came back once, and only the asserted reasons showed it: the skip began in the first unmined block, whose
+own interlink no view reproduced. The skip now begins after it. A forger that named false ancestors also used to send the
+headers that contradict them; with a fault it now withholds those.
+
+## Searching for cheap forgeries
+
+A list of known forgeries tests only what we thought of, so `measure-forgeries` searches: random plans, then variations
+of the best. We ran it against 0.2.0's client first, to see that it can fail. With 500 plans per technique:
+
+| client | blocks per confirmation | stable tip, in k blocks | lockout per hash |
+|---|---|---|---|
+| 0.2.0 | 0.01 | 0.09 | 11.7 |
+| new rule | 0.50 | 0.70 | 2.5 |
+
+The lockout of 0.2.0 grows with the chain, which has only 20,000 blocks here.
+
+| weakness of the search | how it showed | change |
+|---|---|---|
+| every returning phone was three days behind | it missed 0.2.0's known lockout (2.6), which needs a recent stored tip | a phone 100 blocks behind |
+| the best single trial was reported | luck decides that, and the promise is about expectation | the best plans are mined again and averaged |
+| only the top four plans were averaged | they were lucky plans that rarely pass: 1.2, where a plain random search had 2.2 | ten ranks from 1 to 61 |
+
+Plans of several syncs exist because of a hole that we found by reading the first verifier. Its reference difficulty fell
+with all the work shown since the stored tip, so the honest blocks of three days paid for taking it to a forger's cheap
+difficulty, and the next sync counted cheap blocks in full. `one_cheap_sync_does_not_make_the_next_confirmations_cheap`
+keeps the case.
+
+## What the new adversaries found in the new client
+
+No wrong tip. All were refusals or delays with 13 honest peers of 20, in the first hours of the scheduler:
+
+| adversary | result | cause |
+|---|---|---|
+| one claimant that withholds datagram data, 400 ms link | refusal after 41.6 s | eight paced attempts by datagram, before its timeout on a stream began |
+| late answers beside a lighter colluder | refusal at 19.5 s | five serial rounds, although its first 33 headers refute it |
+| ever heavier claims with "unknown tip" | refusal at 19.5 s | each claim got a new timeout |
+| two claimants of one tip that reset | refusal at 19.5 s | a timeout was forgiven whenever a request was deferred |
+| only silent claimants | the 45 s deadline | no refusal time without a servable tip |
