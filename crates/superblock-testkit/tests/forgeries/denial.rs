@@ -64,6 +64,19 @@ fn two_peers_that_share_a_cheap_tip_cannot_spend_the_header_budget() {
     }
 }
 
+/// Their proof scores above the honest work, which would prevent a decision if it arrived.
+#[test]
+fn many_claimants_of_inflated_superblocks_must_answer_samples_before_their_proof_counts() {
+    for seed in 0..8 {
+        let options = build_options(Strategy::InflatedSuperblocks, seed, Fault::Silence);
+        let forger = Adversary::build(options, HONEST.view().clone()).unwrap();
+        let peers = [list_hostile_peers(&forger, 7), list_honest_peers(&HONEST, 13)].concat();
+        for stored in [None, Some(build_state(4320))] {
+            assert_adopts(&run_sync(&HONEST, &peers, stored.as_ref(), seed), &HONEST);
+        }
+    }
+}
+
 /// Syncs against 1, 3 and 7 of 20 peers, each with its own fork, and describes each sync that lacks the
 /// honest tip, or takes more than 20 s on a link of 100 ms.
 fn list_misses(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) -> Vec<String> {
