@@ -81,7 +81,15 @@ impl Rule<'_> {
         f64::from(self.policy.security_bits) + (ordinal * (ordinal + 1.0)).log2()
     }
 
+    fn count_unopened_blocks(&self, tip: TipIndex, start: &BlockReference) -> usize {
+        let tip = self.evidence.get_tip(tip);
+        (tip.block.height + 1 - start.height) as usize - tip.opened_blocks.range(start.height..).count()
+    }
+
     fn count_missing_samples(&self, tip: TipIndex, Requirement { start, work, .. }: &Requirement) -> usize {
+        if self.count_unopened_blocks(tip, start) == 0 {
+            return 0;
+        }
         self.evidence.get_tip(tip).samples.count_missing_samples(
             start.work,
             *work,
@@ -92,8 +100,7 @@ impl Rule<'_> {
     /// Returns the headers of the sync once `requirement` is met.
     fn estimate_headers(&self, index: TipIndex, requirement: &Requirement) -> usize {
         let (tip, height) = (self.evidence.get_tip(index), requirement.start.height);
-        let unopened_count =
-            (tip.block.height + 1 - height) as usize - tip.opened_blocks.range(height..).count();
+        let unopened_count = self.count_unopened_blocks(index, &requirement.start);
         let sample_count = self.count_missing_samples(index, requirement);
         let block_count =
             if tip.block.height - height <= sample_count as u64 { unopened_count } else { sample_count };

@@ -3,7 +3,7 @@
 use superblock_chain::BlockReference;
 
 use crate::{
-    ProofExtent, Service, TipIndex, UndecidedReason,
+    Service, TipIndex, UndecidedReason,
     audit::{Requirement, SCREEN_SAMPLE_COUNT},
     fork::{EXPENSIVE_RATIO, Fork, compute_work_ratio, list_guided_sizes},
     needs::{Halt, Step, wait_until},
@@ -89,7 +89,7 @@ impl Rule<'_> {
         for (rank, &tip) in ranking.iter().take_while(is_unproven).enumerate().skip(1) {
             for &rival in &ranking[rank + 1..] {
                 if evidence.is_settled(tip, rival) {
-                    self.needs.get_query(tip).proof = Some(ProofExtent::Suffix);
+                    self.request_suffix(tip);
                 } else {
                     let fork = self.search_fork(tip, rival);
                     self.screen_tip(tip, &fork);

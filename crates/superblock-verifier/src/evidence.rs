@@ -139,6 +139,8 @@ impl Evidence {
     pub fn add_claim(&mut self, peer: PeerIndex, claim: Claim, service: Service) {
         self.peers[peer.0].hearing = Hearing::Answered;
         let (header, hash) = (claim.tip.header, claim.tip.compute_hash());
+        let is_same = |known: &&mut HeardClaim| known.peer == peer && known.claim.tip == claim.tip;
+        self.claims.iter_mut().filter(is_same).for_each(|known| known.claim.is_ready |= claim.is_ready);
         let is_known =
             |known: &HeardClaim| known.claim.tip.header.work > header.work || known.claim.tip == claim.tip;
         if self.claims.iter().any(|known| known.peer == peer && is_known(known)) {

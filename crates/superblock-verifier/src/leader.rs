@@ -28,8 +28,10 @@ impl<'a> Rule<'a> {
         // Each round of a slow claimant takes seconds, so it is asked at once for all that can expose it,
         // and for its proof together with its screen. A wrong opening ends the round before the proof.
         let is_slow = self.get_service(leader) > Service::Prompt;
-        self.needs.get_query(leader).proof =
-            (is_slow && tip.walk().headers().is_empty()).then_some(ProofExtent::Suffix);
+        self.needs.get_query(leader);
+        if is_slow {
+            self.request_suffix(leader);
+        }
         let rival_requirements = self.list_rival_requirements(leader, lighter);
         if rival_requirements.is_err() && is_slow && tip.sample_count() > 0 {
             self.request_proof(leader, lighter.is_empty());
@@ -49,6 +51,19 @@ impl<'a> Rule<'a> {
         let audit = self.summarize_audit(leader, &requirements).or(inherited_audit);
         let relation = self.find_stored_tip_relation(leader);
         Ok((VerifiedChain::new(evidence, self.policy, self.unix_time, proof, relation, audit), unserved))
+    }
+
+    /// Requests the last k blocks of `tip`, unless they are known or all its claimants have sent as many
+    /// headers already. A peer's further claims thus add no allowance.
+    pub(crate) fn request_suffix(&mut self, tip: TipIndex) {
+        let evidence = self.evidence;
+        let has_allowance =
+            |peer| evidence.get_header_count(peer) as u64 <= evidence.consensus.suffix_length();
+        if evidence.get_tip(tip).walk().headers().is_empty()
+            && evidence.list_claims(tip).any(|heard| has_allowance(heard.peer))
+        {
+            self.needs.get_query(tip).proof = Some(ProofExtent::Suffix);
+        }
     }
 
     fn check_floor(&self, work: Work) -> Result<(), UndecidedReason> {
@@ -71,11 +86,14 @@ impl<'a> Rule<'a> {
         if let Some(proof) = tip.proof().filter(|_| !needs_ancestry) {
             return Some(proof);
         }
-        let may_start = !evidence.has_open_window()
-            || evidence.count_peers(&[Hearing::Answered]) >= self.policy.peer_count
-            || evidence.count_headers() < EARLY_DOWNLOAD_HEADER_LIMIT
-            || tip.walk().headers().len() as u64 > evidence.consensus.suffix_length() + 1;
-        if may_start && (is_last_tip || !self.is_over_allowance(leader)) {
+        let has_started = tip.walk().headers().len() as u64 > evidence.consensus.suffix_length() + 1;
+        let may_start_early = evidence.count_peers(&[Hearing::Awaited]) == 0
+            && (has_started || evidence.count_headers() < EARLY_DOWNLOAD_HEADER_LIMIT);
+        let has_heard_all = !evidence.has_open_window();
+        let may_start = has_heard_all
+            || may_start_early
+            || evidence.count_peers(&[Hearing::Answered]) >= self.policy.peer_count;
+        if may_start && ((is_last_tip && has_heard_all) || !self.is_over_allowance(leader)) {
             let query = self.needs.get_query(leader);
             query.proof = tip.proof().is_none().then_some(ProofExtent::Whole);
             query.needs_ancestry = needs_ancestry && !evidence.has_unchecked_ancestry(leader);

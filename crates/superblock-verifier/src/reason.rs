@@ -39,7 +39,7 @@ pub enum UndecidedReason {
     HeaderBudget,
     #[error("the deadline passed before a tip was verified")]
     Deadline,
-    #[error("some peers gave wrong replies, and the others verified no tip within {seconds} s")]
+    #[error("peers gave wrong replies or flooded the link, and no tip was verified within {seconds} s")]
     Delayed { seconds: u64 },
     #[error("the process was suspended during the sync, so the peers' claims expired")]
     Suspended,

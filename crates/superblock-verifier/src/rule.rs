@@ -10,9 +10,6 @@ use crate::{
     needs::{Halt, Step, wait_until},
 };
 
-/// Nodes defer a block that is dated further ahead of their clock than this.
-const FUTURE_BLOCK_SECONDS: u64 = 2 * 60 * 60;
-
 /// Decides from `evidence` alone. `unix_time` can prevent a decision, but never selects a tip.
 ///
 /// An adopted tip has at least the real work of each claim that was heard and not refuted, except with
@@ -59,9 +56,6 @@ impl Rule<'_> {
             }));
         }
         for (rank, &tip) in ranking.iter().enumerate() {
-            if self.is_disowned(tip) && rank + 1 < ranking.len() {
-                continue;
-            }
             let others = ranking.iter().copied().filter(|other| *other != tip);
             let (heavier, lighter): (Vec<_>, Vec<_>) =
                 others.partition(|other| self.get_work(*other) > self.get_work(tip));
@@ -156,17 +150,10 @@ impl Rule<'_> {
         self.needs.peer_count = self.needs.peer_count.max(self.evidence.count_widening_peers(self.policy));
     }
 
-    /// Returns the best service of the claimants of `tip`. It has also stalled if it is disowned or over
-    /// its allowance.
+    /// Returns the best service of the claimants of `tip`. It has also stalled if it is over its allowance.
     pub(crate) fn get_service(&self, tip: TipIndex) -> Service {
         let service = self.evidence.list_claims(tip).map(|heard| heard.service).min();
-        service.filter(|_| !self.is_disowned(tip) && !self.is_over_allowance(tip)).unwrap_or(Service::Stalled)
-    }
-
-    /// Returns whether `tip` is dated in the future and no claimant vouches for it, as after a clock fault.
-    fn is_disowned(&self, tip: TipIndex) -> bool {
-        self.evidence.get_tip(tip).header().timestamp > self.unix_time.saturating_add(FUTURE_BLOCK_SECONDS)
-            && self.evidence.list_claims(tip).all(|heard| !heard.claim.is_ready)
+        service.filter(|_| !self.is_over_allowance(tip)).unwrap_or(Service::Stalled)
     }
 
     /// Returns whether an incomplete proof is already longer than that of any plausible honest chain.

@@ -70,7 +70,7 @@ impl LinkClock {
         stall <= SUSPENSION_THRESHOLD
     }
 
-    /// Records that `byte_count` requested bytes have just arrived.
+    /// Records that `byte_count` bytes have just arrived.
     pub fn record_read(&mut self, byte_count: usize) {
         let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
         self.read_byte_count = self.read_byte_count.saturating_add(byte_count);

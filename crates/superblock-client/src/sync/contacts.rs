@@ -14,13 +14,12 @@ use super::{
     Endpoint, SyncMachine, Transport,
     datagrams::{Purpose, SentDatagram},
     pacing::PROBE_COUNT,
+    rounds::Assignment,
     timing::{CLOSED_PORT_DURATION, Timing},
 };
 
 /// The datagrams to a peer before Noise is tried too, without pacing and with it.
 const FALLBACK_DATAGRAM_COUNTS: [u32; 2] = [3, 6];
-/// The limit on the claims of one peer. A node's tip seldom changes during a sync.
-const CLAIM_LIMIT: usize = 4;
 
 /// One asked peer.
 #[derive(Debug, Default)]
@@ -287,13 +286,11 @@ impl SyncMachine {
             Hearing::Answered | Hearing::Silent | Hearing::Remembered => Service::Stalled,
         };
         let index = self.evidence.claims().len();
-        if self.evidence.claims().iter().filter(|heard| heard.peer.0 == peer).count() < CLAIM_LIMIT {
-            let ancestors = list_named_ancestors(self.evidence.consensus(), &claim, &details);
-            let claim = superblock_verifier::Claim { tip: claim.tip, is_ready: claim.is_ready, ancestors };
-            self.evidence.add_claim(PeerIndex(peer), claim, service);
-        }
+        let ancestors = list_named_ancestors(self.evidence.consensus(), &claim, &details);
+        let claim = superblock_verifier::Claim { tip: claim.tip, is_ready: claim.is_ready, ancestors };
+        self.evidence.add_claim(PeerIndex(peer), claim, service);
         (self.evidence.claims().len() > index).then(|| {
-            self.add_assignment(peer, replica);
+            self.assignments.push(Assignment::new(replica));
             index
         })
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use superblock_wire::datagram::{ByteRange, DatagramReply, DatagramRequest, Tag};
+use superblock_wire::datagram::{ByteRange, CHUNK_LENGTH, DatagramReply, DatagramRequest, Tag};
 
 use super::{Action, Endpoint, SyncMachine};
 
@@ -28,7 +28,8 @@ pub(super) struct SentDatagram {
     pub(super) run_time: Duration,
     /// The number of round trips that its reply completes.
     round_trip_count: usize,
-    /// The bytes that it may still deliver, so that a flood of replies cannot fill the memory.
+    /// The chunks and the bytes that it may still deliver, so that a flood of replies cannot fill the memory.
+    remaining_chunk_count: u32,
     remaining_length: usize,
 }
 
@@ -49,12 +50,16 @@ impl SyncMachine {
             range,
             run_time: self.clock.get_run_time(),
             round_trip_count: self.round_trip_count + 1,
+            remaining_chunk_count: range.map_or(0, |range| range.length.div_ceil(CHUNK_LENGTH)).max(1),
             remaining_length: range.map_or(0, |range| range.length as usize),
         });
     }
 
     /// A datagram that answers no request is ignored, and blames nobody.
     pub(super) fn receive_datagram(&mut self, datagram: &[u8]) {
+        // Any datagram occupies the link, so a flood must not run down an honest peer's timeouts.
+        self.clock.record_read(datagram.len());
+        self.unrequested_byte_count += datagram.len();
         let Some(reply) = DatagramReply::decode(datagram) else { return };
         let (DatagramReply::Claim { tag, .. }
         | DatagramReply::Data { tag, .. }
@@ -69,7 +74,7 @@ impl SyncMachine {
                 (stripe, true)
             }
             (DatagramReply::Data { chunk, .. }, Purpose::EarlyData | Purpose::Download(_)) => {
-                let is_final = chunk.bytes.is_empty() || chunk.bytes.len() >= sent.remaining_length;
+                let is_final = chunk.bytes.len() >= sent.remaining_length || sent.remaining_chunk_count == 1;
                 (Some(chunk), is_final)
             }
             (DatagramReply::Unavailable { .. }, Purpose::Download(download)) => {
@@ -79,13 +84,14 @@ impl SyncMachine {
             _ => return,
         };
         self.round_trip_count = round_trip_count;
-        self.clock.record_read(datagram.len());
+        self.unrequested_byte_count -= datagram.len();
         if let Some(chunk) =
             chunk.filter(|chunk| sent.range.is_some() && chunk.bytes.len() <= sent.remaining_length)
         {
             self.sent_datagrams[index].remaining_length -= chunk.bytes.len();
             self.accept_chunk(&sent, chunk);
         }
+        self.sent_datagrams[index].remaining_chunk_count -= 1;
         if is_final {
             self.sent_datagrams.swap_remove(index);
         }

@@ -39,6 +39,9 @@ use self::{
     streams::Stream, timing::Timing,
 };
 
+/// Duplicated replies stay far below this many unrequested bytes.
+const FLOOD_BYTE_COUNT: usize = 1 << 17;
+
 /// One sync.
 #[derive(Debug)]
 pub struct SyncMachine {
@@ -61,6 +64,8 @@ pub struct SyncMachine {
     /// Whether a peer has answered only a repeated datagram.
     has_seen_loss: bool,
     sent_datagrams: Vec<SentDatagram>,
+    /// The bytes of the datagrams that answered no request.
+    unrequested_byte_count: usize,
     /// The data that came with claims, until a download takes it.
     early_chunks: Vec<(PeerIndex, Chunk)>,
     downloads: Vec<Download>,
@@ -102,6 +107,7 @@ impl SyncMachine {
             has_datagram_answer: false,
             has_seen_loss: false,
             sent_datagrams: Vec::new(),
+            unrequested_byte_count: 0,
             early_chunks: Vec::new(),
             downloads: Vec::new(),
             streams: Vec::new(),
@@ -155,15 +161,17 @@ impl SyncMachine {
         let has_stalled = needs.blocker.as_ref().is_some_and(|blocker| blocker.has_stalled)
             && needs.peer_count == 0
             && !self.evidence.has_open_window();
+        let is_flooded = self.unrequested_byte_count > FLOOD_BYTE_COUNT;
         let has_liar =
             (0..self.contacts.len()).any(|peer| self.evidence.get_wrong_reply(PeerIndex(peer)).is_some());
         // On a link that is busy most of the time, the peers have had less than half of it.
-        let remaining = self.timing.get_refusal_time(has_stalled).saturating_sub(elapsed.min(2 * now));
-        let is_blocked = (needs.blocker.is_some() || (has_liar && !self.pacer.is_active()))
+        let age = if is_flooded { elapsed } else { elapsed.min(2 * now) };
+        let remaining = self.timing.get_refusal_time(has_stalled).saturating_sub(age);
+        let is_blocked = (needs.blocker.is_some() || is_flooded || (has_liar && !self.pacer.is_active()))
             && self.clock.has_reached(now + remaining);
         (is_blocked || elapsed >= self.options.deadline).then(|| match &needs.blocker {
             Some(blocker) => blocker.reason.clone(),
-            None if self.evidence.rank_tips().is_empty() => {
+            None if self.evidence.rank_tips().is_empty() && elapsed >= self.timing.get_window() => {
                 UndecidedReason::NoVerifiableProof { tried_count: self.contacts.len() }
             }
             None if elapsed < self.options.deadline => {

@@ -3,7 +3,7 @@
 //! A claimant gets one *round* at a time: all that the rule needs about its tip, in one batch. Its
 //! timeout runs from the round's start until the round is answered, across any number of connections.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use superblock_verifier::{Needs, PeerIndex, ProofExtent, Query, Service, TipIndex};
 use superblock_wire::{Request, message::shorten_hash};
@@ -22,6 +22,10 @@ pub(super) struct Assignment {
     owed_since: Option<Duration>,
     /// The time of the last attempt at that round.
     sent_at: Duration,
+    /// The time of its last response.
+    progress_at: Duration,
+    /// The number of its peer's other machines to which rounds have been repeated.
+    hedge_count: usize,
     failure_count: u32,
     retry_at: Duration,
     answered_round_count: u32,
@@ -33,6 +37,10 @@ pub(super) struct Assignment {
 }
 
 impl Assignment {
+    pub(super) fn new(replica: usize) -> Self {
+        Self { replica, ..Self::default() }
+    }
+
     pub(super) fn start_round(&mut self, now: Duration) {
         self.owed_since.get_or_insert(now);
         self.sent_at = now;
@@ -40,14 +48,6 @@ impl Assignment {
 }
 
 impl SyncMachine {
-    /// Adds the assignment of the newest claim. It inherits the debt of its peer, so a new claim buys no time.
-    pub(super) fn add_assignment(&mut self, peer: usize, replica: usize) {
-        let earlier =
-            self.evidence.claims().iter().zip(&self.assignments).filter(|(heard, _)| heard.peer.0 == peer);
-        let owed_since = earlier.filter_map(|(_, assignment)| assignment.owed_since).min();
-        self.assignments.push(Assignment { replica, owed_since, ..Assignment::default() });
-    }
-
     fn list_pending(&self, claim: usize) -> impl Iterator<Item = &Pending> {
         self.streams
             .iter()
@@ -60,8 +60,36 @@ impl SyncMachine {
     }
 
     fn is_on_time(&self, claim: usize) -> bool {
-        let is_recent = |start| self.clock.now() < start + self.timing.get_hedge_delay();
-        self.is_busy(claim) && self.assignments[claim].owed_since.is_some_and(is_recent)
+        self.is_busy(claim) && self.find_hedge_time(claim).is_some_and(|time| self.clock.now() < time)
+    }
+
+    /// Returns the time from which other claimants are asked too. A round that is arriving postpones it.
+    fn find_hedge_time(&self, claim: usize) -> Option<Duration> {
+        let Assignment { owed_since, progress_at, .. } = self.assignments[claim];
+        owed_since.map(|start| start.max(progress_at) + self.timing.get_hedge_delay())
+    }
+
+    fn is_pending_at(&self, claim: usize, endpoint: Endpoint) -> bool {
+        self.find_stream(endpoint).is_some_and(|index| {
+            self.streams[index].pending.iter().any(|pending| pending.claim == Some(claim))
+        })
+    }
+
+    /// Returns the claims of the peer of `claim`, that one included, from the lightest to the heaviest.
+    fn list_peer_claims(&self, claim: usize) -> Vec<usize> {
+        let claims = self.evidence.claims();
+        (0..self.assignments.len()).filter(|other| claims[*other].peer == claims[claim].peer).collect()
+    }
+
+    /// A peer gets one round at a time, so that none waits behind another. A heavier claim's debt comes first.
+    fn can_start_round(&self, claim: usize) -> bool {
+        let has_priority = |other: &usize| {
+            *other != claim
+                && (self.is_busy(*other) || (*other > claim && self.assignments[*other].owed_since.is_some()))
+        };
+        !self.is_refuted(claim)
+            && !self.is_pending_at(claim, self.get_endpoint(claim))
+            && !self.list_peer_claims(claim).iter().any(has_priority)
     }
 
     /// Returns whether any claimant is sending proof headers, and is on time.
@@ -88,28 +116,38 @@ impl SyncMachine {
         self.close_streams(|stream| stream.pending.iter().any(|pending| pending.claim == Some(claim)));
     }
 
-    /// Lowers the service of the claims whose rounds are late, and retries a connection that seems dead.
+    /// Lowers the service of the peers whose rounds are late, repeats those rounds to their other machines, and
+    /// retries a connection that seems dead.
     pub(super) fn expire_rounds(&mut self) {
         for claim in 0..self.assignments.len() {
-            let Assignment { owed_since: Some(start), sent_at, failure_count, .. } = self.assignments[claim]
+            let Assignment { owed_since: Some(start), sent_at, hedge_count, .. } = self.assignments[claim]
             else {
                 continue;
             };
             let (hedge_delay, timeout) = (self.timing.get_hedge_delay(), self.timing.get_request_timeout());
             for (delay, service) in [(hedge_delay, Service::Slow), (timeout, Service::Stalled)] {
                 if self.clock.has_reached(start + delay) {
-                    self.evidence.lower_service(claim, service);
+                    self.list_peer_claims(claim)
+                        .into_iter()
+                        .for_each(|other| self.evidence.lower_service(other, service));
                 }
             }
-            let has_untried_replica =
-                failure_count as usize + 1 < self.candidates[self.get_endpoint(claim).peer].replica_count;
-            if self.is_busy(claim)
-                && self
-                    .clock
-                    .has_reached(sent_at + 2 * if has_untried_replica { hedge_delay } else { timeout })
-            {
+            let (endpoint, is_late) = (
+                self.get_endpoint(claim),
+                self.find_hedge_time(claim).is_some_and(|time| self.clock.has_reached(time)),
+            );
+            let replica_count = self.candidates[endpoint.peer].replica_count;
+            if !is_late || !self.is_pending_at(claim, endpoint) {
+                continue;
+            }
+            if hedge_count + 1 < replica_count && self.clock.has_reached(sent_at + hedge_delay) {
+                // The first machine keeps its round and its whole timeout.
+                let assignment = &mut self.assignments[claim];
+                (assignment.hedge_count, assignment.replica) =
+                    (hedge_count + 1, (endpoint.replica + 1) % replica_count);
+            } else if self.clock.has_reached(sent_at + 2 * timeout) {
                 self.close_round_stream(claim);
-                self.fail_round(claim, false);
+                self.fail_round(claim, endpoint, false);
             }
         }
         let refuted_peers: Vec<_> = (0..self.contacts.len())
@@ -118,19 +156,23 @@ impl SyncMachine {
         self.close_streams(|stream| refuted_peers.contains(&stream.id.endpoint.peer));
     }
 
-    /// The round is repeated after a backoff, on the peer's next machine. Its timeout keeps running.
-    pub(super) fn fail_round(&mut self, claim: usize, is_unreachable: bool) {
+    /// The round is repeated after a backoff, every second time on the peer's next machine. Its timeout keeps running.
+    pub(super) fn fail_round(&mut self, claim: usize, endpoint: Endpoint, is_unreachable: bool) {
         let replica_count = self.candidates[self.get_endpoint(claim).peer].replica_count.max(1);
         let assignment = &mut self.assignments[claim];
         assignment.failure_count += 1;
         assignment.retry_at =
             self.clock.now() + Timing::get_backoff(assignment.failure_count, is_unreachable);
-        assignment.replica = (assignment.replica + 1) % replica_count;
+        if endpoint.replica == assignment.replica
+            && (is_unreachable || assignment.failure_count.is_multiple_of(2))
+        {
+            assignment.replica = (assignment.replica + 1) % replica_count;
+        }
         self.evidence.lower_service(claim, Service::Slow);
     }
 
     /// Ends the round of `claim` if it is answered, and cancels what its answer has made redundant.
-    pub(super) fn record_progress(&mut self, claim: usize) {
+    pub(super) fn record_progress(&mut self, claim: usize, endpoint: Endpoint) {
         if self.is_refuted(claim) {
             return;
         }
@@ -143,8 +185,14 @@ impl SyncMachine {
                 self.cancel_round(other);
             }
         }
-        if !self.is_busy(claim) {
+        self.assignments[claim].progress_at = self.clock.now();
+        if !self.is_pending_at(claim, endpoint) {
+            self.close_round_stream(claim);
+            for lighter in self.list_peer_claims(claim).into_iter().filter(|other| *other < claim) {
+                self.assignments[lighter].owed_since = None;
+            }
             let assignment = &mut self.assignments[claim];
+            assignment.replica = endpoint.replica;
             assignment.answered_round_count += 1;
             assignment.proof_round_count += u32::from(assignment.is_proof_round && !assignment.is_trial);
             self.forgive_idle_claims(tip);
@@ -196,7 +244,12 @@ impl SyncMachine {
             }
         }
         let mut queries: Vec<_> = needs.queries.iter().collect();
-        queries.sort_by_key(|(tip, _)| self.evidence.list_claims(**tip).map(|heard| heard.service).min());
+        queries.sort_by_key(|(tip, _)| {
+            (
+                self.evidence.list_claims(**tip).map(|heard| heard.service).min(),
+                Reverse(self.evidence.get_tip(**tip).block().work),
+            )
+        });
         queries.into_iter().for_each(|(tip, query)| self.dispatch_query(*tip, query));
     }
 
@@ -257,11 +310,7 @@ impl SyncMachine {
             self.is_refuted(*claim) || self.evidence.claims()[*claim].service > Service::Prompt
         };
         let failed_count = claims.iter().filter(|claim| has_failed(claim)).count();
-        let mut idle: Vec<_> = claims
-            .iter()
-            .copied()
-            .filter(|claim| !self.is_refuted(*claim) && !self.is_busy(*claim))
-            .collect();
+        let mut idle: Vec<_> = claims.iter().copied().filter(|claim| self.can_start_round(*claim)).collect();
         idle.sort_by_key(|claim| {
             let is_connected = self.find_stream(self.get_endpoint(*claim)).is_some();
             (has_failed(claim), self.assignments[*claim].answered_round_count == 0, !is_connected)

@@ -139,7 +139,7 @@ impl SyncMachine {
         };
         let mut claims: Vec<_> = stream.pending.iter().filter_map(|pending| pending.claim).collect();
         claims.dedup();
-        claims.into_iter().for_each(|claim| self.fail_round(claim, is_unreachable));
+        claims.into_iter().for_each(|claim| self.fail_round(claim, connection.endpoint, is_unreachable));
         self.record_stream_failure(connection.endpoint.peer, is_unreachable, cause);
     }
 
@@ -215,7 +215,7 @@ impl SyncMachine {
                 self.streams[index].pending.retain(|other| other.batch != pending.batch);
                 self.contacts[endpoint.peer].last_error =
                     Some("it does not serve the tip that it claimed".to_owned());
-                self.fail_round(claim, false);
+                self.fail_round(claim, endpoint, false);
                 self.accept_claim(endpoint, new_claim, details);
                 return Ok(());
             }
@@ -261,7 +261,7 @@ impl SyncMachine {
             }
             _ => return Err(create_unrequested_error()),
         }
-        self.record_progress(claim);
+        self.record_progress(claim, endpoint);
         Ok(())
     }
 }
