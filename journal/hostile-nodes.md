@@ -125,6 +125,10 @@ The same fault came back once, and only the asserted reasons showed it: the skip
 own interlink no view reproduced. The skip now begins after it. A forger that named false ancestors also used to send the
 headers that contradict them; with a fault it now withholds those.
 
+With the level check of opened blocks removed, three of the four tests in `cheap_extensions.rs` fail; with their pair check
+removed, the fourth does. On processes, 0.2.0 adopted the skipping forgery and then refused the honest chain as a close
+race. The new client opened that state file, adopted the honest tip, and refuted the forger.
+
 ## Searching for cheap forgeries
 
 A list of known forgeries tests only what we thought of, so `measure-forgeries` searches: random plans, then variations

@@ -98,7 +98,7 @@ fn find_miss(
         Verdict::HonestTip => true,
         Verdict::OtherTip => !has_honest_peer && !is_returning,
         Verdict::UnverifiableTip | Verdict::Refused(UndecidedReason::Deadline) => false,
-        Verdict::Refused(UndecidedReason::CloseRace { .. }) if hostile.has_close_race => true,
+        Verdict::Refused(_) if hostile.has_close_race => true,
         // Silence refutes nothing, and a short list has too few supporters to overrule it.
         Verdict::Refused(_) => {
             !has_honest_peer
