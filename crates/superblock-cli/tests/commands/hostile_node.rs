@@ -165,7 +165,7 @@ fn hostile_node_refuses_an_address_outside_loopback() {
 
 #[test]
 fn measure_forgeries_reports_each_technique_with_and_without_an_honest_peer() {
-    let report = Workspace::new().run_json("measure-forgeries --plans 4 --repeats 2 --json", 0);
+    let report = Workspace::new().run_json("measure-forgeries --plans 4 --repeats 2", 0);
     assert_eq!(report["rows"].as_array().unwrap().len(), 12);
     assert!(report["adopted_count"].as_u64().unwrap() > 0);
 }
