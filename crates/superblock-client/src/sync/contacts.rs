@@ -70,7 +70,7 @@ impl SyncMachine {
         silent_peers
             .sort_by_key(|peer| self.contacts[*peer].datagram_count + self.contacts[*peer].stream_count);
         silent_peers.into_iter().for_each(|peer| self.repeat_request(peer));
-        for _ in 0..peer_count {
+        for _ in 0..if self.is_fallback_imminent() { 0 } else { peer_count } {
             if self.pacer.take_widening() {
                 self.ask_next_peer();
             }
@@ -120,6 +120,18 @@ impl SyncMachine {
         self.get_hearing(peer) == Hearing::Awaited
             && self.can_use_datagrams(peer)
             && !self.clock.has_reached(self.contacts[peer].asked_at + self.timing.get_retransmission_delay())
+    }
+
+    /// Returns whether UDP seems blocked, and the peers that are late for that reason have only just been
+    /// asked over Noise. Their silence so far is no reason to ask others.
+    fn is_fallback_imminent(&mut self) -> bool {
+        let has_stream_answer = !self.has_datagram_answer && !self.evidence.claims().is_empty();
+        let drawn = 0..self.contacts.len().min(self.options.peer_count);
+        let fallbacks =
+            drawn.filter(|peer| self.get_hearing(*peer) == Hearing::Overdue && self.can_use_datagrams(*peer));
+        let last_start = fallbacks.filter_map(|peer| self.contacts[peer].first_stream_at).max();
+        let delay = 2 * self.timing.get_retransmission_delay();
+        has_stream_answer && last_start.is_some_and(|start| !self.clock.has_reached(start + delay))
     }
 
     fn can_use_datagrams(&self, peer: usize) -> bool {

@@ -195,3 +195,12 @@ async fn chunks_that_arrive_after_the_last_retransmission_complete_the_proof() {
     let report = network.open_client().sync(TIMEOUT).await.unwrap();
     assert_eq!((report.result.is_ok(), report.elapsed.as_secs()), (true, 3), "{report:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn blocked_udp_does_not_widen_the_sample() {
+    let network = TestNetwork::new(20);
+    network.set_round_trip(ROUND_TRIP);
+    network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert_eq!((report.result.is_ok(), report.peers.len(), network.count_connections()), (true, 8, 8));
+}
