@@ -128,7 +128,7 @@ impl Rule<'_> {
                 let is_missing =
                     |size: &&u64| **size <= tip.block.height && !tip.prefix_roots.contains_key(size);
                 self.needs.get_query(index).prefix_sizes.extend(sizes.iter().filter(is_missing));
-                if tip.prefix_roots.is_empty() && tip.block.height > 0 {
+                if tip.prefix_roots.is_empty() {
                     self.needs.get_query(index).prefix_sizes.insert(tip.block.height);
                 }
             }

@@ -188,7 +188,7 @@ fn a_forgery_with_one_block_less_real_work_fails_the_audit() {
 #[test]
 fn committed_work_that_no_block_covers_fails_the_audit() {
     let honest = build_honest(TIP_HEIGHT);
-    let miner = Miner::fork_honest(1800, 1).mine_inflated(BASE_LEVEL, compute_work(300));
+    let miner = Miner::fork_honest(1800, 1).mine_with_work(BASE_LEVEL, compute_work(300));
     let forgery = miner.mine_blocks(100).build_chain();
     let mut driver = Driver::from_chains(&[&honest, &forgery]);
     driver.expect_adoption(&honest);

@@ -1,7 +1,8 @@
 //! The limit on the headers of a sync.
 
+use superblock_chain::Parameters;
 use superblock_proof::{Opening, OpeningRequest};
-use superblock_verifier::{PeerIndex, UndecidedReason, WrongReply};
+use superblock_verifier::{Hearing, PeerIndex, ProofExtent, Service, UndecidedReason, WrongReply};
 
 use crate::{
     audit::{build_leader, compute_required_bits, compute_sample_bits},
@@ -83,4 +84,78 @@ fn an_audit_of_all_blocks_needs_room_for_the_unopened_ones() {
             assert_eq!((driver.expect_refusal(), driver.round_count), (UndecidedReason::HeaderBudget, 0));
         }
     }
+}
+
+#[test]
+fn a_slow_rival_skips_its_screen_only_if_the_audit_fits_580_headers_or_is_done() {
+    let (honest, fork_height) = build_leader();
+    let rival = build_fork(fork_height, 350);
+    for (header_count, is_audited_first, expected) in
+        [(200, false, true), (570, false, false), (570, true, true)]
+    {
+        let mut driver = Driver::new([Peer::new(&honest), Peer::without_data(&rival, Service::Slow)]);
+        driver.locate_fork([&honest, &rival], fork_height);
+        if is_audited_first {
+            driver.expect_adoption(&honest);
+        }
+        driver.spend_headers(&honest, header_count + 20 * usize::from(is_audited_first));
+        if expected {
+            driver.expect_adoption(&honest);
+        } else {
+            assert_eq!(
+                driver.expect_pending().blocker.unwrap().reason,
+                build_silent_claim_reason(&rival, &honest, &[1])
+            );
+        }
+    }
+}
+
+#[test]
+fn a_peer_is_asked_for_the_last_blocks_of_a_slow_tip_only_until_it_has_sent_k_headers() {
+    let [rival, older, newer] = [build_honest(TIP_HEIGHT), build_fork(1900, 150), build_fork(1900, 160)];
+    for (header_count, other_count, expected) in [(K, 0, true), (K + 1, 0, false), (K + 1, 1, true)] {
+        let peers = [
+            (1, Peer::new(&older)),
+            (1, Peer::new(&rival)),
+            (other_count, Peer::without_data(&newer, Service::Slow)),
+        ];
+        let mut driver = Driver::new(repeat_peers(peers));
+        driver.evidence.add_claim(PeerIndex(0), build_claim(&newer), Service::Slow);
+        driver.send_headers(PeerIndex(0), &older, header_count as usize - 2);
+        assert_eq!(driver.list_pending(&newer).contains(&Request::Proof(ProofExtent::Suffix)), expected);
+    }
+}
+
+#[test]
+fn a_tip_whose_proof_outgrows_its_allowance_counts_as_stalled() {
+    let (m, k) = (2, 5);
+    let parameters =
+        Parameters { m, k, initial_difficulty: 1, minimum_difficulty: 1, ..Parameters::default() };
+    let allowance = (32 * m + k) as usize;
+    let genesis = Miner::new(parameters);
+    let winner = genesis.clone().mine_blocks(10).build_chain();
+    let miner = (0..12).rev().fold(genesis, |miner, level| miner.mine_at_level(3 * u64::from(m), level));
+    let long = miner.mine_at_level(5, 0).build_chain();
+    let start_sync = |peers: &[Peer], header_count: usize| {
+        let mut driver = Driver::new([&[Peer::without_data(&long, Service::Prompt)], peers].concat());
+        driver.send_headers(PeerIndex(0), &long, header_count);
+        driver
+    };
+    let supporters = vec![Peer::new(&winner); 12];
+    assert!(start_sync(&supporters, allowance).expect_pending().blocker.is_none());
+    assert_eq!(
+        start_sync(&supporters, allowance + 1).expect_adoption(&winner).overruled_peers(),
+        [PeerIndex(0)]
+    );
+    let mut driver = start_sync(&supporters[..11], allowance + 1);
+    driver.peers[0] = Peer::new(&long);
+    assert_eq!(
+        driver.expect_pending().blocker.unwrap().reason,
+        build_silent_claim_reason(&long, &winner, &[0])
+    );
+    assert_eq!(start_sync(&[], allowance + 1).list_pending(&long), [WHOLE_PROOF]);
+    let mut driver = start_sync(&supporters, usize::MAX);
+    assert!(driver.expect_pending().blocker.is_none());
+    let mut driver = start_sync(&[Peer::without_claim(Hearing::Overdue)], allowance + 1);
+    assert_eq!(driver.list_pending(&long), []);
 }

@@ -122,9 +122,10 @@ impl Miner {
         (0..block_count).fold(self, |miner, _| miner.append_block(level..=level, true, |_| {}))
     }
 
-    /// Mines a block that commits to `extra_work` more than it should.
-    pub fn mine_inflated(self, level: Level, extra_work: Work) -> Self {
-        self.append_block(level..=level, true, |header| header.work += extra_work)
+    /// Mines a block that commits to `work` instead of its difficulty.
+    pub fn mine_with_work(self, level: Level, work: Work) -> Self {
+        let work = self.chain.state().tip().header.work + work;
+        self.append_block(level..=level, true, |header| header.work = work)
     }
 
     /// Appends blocks of level 0, which fail the puzzle at any difficulty of 4 or more.

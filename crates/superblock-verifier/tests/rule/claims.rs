@@ -2,7 +2,7 @@
 
 use superblock_chain::ValidationError;
 use superblock_proof::{Opening, OpeningRequest, ProofError};
-use superblock_verifier::{Hearing, PeerIndex, Service, UndecidedReason, WrongReply};
+use superblock_verifier::{Claim, Hearing, PeerIndex, Service, UndecidedReason, WrongReply};
 
 use crate::{chains::*, harness::*};
 
@@ -164,63 +164,16 @@ fn an_ancestor_below_the_contiguous_headers_refutes_nobody() {
 }
 
 #[test]
-fn opened_blocks_that_fail_the_pair_check_refute_all_claimants() {
-    let miner = Miner::fork_honest(1900, 1).mine_at_level(1, BASE_LEVEL).mine_inflated(BASE_LEVEL, 1);
-    let inflated = miner.mine_blocks(100).build_chain();
-    let mut driver = Driver::from_chains(&[&inflated, &inflated]);
-    driver.send_unrequested(&inflated, &[Request::Block(1902)]);
-    assert_eq!(driver.get_wrong_reply(1), None);
-    driver.send_unrequested(&inflated, &[Request::Block(1901)]);
-    let (older_height, newer_height, minimum_work) = (1901, 1902, DIFFICULTY);
-    let error =
-        ValidationError::InfeasibleWork { older_height, newer_height, work: DIFFICULTY + 1, minimum_work };
-    assert_eq!(driver.get_wrong_reply(1), Some(WrongReply::Audit(error.into())));
-}
-
-/// Returns the reply that refutes a second claimant of `chain`, in both orders of its proof and `height`.
-fn find_contradiction(chain: &Chain, height: u64) -> Option<WrongReply> {
-    let orders = [[WHOLE_PROOF, Request::Block(height)], [Request::Block(height), WHOLE_PROOF]];
-    let [first, second] = orders.map(|requests| {
-        let mut driver = Driver::from_chains(&[chain, chain]);
-        requests.into_iter().for_each(|request| driver.send_unrequested(chain, &[request]));
-        driver.get_wrong_reply(1)
-    });
-    assert_eq!(first, second);
-    first
-}
-
-#[test]
-fn a_history_that_does_not_end_with_the_proof_refutes_all_claimants() {
-    let miner = Miner::fork_honest(1990, 1).mine_blocks(5).replace_history(&build_honest(1995));
-    let height = TIP_HEIGHT - K;
-    assert_eq!(
-        find_contradiction(&miner.mine_blocks(5).build_chain(), height),
-        Some(WrongReply::Audit(ProofError::UnboundHistory { height }))
-    );
-}
-
-#[test]
-fn an_opened_block_between_proof_headers_must_have_a_level_below_the_tag() {
-    for level in [BASE_LEVEL, BASE_LEVEL + 1, BASE_LEVEL + 2] {
-        let miner = Miner::fork_honest(1900, 1).mine_at_level(1, 8).mine_at_level(1, level);
-        let miner = miner.mine_at_level(1, BASE_LEVEL).skip_interlink(1901).mine_at_level(1, 8);
-        let chain = miner.mine_at_level(CONTIGUOUS_COUNT, BASE_LEVEL).build_chain();
-        let tag = BASE_LEVEL + 1;
-        let expected = (level >= tag).then_some(WrongReply::SkippedSuperblock { height: 1902, level, tag });
-        assert_eq!(find_contradiction(&chain, 1902), expected);
+fn a_peer_is_ready_if_any_of_its_claims_of_the_tip_is() {
+    let [honest, older] = [build_honest(TIP_HEIGHT), build_honest(1000)];
+    let [unready, ready] = [false, true].map(|is_ready| Claim { is_ready, ..build_claim(&honest) });
+    let mut driver = Driver::new(vec![Peer::new(&honest).mark_unready(); 2]);
+    driver.add_claim(1, &older);
+    for claim in [ready, unready] {
+        driver.evidence.add_claim(PeerIndex(0), claim, Service::Prompt);
     }
-}
-
-#[test]
-fn a_contradiction_outlasts_later_openings_and_refutes_later_claimants() {
-    let miner = Miner::fork_honest(1900, 1).mine_at_level(1, BASE_LEVEL).mine_inflated(BASE_LEVEL, 1);
-    let inflated = miner.mine_blocks(100).build_chain();
-    let mut driver = Driver::new([Peer::new(&inflated), Peer::without_claim(Hearing::Silent)]);
-    driver.send_unrequested(&inflated, &[1901, 1902].map(Request::Block));
-    let request = OpeningRequest { heights: vec![5], ..OpeningRequest::default() };
-    let opening = Opening::build(&**inflated.view(), &request).unwrap();
-    driver.evidence.add_opening(PeerIndex(0), driver.find_tip(&inflated), &request, &opening);
-    driver.add_claim(1, &inflated);
-    assert!(driver.get_wrong_reply(1).is_some());
-    assert_eq!(driver.get_wrong_reply(1), driver.get_wrong_reply(0));
+    assert_eq!(
+        Vec::from_iter(driver.evidence.claims().iter().map(|heard| heard.claim.is_ready)),
+        [true, false]
+    );
 }

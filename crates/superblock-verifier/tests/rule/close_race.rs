@@ -101,12 +101,34 @@ fn a_stalled_rival_that_owes_only_its_samples_or_blocks_needs_supporters_to_be_o
 #[test]
 fn a_rival_that_is_shorter_than_all_guided_prefixes_is_located() {
     let honest = build_honest(TIP_HEIGHT);
-    let rival = Miner::fork_honest(0, 1).set_step(1).mine_blocks(720).build_chain();
+    let rival = Miner::fork_honest(1500, 1).set_step(1).mine_blocks(325).build_chain();
     let mut driver = Driver::from_chains(&[&honest, &rival]);
     driver.send_unrequested(&honest, &[WHOLE_PROOF]);
-    let (leader_work, rival_work) = (honest.tip().work, rival.tip().work);
-    assert_eq!(
-        driver.expect_refusal(),
-        UndecidedReason::CloseRace { fork_height: 0, leader_work, rival_work }
-    );
+    let reason = driver.expect_refusal();
+    assert!(matches!(reason, UndecidedReason::CloseRace { fork_height: 1485..=1500, .. }), "{reason:?}");
+}
+
+#[test]
+fn a_fork_that_is_only_roughly_located_is_not_refused_for_its_apparent_ratio() {
+    let chains = [build_honest(TIP_HEIGHT), build_fork(1800, 150)];
+    let is_prefix = |request| matches!(request, Request::Prefix(_));
+    let mut driver =
+        Driver::new(chains.each_ref().map(|chain| Peer::new(chain).withhold_requests(is_prefix)));
+    for chain in &chains {
+        driver.send_unrequested(chain, &[Request::Prefix(1701), Request::Block(1700), Request::Prefix(1850)]);
+    }
+    driver.expect_pending();
+    driver.peers = chains.iter().map(Peer::new).collect();
+    driver.expect_adoption(&chains[0]);
+}
+
+#[test]
+fn a_slow_rival_gets_all_its_samples_in_one_round_once_the_fork_is_bracketed() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1800, 190)];
+    let mut driver = Driver::new([Peer::new(&honest), Peer::without_data(&rival, Service::Slow)]);
+    driver.expect_pending();
+    assert_eq!(driver.count_samples(&rival), 0);
+    driver.locate_fork([&honest, &rival], 1800);
+    driver.run_round();
+    assert!(driver.list_pending(&rival).len() >= 48);
 }

@@ -76,10 +76,13 @@ fn the_last_claim_of_the_window_can_win() {
 
 #[test]
 fn no_data_is_requested_before_the_claims_unless_a_peer_has_misbehaved() {
-    let (mut driver, honest) = start_sync(1, Peer::without_claim(Hearing::Awaited), 8);
-    assert_eq!(driver.list_pending(&honest), []);
-    driver.evidence.refute_peer(PeerIndex(1), WrongReply::Malformed("truncated".to_owned()));
-    assert_eq!(driver.list_pending(&honest), [WHOLE_PROOF]);
+    let (mut driver, _) = start_sync(1, Peer::without_claim(Hearing::Awaited), 8);
+    let heavier = build_fork(1900, 200);
+    driver.add_claim(1, &heavier);
+    assert!(driver.expect_needs().queries.is_empty());
+    driver.evidence.refute_peer(PeerIndex(2), WrongReply::Malformed(String::new()));
+    let requests = driver.list_pending(&heavier);
+    assert!(!requests.is_empty() && !requests.contains(&WHOLE_PROOF));
 }
 
 #[test]
@@ -119,4 +122,20 @@ fn an_empty_list_is_refused() {
         superblock_verifier::decide(&evidence, &Default::default(), 0),
         superblock_verifier::Decision::Refuse(UndecidedReason::NoVerifiableProof { tried_count: 0 })
     ));
+}
+
+#[test]
+fn a_refuted_peer_has_answered_and_is_not_replaced() {
+    let honest = build_honest(TIP_HEIGHT);
+    let peers = [
+        (1, Peer::without_claim(Hearing::Awaited)),
+        (1, Peer::new(&honest).mark_unready()),
+        (48, Peer::new(&honest)),
+    ];
+    let mut driver = Driver::new(repeat_peers(peers));
+    for peer in [0, 1] {
+        driver.evidence.refute_peer(PeerIndex(peer), WrongReply::Malformed(String::new()));
+    }
+    driver.expect_adoption(&honest);
+    assert_eq!(driver.asked_count, 8);
 }

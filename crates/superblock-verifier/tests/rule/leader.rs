@@ -1,6 +1,6 @@
 //! Step 9: `minimum_work`, readiness, the clock and sparse spans.
 
-use superblock_verifier::{Hearing, PeerIndex, UndecidedReason};
+use superblock_verifier::{Hearing, PeerIndex, UndecidedReason, WrongReply};
 
 use crate::{audit::compute_required_bits, chains::*, harness::*};
 
@@ -122,4 +122,23 @@ fn downloads_cannot_spend_the_budget_before_eight_peers_are_heard() {
     assert!(!has_early_download(7, 100, K as usize + 1));
     assert!(has_early_download(8, 100, 1));
     assert!(has_early_download(7, 100, K as usize + 2));
+}
+
+#[test]
+fn no_proof_is_downloaded_while_one_of_the_first_eight_claims_is_awaited() {
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver =
+        Driver::new(repeat_peers([(1, Peer::without_claim(Hearing::Awaited)), (7, Peer::new(&honest))]));
+    driver.evidence.refute_peer(PeerIndex(2), WrongReply::Malformed(String::new()));
+    driver.send_headers(PeerIndex(1), &honest, K as usize + 2);
+    assert_eq!(driver.list_pending(&honest), []);
+}
+
+#[test]
+fn a_slow_clock_does_not_set_aside_an_unready_claim() {
+    let [lighter, heavier] = [build_honest(TIP_HEIGHT), build_fork(1900, 150)];
+    let mut driver =
+        Driver::new(repeat_peers([(1, Peer::new(&heavier).mark_unready()), (20, Peer::new(&lighter))]));
+    driver.unix_time -= 3 * 3600;
+    assert_eq!(driver.expect_refusal(), UndecidedReason::NoReadyPeer);
 }

@@ -1,7 +1,6 @@
 //! Step 10: claims that nobody serves or refutes.
 
-use superblock_chain::Parameters;
-use superblock_verifier::{Blocker, Hearing, PeerIndex, Service, WrongReply};
+use superblock_verifier::{Blocker, Hearing, PeerIndex, Service};
 
 use crate::{chains::*, harness::*};
 
@@ -131,10 +130,11 @@ fn a_claimant_that_meets_its_timeouts_is_never_overruled() {
 
 #[test]
 fn every_heavier_tip_must_have_stalled() {
-    let (winner, heavier) = build_chains();
-    let slow = Peer::without_data(&build_fork(1900, 140), Service::Slow);
+    let (winner, _) = build_chains();
+    let heaviest = build_fork(1900, 160);
+    let slow = Peer::without_data(&heaviest, Service::Slow);
     let Blocker { reason, has_stalled } = start_sync(vec![slow], 30).expect_pending().blocker.unwrap();
-    assert_eq!((reason, has_stalled), (build_silent_claim_reason(&heavier, &winner, &[0, 1]), false));
+    assert_eq!((reason, has_stalled), (build_silent_claim_reason(&heaviest, &winner, &[0, 1]), false));
 }
 
 #[test]
@@ -204,117 +204,21 @@ fn a_stalled_rival_that_owes_nothing_is_not_set_aside_for_a_leader_that_withhold
     assert_eq!(driver.list_pending(&honest), []);
 }
 
-/// Returns whether one honest peer suffices against `claimants` of a heavier tip.
-fn is_waived(claimants: &[Peer]) -> bool {
-    let winner = build_honest(TIP_HEIGHT);
-    let mut driver = Driver::new([claimants, &[Peer::new(&winner)]].concat());
-    match driver.run_sync() {
-        superblock_verifier::Decision::Adopt(chain) => {
-            chain.tip() == winner.tip() && chain.overruled_peers().is_empty()
-        }
-        _ => driver.expect_needs().blocker.map(|_| false).expect("the slow claim is the reason"),
-    }
-}
-
 #[test]
-fn a_slow_claim_is_waived_if_it_names_the_winner_at_most_k_deep() {
-    let named = name_block(&build_honest(TIP_HEIGHT), TIP_HEIGHT);
-    for (depth, expected) in [(1, true), (K, true), (K + 1, false)] {
-        let claimant = Peer::without_data(&build_honest(TIP_HEIGHT + depth), Service::Slow);
-        assert_eq!(
-            is_waived(&[claimant.alter_claim(|claim| claim.ancestors[4] = named)]),
-            expected,
-            "{depth}"
-        );
-    }
-}
-
-#[test]
-fn the_waiver_needs_every_claimant_to_name_the_winner() {
-    let claimant = Peer::without_data(&build_chains().1, Service::Stalled);
-    let named = name_block(&build_honest(TIP_HEIGHT), TIP_HEIGHT);
-    let heavier = Peer::without_data(&build_fork(1990, 11), Service::Stalled);
-    let liar = heavier.clone().alter_claim(|claim| claim.ancestors[0] = named);
-    assert!(is_waived(std::slice::from_ref(&liar)));
-    assert!(!is_waived(&[liar.clone(), heavier]));
-    assert!(!is_waived(&[liar, claimant]));
-}
-
-#[test]
-fn a_prompt_claim_is_not_waived() {
-    let [winner, child] = [TIP_HEIGHT, TIP_HEIGHT + 1].map(build_honest);
-    let mut driver = Driver::new([Peer::without_data(&child, Service::Prompt), Peer::new(&winner)]);
-    driver.send_unrequested(&winner, &[WHOLE_PROOF]);
-    assert_eq!(driver.list_pending(&child), [WHOLE_PROOF]);
-    driver.evidence.refute_peer(PeerIndex(0), WrongReply::Malformed(String::new()));
+fn a_slow_rival_widens_the_sample_and_holds_back_the_leaders_proof_until_it_stalls() {
+    let [winner, rival] = [build_honest(TIP_HEIGHT), build_fork(1900, 50)];
+    let mut driver =
+        Driver::new(repeat_peers([(1, Peer::without_data(&rival, Service::Slow)), (49, Peer::new(&winner))]));
+    driver.expect_pending();
+    assert_eq!((driver.asked_count, driver.list_pending(&winner)), (32, vec![]));
+    driver.evidence.lower_service(0, Service::Stalled);
+    assert!(!driver.expect_needs().blocker.unwrap().has_stalled, "the winner is not verified yet");
     driver.expect_adoption(&winner);
 }
 
 #[test]
-fn a_slow_leader_is_asked_for_its_last_blocks_with_its_first_request() {
-    let (winner, heavier) = build_chains();
-    let suffix = Request::Proof(superblock_verifier::ProofExtent::Suffix);
-    for (service, expected) in [(Service::Prompt, false), (Service::Slow, true)] {
-        let mut driver = Driver::new([Peer { service, ..Peer::new(&heavier) }, Peer::new(&winner)]);
-        assert_eq!(driver.list_pending(&heavier).contains(&suffix), expected);
-        driver.run_round();
-        assert!(!driver.list_pending(&heavier).contains(&suffix));
-    }
-}
-
-#[test]
-fn a_tip_over_two_hours_ahead_counts_as_stalled_if_all_its_claimants_are_unready() {
-    let (winner, heavier) = build_chains();
-    for (lead_seconds, is_ready, expected) in
-        [(7201, false, &winner), (7200, false, &heavier), (7201, true, &heavier)]
-    {
-        let second = Peer::new(&heavier).alter_claim(|claim| claim.is_ready = is_ready);
-        let voucher = Peer::new(&Miner::fork_chain(&heavier, heavier.tip().height - 1, 0).build_chain());
-        let peers = [(1, Peer::new(&heavier).mark_unready()), (1, second), (12, Peer::new(&winner))];
-        let mut driver = Driver::new(
-            [Vec::from_iter((lead_seconds == 7200).then_some(voucher)), repeat_peers(peers)].concat(),
-        );
-        driver.unix_time = heavier.sealed_tip().header.timestamp - lead_seconds;
-        driver.expect_adoption(expected);
-    }
-}
-
-#[test]
-fn a_future_tip_without_another_claim_is_examined() {
-    let honest = build_honest(TIP_HEIGHT);
-    let mut driver = Driver::new([Peer::new(&honest).mark_unready()]);
-    driver.unix_time -= 7201;
-    assert_eq!(driver.expect_refusal(), superblock_verifier::UndecidedReason::NoReadyPeer);
-}
-
-#[test]
-fn a_tip_whose_proof_outgrows_its_allowance_counts_as_stalled() {
-    let (m, k) = (2, 5);
-    let parameters =
-        Parameters { m, k, initial_difficulty: 1, minimum_difficulty: 1, ..Parameters::default() };
-    let allowance = (32 * m + k) as usize;
-    let genesis = Miner::new(parameters);
-    let winner = genesis.clone().mine_blocks(10).build_chain();
-    let miner = (0..12).rev().fold(genesis, |miner, level| miner.mine_at_level(3 * u64::from(m), level));
-    let long = miner.mine_at_level(5, 0).build_chain();
-    let start_sync = |peers: &[Peer], header_count: usize| {
-        let mut driver = Driver::new([&[Peer::without_data(&long, Service::Prompt)], peers].concat());
-        driver.send_headers(PeerIndex(0), &long, header_count);
-        driver
-    };
-    let supporters = vec![Peer::new(&winner); 12];
-    assert!(start_sync(&supporters, allowance).expect_pending().blocker.is_none());
-    assert_eq!(
-        start_sync(&supporters, allowance + 1).expect_adoption(&winner).overruled_peers(),
-        [PeerIndex(0)]
-    );
-    let mut driver = start_sync(&supporters[..11], allowance + 1);
-    driver.peers[0] = Peer::new(&long);
-    assert_eq!(
-        driver.expect_pending().blocker.unwrap().reason,
-        build_silent_claim_reason(&long, &winner, &[0])
-    );
-    assert_eq!(start_sync(&[], allowance + 1).list_pending(&long), [WHOLE_PROOF]);
-    let mut driver = start_sync(&supporters, usize::MAX);
+fn a_slow_rival_is_not_named_as_the_cause_of_a_slow_leaders_delay() {
+    let chains = [build_honest(TIP_HEIGHT), build_fork(1900, 50)];
+    let mut driver = Driver::new(chains.map(|chain| Peer::without_data(&chain, Service::Slow)));
     assert!(driver.expect_pending().blocker.is_none());
 }

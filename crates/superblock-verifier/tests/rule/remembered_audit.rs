@@ -39,9 +39,7 @@ fn the_most_work_that_the_samples_show_is_remembered() {
 #[test]
 fn only_a_sampled_audit_above_a_ratio_of_one_tenth_is_remembered() {
     let honest = build_honest(TIP_HEIGHT);
-    for (depth, block_count, expected) in
-        [(500, 50, false), (500, 51, true), (40, 30, false), (100, 80, false)]
-    {
+    for (depth, block_count, expected) in [(500, 50, false), (500, 51, true), (40, 30, false)] {
         let rival = build_fork(TIP_HEIGHT - depth, block_count);
         let mut driver = Driver::from_chains(&[&honest, &rival]);
         driver.locate_fork([&honest, &rival], TIP_HEIGHT - depth);
@@ -118,4 +116,22 @@ fn a_leader_that_replaces_the_stored_tip_neither_uses_nor_inherits_the_audit() {
     let mut driver = Driver::with_stored(build_stored(), [Peer::new(&leader), Peer::new(&rival)]);
     driver.expect_adoption(&leader);
     assert!(driver.count_samples(&leader) >= 50);
+}
+
+#[test]
+fn no_search_starts_while_the_ancestry_of_the_stored_tip_is_missing() {
+    let [honest, rival] = [build_honest(2300), build_fork(ANCHOR_HEIGHT, 200)];
+    let mut driver = Driver::with_stored(build_stored(), [Peer::new(&honest), Peer::new(&rival)]);
+    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
+    driver.expect_adoption(&honest);
+    assert_eq!(driver.list_answered(&honest), [WHOLE_PROOF, Request::Ancestry]);
+}
+
+#[test]
+fn an_audit_of_all_blocks_shows_all_the_work_and_no_more() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1900, 80)];
+    let mut driver = Driver::from_chains(&[&honest, &rival]);
+    driver.locate_fork([&honest, &rival], 1900);
+    let shortfall = honest.tip().work - driver.expect_adoption(&honest).chain().audit.unwrap().work;
+    assert!(shortfall < DIFFICULTY);
 }

@@ -107,3 +107,14 @@ fn a_hard_block_scores_at_most_twice_the_winners_difficulty() {
         assert_eq!(has_veto(&heavier.build_chain(), &winner), expected);
     }
 }
+
+#[test]
+fn the_further_samples_are_not_drawn_once_all_blocks_are_opened() {
+    let leader = mine_fork_point().start_branch(2).mine_at_level(150, BASE_LEVEL).build_chain();
+    let rival = mine_fork_point().mine_blocks(105).build_chain();
+    let mut driver = Driver::with_stored(store_chain(&leader), [Peer::new(&leader), Peer::new(&rival)]);
+    driver.locate_fork([&leader, &rival], FORK_HEIGHT);
+    driver.spend_headers(&leader, 350);
+    driver.expect_adoption(&leader);
+    assert!(driver.evidence.count_headers() <= 580, "{}", driver.evidence.count_headers());
+}

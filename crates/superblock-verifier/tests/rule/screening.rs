@@ -175,3 +175,15 @@ fn a_rival_is_sampled_only_for_a_leader_that_has_passed_a_screen() {
             .all(|chain| driver.list_pending(chain).into_iter().any(is_sample))
     );
 }
+
+#[test]
+fn a_slow_leader_is_asked_for_its_last_blocks_with_its_first_request() {
+    let [winner, heavier] = [build_honest(TIP_HEIGHT), build_fork(1900, 150)];
+    let suffix = Request::Proof(ProofExtent::Suffix);
+    for (service, expected) in [(Service::Prompt, false), (Service::Slow, true)] {
+        let mut driver = Driver::new([Peer { service, ..Peer::new(&heavier) }, Peer::new(&winner)]);
+        assert_eq!(driver.list_pending(&heavier).contains(&suffix), expected);
+        driver.run_round();
+        assert!(!driver.list_pending(&heavier).contains(&suffix));
+    }
+}

@@ -63,3 +63,10 @@ fn a_forger_cannot_settle_the_honest_claim_by_naming_it() {
     driver.expect_adoption(&honest);
     assert_eq!(driver.get_wrong_reply(0), Some(WrongReply::FalseAncestor { height: TIP_HEIGHT }));
 }
+
+#[test]
+fn a_claim_that_names_a_tip_is_near_it_before_any_header_arrives() {
+    let [tip, descendant] = [TIP_HEIGHT, TIP_HEIGHT + 20].map(build_honest);
+    let driver = Driver::from_chains(&[&tip, &descendant]);
+    assert!(driver.evidence.is_settled(driver.find_tip(&tip), driver.find_tip(&descendant)));
+}

@@ -144,8 +144,8 @@ fn a_reorg_is_audited_against_the_stored_floor() {
 
 #[test]
 fn a_stored_forgery_is_neither_a_floor_nor_a_rival_beyond_its_sparse_span() {
-    let [forgery, honest] = [build_forgery(1900, 3000), build_honest(TIP_HEIGHT)];
-    assert!(store_chain(&forgery).shown_work <= compute_work(1900));
+    let [forgery, honest] = [build_forgery(1000, 3000), build_honest(TIP_HEIGHT)];
+    assert!(store_chain(&forgery).shown_work <= compute_work(1000));
     for shown_work in [store_chain(&forgery).shown_work, honest.tip().work] {
         let mut driver =
             Driver::with_stored(StoredChain { shown_work, ..store_chain(&forgery) }, [Peer::new(&honest)]);
@@ -219,4 +219,13 @@ fn a_stored_close_race_beyond_the_budget_is_refused_without_supporters() {
     let (leader_work, rival_work) = (leader.tip().work, stored.tip().work);
     let expected = UndecidedReason::CloseRace { fork_height: 0, leader_work, rival_work };
     assert_eq!(start_sync(&stored, &leader, 11).expect_refusal(), expected);
+}
+
+#[test]
+fn a_costly_reorg_that_is_no_close_race_is_audited_as_usual() {
+    let (stored, leader) = build_race(500);
+    let mut driver = start_sync(&stored, &leader, 50);
+    driver.spend_headers(&leader, 580);
+    driver.expect_adoption(&leader);
+    assert_eq!((driver.count_samples(&leader), driver.asked_count), (66, 8));
 }

@@ -30,6 +30,7 @@ fn an_update_is_all_that_a_new_or_returning_client_needs() {
         let update = Update::build(&honest, rounded_height).unwrap();
         let header_count = update.segment.header_count as usize;
         assert!(add_update(&mut driver, &honest, update));
+        assert!(driver.get_tip(&honest).proof().is_some());
         let relation = driver.expect_adoption(&honest).stored_tip_relation();
         assert_eq!(relation, stored_height.map(|_| StoredTipRelation::Extended));
         assert_eq!(
