@@ -175,6 +175,18 @@ fn all_blocks_are_opened_if_they_are_fewer_than_the_samples() {
 }
 
 #[test]
+fn one_unopened_block_prevents_adoption_by_all_blocks() {
+    let honest = build_honest(TIP_HEIGHT);
+    let (mut driver, _) = start_audit(&honest, 1900, 80);
+    driver.peers[0] =
+        Peer::new(&honest).withhold_requests(|request| matches!(request, Request::Block(1901..1968)));
+    driver.expect_pending();
+    let requests = driver.list_pending(&honest);
+    driver.send_unrequested(&honest, &requests[1..]);
+    assert_eq!(driver.list_pending(&honest), requests[..1]);
+}
+
+#[test]
 fn a_forgery_with_one_block_less_real_work_fails_the_audit() {
     let honest = build_honest(1950);
     let forgery = Miner::fork_honest(1800, 1).append_unmined(51).mine_blocks(149).build_chain();

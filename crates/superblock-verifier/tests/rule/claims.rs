@@ -27,6 +27,7 @@ fn work_decides_and_height_does_not() {
 fn a_lighter_or_repeated_claim_of_the_same_peer_changes_nothing() {
     let honest = build_honest(TIP_HEIGHT);
     let mut driver = Driver::from_chains(&[&honest]);
+    assert_eq!(driver.get_tip(&honest).header(), &honest.sealed_tip().header);
     for chain in [&build_honest(TIP_HEIGHT - 1), &honest] {
         driver.add_claim(0, chain);
     }
