@@ -15,6 +15,8 @@ use crate::sync::{Action, ConnectionId, Endpoint, Input, LinkClock, StateMachine
 
 const MAXIMUM_CONNECTIONS_PER_PEER: u32 = 3;
 const HEDGES_PER_TIMEOUT: u32 = 8;
+/// A timeout is at least this multiple of the time that the first claim took.
+const LATENCY_FACTOR: u32 = 4;
 /// Covers a claim with its details.
 const CLAIM_READ_LIMIT: usize = 512;
 
@@ -76,6 +78,7 @@ pub(crate) struct QueryMachine<F> {
     actions: VecDeque<Action>,
     serial: u32,
     round_trip_count: usize,
+    has_claim: bool,
     is_suspended: bool,
 }
 
@@ -89,11 +92,13 @@ impl<F: FnMut(usize, &Claim, Response) -> Step> QueryMachine<F> {
             actions: VecDeque::new(),
             serial: 0,
             round_trip_count: 0,
+            has_claim: false,
             is_suspended: false,
         };
         for query in queries.into_iter().filter(|_| !limits.deadline.is_zero()) {
             let connection = ConnectionId { endpoint: query.endpoint, serial: 0 };
-            let expiry = limits.timeout;
+            // Before any answer, the link is assumed to be slow.
+            let expiry = 2 * limits.timeout;
             machine.connect(Exchange {
                 query,
                 connection,
@@ -144,6 +149,14 @@ impl<F: FnMut(usize, &Claim, Response) -> Step> QueryMachine<F> {
         self.round_trip_count = self.round_trip_count.max(exchange.round_trip_count);
         let step = match (&exchange.claim, decode(message)) {
             (None, Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. })) => {
+                // The fastest peer shows the link's delay, queues included, and no slow one can raise it.
+                if !std::mem::replace(&mut self.has_claim, true) {
+                    self.limits.timeout = self.limits.timeout.max(LATENCY_FACTOR * self.clock.get_run_time());
+                    self.exchanges
+                        .iter_mut()
+                        .chain([&mut exchange])
+                        .for_each(|exchange| exchange.expiry = self.limits.timeout);
+                }
                 return self.exchanges.push(Exchange { claim: Some(claim), ..exchange });
             }
             (Some(claim), Ok(response)) => (self.on_response)(connection.endpoint.peer, claim, response),

@@ -131,3 +131,18 @@ async fn proxy_that_needs_eight_seconds_for_each_connect_confirms_a_payment() {
     assert!(report.sync.peers.iter().all(|peer| peer.outcome == PeerOutcome::Agreed), "{report:?}");
     assert_eq!(report.confirmation.unwrap().confirmation_count, TIP_HEIGHT - 6);
 }
+
+/// At 16 kbit/s, connects wait this long behind what the sync has left in the link's queue.
+#[tokio::test(start_paused = true)]
+async fn payment_is_confirmed_when_the_queue_delays_each_round_trip_by_seconds() {
+    let network = TestNetwork::new(8);
+    let peers = network.peers.clone();
+    let on_progress = Some(Arc::new(move |progress: Progress| {
+        if progress.phase == Phase::Confirming {
+            peers.iter().for_each(|peer| *peer.round_trip.lock().unwrap() = Duration::from_secs(5));
+        }
+    }) as _);
+    let client = network.open_with_options(ClientOptions { on_progress, ..network.build_options() });
+    let report = client.confirm(build_transaction("main", 7).compute_id(), TIMEOUT).await.unwrap();
+    assert_eq!(report.confirmation.map(|found| found.confirmation_count), Some(TIP_HEIGHT - 6));
+}

@@ -23,8 +23,9 @@ use crate::Host;
 pub const MAXIMUM_ADDRESSES_PER_NAME: usize = 8;
 /// The delay between connection attempts. The kernel repeats a lost SYN only after a second.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(300);
-/// With fewer addresses than this, unanswered ones are tried again.
-const MINIMUM_ATTEMPT_COUNT: usize = 3;
+/// A single address is tried twice. More would congest a slow link, because the kernels at both ends
+/// repeat each attempt's packets.
+const MINIMUM_ATTEMPT_COUNT: usize = 2;
 
 /// Returns at least one address of `host`, in the order in which to try them.
 ///

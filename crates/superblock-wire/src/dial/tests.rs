@@ -32,7 +32,7 @@ async fn dead_address_costs_one_delay_and_a_refusing_one_nothing() {
         (&[DEAD, LIVE], &[0, 300], Some(true)),
         (&[REFUSING, LIVE], &[0, 0], Some(true)),
         (&[REFUSING], &[0], Some(false)),
-        (&[DEAD], &[0, 300, 600], None),
+        (&[DEAD], &[0, 300], None),
     ];
     for (ports, expected_start_times, expected_success) in cases {
         let addresses: Vec<_> = ports.iter().map(|port| (Ipv4Addr::LOCALHOST, *port).into()).collect();
