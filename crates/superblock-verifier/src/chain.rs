@@ -145,6 +145,9 @@ impl VerifiedChain {
         });
         let mut chain = StoredChain { audit, ..StoredChain::new(consensus, proof.clone()) };
         chain.shown_work = chain.shown_work.max(stored.map_or(0, |stored| stored.shown_work));
+        // After a reorg, the same work could pay for a fall twice.
+        let is_reorg = matches!(stored_tip_relation, Some(StoredTipRelation::Reorged { .. }));
+        let known_height = if is_reorg { proof.tip().header.height } else { known_height };
         chain.reference_difficulty = compute_next_reference(consensus, proof, difficulty, known_height);
         let stable_tip = stable_header.unwrap_or(&proof.headers()[0]).to_reference();
         Self { chain, stable_tip, stored_tip_relation, difficulty, overruled_peers: Vec::new() }

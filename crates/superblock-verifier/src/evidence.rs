@@ -193,7 +193,13 @@ impl Evidence {
 
     /// Adds an update that came without authentication, and returns true. If it is wrong or would
     /// refute anything, it returns false and changes nothing. `peer` only gets the credit.
-    pub fn add_update(&mut self, peer: PeerIndex, tip: TipIndex, update: Update) -> bool {
+    pub fn add_update(
+        &mut self,
+        peer: PeerIndex,
+        tip: TipIndex,
+        update: Update,
+        is_prefetched: bool,
+    ) -> bool {
         let Ok(headers) = update.segment.decode(&self.consensus) else { return false };
         let mut updated = self.tips[tip.0].clone();
         let is_valid = !headers.is_empty() && updated.add_headers(&self.consensus, 0, &headers).is_ok();
@@ -205,6 +211,7 @@ impl Evidence {
         if is_accepted {
             self.charge_headers(peer, headers.len());
             self.pool.insert_headers(&headers);
+            updated.is_prefetched = is_prefetched;
             self.tips[tip.0] = updated;
             self.updates.push(update);
             self.update_tip(tip);

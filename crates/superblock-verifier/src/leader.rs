@@ -4,15 +4,16 @@ use superblock_chain::Work;
 use superblock_proof::Proof;
 
 use crate::{
-    Hearing, ProofExtent, Service, StoredTipRelation, TipIndex, UndecidedReason, VerifiedChain,
+    HEADER_BUDGET, Hearing, ProofExtent, Service, StoredTipRelation, TipIndex, UndecidedReason,
+    VerifiedChain,
     audit::Requirement,
     chain::compute_dense_work,
     needs::{Halt, Step, wait_until},
     rule::Rule,
 };
 
-/// While few peers have answered, a download starts only if the sync has fewer headers than this, so
-/// that fast liars cannot spend the budget before a slow honest peer is heard.
+/// While few peers have answered, a download starts only if the sync has fewer headers than this, and
+/// pauses at half the budget, so that fast liars cannot spend the budget before a slow honest peer is heard.
 const EARLY_DOWNLOAD_HEADER_LIMIT: usize = 100;
 
 impl<'a> Rule<'a> {
@@ -34,10 +35,10 @@ impl<'a> Rule<'a> {
         }
         let rival_requirements = self.list_rival_requirements(leader, lighter);
         if rival_requirements.is_err() && is_slow && tip.sample_count() > 0 {
-            self.request_proof(leader, lighter.is_empty());
+            self.request_proof(leader);
         }
         let (mut requirements, unserved) = rival_requirements?;
-        let proof = self.request_proof(leader, lighter.is_empty()).ok_or(Halt::Pending)?;
+        let proof = self.request_proof(leader).ok_or(Halt::Pending)?;
         requirements.extend(self.find_stored_requirement(leader, proof)?);
         requirements.extend(self.find_sparse_requirement(proof));
         let mut has_passed = tip.unanswered_points.is_empty();
@@ -80,20 +81,18 @@ impl<'a> Rule<'a> {
 
     /// Returns the proof of `leader`, once it is also known whether its chain contains the stored tip.
     /// Until then, it requests what is missing.
-    fn request_proof(&mut self, leader: TipIndex, is_last_tip: bool) -> Option<&'a Proof> {
+    fn request_proof(&mut self, leader: TipIndex) -> Option<&'a Proof> {
         let (evidence, tip) = (self.evidence, self.evidence.get_tip(leader));
         let needs_ancestry = self.lacks_ancestry(leader);
         if let Some(proof) = tip.proof().filter(|_| !needs_ancestry) {
             return Some(proof);
         }
         let has_started = tip.walk().headers().len() as u64 > evidence.consensus.suffix_length() + 1;
-        let may_start_early = evidence.count_peers(&[Hearing::Awaited]) == 0
-            && (has_started || evidence.count_headers() < EARLY_DOWNLOAD_HEADER_LIMIT);
-        let has_heard_all = !evidence.has_open_window();
-        let may_start = has_heard_all
-            || may_start_early
-            || evidence.count_peers(&[Hearing::Answered]) >= self.policy.peer_count;
-        if may_start && ((is_last_tip && has_heard_all) || !self.is_over_allowance(leader)) {
+        let header_limit = if has_started { HEADER_BUDGET / 2 } else { EARLY_DOWNLOAD_HEADER_LIMIT };
+        let may_download = !evidence.has_open_window()
+            || evidence.count_peers(&[Hearing::Answered]) >= self.policy.peer_count
+            || (evidence.count_peers(&[Hearing::Awaited]) == 0 && evidence.count_headers() < header_limit);
+        if may_download {
             let query = self.needs.get_query(leader);
             query.proof = tip.proof().is_none().then_some(ProofExtent::Whole);
             query.needs_ancestry = needs_ancestry && !evidence.has_unchecked_ancestry(leader);

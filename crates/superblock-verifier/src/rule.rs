@@ -121,7 +121,10 @@ impl Rule<'_> {
     /// above the winner's committed work by k / 2 of the winner's recent blocks. Scores are in work, and
     /// a header's own work is capped, so neither cheap blocks nor one lucky block can prevent a decision.
     fn has_higher_score(&self, tip: TipIndex, winner: &Proof) -> bool {
-        let (consensus, Some(proof)) = (self.evidence.consensus(), self.evidence.get_tip(tip).proof()) else {
+        let (consensus, tip) = (self.evidence.consensus(), self.evidence.get_tip(tip));
+        // A prefetched proof counts from the moment at which it would have been requested: after a screen.
+        let has_arrived = !tip.is_prefetched || tip.sample_count() > tip.unanswered_points.len();
+        let Some(proof) = tip.proof().filter(|_| has_arrived) else {
             return false;
         };
         let (fork_point, difficulty) =
@@ -150,16 +153,9 @@ impl Rule<'_> {
         self.needs.peer_count = self.needs.peer_count.max(self.evidence.count_widening_peers(self.policy));
     }
 
-    /// Returns the best service of the claimants of `tip`. It has also stalled if it is over its allowance.
+    /// Returns the best service of the claimants of `tip`.
     pub(crate) fn get_service(&self, tip: TipIndex) -> Service {
-        let service = self.evidence.list_claims(tip).map(|heard| heard.service).min();
-        service.filter(|_| !self.is_over_allowance(tip)).unwrap_or(Service::Stalled)
-    }
-
-    /// Returns whether an incomplete proof is already longer than that of any plausible honest chain.
-    pub(crate) fn is_over_allowance(&self, tip: TipIndex) -> bool {
-        let (tip, parameters) = (self.evidence.get_tip(tip), self.evidence.consensus.parameters());
-        tip.proof().is_none() && tip.walk().headers().len() > (32 * parameters.m + parameters.k) as usize
+        self.evidence.list_claims(tip).map(|heard| heard.service).min().unwrap_or(Service::Stalled)
     }
 
     /// Returns whether any peer has been refuted or slow.

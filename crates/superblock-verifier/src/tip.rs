@@ -20,6 +20,8 @@ pub struct Tip {
     header: Header,
     walk: ProofWalk,
     pub(crate) proof: Option<Proof>,
+    /// Whether the proof was fetched before the rule asked for it.
+    pub(crate) is_prefetched: bool,
     /// Whether the history of its stable tip contains the stored tip, once an ancestry proof shows it.
     pub(crate) contains_stored_tip: Option<bool>,
     /// The leaves of its history that have been opened, with genesis and the tip itself.
@@ -43,6 +45,7 @@ impl Tip {
             header,
             walk: ProofWalk::new(consensus, hash),
             proof: None,
+            is_prefetched: false,
             contains_stored_tip: None,
             opened_blocks: BTreeMap::from([(0, genesis), (block.height, block)]),
             prefix_roots: BTreeMap::new(),

@@ -21,6 +21,7 @@ pub struct LinkClock {
     paused_duration: Duration,
     /// The part of `paused_duration` in which the process was stalled.
     stalled_duration: Duration,
+    total_busy_duration: Duration,
     last_read: Duration,
     read_byte_count: u32,
     /// An upper bound from the best rate that the link has shown.
@@ -34,6 +35,7 @@ impl Default for LinkClock {
             elapsed: Duration::ZERO,
             paused_duration: Duration::ZERO,
             stalled_duration: Duration::ZERO,
+            total_busy_duration: Duration::ZERO,
             last_read: Duration::ZERO,
             read_byte_count: 0,
             byte_duration: LONGEST_BYTE_DURATION,
@@ -78,9 +80,22 @@ impl LinkClock {
         self.byte_duration = mean_duration.clamp(SHORTEST_BYTE_DURATION, self.byte_duration);
         // The first bytes waited for a round trip, not for the link.
         if self.read_byte_count > byte_count {
-            self.paused_duration += (self.elapsed - self.last_read).min(self.byte_duration * byte_count);
+            let busy_duration = (self.elapsed - self.last_read).min(self.byte_duration * byte_count);
+            self.paused_duration += busy_duration;
+            self.total_busy_duration += busy_duration;
         }
         self.last_read = self.elapsed;
+    }
+
+    /// Returns the time that has been attributed to received bytes, whether or not it was corrected later.
+    pub fn get_total_busy_duration(&self) -> Duration {
+        self.total_busy_duration
+    }
+
+    /// Moves this clock forward to `time`, because the link has proved to be idle.
+    pub fn record_idle_time(&mut self, time: Duration) {
+        self.paused_duration =
+            self.paused_duration.min(self.elapsed.saturating_sub(time)).max(self.stalled_duration);
     }
 
     /// Returns whether this clock has reached `time`, and otherwise sets a timer for it.

@@ -24,7 +24,7 @@ const FALLBACK_DATAGRAM_COUNTS: [u32; 2] = [3, 6];
 /// One asked peer.
 #[derive(Debug, Default)]
 pub(super) struct Contact {
-    nonce: Nonce,
+    pub(super) nonce: Nonce,
     asked_at: Duration,
     has_datagram_error: bool,
     datagram_count: u32,
@@ -105,6 +105,15 @@ impl SyncMachine {
                 }
             }
         }
+    }
+
+    /// Returns whether another machine of some peer may be about to answer.
+    pub(super) fn is_replica_awaited(&mut self) -> bool {
+        let delay = 2 * self.timing.get_replacement_delay();
+        let mut contacts = self.contacts.iter().zip(&self.candidates);
+        contacts.any(|(contact, candidate)| {
+            candidate.replica_count > 1 && !self.clock.has_reached(contact.asked_at + delay)
+        })
     }
 
     fn get_hearing(&self, peer: usize) -> Hearing {
@@ -257,9 +266,7 @@ impl SyncMachine {
         signed: &SignedClaim,
         cookie: Cookie,
     ) -> bool {
-        let (Purpose::Claim { is_first, probe_count }, endpoint) = (sent.purpose, sent.endpoint) else {
-            return false;
-        };
+        let endpoint = sent.endpoint;
         let (candidate, genesis_hash) =
             (&self.candidates[endpoint.peer], self.evidence.consensus().genesis().hash);
         let nonce = &self.contacts[endpoint.peer].nonce;
@@ -268,13 +275,17 @@ impl SyncMachine {
             .and_then(|signing_key| signed.verify(&genesis_hash, &candidate.key, &signing_key, nonce));
         let Some((claim, details)) = verified else { return false };
         self.has_datagram_answer = true;
-        self.has_seen_loss |= !is_first && self.is_window_open(endpoint.peer);
         self.contacts[endpoint.peer].cookie = Some((endpoint.replica, cookie));
         self.timing.record_round_trip(self.clock.get_run_time() - sent.run_time);
-        match probe_count {
-            0 => self.pacer.record_answer(is_first && endpoint.peer >= self.options.peer_count),
-            1 => self.pacer.record_clear_path(),
-            _ => self.send_claim_request(endpoint, probe_count - 1),
+        match sent.purpose {
+            Purpose::Claim { is_first, probe_count: 0 } => {
+                self.has_seen_loss |= !is_first && self.is_window_open(endpoint.peer);
+                self.pacer.record_answer(is_first && endpoint.peer >= self.options.peer_count);
+            }
+            Purpose::Claim { probe_count: 1, .. } => self.pacer.record_clear_path(),
+            Purpose::Claim { probe_count, .. } => self.send_claim_request(endpoint, probe_count - 1),
+            Purpose::LinkCheck(start) => self.end_link_check(sent, start),
+            Purpose::EarlyData | Purpose::Download(_) => {}
         }
         self.accept_claim(endpoint, claim, details);
         true

@@ -11,6 +11,8 @@ use super::{Action, Endpoint, SyncMachine};
 pub(super) enum Purpose {
     /// A claim, perhaps with a stripe. A probe has the number of answers that it still needs.
     Claim { is_first: bool, probe_count: u32 },
+    /// A claim whose delay shows whether the link is busy, with the link time at which it was requested.
+    LinkCheck(Duration),
     /// Data of the tip that the peer is about to claim.
     EarlyData,
     /// Data of the download with this index.

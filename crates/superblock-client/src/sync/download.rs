@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use superblock_proof::Update;
-use superblock_verifier::{Needs, PeerIndex, ProofExtent, TipIndex};
+use superblock_verifier::{Needs, PeerIndex, ProofExtent, Query, TipIndex};
 use superblock_wire::{
     datagram::{
         ByteRange, Chunk, DatagramRequest, MAXIMUM_UPDATE_LENGTH, PADDED_RANGE_LENGTH, STRIPE_LENGTH,
@@ -128,7 +128,7 @@ impl SyncMachine {
     pub(super) fn accept_chunk(&mut self, sent: &SentDatagram, chunk: Chunk) {
         let chunks = match sent.purpose {
             Purpose::Download(index) => &mut self.downloads[index].chunks,
-            Purpose::Claim { .. } | Purpose::EarlyData => &mut self.early_chunks,
+            Purpose::Claim { .. } | Purpose::LinkCheck(_) | Purpose::EarlyData => &mut self.early_chunks,
         };
         chunks.push((PeerIndex(sent.endpoint.peer), chunk));
     }
@@ -171,11 +171,23 @@ impl SyncMachine {
             }
             return false;
         }
-        (download.has_ended, download.is_complete) = (true, true);
-        let peer = download.chunks[download.chunks.len() - 1].0;
+        download.has_ended = true;
+        let (update, peer) = (download.decode_update(), download.chunks[download.chunks.len() - 1].0);
         let has_one_source = download.chunks.iter().all(|(source, _)| *source == peer);
+        let is_needed = |(other, query): (&TipIndex, &Query)| {
+            query.proof == Some(ProofExtent::Whole) && self.evidence.is_settled(*other, tip)
+        };
+        let is_prefetched = !needs.queries.iter().any(is_needed);
+        // A liar's long proof would leave too little of the budget for the honest one, so it waits for its screen.
+        let (parameters, height) =
+            (self.evidence.consensus().parameters(), self.evidence.get_tip(tip).block().height);
+        let usual_count = parameters.m * (height.max(1).ilog2() + 2) + parameters.k;
+        if is_prefetched && update.as_ref().is_some_and(|update| update.segment.header_count > usual_count) {
+            return false;
+        }
+        download.is_complete = true;
         let is_accepted =
-            download.decode_update().is_some_and(|update| self.evidence.add_update(peer, tip, update));
+            update.is_some_and(|update| self.evidence.add_update(peer, tip, update, is_prefetched));
         if !is_accepted && !has_one_source && self.downloads.len() < DOWNLOAD_LIMIT {
             self.start_download(tip, rounded_height, false);
         }

@@ -10,6 +10,7 @@ mod contacts;
 mod datagrams;
 mod download;
 mod interface;
+mod link_check;
 mod options;
 mod pacing;
 mod report;
@@ -35,8 +36,8 @@ pub use superblock_verifier::{
 use superblock_wire::datagram::Chunk;
 
 use self::{
-    contacts::Contact, datagrams::SentDatagram, download::Download, pacing::Pacer, rounds::Assignment,
-    streams::Stream, timing::Timing,
+    contacts::Contact, datagrams::SentDatagram, download::Download, link_check::LinkCheck, pacing::Pacer,
+    rounds::Assignment, streams::Stream, timing::Timing,
 };
 
 /// Duplicated replies stay far below this many unrequested bytes.
@@ -54,6 +55,7 @@ pub struct SyncMachine {
     generator: StdRng,
     clock: LinkClock,
     timing: Timing,
+    link_check: LinkCheck,
     pacer: Pacer,
     /// One for each asked peer.
     contacts: Vec<Contact>,
@@ -101,6 +103,7 @@ impl SyncMachine {
             start_unix_time: unix_time,
             generator,
             clock: LinkClock::default(),
+            link_check: LinkCheck::default(),
             pacer: Pacer::default(),
             contacts: Vec::new(),
             assignments: Vec::new(),
@@ -138,6 +141,9 @@ impl SyncMachine {
             let unix_time = self.start_unix_time.saturating_add(self.clock.elapsed().as_secs());
             let needs = match decide(&self.evidence, &self.policy, unix_time) {
                 Decision::Adopt(chain) => return self.finish(Ok(*chain)),
+                Decision::Refuse(UndecidedReason::NoReadyPeer) if self.is_replica_awaited() => {
+                    Needs::default()
+                }
                 Decision::Refuse(reason) => return self.finish(Err(reason)),
                 Decision::Query(needs) => needs,
             };
@@ -148,6 +154,7 @@ impl SyncMachine {
             if !self.evidence.prepare(&needs) && !self.advance_downloads(&needs) {
                 self.contact_peers(needs.peer_count);
                 self.dispatch_rounds(&needs);
+                self.check_link();
                 if self.actions.len() == action_count {
                     return;
                 }

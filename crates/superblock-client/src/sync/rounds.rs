@@ -269,8 +269,14 @@ impl SyncMachine {
         if openings.is_empty() && proof.is_none() && !needs_ancestry {
             return self.forgive_idle_claims(tip);
         }
-        for (position, claim) in self.select_claims(tip).into_iter().enumerate() {
+        for (position, claim) in
+            self.select_claims(tip, proof == Some(ProofExtent::Whole)).into_iter().enumerate()
+        {
             let endpoint = self.get_endpoint(claim);
+            // The round must not wait behind a request for a claim that a datagram has answered.
+            self.close_streams(|stream| {
+                stream.id.endpoint == endpoint && stream.pending.iter().any(|pending| pending.claim.is_none())
+            });
             if self.is_download_imminent() && !is_owed {
                 // The leader's proof makes the search for a fork shorter, and often needless.
                 self.open_stream(endpoint);
@@ -299,9 +305,9 @@ impl SyncMachine {
         }
     }
 
-    /// Returns the claims of `tip` to ask now: none while one is on time, one at first, and two for each
-    /// that has been slow or wrong. A claim whose timeout is running is always asked.
-    fn select_claims(&mut self, tip: TipIndex) -> Vec<usize> {
+    /// Returns the claims of `tip` to ask now: none while one is on time, one at first, and for each
+    /// that has been slow or wrong two, or six if the round is small. A claim whose timeout is running is always asked.
+    fn select_claims(&mut self, tip: TipIndex, is_proof_round: bool) -> Vec<usize> {
         let claims = self.list_claim_indexes(tip);
         if claims.iter().any(|claim| self.is_on_time(*claim)) {
             return Vec::new();
@@ -319,7 +325,7 @@ impl SyncMachine {
             Some(best) if !has_failed(best) && self.assignments[*best].answered_round_count > 0 => 1,
             // Each round has its own timeout, so a slow claimant waits for what prompt ones will add to it.
             Some(best) if has_failed(best) && self.is_prompt_round_pending() => 0,
-            _ => (2 * failed_count).max(1),
+            _ => (failed_count * if is_proof_round { 2 } else { 6 }).max(1),
         };
         let mut positions = 0..;
         idle.retain(|claim| {

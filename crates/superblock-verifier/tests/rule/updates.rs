@@ -6,7 +6,7 @@ use superblock_verifier::{HEADER_BUDGET, PeerIndex, StoredTipRelation};
 use crate::{chains::*, harness::*};
 
 fn add_update(driver: &mut Driver, chain: &Chain, update: Update) -> bool {
-    driver.evidence.add_update(PeerIndex(0), driver.find_tip(chain), update)
+    driver.evidence.add_update(PeerIndex(0), driver.find_tip(chain), update, false)
 }
 
 /// Asserts that `update` is discarded whole: it adds no header, spends no budget and refutes no peer.
