@@ -2,7 +2,7 @@
 
 use superblock_chain::Parameters;
 use superblock_proof::{Opening, OpeningRequest};
-use superblock_verifier::{Hearing, PeerIndex, ProofExtent, Service, UndecidedReason, WrongReply};
+use superblock_verifier::{PeerIndex, ProofExtent, Service, UndecidedReason, WrongReply};
 
 use crate::{
     audit::{build_leader, compute_required_bits, compute_sample_bits},
@@ -127,35 +127,13 @@ fn a_peer_is_asked_for_the_last_blocks_of_a_slow_tip_only_until_it_has_sent_k_he
 }
 
 #[test]
-fn a_tip_whose_proof_outgrows_its_allowance_counts_as_stalled() {
-    let (m, k) = (2, 5);
+fn a_long_proof_is_not_set_aside_for_a_lighter_tip() {
     let parameters =
-        Parameters { m, k, initial_difficulty: 1, minimum_difficulty: 1, ..Parameters::default() };
-    let allowance = (32 * m + k) as usize;
-    let genesis = Miner::new(parameters);
-    let winner = genesis.clone().mine_blocks(10).build_chain();
-    let miner = (0..12).rev().fold(genesis, |miner, level| miner.mine_at_level(3 * u64::from(m), level));
+        Parameters { m: 2, k: 5, initial_difficulty: 1, minimum_difficulty: 1, ..Parameters::default() };
+    let lighter = Miner::new(parameters.clone()).mine_blocks(10).build_chain();
+    let miner = (0..12).rev().fold(Miner::new(parameters), |miner, level| miner.mine_at_level(6, level));
     let long = miner.mine_at_level(5, 0).build_chain();
-    let start_sync = |peers: &[Peer], header_count: usize| {
-        let mut driver = Driver::new([&[Peer::without_data(&long, Service::Prompt)], peers].concat());
-        driver.send_headers(PeerIndex(0), &long, header_count);
-        driver
-    };
-    let supporters = vec![Peer::new(&winner); 12];
-    assert!(start_sync(&supporters, allowance).expect_pending().blocker.is_none());
-    assert_eq!(
-        start_sync(&supporters, allowance + 1).expect_adoption(&winner).overruled_peers(),
-        [PeerIndex(0)]
-    );
-    let mut driver = start_sync(&supporters[..11], allowance + 1);
-    driver.peers[0] = Peer::new(&long);
-    assert_eq!(
-        driver.expect_pending().blocker.unwrap().reason,
-        build_silent_claim_reason(&long, &winner, &[0])
-    );
-    assert_eq!(start_sync(&[], allowance + 1).list_pending(&long), [WHOLE_PROOF]);
-    let mut driver = start_sync(&supporters, usize::MAX);
-    assert!(driver.expect_pending().blocker.is_none());
-    let mut driver = start_sync(&[Peer::without_claim(Hearing::Overdue)], allowance + 1);
-    assert_eq!(driver.list_pending(&long), []);
+    let mut driver = Driver::new(repeat_peers([(1, Peer::new(&long)), (20, Peer::new(&lighter))]));
+    driver.send_headers(PeerIndex(0), &long, long.proof().headers().len() - 2);
+    driver.expect_adoption(&long);
 }

@@ -168,3 +168,15 @@ fn the_reference_survives_a_forgers_fall_at_a_higher_difficulty_too() {
         adopt_chain(miner.set_step(600).mine_blocks(64), 10, 128).chain().reference_difficulty;
     assert!((112..=128).contains(&reference_difficulty), "{reference_difficulty}");
 }
+
+#[test]
+fn the_reference_does_not_fall_in_a_reorg() {
+    let [stored, chain] =
+        [mine_stored_tip().start_branch(2).mine_blocks(1), mine_stored_tip().mine_at_level(288, 6)]
+            .map(Miner::build_chain);
+    let mut driver = Driver::with_stored(
+        StoredChain { reference_difficulty: 64, ..store_chain(&stored) },
+        [Peer::new(&chain)],
+    );
+    assert_eq!(driver.expect_adoption(&chain).chain().reference_difficulty, 64);
+}

@@ -1,72 +1,17 @@
 //! A synchronous driver that answers the rule's [`Needs`] from provers in memory.
 
-use std::rc::Rc;
-
-use superblock_chain::{Consensus, Parameters, ValidationError, Work};
+use superblock_chain::{Consensus, Parameters, ValidationError};
 use superblock_proof::{AncestryProof, Opening, OpeningRequest, ProofError};
 use superblock_verifier::{
-    Claim, Decision, Evidence, Hearing, Needs, PeerIndex, Policy, ProofExtent, Query, Service, StoredChain,
-    Tip, TipIndex, UndecidedReason, VerifiedChain, WrongReply, decide,
+    Decision, Evidence, Hearing, Needs, PeerIndex, Policy, ProofExtent, Query, Service, StoredChain, Tip,
+    TipIndex, UndecidedReason, VerifiedChain, WrongReply, decide,
 };
 
 use crate::chains::{Chain, build_claim};
+pub use crate::peers::*;
 
 /// No correct sync takes more rounds, so a rule that makes no progress fails instead of hanging.
 const ROUND_LIMIT: usize = 40;
-
-/// One thing that the rule needs about a tip.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Request {
-    Proof(ProofExtent),
-    Ancestry,
-    Prefix(u64),
-    Block(u64),
-    Sample(Work),
-}
-
-#[derive(Clone)]
-pub struct Peer {
-    /// `None` for a peer that never answers.
-    pub claim: Option<(Chain, Claim)>,
-    pub service: Service,
-    /// The state of a peer without a claim, once it has been asked.
-    pub hearing: Hearing,
-    pub is_withheld: Rc<dyn Fn(Request) -> bool>,
-}
-
-impl Peer {
-    /// Returns a ready peer that claims and serves `chain`.
-    pub fn new(chain: &Chain) -> Self {
-        Self { claim: Some((chain.clone(), build_claim(chain))), ..Self::without_claim(Hearing::Awaited) }
-    }
-
-    pub fn without_claim(hearing: Hearing) -> Self {
-        Self { claim: None, service: Service::Prompt, hearing, is_withheld: Rc::new(|_| false) }
-    }
-
-    /// Returns a ready peer that claims `chain` and serves nothing.
-    pub fn without_data(chain: &Chain, service: Service) -> Self {
-        Self { service, ..Self::new(chain).withhold_requests(|_| true) }
-    }
-
-    pub fn withhold_requests(self, is_withheld: impl Fn(Request) -> bool + 'static) -> Self {
-        Self { is_withheld: Rc::new(is_withheld), ..self }
-    }
-
-    pub fn alter_claim(mut self, alter: impl FnOnce(&mut Claim)) -> Self {
-        alter(&mut self.claim.as_mut().unwrap().1);
-        self
-    }
-
-    pub fn mark_unready(self) -> Self {
-        self.alter_claim(|claim| claim.is_ready = false)
-    }
-}
-
-/// Returns `count` copies of each peer, in order.
-pub fn repeat_peers<const N: usize>(groups: [(usize, Peer); N]) -> Vec<Peer> {
-    groups.into_iter().flat_map(|(count, peer)| vec![peer; count]).collect()
-}
 
 pub struct Driver {
     pub evidence: Evidence,
@@ -316,12 +261,6 @@ impl Driver {
     pub fn count_samples(&self, chain: &Chain) -> usize {
         self.get_tip(chain).sample_count()
     }
-}
-
-pub const WHOLE_PROOF: Request = Request::Proof(ProofExtent::Whole);
-
-pub fn is_sample(request: Request) -> bool {
-    matches!(request, Request::Sample(_))
 }
 
 pub fn has_unmined_block(wrong_reply: Option<WrongReply>) -> bool {

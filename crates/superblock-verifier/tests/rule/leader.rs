@@ -121,7 +121,8 @@ fn downloads_cannot_spend_the_budget_before_eight_peers_are_heard() {
     assert!(has_early_download(7, 99, 1));
     assert!(!has_early_download(7, 100, K as usize + 1));
     assert!(has_early_download(8, 100, 1));
-    assert!(has_early_download(7, 100, K as usize + 2));
+    assert!(has_early_download(7, 498, K as usize + 2));
+    assert!(!has_early_download(7, 499, K as usize + 2));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod chains;
 mod harness;
+mod peers;
 
 mod audit;
 mod budget;

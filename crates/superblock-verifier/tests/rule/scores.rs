@@ -1,6 +1,7 @@
 //! What superblocks decide: the further samples of a low score, and the veto of a high one.
 
-use superblock_verifier::{Decision, Service};
+use superblock_proof::Update;
+use superblock_verifier::{Decision, PeerIndex, Service};
 
 use crate::{
     audit::{compute_required_bits, compute_sample_bits},
@@ -117,4 +118,29 @@ fn the_further_samples_are_not_drawn_once_all_blocks_are_opened() {
     driver.spend_headers(&leader, 350);
     driver.expect_adoption(&leader);
     assert!(driver.evidence.count_headers() <= 580, "{}", driver.evidence.count_headers());
+}
+
+#[test]
+fn a_prefetched_proof_has_no_veto_until_its_claimant_has_answered_a_sample() {
+    let [winner, heavier] =
+        [mine_fork_point().mine_blocks(25), mine_fork_point().start_branch(2).mine_blocks(200)]
+            .map(Miner::build_chain);
+    for (is_prefetched, answered_count, has_veto) in [(false, 0, true), (true, 0, false), (true, 1, true)] {
+        let peers = [(1, Peer::without_data(&heavier, Service::Stalled)), (20, Peer::new(&winner))];
+        let mut driver = Driver::new(repeat_peers(peers));
+        let update = Update::build(&heavier, 0).unwrap();
+        assert!(driver.evidence.add_update(PeerIndex(0), driver.find_tip(&heavier), update, is_prefetched));
+        driver.locate_fork([&heavier, &winner], FORK_HEIGHT);
+        let samples =
+            Vec::from_iter(driver.list_pending(&heavier).into_iter().filter(|request| is_sample(*request)));
+        driver.send_unrequested(&heavier, &samples[..answered_count]);
+        if has_veto {
+            assert_eq!(
+                driver.expect_pending().blocker.unwrap().reason,
+                build_silent_claim_reason(&heavier, &winner, &[0])
+            );
+        } else {
+            driver.expect_adoption(&winner);
+        }
+    }
 }
