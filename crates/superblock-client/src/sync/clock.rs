@@ -21,7 +21,6 @@ pub struct LinkClock {
     paused_duration: Duration,
     /// The part of `paused_duration` in which the process was stalled.
     stalled_duration: Duration,
-    total_busy_duration: Duration,
     last_read: Duration,
     read_byte_count: u32,
     /// An upper bound from the best rate that the link has shown.
@@ -35,7 +34,7 @@ impl Default for LinkClock {
             elapsed: Duration::ZERO,
             paused_duration: Duration::ZERO,
             stalled_duration: Duration::ZERO,
-            total_busy_duration: Duration::ZERO,
+
             last_read: Duration::ZERO,
             read_byte_count: 0,
             byte_duration: LONGEST_BYTE_DURATION,
@@ -82,20 +81,23 @@ impl LinkClock {
         if self.read_byte_count > byte_count {
             let busy_duration = (self.elapsed - self.last_read).min(self.byte_duration * byte_count);
             self.paused_duration += busy_duration;
-            self.total_busy_duration += busy_duration;
         }
         self.last_read = self.elapsed;
     }
 
-    /// Returns the time that has been attributed to received bytes, whether or not it was corrected later.
-    pub fn get_total_busy_duration(&self) -> Duration {
-        self.total_busy_duration
+    /// Returns the time that has been attributed to received bytes.
+    pub fn get_busy_duration(&self) -> Duration {
+        self.paused_duration - self.stalled_duration
     }
 
-    /// Moves this clock forward to `time`, because the link has proved to be idle.
-    pub fn record_idle_time(&mut self, time: Duration) {
-        self.paused_duration =
-            self.paused_duration.min(self.elapsed.saturating_sub(time)).max(self.stalled_duration);
+    /// Returns whether the link has shown 400 kbit/s, so that bytes may have taken less time than assumed.
+    pub fn is_link_fast(&self) -> bool {
+        self.byte_duration == SHORTEST_BYTE_DURATION
+    }
+
+    /// Counts `duration` of the busy time as idle after all.
+    pub fn record_idle_time(&mut self, duration: Duration) {
+        self.paused_duration -= duration.min(self.get_busy_duration());
     }
 
     /// Returns whether this clock has reached `time`, and otherwise sets a timer for it.

@@ -39,6 +39,8 @@ pub(super) struct Contact {
     pub(super) cookie: Option<(usize, Cookie)>,
     pub(super) signing_key: Option<SigningKey>,
     pub(super) list_version: u64,
+    /// The rounds that it has answered with a new claim.
+    pub(super) substitution_count: u32,
     pub(super) last_error: Option<String>,
 }
 
@@ -284,7 +286,7 @@ impl SyncMachine {
             }
             Purpose::Claim { probe_count: 1, .. } => self.pacer.record_clear_path(),
             Purpose::Claim { probe_count, .. } => self.send_claim_request(endpoint, probe_count - 1),
-            Purpose::LinkCheck(start) => self.end_link_check(sent, start),
+            Purpose::LinkCheck => self.end_link_check(sent),
             Purpose::EarlyData | Purpose::Download(_) => {}
         }
         self.accept_claim(endpoint, claim, details);

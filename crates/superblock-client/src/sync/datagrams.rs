@@ -11,8 +11,8 @@ use super::{Action, Endpoint, SyncMachine};
 pub(super) enum Purpose {
     /// A claim, perhaps with a stripe. A probe has the number of answers that it still needs.
     Claim { is_first: bool, probe_count: u32 },
-    /// A claim whose delay shows whether the link is busy, with the link time at which it was requested.
-    LinkCheck(Duration),
+    /// A claim whose delay shows whether the link is busy.
+    LinkCheck,
     /// Data of the tip that the peer is about to claim.
     EarlyData,
     /// Data of the download with this index.
@@ -57,16 +57,22 @@ impl SyncMachine {
         });
     }
 
-    /// A datagram that answers no request is ignored, and blames nobody.
+    /// A datagram that answers no request blames nobody. It occupies the link like any other, so a flood
+    /// does not run down an honest peer's timeouts.
     pub(super) fn receive_datagram(&mut self, datagram: &[u8]) {
-        // Any datagram occupies the link, so a flood must not run down an honest peer's timeouts.
-        self.clock.record_read(datagram.len());
-        self.unrequested_byte_count += datagram.len();
-        let Some(reply) = DatagramReply::decode(datagram) else { return };
+        let busy_duration = self.record_read(datagram.len());
+        if self.accept_datagram(datagram).is_none() {
+            self.unrequested_byte_count += datagram.len();
+            self.link_check.wasted_duration += busy_duration;
+        }
+    }
+
+    fn accept_datagram(&mut self, datagram: &[u8]) -> Option<()> {
+        let reply = DatagramReply::decode(datagram)?;
         let (DatagramReply::Claim { tag, .. }
         | DatagramReply::Data { tag, .. }
         | DatagramReply::Unavailable { tag }) = reply;
-        let Some(index) = self.sent_datagrams.iter().position(|sent| sent.tag == tag) else { return };
+        let index = self.sent_datagrams.iter().position(|sent| sent.tag == tag)?;
         let sent = self.sent_datagrams[index];
         let round_trip_count = self.round_trip_count.max(sent.round_trip_count);
         let (chunk, is_final) = match (reply, sent.purpose) {
@@ -83,10 +89,10 @@ impl SyncMachine {
                 self.downloads[download].expire_request();
                 (None, true)
             }
-            _ => return,
+            _ => return None,
         };
         self.round_trip_count = round_trip_count;
-        self.unrequested_byte_count -= datagram.len();
+
         if let Some(chunk) =
             chunk.filter(|chunk| sent.range.is_some() && chunk.bytes.len() <= sent.remaining_length)
         {
@@ -97,5 +103,6 @@ impl SyncMachine {
         if is_final {
             self.sent_datagrams.swap_remove(index);
         }
+        Some(())
     }
 }

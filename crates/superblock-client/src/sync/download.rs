@@ -128,7 +128,7 @@ impl SyncMachine {
     pub(super) fn accept_chunk(&mut self, sent: &SentDatagram, chunk: Chunk) {
         let chunks = match sent.purpose {
             Purpose::Download(index) => &mut self.downloads[index].chunks,
-            Purpose::Claim { .. } | Purpose::LinkCheck(_) | Purpose::EarlyData => &mut self.early_chunks,
+            Purpose::Claim { .. } | Purpose::LinkCheck | Purpose::EarlyData => &mut self.early_chunks,
         };
         chunks.push((PeerIndex(sent.endpoint.peer), chunk));
     }

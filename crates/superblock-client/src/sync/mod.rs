@@ -216,7 +216,10 @@ impl StateMachine for SyncMachine {
             Input::Disconnect { connection, is_unreachable, cause } => {
                 self.receive_disconnect(connection, is_unreachable, cause)
             }
-            Input::Bytes(byte_count) => return self.clock.record_read(byte_count),
+            Input::Bytes(byte_count) => {
+                let busy_duration = self.record_read(byte_count);
+                return self.link_check.unconfirmed_duration += busy_duration;
+            }
             Input::ReplicaCount { peer, count } => self.candidates[peer].replica_count = count,
             Input::Timeout => {}
         }

@@ -14,6 +14,9 @@ use super::{
     timing::Timing,
 };
 
+/// A peer that has this often answered a round with a new claim has stalled, and is asked no more.
+const SUBSTITUTION_LIMIT: u32 = 3;
+
 /// The state of the requests about one claim.
 #[derive(Debug, Default)]
 pub(super) struct Assignment {
@@ -87,7 +90,8 @@ impl SyncMachine {
             *other != claim
                 && (self.is_busy(*other) || (*other > claim && self.assignments[*other].owed_since.is_some()))
         };
-        !self.is_refuted(claim)
+        self.contacts[self.get_endpoint(claim).peer].substitution_count < SUBSTITUTION_LIMIT
+            && !self.is_refuted(claim)
             && !self.is_pending_at(claim, self.get_endpoint(claim))
             && !self.list_peer_claims(claim).iter().any(has_priority)
     }
@@ -171,6 +175,17 @@ impl SyncMachine {
         self.evidence.lower_service(claim, Service::Slow);
     }
 
+    /// Records that the peer of `claim`, its newest, has given it in place of a tip that it had claimed.
+    pub(super) fn record_substitution(&mut self, claim: usize) {
+        let contact = &mut self.contacts[self.evidence.claims()[claim].peer.0];
+        contact.substitution_count += 1;
+        if contact.substitution_count >= SUBSTITUTION_LIMIT {
+            self.list_peer_claims(claim)
+                .into_iter()
+                .for_each(|other| self.evidence.lower_service(other, Service::Stalled));
+        }
+    }
+
     /// Ends the round of `claim` if it is answered, and cancels what its answer has made redundant.
     pub(super) fn record_progress(&mut self, claim: usize, endpoint: Endpoint) {
         if self.is_refuted(claim) {
@@ -189,7 +204,8 @@ impl SyncMachine {
         if !self.is_pending_at(claim, endpoint) {
             self.close_round_stream(claim);
             for lighter in self.list_peer_claims(claim).into_iter().filter(|other| *other < claim) {
-                self.assignments[lighter].owed_since = None;
+                let assignment = &mut self.assignments[lighter];
+                assignment.owed_since = assignment.owed_since.filter(|_| assignment.failure_count > 0);
             }
             let assignment = &mut self.assignments[claim];
             assignment.replica = endpoint.replica;

@@ -137,6 +137,7 @@ impl SyncMachine {
         let Some(stream) = self.streams.extract_if(.., |stream| stream.id == connection).next() else {
             return;
         };
+        self.link_check.wasted_duration += std::mem::take(&mut self.link_check.unconfirmed_duration);
         let mut claims: Vec<_> = stream.pending.iter().filter_map(|pending| pending.claim).collect();
         claims.dedup();
         claims.into_iter().for_each(|claim| self.fail_round(claim, connection.endpoint, is_unreachable));
@@ -145,6 +146,7 @@ impl SyncMachine {
 
     pub(super) fn receive_message(&mut self, connection: ConnectionId, message: &[u8]) {
         let Some(index) = self.streams.iter().position(|stream| stream.id == connection) else { return };
+        self.link_check.unconfirmed_duration = Duration::ZERO;
         let pending = self.streams[index].pending.pop_front().ok_or_else(create_unrequested_error);
         let result = pending.and_then(|pending| {
             self.round_trip_count = self.round_trip_count.max(pending.round_trip_count);
@@ -216,7 +218,9 @@ impl SyncMachine {
                 self.contacts[endpoint.peer].last_error =
                     Some("it does not serve the tip that it claimed".to_owned());
                 self.fail_round(claim, endpoint, false);
-                self.accept_claim(endpoint, new_claim, details);
+                if let Some(new_claim) = self.accept_claim(endpoint, new_claim, details) {
+                    self.record_substitution(new_claim);
+                }
                 return Ok(());
             }
             (
