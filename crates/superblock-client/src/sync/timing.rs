@@ -93,9 +93,13 @@ impl Timing {
     }
 
     /// The wait before a connection is tried again after `failure_count` failures. A refused connect costs
-    /// nothing, and its node may be restarting, so it is repeated sooner.
+    /// nothing, and its node may be restarting, so it is repeated sooner. Any other failure can cost a whole frame.
     pub(super) fn get_backoff(failure_count: u32, is_unreachable: bool) -> Duration {
-        let longest = if is_unreachable { CLOSED_PORT_DURATION / 4 } else { 2 * CLOSED_PORT_DURATION };
-        Duration::from_millis(100 << failure_count.min(5)).min(longest)
+        let milliseconds = match (failure_count, is_unreachable) {
+            (0, _) => 100,
+            (1, _) | (_, true) => 250,
+            (_, false) => 2400,
+        };
+        Duration::from_millis(milliseconds)
     }
 }
