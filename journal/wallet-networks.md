@@ -67,5 +67,5 @@ A slow sync still leaves up to 35 KB of duplicates in a deep queue.
 
 Fetching only after the decision never works if the sync uses up the caller's timeout, so a sync that lasts 4 s also
 fetches in the background. It is not abandoned for the new list: whoever holds old lists could then restart the draw
-whenever an honest peer is in it. Anyone can name a version, so two peers per version are asked, and one that does not
+whenever an honest peer is in it. Anyone can name a version, so at most four peers are asked, two per version, and one that does not
 deliver is skipped for a day.

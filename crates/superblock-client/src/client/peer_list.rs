@@ -1,6 +1,6 @@
 //! The signed list of peers.
 
-use std::{cmp::Reverse, collections::BTreeMap, convert::Infallible, future::pending, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, future::pending, time::Duration};
 
 use superblock_wire::{
     Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, PublicKey, Request, Response, SigningKey,
@@ -21,6 +21,8 @@ use crate::{
 
 /// After a verified sync, so many peers are asked for each version that is named.
 const SOURCES_PER_VERSION: usize = 2;
+/// Bounds the bytes that false versions can cost during a sync, and again after a verified one.
+const MAXIMUM_SOURCES: usize = 4;
 /// The list and its envelope.
 const MAXIMUM_RESPONSE_BYTES: usize = MAXIMUM_PEER_LIST_BYTES + 16;
 
@@ -57,12 +59,17 @@ impl Queries<'_> {
     ) -> Infallible {
         sleep(delay).await;
         let mut asked_peers = Vec::new();
-        while answers.changed().await.is_ok() {
-            let mut sources = self.select_sources(state, answers.borrow_and_update().clone());
-            sources.retain(|(endpoint, _)| !asked_peers.contains(&endpoint.peer));
-            asked_peers.extend(sources.iter().map(|(endpoint, _)| endpoint.peer));
-            // The sync notices a suspension too.
-            let _ = self.fetch_list(state, &sources, QUERY_TIMEOUT).await;
+        while asked_peers.len() < MAXIMUM_SOURCES {
+            let mut unasked = answers.borrow_and_update().clone();
+            unasked.retain(|(endpoint, _)| !asked_peers.contains(&endpoint.peer));
+            // One list at a time, because the sync needs the link.
+            if let Some(&source) = self.select_sources(state, unasked).first() {
+                asked_peers.push(source.0.peer);
+                // The sync notices a suspension too.
+                let _ = self.fetch_list(state, &[source], SHORT_QUERY_TIMEOUT).await;
+            } else if answers.changed().await.is_err() {
+                break;
+            }
         }
         pending().await
     }
@@ -97,15 +104,20 @@ impl Queries<'_> {
         self.session.get_address(Endpoint { peer, replica: 0 }).key
     }
 
-    /// Anyone can name a version, so a peer that has failed to deliver one is not waited for again.
+    /// Returns a few of the `sources` that name a newer list, in the order of the draw. Anyone can name
+    /// a version, so a peer that has failed to deliver one is not waited for again.
     fn select_sources(&self, state: &State, mut sources: Vec<Source>) -> Vec<Source> {
         let unix_time = self.client.options.environment.clock.get_unix_time();
-        sources.retain(|(endpoint, _)| {
-            !state.peer_memory.has_list_failure(&self.get_key(endpoint.peer), unix_time)
+        let has_any = self.client.get_publisher().is_some() && !sources.is_empty();
+        let known_version = if has_any { self.client.select_list(state).version } else { u64::MAX };
+        let mut counts = BTreeMap::new();
+        sources.retain(|(endpoint, version)| {
+            *version > known_version
+                && !state.peer_memory.has_list_failure(&self.get_key(endpoint.peer), unix_time)
+                && *counts.entry(*version).and_modify(|count| *count += 1).or_insert(1) <= SOURCES_PER_VERSION
         });
-        sources.sort_by_key(|(_, version)| Reverse(*version));
-        let groups = sources.chunk_by(|first, second| first.1 == second.1);
-        groups.flat_map(|group| group.iter().take(SOURCES_PER_VERSION)).copied().collect()
+        sources.truncate(MAXIMUM_SOURCES);
+        sources
     }
 
     /// Asks the `sources` that name a higher version than that of `state`, and stores the newest valid

@@ -61,14 +61,14 @@ impl Client {
             has_reply = has_reply
                 || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
         };
-        let mut list_session = Session::new(&self.network.consensus, &drawn, environment.clone());
+        let mut list_session = session.create_sibling(&drawn);
         let mut list_queries = Queries::new(self, &mut list_session, &[], deadline);
         let outcome = tokio::select! {
             biased;
-            outcome = session.run_machine(ProgressMachine { client: self, machine, progress, answers }, on_input) => outcome,
+            // This comes first, so that the sync sees its bytes in the same poll.
             never = list_queries.watch_list_versions(state, answer_receiver, list_delay) => match never {},
+            outcome = session.run_machine(ProgressMachine { client: self, machine, progress, answers }, on_input) => outcome,
         };
-        session.add_bytes(list_session.count_bytes());
 
         if has_reply || (session.has_sent_datagram() && outcome.result.is_ok()) {
             state.is_udp_blocked = !has_reply;

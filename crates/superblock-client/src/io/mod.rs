@@ -100,9 +100,13 @@ impl Session {
         self.stream_counter.count_bytes() + self.datagram_byte_count
     }
 
-    /// Counts the bytes of another session as this one's.
-    pub(crate) fn add_bytes(&mut self, byte_count: u64) {
-        self.stream_counter.record_sent(byte_count as usize);
+    /// Returns a session that runs beside this one. The machine of each gets the other's stream bytes as
+    /// [`Input::Bytes`] too, so that no peer times out because the other has filled the link.
+    pub(crate) fn create_sibling(&self, peers: &[PeerAddress]) -> Self {
+        Self {
+            stream_counter: self.stream_counter.clone(),
+            ..Self::new(&self.consensus, peers, self.environment.clone())
+        }
     }
 
     /// Returns whether a datagram was sent.
@@ -141,6 +145,7 @@ impl Session {
         mut on_input: impl FnMut(&Input<'_>),
     ) -> M::Outcome {
         let (start, mut now) = (self.environment.clock.get_elapsed_time(), Duration::ZERO);
+        self.reported_byte_count = self.stream_counter.received_byte_count();
         loop {
             while let Some(action) = machine.poll_action() {
                 self.perform_action(action);

@@ -136,7 +136,7 @@ fn fault_needs_a_verified_sync_and_lasts_until_an_answer_or_a_doubling_backoff()
     let (mut memory, candidate, mut time) = (PeerMemory::default(), build_candidate(0), UNIX_TIME);
     let silent = build_report(PeerOutcome::Silent, false);
     memory.record_report(&candidate, &silent, false, time);
-    assert_eq!(list_remembered(&memory, time), []);
+    assert!(list_remembered(&memory, time).is_empty());
     for day_count in [7, 14, 28, 28] {
         memory.record_report(&candidate, &silent, true, time);
         time += day_count * DAY_SECONDS;

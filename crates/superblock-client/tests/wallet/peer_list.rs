@@ -164,3 +164,20 @@ async fn peers_of_an_updated_app_replace_a_stored_list_that_is_all_dead() {
     listed.network.network_file.peers = listed.addresses[16..24].to_vec();
     listed.expect_peers(16..24).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn lists_of_many_false_versions_are_bounded_and_stop_the_timeouts_while_they_arrive() {
+    let mut durations = Vec::new();
+    for byte_count in [0, MAXIMUM_PEER_LIST_BYTES] {
+        let listed = ListedNetwork::new(20);
+        (1..20).for_each(|index| listed.serve_list(index..index + 1, index as u64, &vec![0; byte_count]));
+        // The sync waits for this peer's window, and a list is fetched from half the timeout on.
+        listed.stop_peers(0..1);
+        let mut options = listed.network.build_options();
+        (options.sync.peer_count, options.sync.claim_timeout) = (20, Duration::from_secs(10));
+        let report = listed.network.open_with_options(options).sync(Duration::from_secs(16)).await.unwrap();
+        assert_eq!((report.result.is_ok(), listed.count_list_requests()), (true, 8), "{report:?}");
+        durations.push(report.elapsed);
+    }
+    assert!(durations[1] > durations[0] + Duration::from_millis(300), "{durations:?}");
+}
