@@ -76,3 +76,53 @@ for that long, after two new blocks, could thus remove the only honest claim, an
 A million simulated syncs would not have shown it, because simulated peers have no idle timeout; rereading the
 change did. A close after 2.5 s without a request now never counts, and every peer gets one retry, since a
 request can cross that close. `an_idle_timeout_never_sets_a_claim_aside` adopts the fork without the fix.
+
+## A model's review of the 0.3 rule and transport
+
+A language model that had written none of the code read `docs/security.md` against the verifier, the scheduler, the
+datagram code, the wallet and the server, and then read each fix. Its counterexamples run on the simulator with 30,000
+blocks: `cargo test -p superblock-testkit --test review --test decision`. No hole was in the audit's bound. Most were in one
+sentence of the proof, "a timely peer has not stalled", which the scheduler has to make true.
+
+### What broke
+
+| promise | counterexample | fix |
+|---|---|---|
+| 1 | A round moved to a peer's next address after 0.8 s, with its timeout running. An honest machine 450 ms away with one dead address was overruled. | The round is repeated to the other address, and the first keeps it. |
+| 1 | A round waited on its stream behind the round for the same peer's other tip, or behind a redundant request for its claim. Answers after 3 s counted as 6 s. | One round per peer at a time; the redundant request is closed. |
+| 1 | One hostile peer sent 1.2 MB of junk to a 2 Mbit/s phone. The honest peer's window closed while the link was full. | Every datagram stops the clock. |
+| 1 | A valid heaviest chain with over 600 proof headers exceeded the allowance of 512, and so counted as stalled. | The allowance is gone; the screen keeps liars from the budget. |
+| 1 | With a clock 3 h slow, an unready honest peer's tip counted as stalled. | That exception is gone. |
+| 2 | A peer's fifth claim was dropped, also when it was the heaviest: four lagging replicas, and 7 supporters sufficed. | No claim is dropped. |
+| cost | Two valid branches that alternate lowered the reference difficulty with the same work in every second sync: 524 confirmations for 172 honest blocks after 37 syncs. | A reorg does not lower it. |
+| no veto | Each of 20,000 one-byte chunks stopped the clock. Three peers reached the deadline, with 8 s of CPU. | A request accepts only as many chunks as a node sends. |
+| no veto | 7 peers with 4 cheap tips each spent the header budget on their last k blocks. | One suffix per peer. |
+| no veto | A refuted peer ended the wait for claims, and its accomplice streamed 900 headers before the honest claims arrived. | No whole proof while first claims are awaited. |
+| no veto | A ready claim was dropped after an unready one for the same tip. | Readiness is merged. |
+| 20 s | 7 peers sent 650 KB in frames that fail authentication: 22.4 s. | A check of whether the link is really busy. |
+
+Four more came from those fixes:
+
+| promise | counterexample | fix |
+|---|---|---|
+| no veto | With no limit on claims, one near peer answered each round with a heavier cheap tip. 200 claims took 21 s of CPU. | A peer that substitutes its tip three times has stalled, and is asked no more. |
+| no veto | An answer about a peer's new tip excused its older claims, so one peer of 20 never stalled. | The same, and a claim that has failed keeps its timeout. |
+| 1 | The link check's small reply passed an honest response that filled a slow link, whose time then counted. A lighter tip won in 26 of 60 cases at 16 to 256 kbit/s. | Only useless bytes are corrected, and only on a fast link. |
+| 1 | The time of a flood was corrected after the flood, so the clock ran at twice real time. A peer that answered in 2.5 s was overruled. | Open. A check should correct only the time that was wasted during it. |
+
+### What held
+
+- 37,600 syncs against seven peers with mutated replies and datagrams, several claims each, and committed work up to 2^128,
+  with overflow checks on: no panic, no blamed or overruled honest peer and no wrong tip. With 13 honest peers there was no refusal.
+- By reading only: the martingale bound, the exact case, the remembered audit, the freshness and domains of signed claims,
+  the header pool (no unauthenticated header can contradict an honest tip), payment proofs, the factor of 3 on the node's
+  replies, and the bounds of its queues and caches.
+
+### Suspected, not tested
+
+- The simulator's link queues and never drops. A flood that makes a real link drop the honest peer's packets, while
+  the flooder's own repeated replies pass, is control of the phone's network, and needs no position on the path.
+- Bytes that the sync does not read still occupy the link: up to 24 KB behind each oversized frame. The signed lists that
+  the wallet fetches during a long sync did so too; the review did not check that fix.
+- A list's signature does not cover the genesis hash. If one publisher's key signs the lists of two networks, any peer can
+  hand a phone the other network's list, and a higher version then locks it out.
