@@ -48,7 +48,8 @@ impl SyncMachine {
         let endpoints = contacts
             .filter_map(|(peer, contact)| contact.cookie.map(|(replica, _)| Endpoint { peer, replica }));
         let Some(endpoint) = endpoints.cycle().nth(check.failure_count) else { return };
-        check.started_at = Some(run_time);
+        // Only the time that is wasted during this check can be corrected, so the clock never outruns real time.
+        (check.started_at, check.wasted_duration) = (Some(run_time), WASTED_DURATION_THRESHOLD);
         let nonce = self.contacts[endpoint.peer].nonce;
         self.send_datagram(endpoint, Purpose::LinkCheck, None, |tag| DatagramRequest::Claim {
             tag,
@@ -61,8 +62,8 @@ impl SyncMachine {
     pub(super) fn end_link_check(&mut self, sent: &SentDatagram) {
         let (round_trip, check) = (self.clock.get_run_time() - sent.run_time, &mut self.link_check);
         if round_trip <= self.timing.get_retransmission_delay() && check.started_at == Some(sent.run_time) {
-            let idle_duration = round_trip.min(check.wasted_duration);
-            (check.started_at, check.wasted_duration) = (None, check.wasted_duration - idle_duration);
+            let idle_duration = round_trip.min(check.wasted_duration - WASTED_DURATION_THRESHOLD);
+            check.started_at = None;
             self.clock.record_idle_time(idle_duration);
         }
     }
