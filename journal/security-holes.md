@@ -108,7 +108,7 @@ Four more came from those fixes:
 | no veto | With no limit on claims, one near peer answered each round with a heavier cheap tip. 200 claims took 21 s of CPU. | A peer that substitutes its tip three times has stalled, and is asked no more. |
 | no veto | An answer about a peer's new tip excused its older claims, so one peer of 20 never stalled. | The same, and a claim that has failed keeps its timeout. |
 | 1 | The link check's small reply passed an honest response that filled a slow link, whose time then counted. A lighter tip won in 26 of 60 cases at 16 to 256 kbit/s. | Only useless bytes are corrected, and only on a fast link. |
-| 1 | The time of a flood was corrected after the flood, so the clock ran at twice real time. A peer that answered in 2.5 s was overruled. | Open. A check should correct only the time that was wasted during it. |
+| 1 | The time of a flood was corrected after the flood, so the clock ran at twice real time. A peer that answered in 2.5 s was overruled. | A check corrects only the time that was wasted during it. |
 
 ### What held
 

@@ -32,3 +32,18 @@ fn frames_that_fail_authentication_delay_a_sync_by_at_most_20_seconds() {
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 20_000);
 }
+
+#[test]
+fn the_time_of_an_earlier_flood_does_not_shorten_a_later_timeout() {
+    for delay in [2500, 3500, 4300] {
+        let flooder = SimulatedPeer::from_prover(&LIGHTER).add_flood(2000);
+        let peers = [oppose_peer(delay_rounds(&HONEST, to_duration(delay)), 6), vec![flooder]].concat();
+        let setup = SyncSetup::new(&HONEST, [peers, list_peers(&LIGHTER, 12)].concat());
+        let outcome = SyncSetup { link_bits_per_second: 4_000_000, ..setup }.run_sync().outcome;
+        assert!(
+            !outcome.peers[0].is_overruled,
+            "delay {delay}: {:?}",
+            outcome.result.map(|chain| chain.tip())
+        );
+    }
+}
