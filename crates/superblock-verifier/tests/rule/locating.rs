@@ -120,3 +120,12 @@ fn the_leaders_proof_guides_the_search_to_one_round_of_few_prefixes() {
         assert_eq!(driver.list_pending(&rival), [], "{depth}");
     }
 }
+
+#[test]
+fn a_fork_one_block_deep_is_located_although_its_claimant_names_no_true_ancestor() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(TIP_HEIGHT - 1, 1)];
+    let liar = Peer::new(&rival).alter_claim(|claim| claim.ancestors = [(0, [0; 20]); 5]);
+    let mut driver = Driver::new([Peer::new(&honest), liar]);
+    driver.expect_adoption(&honest);
+    assert_eq!(find_common_height(&driver, &honest, &rival), TIP_HEIGHT - 1);
+}

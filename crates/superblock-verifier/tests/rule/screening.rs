@@ -181,7 +181,10 @@ fn a_slow_leader_is_asked_for_its_last_blocks_with_its_first_request() {
     let [winner, heavier] = [build_honest(TIP_HEIGHT), build_fork(1900, 150)];
     let suffix = Request::Proof(ProofExtent::Suffix);
     for (service, expected) in [(Service::Prompt, false), (Service::Slow, true)] {
-        let mut driver = Driver::new([Peer { service, ..Peer::new(&heavier) }, Peer::new(&winner)]);
+        let mut driver = Driver::new(repeat_peers([
+            (2, Peer { service, ..Peer::new(&heavier) }),
+            (1, Peer::new(&winner)),
+        ]));
         assert_eq!(driver.list_pending(&heavier).contains(&suffix), expected);
         driver.run_round();
         assert!(!driver.list_pending(&heavier).contains(&suffix));
