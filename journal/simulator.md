@@ -62,7 +62,8 @@ against the higher claim.
 ## Removing checks
 
 `cargo-mutants` mostly inverts conditions, which honest inputs catch. That says little about a check that is
-absent, so `scripts/remove-checks` deletes each check instead. All 49 removals fail a test.
+absent, so a script deleted each check of the chain and proof crates instead. All 49 removals failed a test.
+[Mutation testing of the rule](mutation-testing.md) has replaced it.
 
 `cargo mutants -p superblock-proof -p superblock-chain -f 'crates/superblock-proof/src/*.rs' -f
 crates/superblock-chain/src/pair_check.rs -- --tests` (version 27.1, before openings shared their interlink

@@ -1,0 +1,38 @@
+# Mutation testing of the rule
+
+## Problem
+
+In 0.2.0, twelve safety checks of the client could be disabled together with every test passing. The tests ran
+whole simulated syncs, where another check usually hid the missing one, and several asserted only that an error occurred.
+A script deleted checks from a fixed list, which covered only the chain and proof crates.
+
+## Design
+
+The verifier's tests answer its `Needs` synchronously from provers in memory, and depend on no other crate of the client.
+Expected values come from `docs/security.md`: sample counts from the bound, and each threshold from both sides. The driver
+stops after 40 rounds, so no mutant has to be caught by a timeout. The suite takes 2 s of CPU with the verifier unoptimized
+(the `mutants` profile), and a mutant about 4 s with its build.
+
+## Results
+
+| pass | tests | compiled | survived |
+|---|---|---|---|
+| `cargo-mutants`, first | 156 | 652 | 43 |
+| deletions, first | 168 | 327 | 43 |
+| deletions, second | 185 | 322 | 20 |
+| `cargo-mutants`, with 18 exceptions | 186 | 614 | 0 |
+
+The last pass took 48 minutes of CPU, and 6 min 44 s with 8 jobs on a busy machine.
+
+`cargo-mutants` changes operators and return values, but deletes no statement, operand or iterator adapter. A one-off
+script did that, and was worth it: nothing noticed when opened blocks were no longer checked against the proof's headers,
+when an invalid header from another tip's proof was ignored, or when a stored forgery counted beyond its sparse span. Those
+have tests now. By reading, its last survivors change only a cost, or guard against a state that another check excludes; two of
+them got a test afterwards. The script is not kept, because it matches source text.
+
+A wrong guess: that inverting a condition is always caught by honest inputs. `&` replaced by `|` between the three sample counts of an
+audit survived, because the driver drew all samples before it answered any. Only a test that raises the bound after the first
+answers tells them apart.
+
+The tests found no wrong tip. They found an audit that opened all blocks and then drew its samples too, and writing them
+showed that a slow clock could set aside an unready honest peer's claim. Both are fixed.
