@@ -2,16 +2,18 @@
 
 use std::{io, path::PathBuf};
 
-use superblock_chain::Hash;
+use superblock_chain::{Hash, ValidationError};
 use superblock_wire::FileError;
 
-/// A mistake in the setup. What peers do never causes one: that is an undecided sync.
+/// A mistake in the setup or in an argument. What peers do never causes one: that is an undecided sync.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 #[expect(missing_docs, reason = "each message documents its variant and fields")]
 pub enum ClientError {
     #[error(transparent)]
     NetworkFile(#[from] FileError),
+    #[error(transparent)]
+    Transaction(ValidationError),
     #[error("the network file lists no peers, and none were given")]
     NoPeers,
     #[error("the state path {} is the network file", path.display())]

@@ -27,15 +27,18 @@ mod report;
 mod state;
 pub mod sync;
 
-pub use client::{Client, ClientOptions, Follower, ProgressListener};
+pub use client::{Client, ClientOptions, Follower, ProgressListener, Watchlist, compute_transaction_id};
 pub use environment::{
     Clock, DatagramSocket, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock,
 };
 pub use error::ClientError;
+pub use io::NetworkFailure;
 pub use report::{
-    Confirmation, PaymentReport, PaymentStatus, PeerSummary, Phase, Progress, Reorg, SyncReport, VerifiedTip,
+    BlockCheck, BlockId, BlockStatus, BlocksReport, Confirmation, FollowUpdate, Payment, PaymentEvent,
+    PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport, PeerSummary, Phase, Progress, Refusal,
+    Reorg, SendReport, SyncReport, VerifiedTip,
 };
 pub use state::import_chain;
 pub use superblock_chain::{BlockReference, Hash};
-pub use superblock_wire::{NetworkFile, PeerAddress, dial::Resolver};
+pub use superblock_wire::{NetworkFile, PeerAddress, SendRefusal, dial::Resolver};
 pub use sync::{PeerOutcome, UndecidedReason};

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use superblock_chain::Hash;
 use superblock_wire::{
     Claim, Request, Response, decode, encode,
-    message::{encode_batch, shorten_hash},
+    message::{MAXIMUM_MESSAGE_BYTES, encode_batch, shorten_hash},
 };
 
 use crate::sync::{Action, ConnectionId, Endpoint, Input, LinkClock, StateMachine};
@@ -19,8 +19,10 @@ const HEDGES_PER_TIMEOUT: u32 = 8;
 const LATENCY_FACTOR: u32 = 4;
 /// Covers a claim with its details.
 const CLAIM_READ_LIMIT: usize = 512;
+/// Covers the path in a block of 1,024 transactions, and a history root.
+const LOCATION_READ_LIMIT: usize = 512;
 
-/// The first request to one peer.
+/// The start of the exchange with one peer.
 #[derive(Clone)]
 pub(crate) struct Query {
     /// The machine to try first.
@@ -28,17 +30,42 @@ pub(crate) struct Query {
     pub(crate) replica_count: usize,
     /// The tip to answer for. A peer that does not serve it answers for its own.
     pub(crate) tip: Option<Hash>,
-    pub(crate) request: Request,
+    /// The unanswered requests. Without any, the peer waits for its wave.
+    pub(crate) requests: VecDeque<Request>,
 }
 
 /// What follows a response.
 pub(crate) enum Step {
     /// The same peer gets another request, with a new timeout.
     Ask(Request),
+    /// The peer's other requests remain, and then [`QueryHandler::list_requests`] decides.
+    Continue,
     /// This peer is done.
     FinishPeer,
     /// No other response is needed.
     FinishAll,
+}
+
+/// The subject of a [`QueryMachine`]. A closure handles responses only.
+pub(crate) trait QueryHandler {
+    /// Takes the `response` of `peer` to `request`, which it answered for `claim`.
+    fn handle_response(&mut self, peer: usize, claim: &Claim, request: Request, response: Response) -> Step;
+
+    /// Returns the next requests to `peer`, which has answered all earlier ones. None ends its exchange.
+    fn list_requests(&mut self, _peer: usize, _claim: &Claim) -> Vec<Request> {
+        Vec::new()
+    }
+
+    /// Returns the message that follows [`Request::OfferTransaction`].
+    fn get_transaction(&self) -> Vec<u8> {
+        Vec::new()
+    }
+}
+
+impl<F: FnMut(usize, &Claim, Response) -> Step> QueryHandler for F {
+    fn handle_response(&mut self, peer: usize, claim: &Claim, _: Request, response: Response) -> Step {
+        self(peer, claim, response)
+    }
 }
 
 /// The process did not run for so long that the sync's tip is no longer fresh.
@@ -47,11 +74,13 @@ pub(crate) struct Suspended;
 
 #[derive(Clone, Copy)]
 pub(crate) struct QueryLimits {
-    /// The time for one request, reconnects included, while the link is idle.
+    /// The time for one round of requests, reconnects included, while the link is idle.
     pub(crate) timeout: Duration,
     /// The limit on the whole machine.
     pub(crate) deadline: Duration,
     pub(crate) response_bytes: usize,
+    /// The waiting peers that are asked first. A wave of twice the size follows when they are done or late.
+    pub(crate) wave_size: usize,
 }
 
 /// One connection. A peer has several while its request is hedged.
@@ -68,12 +97,16 @@ struct Exchange {
     round_trip_count: usize,
 }
 
-/// Passes each response to `F`, with the peer's index and the claim for which it answered. The outcome
-/// is the number of round trips.
-pub(crate) struct QueryMachine<F> {
+/// Runs the exchanges of a [`QueryHandler`]. The outcome is the number of round trips.
+pub(crate) struct QueryMachine<'a, H> {
     exchanges: Vec<Exchange>,
     limits: QueryLimits,
-    on_response: F,
+    handler: &'a mut H,
+    /// The peers of all waves so far.
+    started_count: usize,
+    /// The peers that the current wave still takes, and when the next wave starts at the latest.
+    wave_vacancy_count: usize,
+    next_wave_time: Duration,
     clock: LinkClock,
     actions: VecDeque<Action>,
     serial: u32,
@@ -82,12 +115,15 @@ pub(crate) struct QueryMachine<F> {
     is_suspended: bool,
 }
 
-impl<F: FnMut(usize, &Claim, Response) -> Step> QueryMachine<F> {
-    pub(crate) fn new(queries: Vec<Query>, limits: QueryLimits, on_response: F) -> Self {
+impl<'a, H: QueryHandler> QueryMachine<'a, H> {
+    pub(crate) fn new(queries: Vec<Query>, limits: QueryLimits, handler: &'a mut H) -> Self {
         let mut machine = Self {
             exchanges: Vec::new(),
             limits,
-            on_response,
+            handler,
+            started_count: 0,
+            wave_vacancy_count: limits.wave_size,
+            next_wave_time: Duration::MAX,
             clock: LinkClock::default(),
             actions: VecDeque::new(),
             serial: 0,
@@ -114,24 +150,79 @@ impl<F: FnMut(usize, &Claim, Response) -> Step> QueryMachine<F> {
 
     /// Each connection of an exchange goes to the peer's next replica.
     fn connect(&mut self, mut exchange: Exchange) {
-        let Query { endpoint, replica_count, tip, request } = &exchange.query;
+        let Query { endpoint, replica_count, tip, .. } = &exchange.query;
         let replica = (endpoint.replica + exchange.connection_count as usize) % replica_count;
         self.serial += 1;
         let connection = ConnectionId { endpoint: Endpoint { replica, ..*endpoint }, serial: self.serial };
-        let selection = encode_batch(tip.as_ref().map(shorten_hash), &mut vec![encode(&Request::Claim)]);
-        self.actions.push_back(Action::Connect { connection });
-        self.actions.extend([selection, encode(request)].map(|request| Action::Send { connection, request }));
+        let request = encode_batch(tip.as_ref().map(shorten_hash), &mut vec![encode(&Request::Claim)]);
+        self.actions.extend([Action::Connect { connection }, Action::Send { connection, request }]);
         (exchange.connection, exchange.claim) = (connection, None);
         exchange.connection_count += 1;
-        exchange.round_trip_count += 1;
+        exchange.round_trip_count += 2;
         self.await_response(exchange);
+    }
+
+    fn get_hedge_time(&self) -> Duration {
+        self.clock.now() + self.limits.timeout / HEDGES_PER_TIMEOUT
     }
 
     fn await_response(&mut self, exchange: Exchange) {
         let can_hedge =
             exchange.query.replica_count > 1 && exchange.connection_count < MAXIMUM_CONNECTIONS_PER_PEER;
-        let hedge_time = can_hedge.then(|| self.clock.now() + self.limits.timeout / HEDGES_PER_TIMEOUT);
-        self.exchanges.push(Exchange { hedge_time, ..exchange });
+        self.exchanges.push(Exchange { hedge_time: can_hedge.then(|| self.get_hedge_time()), ..exchange });
+    }
+
+    /// Several requests go in batches, whose responses a node writes together.
+    fn send_requests(&mut self, exchange: &mut Exchange, claim: &Claim) {
+        let mut requests: Vec<_> = exchange.query.requests.iter().map(encode).collect();
+        let mut messages = Vec::new();
+        while requests.len() > 1 {
+            messages.push(encode_batch(Some(shorten_hash(&claim.tip.compute_hash())), &mut requests));
+        }
+        messages.append(&mut requests);
+        if exchange.query.requests == [Request::OfferTransaction] {
+            messages.push(self.handler.get_transaction());
+        }
+        let connection = exchange.connection;
+        self.actions.extend(messages.into_iter().map(|request| Action::Send { connection, request }));
+        exchange.round_trip_count += 1;
+    }
+
+    fn start_round(&mut self, mut exchange: Exchange, claim: &Claim, requests: Vec<Request>) {
+        if requests.is_empty() {
+            return self.actions.push_back(Action::Close { connection: exchange.connection });
+        }
+        (exchange.query.requests, exchange.expiry) =
+            (requests.into(), self.clock.now() + self.limits.timeout);
+        // A node closes a connection after a number of requests, so each round may reconnect.
+        exchange.query.endpoint = exchange.connection.endpoint;
+        exchange.connection_count = 1;
+        self.send_requests(&mut exchange, claim);
+        self.await_response(exchange);
+    }
+
+    /// Starts the exchanges of the waiting peers, in the order of their claims, as far as the waves permit.
+    fn advance_waves(&mut self) {
+        let is_waiting = |exchange: &Exchange| exchange.claim.is_some() && exchange.query.requests.is_empty();
+        while let Some(index) = self.exchanges.iter().position(is_waiting) {
+            if self.wave_vacancy_count == 0 {
+                let is_busy = self.exchanges.iter().any(|exchange| !exchange.query.requests.is_empty());
+                if is_busy && !self.clock.has_reached(self.next_wave_time) {
+                    return;
+                }
+                self.wave_vacancy_count = self.started_count + 1;
+            }
+            let mut exchange = self.exchanges.remove(index);
+            let (peer, claim) = (exchange.connection.endpoint.peer, exchange.claim.expect("it is waiting"));
+            if self.started_count >= self.limits.wave_size {
+                exchange.round_trip_count = exchange.round_trip_count.max(self.round_trip_count);
+            }
+            self.started_count += 1;
+            self.wave_vacancy_count -= 1;
+            self.next_wave_time = self.get_hedge_time();
+            let requests = self.handler.list_requests(peer, &claim);
+            self.start_round(exchange, &claim, requests);
+        }
     }
 
     fn close_exchanges(&mut self, is_closed: impl Fn(&Exchange) -> bool) {
@@ -144,10 +235,9 @@ impl<F: FnMut(usize, &Claim, Response) -> Step> QueryMachine<F> {
     }
 
     fn handle_message(&mut self, mut exchange: Exchange, message: &[u8]) {
-        let connection = exchange.connection;
-        exchange.round_trip_count += 1;
+        let (connection, peer) = (exchange.connection, exchange.connection.endpoint.peer);
         self.round_trip_count = self.round_trip_count.max(exchange.round_trip_count);
-        let step = match (&exchange.claim, decode(message)) {
+        let step = match (exchange.claim, decode(message)) {
             (None, Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. })) => {
                 // The fastest peer shows the link's delay, queues included, and no slow one can raise it.
                 if !std::mem::replace(&mut self.has_claim, true) {
@@ -157,25 +247,33 @@ impl<F: FnMut(usize, &Claim, Response) -> Step> QueryMachine<F> {
                         .chain([&mut exchange])
                         .for_each(|exchange| exchange.expiry = self.limits.timeout);
                 }
+                if exchange.query.requests.is_empty() {
+                    self.close_exchanges(|other| other.connection.endpoint.peer == peer);
+                    (exchange.expiry, exchange.hedge_time) = (self.clock.now() + self.limits.timeout, None);
+                } else {
+                    self.send_requests(&mut exchange, &claim);
+                }
                 return self.exchanges.push(Exchange { claim: Some(claim), ..exchange });
             }
-            (Some(claim), Ok(response)) => (self.on_response)(connection.endpoint.peer, claim, response),
-            _ => Step::FinishPeer,
+            (Some(claim), Ok(response)) => (exchange.query.requests.pop_front())
+                .map(|request| (self.handler.handle_response(peer, &claim, request, response), claim)),
+            _ => None,
         };
-        self.close_exchanges(|other| other.connection.endpoint.peer == connection.endpoint.peer);
+        self.close_exchanges(|other| other.connection.endpoint.peer == peer);
         match step {
-            Step::Ask(request) => {
-                self.actions.push_back(Action::Send { connection, request: encode(&request) });
-                (exchange.query.request, exchange.expiry) = (request, self.clock.now() + self.limits.timeout);
-                self.await_response(exchange);
+            Some((Step::Ask(request), claim)) => self.start_round(exchange, &claim, vec![request]),
+            Some((Step::Continue, claim)) if exchange.query.requests.is_empty() => {
+                let requests = self.handler.list_requests(peer, &claim);
+                self.start_round(exchange, &claim, requests);
             }
-            Step::FinishPeer => self.actions.push_back(Action::Close { connection }),
-            Step::FinishAll => self.exchanges.clear(),
+            Some((Step::Continue, _)) => self.await_response(exchange),
+            Some((Step::FinishPeer, _)) | None => self.actions.push_back(Action::Close { connection }),
+            Some((Step::FinishAll, _)) => self.exchanges.clear(),
         }
     }
 }
 
-impl<F: FnMut(usize, &Claim, Response) -> Step> StateMachine for QueryMachine<F> {
+impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
     type Outcome = Result<usize, Suspended>;
 
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
@@ -204,6 +302,8 @@ impl<F: FnMut(usize, &Claim, Response) -> Step> StateMachine for QueryMachine<F>
                 self.exchanges[index].connection_count = MAXIMUM_CONNECTIONS_PER_PEER;
             }
         }
+        self.clock.clear_timers();
+        self.advance_waves();
     }
 
     fn poll_action(&mut self) -> Option<Action> {
@@ -223,6 +323,13 @@ impl<F: FnMut(usize, &Claim, Response) -> Step> StateMachine for QueryMachine<F>
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {
         let exchange = self.exchanges.iter().find(|exchange| exchange.connection == connection);
-        exchange.map_or(0, |exchange| exchange.claim.map_or(CLAIM_READ_LIMIT, |_| self.limits.response_bytes))
+        exchange.map_or(0, |exchange| match exchange.claim.zip(exchange.query.requests.front()) {
+            None => CLAIM_READ_LIMIT,
+            Some((_, Request::Inclusion { .. })) => LOCATION_READ_LIMIT,
+            Some((claim, Request::Opening(request))) => {
+                request.compute_byte_limit(&claim.tip.header).min(MAXIMUM_MESSAGE_BYTES)
+            }
+            Some(_) => self.limits.response_bytes,
+        })
     }
 }

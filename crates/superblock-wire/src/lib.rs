@@ -20,7 +20,7 @@ pub mod transport;
 
 pub use atomic_file::{FileAccess, write_atomically};
 pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
-pub use message::{Claim, ClaimDetails, Request, Response, decode, encode};
+pub use message::{Claim, ClaimDetails, Request, Response, SendRefusal, decode, encode};
 pub use network_file::NetworkFile;
 pub use network_group::NetworkGroup;
 pub use peer_address::{Host, ParsePeerError, PeerAddress};

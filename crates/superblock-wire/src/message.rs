@@ -77,6 +77,9 @@ pub enum Request {
     Details,
     /// Between nodes: the next message is a signed list of peers. Answered like [`Self::Details`].
     OfferPeerList,
+    /// The next message is a transaction. Answered by [`Response::Receipt`]. It has a side effect, so it
+    /// is invalid as a first request, which can be replayed, and in a batch.
+    OfferTransaction,
 }
 
 /// A node's message.
@@ -113,6 +116,32 @@ pub enum Response {
         /// The details of `claim`.
         details: ClaimDetails,
     },
+    /// The id of a transaction that is now in the node's pool or chain, or why it is in neither.
+    Receipt(Result<Hash, SendRefusal>),
+}
+
+/// Why a node refused a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message documents its variant and fields")]
+pub enum SendRefusal {
+    #[error("a transaction must have 1 to {maximum_byte_count} bytes")]
+    Size { maximum_byte_count: u32 },
+    #[error("this address has sent too much; retry in {retry_seconds} s")]
+    RateLimited { retry_seconds: u32 },
+    #[error("the node's transaction pool is full; retry after the next block")]
+    PoolFull,
+}
+
+impl SendRefusal {
+    /// Returns the stable, machine-readable name.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::Size { .. } => "size",
+            Self::RateLimited { .. } => "rate_limited",
+            Self::PoolFull => "pool_full",
+        }
+    }
 }
 
 /// The first 20 bytes of a block hash.

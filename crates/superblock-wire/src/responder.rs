@@ -32,7 +32,9 @@ pub enum RespondError {
     Decode(#[from] DecodeError),
     #[error("a batch has {0} requests, expected 1 to {MAXIMUM_BATCH_LENGTH}")]
     BatchLength(usize),
-    #[error("batches do not nest, and only a first request can join the peer network")]
+    #[error(
+        "batches do not nest, only a first request can join the peer network, and only a later one can be an offer"
+    )]
     NotAClientRequest,
 }
 
@@ -107,6 +109,7 @@ pub fn build_responses(
         Request::PeerList
         | Request::Details
         | Request::OfferPeerList
+        | Request::OfferTransaction
         | Request::JoinPeerNetwork
         | Request::Batch { .. } => {
             return Err(RespondError::NotAClientRequest);

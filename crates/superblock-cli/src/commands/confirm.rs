@@ -1,7 +1,7 @@
 //! `superblock confirm`.
 
 use indicatif::HumanCount;
-use superblock_client::{Confirmation, Hash, PaymentReport, PaymentStatus};
+use superblock_client::{Confirmation, Hash, Payment, PaymentStatus, PaymentsReport, SyncReport};
 
 use super::sync::ClientArguments;
 use crate::{
@@ -9,54 +9,82 @@ use crate::{
     output::{ExitStatus, Output},
 };
 
-/// Sync, then prove that a transaction is in the verified chain.
+/// Sync, then prove that transactions are in the verified chain.
 ///
-/// Without a proof the exit status is 3. That does not prove that the transaction is absent.
+/// Unless all have a proof, the exit status is 3. That does not prove that a transaction is absent.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
-    id=$(curl -s --data-binary 'pay 5 to alice' http://127.0.0.1:8080/v1/transactions | jq -r .id)\n  \
+    id=$(superblock send --network net/network.toml --file payment.bin --json | jq -r .id)\n  \
     superblock confirm --network net/network.toml --transaction $id")]
 pub struct Arguments {
-    /// The transaction id, 64 hexadecimal digits.
-    #[arg(long, value_name = "ID")]
-    transaction: Hash,
+    /// The transaction id, 64 hexadecimal digits. Repeatable.
+    #[arg(long = "transaction", value_name = "ID", required = true, num_args = 1..)]
+    transactions: Vec<Hash>,
     #[command(flatten)]
     client: ClientArguments,
 }
 
+#[derive(serde::Serialize)]
+struct PaymentsJson<'a> {
+    status: &'static str,
+    byte_count: u64,
+    #[serde(flatten)]
+    report: &'a PaymentsReport,
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
-    let report =
-        arguments.client.open_client()?.confirm(arguments.transaction, arguments.client.timeout).await?;
-    output
-        .print_result(&report, format_args!("{}{}", SyncVerdict(&report.sync), describe_payment(&report)))?;
-    match (report.sync.save_error, report.confirmation) {
-        (Some(cause), _) => anyhow::bail!(cause),
-        (None, Some(_)) => Ok(ExitStatus::Success),
-        (None, None) => Ok(ExitStatus::Undecided),
+    let (client, timeout) = (arguments.client.open_client()?, arguments.client.timeout);
+    let (sync, is_confirmed) = if let [id] = arguments.transactions[..] {
+        let report = client.confirm(id, timeout).await?;
+        let text = describe_payment(&report.to_payment(), &report.sync);
+        output.print_result(&report, format_args!("{}{text}", SyncVerdict(&report.sync)))?;
+        (report.sync, report.confirmation.is_some())
+    } else {
+        let report = client.confirm_many(&arguments.transactions, timeout).await?;
+        let is_confirmed = report.payments.iter().all(|payment| payment.confirmation.is_some());
+        let status = if is_confirmed { "confirmed" } else { "unconfirmed" };
+        let json = PaymentsJson { status, byte_count: report.sync.byte_count, report: &report };
+        let text: String =
+            report.payments.iter().map(|payment| describe_listed_payment(payment, &report.sync)).collect();
+        output.print_result(&json, format_args!("{}{text}", SyncVerdict(&report.sync)))?;
+        (report.sync, is_confirmed)
+    };
+    match sync.save_error {
+        Some(cause) => anyhow::bail!(cause),
+        None if is_confirmed => Ok(ExitStatus::Success),
+        None => Ok(ExitStatus::Undecided),
     }
 }
 
-fn describe_payment(report: &PaymentReport) -> String {
-    match report.confirmation {
+/// Returns one line that starts with the id.
+pub(super) fn describe_listed_payment(payment: &Payment, sync: &SyncReport) -> String {
+    format!("{}: {}\n", payment.id, describe_payment(payment, sync))
+}
+
+fn describe_payment(payment: &Payment, sync: &SyncReport) -> String {
+    match payment.confirmation {
         Some(Confirmation { block, confirmation_count, proof_byte_count, .. }) => format!(
-            "Confirmed in block {} at height {}. Confirmations: {}. The proof has {proof_byte_count} bytes.",
+            "Confirmed in block {} at height {}. Confirmations: {}.{}",
             block.hash,
             HumanCount(block.height),
-            HumanCount(confirmation_count)
+            HumanCount(confirmation_count),
+            if proof_byte_count > 0 {
+                format!(" The proof has {proof_byte_count} bytes.")
+            } else {
+                String::new()
+            }
         ),
-        None if report.sync.result.is_err() => {
-            "Unknown: there is no verified chain to check against.".to_owned()
-        }
-        None if report.get_status() == PaymentStatus::Unknown => {
+        None if sync.result.is_err() => "Unknown: there is no verified chain to check against.".to_owned(),
+        None if payment.status == PaymentStatus::Unknown => {
             format!(
                 "Unknown: only {} of {} peers answered.",
-                report.answered_peer_count, report.asked_peer_count
+                payment.answered_peer_count, payment.asked_peer_count
             )
         }
         None => format!(
             "Unconfirmed: {} of {} peers answered, and none proved the transaction. This does not prove that it is absent.",
-            report.answered_peer_count, report.asked_peer_count
+            payment.answered_peer_count, payment.asked_peer_count
         ),
     }
 }

@@ -19,6 +19,7 @@ mod node;
 mod peer_list;
 mod reorg;
 mod scenario;
+mod send;
 mod simulate;
 mod sync;
 mod verify;
@@ -30,6 +31,7 @@ use crate::output::{ExitStatus, Output};
 pub enum Command {
     Demo(demo::Arguments),
     Sync(sync::Arguments),
+    Send(send::Arguments),
     Confirm(confirm::Arguments),
     Verify(verify::Arguments),
     Node(node::Arguments),
@@ -54,6 +56,7 @@ impl Command {
         match self {
             Self::Sync(arguments) => sync::run(arguments, output),
             Self::Confirm(arguments) => confirm::run(arguments, output),
+            Self::Send(arguments) => send::run(arguments, output),
             Self::Demo(arguments) => demo::run(arguments, output),
             Self::Devnet(arguments) => devnet::run(arguments, output),
             Self::Generate(arguments) => generate::run(arguments, output),

@@ -2,8 +2,11 @@
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use superblock_client::{Client, ClientOptions, Environment, PeerAddress, sync::SyncOptions};
+use superblock_client::{
+    Client, ClientOptions, Environment, Hash, PaymentEventKind, PeerAddress, sync::SyncOptions,
+};
 
+use super::confirm::describe_listed_payment;
 use crate::{
     explanation::{SyncExplanation, SyncVerdict},
     output::{ExitStatus, Output},
@@ -23,13 +26,16 @@ pub struct Arguments {
     /// With --json, also fetch the score of each lighter fork, as the text output does.
     #[arg(long, conflicts_with = "follow")]
     explain: bool,
-    /// The time between two syncs of --follow.
+    /// With --follow, a transaction to watch. Repeatable.
+    #[arg(long = "transaction", value_name = "ID", requires = "follow")]
+    transactions: Vec<Hash>,
+    /// The time between two looks for a new tip with --follow.
     #[arg(long, value_name = "DURATION", default_value = "5s", requires = "follow")]
     #[arg(value_parser = humantime::parse_duration)]
     interval: Duration,
 }
 
-/// The flags that `sync` and `confirm` share.
+/// The flags that `sync`, `send` and `confirm` share.
 #[derive(clap::Args)]
 pub(super) struct ClientArguments {
     /// The network file.
@@ -62,7 +68,7 @@ impl ClientArguments {
                 minimum_peers: self.minimum_peers.map(usize::from),
                 ..SyncOptions::default()
             },
-            on_progress: None,
+            ..ClientOptions::default()
         };
         Ok(Client::open_with_options(&self.network, self.state.as_deref(), options)?)
     }
@@ -73,9 +79,17 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
     let (client, timeout) = (arguments.client.open_client()?, arguments.client.timeout);
     if arguments.follow {
         let mut follower = client.follow(arguments.interval, timeout);
+        arguments.transactions.iter().for_each(|id| follower.get_watchlist().watch_payment(*id, None));
         loop {
-            let report = follower.wait_for_update().await?;
-            output.print_result(&report, SyncVerdict(&report))?;
+            let update = follower.wait_for_payments().await?;
+            let reorged = update.events.iter().filter(|event| event.kind == PaymentEventKind::Reorged);
+            let lines = reorged
+                .map(|event| format!("{}: Its block {} is orphaned.\n", event.id, event.block.hash))
+                .chain(update.payments.iter().map(|payment| describe_listed_payment(payment, &update.sync)));
+            output.print_result(
+                &update,
+                format_args!("{}{}", SyncVerdict(&update.sync), lines.collect::<String>()),
+            )?;
         }
     }
     let mut report = client.sync(timeout).await?;

@@ -49,6 +49,50 @@ fn sync_and_confirm_explain_their_results() {
 }
 
 #[test]
+fn sent_payments_are_followed_and_confirmed_together() {
+    let workspace = Workspace::new();
+    let (devnet, _) =
+        workspace.start_server("devnet --directory net --blocks 3000 --nodes 2 --mining-interval 200ms");
+    let send = "send --network net/network.toml --file payment";
+    let ids = ["first", "second", "first"].map(|text| {
+        workspace.write_file("payment", text);
+        let report = workspace.run_json(send, 0);
+        assert_eq!((&report["status"], &report["accepted_peer_count"]), (&"accepted".into(), &2.into()));
+        report["id"].as_str().unwrap().to_owned()
+    });
+    assert_eq!(ids[0], superblock_client::compute_transaction_id(b"first").to_string());
+    let flags = format!("--transaction {} --transaction {}", ids[1], ids[0]);
+
+    let command_line = format!("{SYNC} --follow --interval 100ms --json {flags}");
+    let mut follower = workspace.build_command(&command_line).stdout(Stdio::piped()).spawn().unwrap();
+    let updates = BufReader::new(follower.stdout.take().unwrap()).lines().take(500);
+    let events: Vec<Value> = updates
+        .map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap())
+        .flat_map(|update| update["events"].as_array().unwrap().clone())
+        .take(2)
+        .collect();
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    assert_eq!([&events[0]["kind"], &events[1]["kind"]], ["confirmed"; 2]);
+
+    let confirm = format!("confirm --network net/network.toml {flags}");
+    let report = wait_until("both are confirmed", || {
+        let output = workspace.build_command(&format!("{confirm} --json")).output().unwrap();
+        output.status.success().then(|| serde_json::from_slice::<Value>(&output.stdout).unwrap())
+    });
+    assert_eq!([&report["payments"][0]["id"], &report["payments"][1]["id"]], [&*ids[1], &*ids[0]]);
+    assert_eq!(report["byte_count"], report["sync"]["byte_count"]);
+    let report = workspace.run_json(&format!("{confirm} --transaction {}", "0".repeat(64)), 3);
+    assert_eq!([&report["status"], &report["payments"][2]["status"]], ["unconfirmed", "not_found"]);
+
+    drop(devnet);
+    assert_eq!(workspace.run_json(&format!("{send} --timeout 0s"), 3)["status"], "not_accepted");
+    workspace.write_file("payment", "");
+    workspace.assert_error(send, &["0 bytes"]);
+    workspace.write_file("payment", [0; 16 * 1024 + 1]);
+    workspace.assert_error(send, &["payment", "16384 bytes"]);
+}
+
+#[test]
 fn state_survives_concurrent_processes_and_kills_during_the_write() {
     let workspace = Workspace::new();
     let (_devnet, manifest) =

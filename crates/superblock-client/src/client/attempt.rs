@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use superblock_proof::Proof;
 
-use super::{Call, Client, Memory, queries::Queries};
+use super::{Call, Client, Memory, queries::Queries, search::Findings};
 use crate::{
-    ClientError, PaymentReport, PeerSummary, Phase, Progress, UndecidedReason, VerifiedTip,
+    ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
     query::Suspended,
     state::State,
     sync::{SUSPENSION_THRESHOLD, VerifiedChain},
@@ -16,7 +16,8 @@ use crate::{
 const MAXIMUM_RESULT_AGE: Duration = Duration::from_secs(30);
 
 pub(super) struct Attempt {
-    pub(super) report: PaymentReport,
+    pub(super) report: SyncReport,
+    pub(super) findings: Findings,
     /// The proof of the report's tip.
     pub(super) proof: Option<Proof>,
     /// Whether a newer signed list was fetched.
@@ -28,7 +29,7 @@ impl Client {
     pub(super) async fn run_attempt(
         &self,
         memory: &mut Memory,
-        call: Call,
+        call: Call<'_>,
         deadline: Duration,
     ) -> Result<Attempt, ClientError> {
         let clock = &*self.options.environment.clock;
@@ -40,49 +41,56 @@ impl Client {
         let mut state = memory.state.clone();
         let list = self.select_list(&state);
         if clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD {
-            let report = PaymentReport::new_undecided(UndecidedReason::Suspended);
-            return Ok(Attempt { report, proof: None, has_new_list: false });
+            let report = SyncReport::new_undecided(UndecidedReason::Suspended);
+            return Ok(Attempt { report, findings: Findings::default(), proof: None, has_new_list: false });
         }
-        let (mut session, outcome) = self.run_sync(&list.peers, &mut state, deadline, &mut progress).await;
+        let (mut session, outcome) =
+            self.run_sync(&list.peers, &mut state, call.is_tip_recent, deadline, &mut progress).await;
         let decision_time = clock.get_elapsed_time();
 
-        let mut report = PaymentReport::new_undecided(UndecidedReason::Suspended);
+        let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);
+        let mut findings = Findings::default();
         let mut queries = Queries::new(self, &mut session, &outcome.peers, deadline);
         let queried = async {
-            report.sync.result = match &outcome.result {
+            report.result = match &outcome.result {
                 Ok(verified) => Ok(queries.describe_tip(verified, memory).await?),
                 Err(UndecidedReason::Suspended) => return Err(Suspended),
                 Err(reason) => Err(reason.clone()),
             };
-            if let (Ok(verified), Some(id)) = (&outcome.result, call.transaction_id) {
+            if let Ok(verified) = &outcome.result
+                && !(call.payments.is_empty() && call.blocks.is_empty())
+            {
                 self.report_progress(Progress { phase: Phase::Confirming, ..progress });
-                queries.find_payment(verified, id, &mut report).await?;
+                findings = queries.run_search(verified, call).await?;
             }
             queries.update_list(&mut state, &list, outcome.result.is_ok()).await
         }
         .await;
         let (query_duration, query_round_trip_count) = (queries.duration, queries.round_trip_count);
         let has_new_list = state.peer_list != memory.state.peer_list;
-        report.sync.header_count = outcome.header_count;
-        report.sync.byte_count = session.count_bytes();
-        report.sync.round_trip_count = outcome.round_trip_count + query_round_trip_count;
-        report.sync.peers = outcome.peers.iter().map(|peer| PeerSummary::new(peer, &session)).collect();
+        report.header_count = outcome.header_count;
+        report.byte_count = session.count_bytes();
+        report.round_trip_count = outcome.round_trip_count + query_round_trip_count;
+        report.peers = outcome.peers.iter().map(|peer| PeerSummary::new(peer, &session)).collect();
         if let Err(UndecidedReason::SilentHigherClaim { peers, .. }) = &outcome.result {
             let stalled = outcome.peers.iter().filter(|report| peers.contains(&report.peer));
-            report.sync.stalled_peers =
-                stalled.map(|report| PeerSummary::new(report, &session).peer).collect();
+            report.stalled_peers = stalled.map(|report| PeerSummary::new(report, &session).peer).collect();
+        }
+        if outcome.result.is_err() && report.count_answered_peers() == 0 {
+            report.network_failure = session.diagnose_network(decision_time.saturating_sub(start));
         }
         drop(session);
 
         let chain = outcome.result.as_ref().ok().map(VerifiedChain::chain);
         memory.state = State { chain: chain.cloned().or(state.chain), ..state };
-        report.sync.save_error = self.save_state(memory, progress).await.err();
+        report.save_error = self.save_state(memory, progress).await.err();
         let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
         if queried.is_err() || age > MAXIMUM_RESULT_AGE {
             report.discard_result(UndecidedReason::Suspended);
+            findings = Findings::default();
         }
-        let proof = chain.filter(|_| report.sync.result.is_ok()).map(|chain| chain.proof.clone());
-        Ok(Attempt { report, proof, has_new_list })
+        let proof = chain.filter(|_| report.result.is_ok()).map(|chain| chain.proof.clone());
+        Ok(Attempt { report, findings, proof, has_new_list })
     }
 
     pub(super) fn report_progress(&self, progress: Progress) {

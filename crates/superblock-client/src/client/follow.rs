@@ -1,64 +1,183 @@
 //! Repeated syncs while the wallet is open.
+//!
+//! Between two syncs the follower polls one peer per interval. A poll only decides when the next sync
+//! starts, so a false one costs time or bytes, and never gives a tip.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::HashMap, ops::Deref, pin::pin, time::Duration};
 
-use rand::Rng;
-use superblock_chain::Hash;
+use rand::{Rng, seq::IndexedRandom};
+use superblock_chain::BlockReference;
+use superblock_wire::{PeerAddress, PublicKey};
 
-use super::{Call, Client};
-use crate::{ClientError, SyncReport, environment::create_generator, sync::CLOCK_POLL_INTERVAL};
+use super::{Call, Client, Watchlist, search::SearchScope};
+use crate::{
+    ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SyncReport, environment::create_generator,
+};
 
 /// Bounds the load that a mistaken interval puts on the peers.
 const MINIMUM_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest time between two syncs while peers answer, unless the interval is longer.
+const SYNC_PERIOD: Duration = Duration::from_secs(60);
+/// The same while no peer answers. The time doubles from [`SYNC_PERIOD`] to this.
+const OFFLINE_SYNC_PERIOD: Duration = Duration::from_secs(900);
+/// So many unanswered polls in a row start a sync, which reports the outage.
+const MISSED_POLL_LIMIT: u32 = 3;
+/// A peer whose poll started a needless sync is not polled for so long.
+const FALSE_POLL_PENALTY: Duration = Duration::from_secs(600);
 
-/// Reports new tips. Each comes from a whole sync with newly drawn peers, so no peer can hold the
-/// wallet on an old tip by keeping a subscription silent.
+/// Reports new tips and watched payments. Each tip comes from a whole sync with newly drawn peers, and one
+/// runs every minute, so no peer can hold the wallet on an old tip by keeping silent.
 pub struct Follower<'a> {
-    client: &'a Client,
+    client: Box<dyn Deref<Target = Client> + Send + Sync + 'a>,
     interval: Duration,
     timeout: Duration,
-    /// The clock reading at which the next sync starts.
+    watchlist: Watchlist,
+    /// The clock readings at which the next sync starts at the latest, and the next poll.
     next_sync_time: Duration,
+    next_poll_time: Duration,
     /// `None` at the start and after an undecided sync.
-    last_tip_hash: Option<Hash>,
+    last_tip: Option<BlockReference>,
+    /// The undecided syncs in a row.
+    failure_count: u32,
+    /// The peers of the last sync that may be polled.
+    poll_peers: Vec<PeerAddress>,
+    missed_poll_count: u32,
+    /// The peer whose poll started the next sync.
+    announcer: Option<PublicKey>,
+    /// The peers that are not polled, each until a clock reading.
+    penalties: HashMap<PublicKey, Duration>,
+}
+
+/// The jitter keeps phones that woke together from syncing together ever after.
+fn compute_wake_time(client: &Client, delay: Duration) -> Duration {
+    let jitter = delay.mul_f64(create_generator().random_range(0.0..0.2));
+    client.get_time().saturating_add(delay.saturating_sub(jitter))
 }
 
 impl<'a> Follower<'a> {
-    pub(super) fn new(client: &'a Client, interval: Duration, timeout: Duration) -> Self {
-        let interval = interval.max(MINIMUM_INTERVAL);
-        Self { client, interval, timeout, next_sync_time: Duration::ZERO, last_tip_hash: None }
+    pub(super) fn new(
+        client: Box<dyn Deref<Target = Client> + Send + Sync + 'a>,
+        interval: Duration,
+        timeout: Duration,
+    ) -> Self {
+        Self {
+            client,
+            interval: interval.max(MINIMUM_INTERVAL),
+            timeout,
+            watchlist: Watchlist::default(),
+            next_sync_time: Duration::ZERO,
+            next_poll_time: Duration::MAX,
+            last_tip: None,
+            failure_count: 0,
+            poll_peers: Vec::new(),
+            missed_poll_count: 0,
+            announcer: None,
+            penalties: HashMap::new(),
+        }
     }
 
-    /// Returns the next report that the wallet must act on: the first one, a new tip, every
-    /// undecided sync, and the first verified one after that. Dropping the future loses nothing.
+    /// Returns a handle to the watched payments.
+    pub fn get_watchlist(&self) -> Watchlist {
+        self.watchlist.clone()
+    }
+
+    /// Like [`Self::wait_for_payments`], for a wallet that watches none.
     pub async fn wait_for_update(&mut self) -> Result<SyncReport, ClientError> {
+        Ok(self.wait_for_payments().await?.sync)
+    }
+
+    /// Returns the next update that the wallet must act on: the first one, a new tip, a payment's new
+    /// status, every undecided sync, and the first verified one after that. Dropping the future loses nothing.
+    pub async fn wait_for_payments(&mut self) -> Result<FollowUpdate, ClientError> {
         loop {
             self.wait_for_next_sync().await;
-            let result = self.client.run_call(Call::default(), self.timeout).await;
-            // The jitter keeps phones that woke together from syncing together ever after.
-            let delay = self
-                .interval
-                .saturating_sub(self.interval.mul_f64(create_generator().random_range(0.0..0.2)));
-            self.next_sync_time =
-                self.client.options.environment.clock.get_elapsed_time().saturating_add(delay);
-            let report = result?.sync;
-            let tip_hash = report.result.as_ref().ok().map(|verified| verified.tip.hash);
-            let is_unchanged = std::mem::replace(&mut self.last_tip_hash, tip_hash) == tip_hash;
-            let has_no_reorg = report.result.as_ref().is_ok_and(|verified| verified.reorg.is_none());
-            if !(is_unchanged && has_no_reorg && report.state_recovery.is_none()) {
-                return Ok(report);
+            // The call reads the state file after this, so it adopts no less work than the process that
+            // confirmed one of these blocks.
+            let entries = self.watchlist.lock_entries().clone();
+            let payments: Vec<_> = entries.iter().map(|(id, entry)| (*id, entry.block)).collect();
+            let proven_blocks: Vec<_> = entries.values().filter_map(|entry| entry.proven_block).collect();
+            let is_repeated = entries
+                .values()
+                .all(|entry| entry.block.is_some() || entry.status == Some(PaymentStatus::NotFound));
+            let call = Call {
+                payments: &payments,
+                blocks: &[],
+                proven_blocks: &proven_blocks,
+                scope: if is_repeated { SearchScope::Sample } else { SearchScope::Waves },
+                is_tip_recent: self.last_tip.is_some() || self.failure_count > 0,
+            };
+            let result = self.client.run_call(call, self.timeout).await;
+            self.next_sync_time = compute_wake_time(&self.client, self.interval);
+            let (sync, findings) = result?;
+            let (payments, events, has_new_status) = self.watchlist.apply_findings(&entries, &findings);
+            let has_new_tip = sync
+                .result
+                .as_ref()
+                .map_or(true, |verified| Some(verified.tip) != self.last_tip || verified.reorg.is_some());
+            self.schedule_sync(&sync);
+            if has_new_tip || has_new_status || !events.is_empty() || sync.state_recovery.is_some() {
+                return Ok(FollowUpdate { sync, payments, events });
             }
         }
     }
 
-    async fn wait_for_next_sync(&self) {
-        let clock = &self.client.options.environment.clock;
-        let mut network_change = pin!(self.client.network_change.notified());
-        while clock.get_elapsed_time() < self.next_sync_time {
-            let remaining = self.next_sync_time.saturating_sub(clock.get_elapsed_time());
-            if tokio::time::timeout(remaining.min(CLOCK_POLL_INTERVAL), &mut network_change).await.is_ok() {
-                return;
-            }
+    fn schedule_sync(&mut self, report: &SyncReport) {
+        let (tip, now) = (report.result.as_ref().ok().map(|verified| verified.tip), self.client.get_time());
+        if let Some(key) = self.announcer.take().filter(|_| tip.is_none() || tip == self.last_tip) {
+            self.penalties.insert(key, now + FALSE_POLL_PENALTY);
         }
+        self.penalties.retain(|_, end_time| now < *end_time);
+        let is_offline = tip.is_none() && report.count_answered_peers() == 0;
+        let factor = 2_u32.saturating_pow(self.failure_count);
+        let delay = match tip {
+            Some(_) => SYNC_PERIOD,
+            None if is_offline => SYNC_PERIOD.saturating_mul(factor).min(OFFLINE_SYNC_PERIOD),
+            None => self.interval.saturating_mul(factor).min(SYNC_PERIOD),
+        };
+        let peers = report.peers.iter().filter(|peer| {
+            let is_current = matches!(peer.outcome, PeerOutcome::Agreed | PeerOutcome::Behind);
+            (is_offline || is_current) && !self.penalties.contains_key(&peer.peer.key)
+        });
+        self.poll_peers = peers.map(|peer| peer.peer.clone()).collect();
+        self.failure_count = if tip.is_some() { 0 } else { self.failure_count.saturating_add(1) };
+        (self.last_tip, self.missed_poll_count) = (tip, 0);
+        self.next_sync_time = compute_wake_time(&self.client, delay.max(self.interval));
+        let needs_polls = delay > self.interval && !self.poll_peers.is_empty();
+        self.next_poll_time =
+            if needs_polls { compute_wake_time(&self.client, self.interval) } else { Duration::MAX };
+    }
+
+    async fn wait_for_next_sync(&mut self) {
+        let client: &Client = &self.client;
+        let network_change = pin!(client.network_change.notified());
+        let poll_peers = async {
+            loop {
+                client.sleep_until(self.next_poll_time).await;
+                self.next_poll_time = compute_wake_time(client, self.interval);
+                let peer = self
+                    .poll_peers
+                    .choose(&mut create_generator())
+                    .expect("a poll is scheduled only with peers");
+                let Some(work) = client.poll_work(peer).await else {
+                    self.missed_poll_count = self.missed_poll_count.saturating_add(1);
+                    if self.last_tip.is_some() && self.missed_poll_count >= MISSED_POLL_LIMIT {
+                        return None;
+                    }
+                    continue;
+                };
+                self.missed_poll_count = 0;
+                if self.last_tip.is_none_or(|tip| work > tip.work) {
+                    return Some(peer.key);
+                }
+            }
+        };
+        self.announcer = tokio::select! {
+            biased;
+            () = client.sleep_until(self.next_sync_time) => self.announcer,
+            () = network_change => None,
+            () = self.watchlist.wait_for_new_payment() => None,
+            announcer = poll_peers => announcer,
+        };
+        self.next_sync_time = Duration::ZERO;
     }
 }

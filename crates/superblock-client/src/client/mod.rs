@@ -5,22 +5,29 @@ mod explanation;
 mod follow;
 mod payment;
 mod peer_list;
+mod poll;
 mod progress;
 mod queries;
+mod search;
+mod send;
 mod sync_run;
+mod watchlist;
 
-use std::{fs, path::Path, pin::pin, sync::Arc, time::Duration};
+use std::{fs, io, path::Path, pin::pin, sync::Arc, time::Duration};
 
 pub use follow::Follower;
+pub use send::compute_transaction_id;
 use superblock_chain::Hash;
 use superblock_proof::Proof;
-use superblock_wire::{NetworkFile, PeerAddress};
-use tokio::sync::{Mutex, Notify};
+use superblock_wire::{FileError, NetworkFile, PeerAddress, TextFile};
+use tokio::sync::{Mutex, MutexGuard, Notify};
+pub use watchlist::Watchlist;
 
+use self::search::{Findings, ProvenBlock, SearchScope};
 use crate::{
-    ClientError, Environment, PaymentReport, Progress, SyncReport, UndecidedReason,
+    BlockId, ClientError, Environment, Progress, SyncReport, UndecidedReason,
     state::{FileContents, State, StateFile},
-    sync::SyncOptions,
+    sync::{CLOCK_POLL_INTERVAL, SyncOptions},
 };
 
 /// A call starts again after a suspension at most this many times.
@@ -31,7 +38,8 @@ const MAXIMUM_LIST_RESTARTS: usize = 3;
 /// Receives the progress of every call. It runs inside the sync, so it must return quickly.
 pub type ProgressListener = Arc<dyn Fn(Progress) + Send + Sync>;
 
-/// The optional settings of a [`Client`].
+/// The optional settings of a [`Client`]. Fields are added over time, so end each literal with
+/// `..ClientOptions::default()`.
 #[derive(Clone, Default)]
 pub struct ClientOptions {
     /// If not empty, the only peers that are contacted.
@@ -42,6 +50,9 @@ pub struct ClientOptions {
     pub sync: SyncOptions,
     /// Receives progress events.
     pub on_progress: Option<ProgressListener>,
+    /// Whether suspended time counts toward a call's timeout, as a background task needs. Otherwise a
+    /// suspension restarts the timeout.
+    pub is_timeout_strict: bool,
 }
 
 /// What a client holds between calls.
@@ -72,8 +83,15 @@ pub struct Client {
 
 /// What one call asks for besides the tip.
 #[derive(Clone, Copy, Default)]
-struct Call {
-    transaction_id: Option<Hash>,
+struct Call<'a> {
+    /// Each id with the block that held it. That block is checked, and the id is sent only if it is orphaned.
+    payments: &'a [(Hash, Option<BlockId>)],
+    blocks: &'a [BlockId],
+    /// The results of an earlier call, which need no new proof while their anchors are proof headers.
+    proven_blocks: &'a [ProvenBlock],
+    scope: SearchScope,
+    /// Whether the stored tip is at most a few blocks old.
+    is_tip_recent: bool,
 }
 
 impl Client {
@@ -97,6 +115,18 @@ impl Client {
         Self::new(network, state_path, options)
     }
 
+    /// Like [`Self::open_with_options`], for the contents of a network file, such as an app's asset.
+    pub fn open_with_network_bytes(
+        network_bytes: &[u8],
+        state_path: Option<&Path>,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        let path = Path::new("the network bytes");
+        let text = io::read_to_string(network_bytes)
+            .map_err(|cause| FileError::Read { path: path.to_owned(), cause })?;
+        Self::new(NetworkFile::parse(&TextFile::new(path, text))?, state_path, options)
+    }
+
     /// Like [`Self::open_with_options`], for a network file that is already parsed.
     pub fn new(
         network: NetworkFile,
@@ -116,24 +146,19 @@ impl Client {
     }
 
     /// Asks random peers for their tips and verifies the one with the most work. After `timeout`
-    /// the result is "cannot decide". A suspension restarts the sync and its timeout.
+    /// the result is "cannot decide". A suspension restarts the sync.
     pub async fn sync(&self, timeout: Duration) -> Result<SyncReport, ClientError> {
-        Ok(self.run_call(Call::default(), timeout).await?.sync)
+        Ok(self.run_call(Call::default(), timeout).await?.0)
     }
 
-    /// Syncs, then asks every peer that answered for a proof of the transaction with
-    /// `transaction_id`. Those peers learn the id.
-    pub async fn confirm(
-        &self,
-        transaction_id: Hash,
-        timeout: Duration,
-    ) -> Result<PaymentReport, ClientError> {
-        self.run_call(Call { transaction_id: Some(transaction_id) }, timeout).await
-    }
-
-    /// Returns a follower that syncs every `interval`, each time within `timeout`.
+    /// Returns a follower that looks for a new tip every `interval`. `timeout` limits each sync.
     pub fn follow(&self, interval: Duration, timeout: Duration) -> Follower<'_> {
-        Follower::new(self, interval, timeout)
+        Follower::new(Box::new(self), interval, timeout)
+    }
+
+    /// Like [`Self::follow`], for a follower that keeps its client alive.
+    pub fn follow_shared(self: &Arc<Self>, interval: Duration, timeout: Duration) -> Follower<'static> {
+        Follower::new(Box::new(self.clone()), interval, timeout)
     }
 
     /// Restarts a running call on new connections and wakes a waiting follower. Call it when the
@@ -142,41 +167,74 @@ impl Client {
         self.network_change.notify_waiters();
     }
 
-    async fn run_call(&self, call: Call, timeout: Duration) -> Result<PaymentReport, ClientError> {
-        let clock = &self.options.environment.clock;
-        let start = clock.get_elapsed_time();
+    fn get_time(&self) -> Duration {
+        self.options.environment.clock.get_elapsed_time()
+    }
+
+    /// Sleeps until the clock reading `time`. The runtime's timers do not count suspended time.
+    async fn sleep_until(&self, time: Duration) {
+        while let Some(remaining) = time.checked_sub(self.get_time()).filter(|remaining| !remaining.is_zero())
+        {
+            tokio::time::sleep(remaining.min(CLOCK_POLL_INTERVAL)).await;
+        }
+    }
+
+    /// Returns the deadline of a call that starts again after a suspension.
+    fn renew_deadline(&self, deadline: Duration, timeout: Duration) -> Duration {
+        if self.options.is_timeout_strict { deadline } else { self.get_time().saturating_add(timeout) }
+    }
+
+    /// Waits for the running call. Returns `None` after `timeout`.
+    async fn lock_memory(&self, timeout: Duration) -> Option<MutexGuard<'_, Memory>> {
+        let deadline = self.get_time().saturating_add(timeout);
+        tokio::select! {
+            biased;
+            memory = self.memory.lock() => Some(memory),
+            () = self.sleep_until(deadline), if self.options.is_timeout_strict => None,
+            () = tokio::time::sleep(timeout) => None,
+        }
+    }
+
+    async fn run_call(
+        &self,
+        call: Call<'_>,
+        timeout: Duration,
+    ) -> Result<(SyncReport, Findings), ClientError> {
+        let start = self.get_time();
         let mut deadline = start.saturating_add(timeout);
-        let Ok(mut memory) = tokio::time::timeout(timeout, self.memory.lock()).await else {
-            let mut report = PaymentReport::new_undecided(UndecidedReason::Deadline);
-            report.sync.elapsed = timeout;
-            return Ok(report);
+        let Some(mut memory) = self.lock_memory(timeout).await else {
+            let report =
+                SyncReport { elapsed: timeout, ..SyncReport::new_undecided(UndecidedReason::Deadline) };
+            return Ok((report, Findings::default()));
         };
         let (mut restart_count, mut list_restart_count, mut byte_count) = (0, 0, 0);
         loop {
             let network_change = pin!(self.network_change.notified());
-            let attempt::Attempt { mut report, proof, has_new_list } = tokio::select! {
+            let attempt::Attempt { mut report, findings, proof, has_new_list } = tokio::select! {
                 biased;
                 () = network_change => continue,
                 result = self.run_attempt(&mut memory, call, deadline) => result?,
             };
-            byte_count += report.sync.byte_count;
-            if report.sync.result == Err(UndecidedReason::Suspended)
-                && restart_count < MAXIMUM_SUSPENSION_RESTARTS
+            byte_count += report.byte_count;
+            if report.result == Err(UndecidedReason::Suspended) && restart_count < MAXIMUM_SUSPENSION_RESTARTS
             {
                 restart_count += 1;
-                deadline = clock.get_elapsed_time().saturating_add(timeout);
-                continue;
+                deadline = self.renew_deadline(deadline, timeout);
+                if self.get_time() < deadline {
+                    continue;
+                }
+                report.result = Err(UndecidedReason::Deadline);
             }
-            if report.sync.result.is_err() && has_new_list && list_restart_count < MAXIMUM_LIST_RESTARTS {
+            if report.result.is_err() && has_new_list && list_restart_count < MAXIMUM_LIST_RESTARTS {
                 list_restart_count += 1;
                 continue;
             }
             // Nothing is awaited from here on, so a cancelled call consumes no notice.
             memory.reported_proof = proof.or(memory.reported_proof.take());
-            report.sync.state_recovery = memory.state_recovery.take();
-            report.sync.byte_count = byte_count;
-            report.sync.elapsed = clock.get_elapsed_time().saturating_sub(start);
-            return Ok(report);
+            report.state_recovery = memory.state_recovery.take();
+            report.byte_count = byte_count;
+            report.elapsed = self.get_time().saturating_sub(start);
+            return Ok((report, findings));
         }
     }
 }

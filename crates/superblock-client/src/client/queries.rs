@@ -10,7 +10,7 @@ use super::Client;
 use crate::{
     Reorg,
     io::Session,
-    query::{Query, QueryLimits, QueryMachine, Step, Suspended},
+    query::{Query, QueryHandler, QueryLimits, QueryMachine, Step, Suspended},
     sync::{Endpoint, PeerOutcome, PeerReport, StoredChain, StoredTipRelation, Transport, VerifiedChain},
 };
 
@@ -44,17 +44,27 @@ impl<'a> Queries<'a> {
         Self { client, session, peers, deadline, duration: Duration::ZERO, round_trip_count: 0 }
     }
 
-    pub(super) fn create_query(&self, endpoint: Endpoint, tip: Option<Hash>, request: Request) -> Query {
-        Query { endpoint, replica_count: self.session.count_replicas(endpoint.peer), tip, request }
+    pub(super) fn create_query(
+        &self,
+        endpoint: Endpoint,
+        tip: Option<Hash>,
+        request: impl Into<Option<Request>>,
+    ) -> Query {
+        let requests = request.into().into_iter().collect();
+        Query { endpoint, replica_count: self.session.count_replicas(endpoint.peer), tip, requests }
     }
 
     /// Returns `request` for every peer that may be honest and reachable, whatever tip it claimed.
-    pub(super) fn address_answering_peers(&self, verified: &VerifiedChain, request: &Request) -> Vec<Query> {
+    pub(super) fn address_answering_peers(
+        &self,
+        verified: &VerifiedChain,
+        request: Option<&Request>,
+    ) -> Vec<Query> {
         let is_answering = |report: &&PeerReport| {
             !matches!(report.outcome, PeerOutcome::WrongReply | PeerOutcome::Silent) && !report.is_overruled
         };
         let create_query = |&PeerReport { peer, replica, .. }| {
-            self.create_query(Endpoint { peer, replica }, Some(verified.tip().hash), request.clone())
+            self.create_query(Endpoint { peer, replica }, Some(verified.tip().hash), request.cloned())
         };
         self.peers.iter().filter(is_answering).map(create_query).collect()
     }
@@ -62,18 +72,30 @@ impl<'a> Queries<'a> {
     pub(super) async fn run_queries(
         &mut self,
         queries: Vec<Query>,
+        timeout: Duration,
+        response_bytes: usize,
+        mut on_response: impl FnMut(usize, &Claim, Response) -> Step,
+    ) -> Result<(), Suspended> {
+        self.run_handler(queries, timeout, response_bytes, usize::MAX, &mut on_response).await
+    }
+
+    pub(super) async fn run_handler(
+        &mut self,
+        queries: Vec<Query>,
         mut timeout: Duration,
         response_bytes: usize,
-        on_response: impl FnMut(usize, &Claim, Response) -> Step,
+        wave_size: usize,
+        handler: &mut impl QueryHandler,
     ) -> Result<(), Suspended> {
         let options = &self.client.options;
         if options.environment.select_transport(options.sync.transport) == Transport::Proxy {
             timeout += PROXY_ALLOWANCE;
         }
         let start = options.environment.clock.get_elapsed_time();
-        let limits = QueryLimits { timeout, deadline: self.deadline.saturating_sub(start), response_bytes };
+        let limits =
+            QueryLimits { timeout, deadline: self.deadline.saturating_sub(start), response_bytes, wave_size };
         self.round_trip_count +=
-            self.session.run_machine(QueryMachine::new(queries, limits, on_response), |_| {}).await?;
+            self.session.run_machine(QueryMachine::new(queries, limits, handler), |_| {}).await?;
         self.duration += options.environment.clock.get_elapsed_time().saturating_sub(start);
         Ok(())
     }
@@ -102,8 +124,10 @@ impl<'a> Queries<'a> {
                 is_extended = is_ancestor;
                 Step::FinishAll
             };
-            let queries = self
-                .address_answering_peers(verified, &Request::Ancestry { stored_height: previous_tip.height });
+            let queries = self.address_answering_peers(
+                verified,
+                Some(&Request::Ancestry { stored_height: previous_tip.height }),
+            );
             self.run_queries(queries, QUERY_TIMEOUT, MAXIMUM_RESPONSE_BYTES, on_response).await?;
         }
         let common_block = proof.find_common_header(previous).to_reference();

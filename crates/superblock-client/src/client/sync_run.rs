@@ -15,7 +15,7 @@ use crate::{
     io::Session,
     peers::draw_peers,
     state::State,
-    sync::{Action, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
+    sync::{Action, Carrier, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
 };
 
 /// The peers that get a datagram while UDP is believed to be blocked.
@@ -37,17 +37,21 @@ impl Client {
         &self,
         list: &[PeerAddress],
         state: &mut State,
+        is_tip_recent: bool,
         deadline: Duration,
         progress: &mut Progress,
     ) -> (Session, SyncOutcome) {
         let environment = &self.options.environment;
         let unix_time = environment.clock.get_unix_time();
-        let is_avoided = |key: &_| state.peer_memory.has_wrong_reply(key, unix_time);
-        let drawn = draw_peers(list, is_avoided, &mut create_generator());
+        let drawn = self.draw_peers(list, state);
         let mut session = Session::new(&self.network.consensus, &drawn, environment.clone());
         let mut candidates = session.list_candidates();
         state.peer_memory.annotate_candidates(&mut candidates, unix_time);
         let mut options = self.build_sync_options(deadline);
+        if is_tip_recent && options.carrier == Carrier::Stripes {
+            // The stripes would most often be of the stored tip.
+            options.carrier = Carrier::Cookie;
+        }
         if state.is_udp_blocked && environment.select_transport(options.transport) == Transport::Datagrams {
             options.transport = Transport::Streams;
             send_udp_probes(&mut session, candidates.len());
@@ -85,6 +89,12 @@ impl Client {
             .peer_memory
             .prune_records(|key| list.iter().chain(&self.network.peers).any(|peer| peer.key == *key));
         (session, outcome)
+    }
+
+    /// Returns `list` in a new random order, with the peers that gave wrong replies last.
+    pub(super) fn draw_peers(&self, list: &[PeerAddress], state: &State) -> Vec<PeerAddress> {
+        let unix_time = self.options.environment.clock.get_unix_time();
+        draw_peers(list, |key| state.peer_memory.has_wrong_reply(key, unix_time), &mut create_generator())
     }
 
     fn build_sync_options(&self, deadline: Duration) -> SyncOptions {

@@ -5,6 +5,7 @@
 
 mod connection;
 mod datagram;
+mod diagnosis;
 mod dial;
 mod directory;
 
@@ -18,6 +19,7 @@ use std::{
 };
 
 pub use datagram::UdpSockets;
+pub use diagnosis::NetworkFailure;
 pub use dial::dial_tcp;
 use superblock_chain::Consensus;
 use superblock_wire::{
@@ -27,6 +29,7 @@ use superblock_wire::{
 
 use self::{
     connection::PeerConnection,
+    diagnosis::FailureCounts,
     directory::{Directory, LookupResult},
 };
 use crate::{
@@ -58,6 +61,7 @@ pub struct Session {
     /// The bytes of `stream_counter` that an [`Input::Bytes`] has reported.
     reported_byte_count: u64,
     datagram_byte_count: u64,
+    failures: FailureCounts,
 }
 
 impl Session {
@@ -74,6 +78,7 @@ impl Session {
             stream_counter: ByteCounter::default(),
             reported_byte_count: 0,
             datagram_byte_count: 0,
+            failures: FailureCounts::default(),
         }
     }
 
@@ -254,6 +259,7 @@ impl Session {
         match message {
             Some((id, Ok(message))) => self.events.push_back(Event::Message(id, message)),
             Some((id, Err(error))) => {
+                self.failures.record_error(&error);
                 let is_unreachable = matches!(&error, TransportError::Io(error) if is_unreachable(error));
                 self.fail_connection(id, is_unreachable, error.to_string());
             }
@@ -277,6 +283,7 @@ impl Session {
                     self.events.push_back(Event::Other(Input::DatagramError(endpoint)));
                 }
                 (Err(error), Action::Connect { connection }) => {
+                    self.failures.record_lookup_failure();
                     self.fail_connection(connection, true, error.to_string());
                 }
                 (Err(_), _) => {}

@@ -1,13 +1,18 @@
 //! Tests of the wallet API against mock peers that speak the real protocol.
 
+mod blocks;
 mod datagrams;
 mod follow;
+mod many_payments;
 mod mock_peer;
+mod network_failure;
 mod payment;
 mod peer_list;
 mod peers;
 mod phone;
+mod send;
 mod sockets;
 mod state;
 mod support;
 mod sync;
+mod watchlist;

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use superblock_chain::{Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_client::Stream;
 use superblock_proof::Prover;
 use superblock_wire::{
@@ -50,6 +51,8 @@ pub struct MockPeer {
     /// The requests on streams, with batches unpacked.
     pub requests: Mutex<Vec<Request>>,
     pub datagrams: Mutex<Vec<DatagramRequest>>,
+    /// The offered transactions.
+    pub transactions: Mutex<Vec<Transaction>>,
     pub connection_count: AtomicU64,
     pub open_connection_count: AtomicU64,
 }
@@ -89,6 +92,7 @@ impl MockPeer {
             handshakes: Mutex::default(),
             requests: Mutex::default(),
             datagrams: Mutex::default(),
+            transactions: Mutex::default(),
             connection_count: AtomicU64::new(0),
             open_connection_count: AtomicU64::new(0),
         }
@@ -165,7 +169,12 @@ impl MockPeer {
         let (mut messages, mut longest_delay, mut is_stalled) = (Vec::new(), Duration::ZERO, false);
         for request in requests {
             self.requests.lock().unwrap().push(request.clone());
-            let mut responses = responder.build_responses(self, &request).unwrap();
+            let mut responses = match self.transactions.lock().unwrap().last() {
+                Some(transaction) if request == Request::OfferTransaction => {
+                    vec![Response::Receipt(Ok(transaction.compute_id()))]
+                }
+                _ => responder.build_responses(self, &request).unwrap(),
+            };
             match behavior(&request) {
                 Reaction::Answer => {}
                 Reaction::AnswerAfter(delay) => longest_delay = longest_delay.max(delay),
@@ -202,6 +211,10 @@ impl MockPeer {
         let mut connection = incoming.respond(&messages).await.ok()?;
         loop {
             let message = connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await.ok()?;
+            if decode(&message) == Ok(Request::OfferTransaction) {
+                let bytes = connection.reader.read_message(MAXIMUM_TRANSACTION_BYTES).await.ok()?;
+                self.transactions.lock().unwrap().push(Transaction(bytes));
+            }
             if !is_stalled {
                 let messages;
                 (messages, is_stalled) = self.build_messages(&mut responder, &behavior, &message).await?;

@@ -21,18 +21,18 @@ async fn find_confirmation(network: &TestNetwork, id: Hash) -> Option<Confirmati
     report.confirmation
 }
 
-fn set_inclusion_reaction(peer: &MockPeer, react: impl Fn() -> Reaction + Send + Sync + 'static) {
+pub fn set_inclusion_reaction(peer: &MockPeer, react: impl Fn() -> Reaction + Send + Sync + 'static) {
     peer.set_behavior(
         move |request| if matches!(request, Request::Inclusion { .. }) { react() } else { Reaction::Answer },
     );
 }
 
-fn set_inclusion_proof(peer: &MockPeer, proof: Option<InclusionProof>) {
+pub fn set_inclusion_proof(peer: &MockPeer, proof: Option<InclusionProof>) {
     set_inclusion_reaction(peer, move || Reaction::Replace(Response::Inclusion(proof.clone()).into()));
 }
 
 fn build_inclusion(chain: &MemoryChain, id: &Hash) -> Option<InclusionProof> {
-    Some(InclusionProof::build(chain, id, TIP_HEIGHT - SUFFIX_LENGTH).unwrap().unwrap())
+    Some(InclusionProof::build(chain, id, 0).unwrap().unwrap())
 }
 
 #[tokio::test(start_paused = true)]
@@ -209,7 +209,7 @@ async fn suspension_during_either_payment_request_does_not_lose_the_payment() {
     }
 }
 
-/// A path to the block k deep shows only the work above that block, whatever height it states.
+/// A path to a later header would show only the work above that header, whatever height it states.
 #[tokio::test(start_paused = true)]
 async fn depth_counts_only_once_the_first_proof_header_above_the_block_is_opened() {
     let (network, height) = (TestNetwork::new(8), 1001);
@@ -223,8 +223,8 @@ async fn depth_counts_only_once_the_first_proof_header_above_the_block_is_opened
     network.set_behavior(|request| {
         if matches!(request, Request::Opening(_)) { Reaction::Disconnect } else { Reaction::Answer }
     });
-    let count = find_confirmation(&network, id).await.unwrap().confirmation_count;
-    assert!((SUFFIX_LENGTH..=4 * SUFFIX_LENGTH).contains(&count), "{count}");
+    let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+    assert_eq!((report.confirmation, report.get_status()), (None, PaymentStatus::Unknown));
 }
 
 /// The first message of a handshake has no forward secrecy.

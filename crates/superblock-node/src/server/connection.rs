@@ -1,11 +1,12 @@
 //! One client connection, from the handshake to the close.
 
-use std::{collections::VecDeque, sync::Arc, time::Instant};
+use std::{collections::VecDeque, net::IpAddr, sync::Arc, time::Instant};
 
+use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_wire::{
     MAXIMUM_PEER_LIST_BYTES, RespondError, StreamResponder, TipSource, build_unknown_tip, encode_responses,
-    message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, decode},
-    transport::{ByteCounter, Connection, EncryptedRequest, TransportError},
+    message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, Response, SendRefusal, decode},
+    transport::{ByteCounter, Connection, EncryptedRequest, MAXIMUM_MESSAGE_LENGTH, TransportError},
 };
 use tokio::{
     net::TcpStream,
@@ -20,6 +21,7 @@ use super::{
     metrics::{Event, Refusal},
     source::{NodeSource, Tier},
 };
+use crate::pool::{Origin, SubmitError};
 
 /// The responses to a batch are written together until they have this many bytes.
 const WRITE_LENGTH: usize = 16 << 10;
@@ -166,7 +168,39 @@ impl Session<'_> {
             request = Request::Details;
         }
         self.received_at = Instant::now();
+        if request == Request::OfferTransaction {
+            // Any length is read, so that a transaction that is too long gets its refusal.
+            slot.record_activity(MAXIMUM_MESSAGE_LENGTH);
+            let bytes =
+                timeout(idle_timeout, connection.reader.read_message(MAXIMUM_MESSAGE_LENGTH)).await??;
+            let receipt =
+                self.queue_transaction(Transaction(bytes), get_source(slot.remote_address())).await?;
+            self.server.metrics.record_request(&request, self.received_at.elapsed());
+            self.request_count += 1;
+            return Ok(encode_responses(&[Response::Receipt(receipt)])?);
+        }
         self.answer_request(request).await
+    }
+
+    async fn queue_transaction(
+        &mut self,
+        transaction: Transaction,
+        source: IpAddr,
+    ) -> Result<Result<Hash, SendRefusal>, CloseReason> {
+        let size_refusal = SendRefusal::Size { maximum_byte_count: MAXIMUM_TRANSACTION_BYTES as u32 };
+        let admission = (transaction.check_size().map_err(|_| size_refusal))
+            .and_then(|()| self.server.send_quota.charge_source(source, transaction.0.len(), Instant::now()));
+        if let Err(refusal) = admission {
+            return Ok(Err(refusal));
+        }
+        // A wallet is no more trusted than a peer, so it cannot fill the room of local transactions.
+        let node = self.server.node.clone();
+        match self.run_job(Tier::Archive, move || node.queue_transaction(transaction, Origin::Peer)).await? {
+            Ok(id) => Ok(Ok(id)),
+            Err(SubmitError::Invalid(_)) => Ok(Err(size_refusal)),
+            Err(SubmitError::PoolFull { .. }) => Ok(Err(SendRefusal::PoolFull)),
+            Err(SubmitError::Read(error)) => Err(RespondError::Read(error).into()),
+        }
     }
 
     /// Returns the first responses to `request`, and queues the rest of a batch.

@@ -71,6 +71,7 @@ fn get_request_label(request: &Request) -> &'static str {
         Request::Inclusion { .. } => "inclusion",
         Request::PeerList => "peer_list",
         Request::OfferPeerList => "offer_peer_list",
+        Request::OfferTransaction => "offer_transaction",
         Request::Details => "details",
         Request::JoinPeerNetwork => "join_peer_network",
         Request::Batch { .. } => "batch",

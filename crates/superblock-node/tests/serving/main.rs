@@ -9,3 +9,4 @@ mod http;
 mod limits;
 mod peer_list;
 mod requests;
+mod transactions;

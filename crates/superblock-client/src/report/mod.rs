@@ -1,13 +1,21 @@
 //! The results of the wallet API and their JSON form.
 
+mod payment;
+mod send;
+
 use std::time::Duration;
 
+pub use payment::{
+    BlockCheck, BlockId, BlockStatus, BlocksReport, Confirmation, FollowUpdate, Payment, PaymentEvent,
+    PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport,
+};
+pub use send::{Refusal, SendReport};
 use serde::{Serialize, Serializer};
 use superblock_chain::BlockReference;
 use superblock_wire::PeerAddress;
 
 use crate::{
-    io::Session,
+    io::{NetworkFailure, Session},
     sync::{Endpoint, ForkReport, PeerOutcome, PeerReport, UndecidedReason},
 };
 
@@ -65,9 +73,12 @@ impl PeerSummary {
 /// The result of one sync. It serializes to the object that `superblock sync --json` prints.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "the report may carry a reorg notice"]
+#[non_exhaustive]
 pub struct SyncReport {
     /// The verified tip, or why the client cannot decide.
     pub result: Result<VerifiedTip, UndecidedReason>,
+    /// Set if no peer answered and the cause is on this device's side.
+    pub network_failure: Option<NetworkFailure>,
     /// Set, with the cause, if the state file was corrupt and has been replaced. Unless this client
     /// had read it before, the earlier tip is lost, so a reorg could not be detected.
     pub state_recovery: Option<String>,
@@ -88,9 +99,37 @@ pub struct SyncReport {
 }
 
 impl SyncReport {
+    pub(crate) fn new_undecided(reason: UndecidedReason) -> Self {
+        Self {
+            result: Err(reason),
+            network_failure: None,
+            state_recovery: None,
+            save_error: None,
+            stalled_peers: Vec::new(),
+            peers: Vec::new(),
+            header_count: 0,
+            byte_count: 0,
+            round_trip_count: 0,
+            elapsed: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn discard_result(&mut self, reason: UndecidedReason) {
+        (self.result, self.network_failure) = (Err(reason), None);
+        self.stalled_peers.clear();
+    }
+
+    /// Returns how many of `peers` claimed a tip or gave a wrong reply.
+    pub fn count_answered_peers(&self) -> usize {
+        self.peers.iter().filter(|peer| peer.tip.is_some() || peer.outcome == PeerOutcome::WrongReply).count()
+    }
+
     /// Returns why the client cannot decide, in English, with the addresses of `stalled_peers`.
     pub fn describe_refusal(&self) -> Option<String> {
         let reason = self.result.as_ref().err()?;
+        if let Some(failure) = self.network_failure {
+            return Some(format!("{reason}; {failure}"));
+        }
         let addresses: Vec<_> =
             self.stalled_peers.iter().map(|peer| format!("{}:{}", peer.host, peer.port)).collect();
         Some(match addresses.is_empty() {
@@ -106,6 +145,7 @@ struct SyncJson<'a> {
     reason: Option<&'static str>,
     message: Option<String>,
     can_retry: Option<bool>,
+    network_failure: Option<&'static str>,
     stalled_peers: &'a [PeerAddress],
     tip: Option<BlockReference>,
     tip_timestamp: Option<u64>,
@@ -118,6 +158,8 @@ struct SyncJson<'a> {
     byte_count: u64,
     round_trip_count: usize,
     elapsed_ms: f64,
+    asked_peer_count: usize,
+    answered_peer_count: usize,
     peers: &'a [PeerSummary],
 }
 
@@ -129,6 +171,7 @@ impl Serialize for SyncReport {
             reason: reason.map(UndecidedReason::get_code),
             message: self.describe_refusal(),
             can_retry: reason.map(UndecidedReason::can_retry),
+            network_failure: self.network_failure.as_ref().map(NetworkFailure::get_code),
             stalled_peers: &self.stalled_peers,
             tip: verified.map(|verified| verified.tip),
             tip_timestamp: verified.map(|verified| verified.tip_timestamp),
@@ -141,120 +184,9 @@ impl Serialize for SyncReport {
             byte_count: self.byte_count,
             round_trip_count: self.round_trip_count,
             elapsed_ms: self.elapsed.as_micros() as f64 / 1000.0,
+            asked_peer_count: self.peers.len(),
+            answered_peer_count: self.count_answered_peers(),
             peers: &self.peers,
-        };
-        json.serialize(serializer)
-    }
-}
-
-/// A transaction that is proved to be in the verified chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Confirmation {
-    /// The block that contains it.
-    pub block: BlockReference,
-    /// The Unix time that the miner of `block` stated.
-    pub block_timestamp: u64,
-    /// The number of blocks from `block` to the tip, both included. It is lower if they show less than
-    /// half the usual work.
-    pub confirmation_count: u64,
-    /// The size of the payment proof.
-    pub proof_byte_count: usize,
-}
-
-/// The result of [`Client::confirm`](crate::Client::confirm). It serializes to the object that
-/// `superblock confirm --json` prints.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[must_use = "the report may carry a reorg notice"]
-pub struct PaymentReport {
-    /// If this is `None`, [`Self::get_status`] tells whether the peers lack the payment or failed.
-    pub confirmation: Option<Confirmation>,
-    /// The peers that were asked for a proof; 0 if the sync was undecided.
-    pub asked_peer_count: usize,
-    /// The peers that answered before the query ended.
-    pub answered_peer_count: usize,
-    /// The sync that the confirmation refers to.
-    pub sync: SyncReport,
-}
-
-/// What a call found out about a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum PaymentStatus {
-    /// A peer proved it.
-    Confirmed,
-    /// More than half of the asked peers answered, and none proved it. That is no proof of its absence.
-    NotFound,
-    /// The sync was undecided, or too few peers answered. Keep what an earlier call found.
-    Unknown,
-}
-
-impl PaymentReport {
-    pub(crate) fn new_undecided(reason: UndecidedReason) -> Self {
-        let sync = SyncReport {
-            result: Err(reason),
-            state_recovery: None,
-            save_error: None,
-            stalled_peers: Vec::new(),
-            peers: Vec::new(),
-            header_count: 0,
-            byte_count: 0,
-            round_trip_count: 0,
-            elapsed: Duration::ZERO,
-        };
-        Self { confirmation: None, asked_peer_count: 0, answered_peer_count: 0, sync }
-    }
-
-    pub(crate) fn discard_result(&mut self, reason: UndecidedReason) {
-        (self.sync.result, self.confirmation) = (Err(reason), None);
-        self.sync.stalled_peers.clear();
-    }
-
-    /// Returns whether the payment is confirmed, not found or unknown.
-    pub fn get_status(&self) -> PaymentStatus {
-        if self.confirmation.is_some() {
-            PaymentStatus::Confirmed
-        } else if self.sync.result.is_ok() && 2 * self.answered_peer_count > self.asked_peer_count {
-            PaymentStatus::NotFound
-        } else {
-            PaymentStatus::Unknown
-        }
-    }
-}
-
-#[derive(Serialize)]
-struct PaymentJson<'a> {
-    status: &'static str,
-    payment_status: PaymentStatus,
-    reason: Option<&'static str>,
-    block: Option<BlockReference>,
-    block_timestamp: Option<u64>,
-    confirmation_count: Option<u64>,
-    proof_byte_count: Option<usize>,
-    asked_peer_count: usize,
-    answered_peer_count: usize,
-    sync: &'a SyncReport,
-}
-
-impl Serialize for PaymentReport {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let payment_status = self.get_status();
-        let reason = match (&self.sync.result, payment_status) {
-            (_, PaymentStatus::Confirmed) => None,
-            (_, PaymentStatus::NotFound) => Some("no_payment_proof"),
-            (Ok(_), PaymentStatus::Unknown) => Some("too_few_payment_answers"),
-            (Err(reason), PaymentStatus::Unknown) => Some(reason.get_code()),
-        };
-        let json = PaymentJson {
-            status: if self.confirmation.is_some() { "confirmed" } else { "unconfirmed" },
-            payment_status,
-            reason,
-            block: self.confirmation.map(|confirmation| confirmation.block),
-            block_timestamp: self.confirmation.map(|confirmation| confirmation.block_timestamp),
-            confirmation_count: self.confirmation.map(|confirmation| confirmation.confirmation_count),
-            proof_byte_count: self.confirmation.map(|confirmation| confirmation.proof_byte_count),
-            asked_peer_count: self.asked_peer_count,
-            answered_peer_count: self.answered_peer_count,
-            sync: &self.sync,
         };
         json.serialize(serializer)
     }

@@ -1,0 +1,91 @@
+//! The payments that a follower watches.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use superblock_chain::Hash;
+use tokio::sync::Notify;
+
+use super::search::{Findings, ProvenBlock};
+use crate::{BlockId, BlockStatus, Payment, PaymentEvent, PaymentEventKind, PaymentStatus};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Entry {
+    /// The block in which the wallet believes the payment to be.
+    pub(super) block: Option<BlockId>,
+    pub(super) proven_block: Option<ProvenBlock>,
+    /// `None` before its first update.
+    pub(super) status: Option<PaymentStatus>,
+}
+
+pub(super) type Entries = BTreeMap<Hash, Entry>;
+
+/// The watched payments of one [`Follower`](crate::Follower). Clones share them, so another task can
+/// change them while the follower waits.
+#[derive(Clone, Default)]
+pub struct Watchlist(Arc<(Mutex<Entries>, Notify)>);
+
+impl Watchlist {
+    /// Watches the transaction with `id`, and makes the follower sync at once. `last_block` is the block of
+    /// a confirmation that the wallet has stored; the follower trusts that it holds the transaction.
+    /// A payment that is already watched remains as it is.
+    pub fn watch_payment(&self, id: Hash, last_block: Option<BlockId>) {
+        self.lock_entries().entry(id).or_insert(Entry {
+            block: last_block,
+            proven_block: None,
+            status: None,
+        });
+        self.0.1.notify_one();
+    }
+
+    /// Stops watching the transaction with `id`.
+    pub fn unwatch_payment(&self, id: &Hash) {
+        self.lock_entries().remove(id);
+    }
+
+    pub(super) fn lock_entries(&self) -> MutexGuard<'_, Entries> {
+        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns once a payment has had no update.
+    pub(super) async fn wait_for_new_payment(&self) {
+        while self.lock_entries().values().all(|entry| entry.status.is_some()) {
+            self.0.1.notified().await;
+        }
+    }
+
+    /// Applies the `findings` of a call about `searched` to the entries that have not changed since.
+    /// Returns their payments and events, and whether a status changed.
+    pub(super) fn apply_findings(
+        &self,
+        searched: &Entries,
+        findings: &Findings,
+    ) -> (Vec<Payment>, Vec<PaymentEvent>, bool) {
+        let (mut payments, mut events, mut has_change) = (Vec::new(), Vec::new(), false);
+        for (&id, entry) in
+            self.lock_entries().iter_mut().filter(|(id, entry)| searched.get(id) == Some(entry))
+        {
+            let mut payment = findings.get_payment(id);
+            if let Some(block) =
+                entry.block.take_if(|block| findings.get_block_status(*block) == BlockStatus::Orphaned)
+            {
+                events.push(PaymentEvent { id, kind: PaymentEventKind::Reorged, block });
+                entry.proven_block = None;
+            }
+            if let Some(confirmation) = payment.confirmation {
+                let block = *entry.block.insert(confirmation.block.into());
+                events.push(PaymentEvent { id, kind: PaymentEventKind::Confirmed, block });
+            }
+            if let Some(proven) = entry.block.and_then(|block| findings.find_block(block)) {
+                entry.proven_block = Some(proven);
+                payment.confirmation.get_or_insert(proven.confirmation);
+                payment.status = PaymentStatus::Confirmed;
+            }
+            has_change |= entry.status.replace(payment.status) != Some(payment.status);
+            payments.push(payment);
+        }
+        (payments, events, has_change)
+    }
+}

@@ -1,0 +1,87 @@
+//! The causes that an app shows, the strict timeout, and a network that is given as bytes.
+
+use std::{future::pending, io, sync::Arc, time::Duration};
+
+use superblock_client::{Client, ClientOptions, Dialer, NetworkFailure, Stream, UndecidedReason};
+use tokio::io::AsyncWriteExt;
+
+use crate::support::*;
+
+fn build_failing_dialer(kind: io::ErrorKind) -> Dialer {
+    Arc::new(move |_| Box::pin(async move { Err(kind.into()) }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_failure_of_the_network_has_its_own_cause() {
+    let portal: Dialer = Arc::new(|_| {
+        Box::pin(async {
+            let (stream, mut portal_stream) = tokio::io::duplex(1024);
+            portal_stream.write_all(b"HTTP/1.1 302 Found\r\nLocation: /login\r\n\r\n").await?;
+            tokio::spawn(async move { tokio::io::copy(&mut portal_stream, &mut tokio::io::sink()).await });
+            Ok(Box::new(stream) as Box<dyn Stream>)
+        })
+    });
+    let network = TestNetwork::new(8);
+    network.set_behavior(|_| Reaction::Disconnect);
+    let failing_peers = network.build_tcp_options().environment.dialer.unwrap();
+    let silence: Dialer = Arc::new(|_| Box::pin(pending()));
+    use NetworkFailure::*;
+    use io::ErrorKind::*;
+    // The dialer replaces the proxy, so its address is never contacted.
+    for (index, (dialer, has_proxy, expected)) in [
+        (build_failing_dialer(NetworkUnreachable), false, Some(NoNetwork)),
+        (silence.clone(), false, Some(NoNetwork)),
+        (portal, false, Some(CaptivePortal)),
+        (build_failing_dialer(ConnectionRefused), true, Some(ProxyUnreachable)),
+        (silence, true, Some(ProxyUnreachable)),
+        (build_failing_dialer(HostUnreachable), true, None),
+        (build_failing_dialer(ConnectionRefused), false, None),
+        (failing_peers, false, None),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let mut options = network.build_tcp_options();
+        options.environment.dialer = Some(dialer);
+        options.environment.socks5_proxy = has_proxy.then(|| ([127, 0, 0, 1], 1).into());
+        let client = network.open_with_options(options);
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert_eq!((report.network_failure, report.count_answered_peers()), (expected, 0), "case {index}");
+        assert_eq!(client.send(b"payment", TIMEOUT).await.unwrap().network_failure, expected, "case {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn strict_timeout_includes_suspended_time() {
+    for (is_timeout_strict, suspended_seconds, is_verified) in
+        [(false, 60, true), (true, 60, false), (true, 10, true)]
+    {
+        let network = TestNetwork::new(8);
+        network.set_round_trip(Duration::from_millis(200));
+        let client =
+            network.open_with_options(ClientOptions { is_timeout_strict, ..network.build_options() });
+        let (report, sent, ()) =
+            tokio::join!(client.sync(TIMEOUT), client.send(b"payment", TIMEOUT), async {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                network.clock.suspend_for(suspended_seconds);
+            });
+        assert_eq!(report.unwrap().result.err(), (!is_verified).then_some(UndecidedReason::Deadline));
+        assert_eq!(sent.unwrap().accepted_peer_count, if is_verified { 8 } else { 0 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn network_can_be_given_as_bytes() {
+    let network = TestNetwork::new(8);
+    let open = |bytes: &[u8]| Client::open_with_network_bytes(bytes, None, network.build_options());
+    assert_eq!(
+        expect_verified(&open(network.network_file.to_toml().as_bytes()).unwrap()).await.tip.height,
+        TIP_HEIGHT
+    );
+    for (bytes, expected) in
+        [(&b"\nformat_version = 9"[..], "the network bytes, line 2"), (b"\xff", "valid UTF-8")]
+    {
+        let error = open(bytes).err().unwrap().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}

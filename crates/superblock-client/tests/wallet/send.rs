@@ -1,0 +1,85 @@
+//! Sending a transaction.
+
+use std::time::Duration;
+
+use superblock_chain::{Hash, Transaction};
+use superblock_client::{SendRefusal, compute_transaction_id};
+use superblock_wire::{Request, Response};
+
+use crate::support::*;
+
+const PAYMENT: &[u8] = b"pay 5 to the bakery";
+
+fn set_receipt(peer: &MockPeer, receipt: Result<Hash, SendRefusal>) {
+    peer.set_behavior(move |request| match request {
+        Request::OfferTransaction => Reaction::Replace(Response::Receipt(receipt).into()),
+        _ => Reaction::Answer,
+    });
+}
+
+fn count_holders(network: &TestNetwork, bytes: &[u8]) -> usize {
+    let transaction = Transaction(bytes.to_vec());
+    network.peers.iter().filter(|peer| peer.transactions.lock().unwrap().contains(&transaction)).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_reaches_eight_peers_and_never_in_a_handshake() {
+    for bytes in [PAYMENT, &[7; 16 * 1024]] {
+        let network = TestNetwork::new(20);
+        let report = network.open_client().send(bytes, TIMEOUT).await.unwrap();
+        assert_eq!((report.id, report.asked_peer_count), (compute_transaction_id(bytes), 8));
+        assert_eq!((report.accepted_peer_count, count_holders(&network, bytes)), (8, 8));
+        for handshake in network.peers.iter().flat_map(|peer| peer.handshakes.lock().unwrap().clone()) {
+            assert!(handshake.len() < 8, "{handshake:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn seven_fast_acceptances_do_not_keep_it_from_a_slow_peer() {
+    let network = TestNetwork::new(8);
+    *network.peers[0].round_trip.lock().unwrap() = Duration::from_millis(1900);
+    assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().accepted_peer_count, 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_silence_and_wrong_ids_are_no_acceptance_and_lead_to_further_peers() {
+    let network = TestNetwork::new(24);
+    network.peers[1..8].iter().for_each(|peer| set_receipt(peer, Err(SendRefusal::PoolFull)));
+    network.peers[8..16].iter().for_each(|peer| set_receipt(peer, Ok(Hash::ZERO)));
+    network.peers[16..].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
+    let report = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+    assert_eq!((report.asked_peer_count, report.accepted_peer_count, report.network_failure), (24, 1, None));
+    assert_eq!(
+        report.refusals.iter().map(|refusal| refusal.reason).collect::<Vec<_>>(),
+        [SendRefusal::PoolFull; 7]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_or_long_transaction_is_an_error_without_a_connection() {
+    let network = TestNetwork::new(8);
+    for length in [0, 16 * 1024 + 1] {
+        let error = network.open_client().send(&vec![0; length], TIMEOUT).await.unwrap_err().to_string();
+        assert!(error.contains(&length.to_string()) && error.contains("16384"), "{error}");
+    }
+    assert_eq!(network.count_connections(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_does_not_wait_for_a_running_call_and_survives_a_suspension() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(100));
+    network.set_behavior(|request| {
+        if matches!(request, Request::Inclusion { .. }) { Reaction::Ignore } else { Reaction::Answer }
+    });
+    let client = network.open_client();
+    let (confirmed, sent, ()) =
+        tokio::join!(client.confirm(Hash::ZERO, TIMEOUT), client.send(PAYMENT, TIMEOUT), async {
+            tokio::time::sleep(Duration::from_millis(150)).await;
+            network.clock.suspend_for(100);
+        });
+    let (confirmed, sent) = (confirmed.unwrap(), sent.unwrap());
+    assert_eq!(sent.accepted_peer_count, 8);
+    assert!(sent.elapsed < Duration::from_secs(101) && confirmed.sync.elapsed > Duration::from_secs(108));
+}

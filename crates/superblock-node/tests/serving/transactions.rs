@@ -1,0 +1,58 @@
+//! Transactions that wallets offer.
+
+use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
+use superblock_node::server::ServerLimits;
+use superblock_wire::{Request, Response, SendRefusal, decode, encode};
+
+use crate::fixture::*;
+
+async fn offer_transaction(fixture: &Fixture, bytes: Vec<u8>) -> Result<Hash, SendRefusal> {
+    let mut connection = fixture.connect_with_claim().await;
+    connection.writer.write_messages(&[encode(&Request::OfferTransaction), bytes]).await.unwrap();
+    match decode(&read_messages(&mut connection, 1).await.unwrap()[0]) {
+        Ok(Response::Receipt(receipt)) => receipt,
+        response => panic!("expected a receipt, found {response:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_new_repeated_or_mined_transaction_is_accepted_and_queued_at_most_once() {
+    let fixture = Fixture::start(create_limits());
+    let transaction = Transaction(vec![1; MAXIMUM_TRANSACTION_BYTES]);
+    for transaction in [transaction.clone(), transaction, create_transaction(0, 5)] {
+        assert_eq!(offer_transaction(&fixture, transaction.0.clone()).await, Ok(transaction.compute_id()));
+        assert_eq!(fixture.read_metric("superblock_pool_transactions").await, 1.0);
+    }
+}
+
+#[tokio::test]
+async fn the_size_and_the_rate_have_their_own_refusals() {
+    let fixture = Fixture::start(ServerLimits { transaction_byte_count: 255, ..create_limits() });
+    for length in [0, MAXIMUM_TRANSACTION_BYTES + 1, 60_000] {
+        let expected = Err(SendRefusal::Size { maximum_byte_count: 16_384 });
+        assert_eq!(offer_transaction(&fixture, vec![1; length]).await, expected);
+    }
+    let receipt = offer_transaction(&fixture, vec![1]).await;
+    assert!(matches!(receipt, Err(SendRefusal::RateLimited { retry_seconds: 1..=60 })), "{receipt:?}");
+    assert_eq!(fixture.read_metric("superblock_pool_transactions").await, 0.0);
+}
+
+#[tokio::test]
+async fn a_full_pool_refuses_wallets() {
+    let fixture = Fixture::start(create_limits());
+    for index in 0..400_u64 {
+        fixture.node.submit_transaction(Transaction(index.to_le_bytes().repeat(2048))).unwrap();
+    }
+    assert_eq!(offer_transaction(&fixture, vec![1]).await, Err(SendRefusal::PoolFull));
+}
+
+/// Anyone who has recorded a first request can replay it.
+#[tokio::test]
+async fn an_offer_is_invalid_as_a_first_request() {
+    let fixture = Fixture::start(create_limits());
+    let batch = Request::Batch { tip: None, requests: vec![encode(&Request::OfferTransaction)] };
+    for request in [Request::OfferTransaction, batch] {
+        assert!(fixture.connect(&request).await.is_err());
+    }
+    fixture.wait_for_refusals("invalid", 2).await;
+}
