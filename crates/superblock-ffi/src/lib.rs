@@ -91,6 +91,7 @@ impl WalletClient {
             on_progress: progress_listener.map(|listener| -> superblock_client::ProgressListener {
                 Arc::new(move |progress| drop(listener.on_progress(progress.into())))
             }),
+            ..Default::default()
         };
         Ok(Self(Client::open_with_options(Path::new(&network_path), Some(Path::new(&state_path)), options)?))
     }

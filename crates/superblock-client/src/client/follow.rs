@@ -12,6 +12,7 @@ use superblock_wire::{PeerAddress, PublicKey};
 use super::{Call, Client, Watchlist, search::SearchScope};
 use crate::{
     ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SyncReport, environment::create_generator,
+    io::Session,
 };
 
 /// Bounds the load that a mistaken interval puts on the peers.
@@ -46,6 +47,7 @@ pub struct Follower<'a> {
     announcer: Option<PublicKey>,
     /// The peers that are not polled, each until a clock reading.
     penalties: HashMap<PublicKey, Duration>,
+    byte_count: u64,
 }
 
 /// The jitter keeps phones that woke together from syncing together ever after.
@@ -73,12 +75,18 @@ impl<'a> Follower<'a> {
             missed_poll_count: 0,
             announcer: None,
             penalties: HashMap::new(),
+            byte_count: 0,
         }
     }
 
     /// Returns a handle to the watched payments.
     pub fn get_watchlist(&self) -> Watchlist {
         self.watchlist.clone()
+    }
+
+    /// Returns the bytes of all its finished syncs and polls, also those that gave no update.
+    pub fn count_bytes(&self) -> u64 {
+        self.byte_count
     }
 
     /// Like [`Self::wait_for_payments`], for a wallet that watches none.
@@ -109,6 +117,7 @@ impl<'a> Follower<'a> {
             let result = self.client.run_call(call, self.timeout).await;
             self.next_sync_time = compute_wake_time(&self.client, self.interval);
             let (sync, findings) = result?;
+            self.byte_count += sync.byte_count;
             let (payments, events, has_new_status) = self.watchlist.apply_findings(&entries, &findings);
             let has_new_tip = sync
                 .result
@@ -158,7 +167,12 @@ impl<'a> Follower<'a> {
                     .poll_peers
                     .choose(&mut create_generator())
                     .expect("a poll is scheduled only with peers");
-                let Some(work) = client.poll_work(peer).await else {
+                let environment = client.options.environment.clone();
+                let mut session =
+                    Session::new(&client.network.consensus, std::slice::from_ref(peer), environment);
+                let work = client.poll_work(&mut session).await;
+                self.byte_count += session.count_bytes();
+                let Some(work) = work else {
                     self.missed_poll_count = self.missed_poll_count.saturating_add(1);
                     if self.last_tip.is_some() && self.missed_poll_count >= MISSED_POLL_LIMIT {
                         return None;

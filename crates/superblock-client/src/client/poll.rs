@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use superblock_chain::Work;
 use superblock_wire::{
-    Claim, PeerAddress, Request, Response,
+    Claim, Request, Response,
     datagram::{DatagramReply, DatagramRequest, Tag},
 };
 
@@ -61,11 +61,9 @@ impl StateMachine for DatagramPoll {
 }
 
 impl Client {
-    /// Returns the work that `peer` claims, which nothing proves, or `None` if it does not answer.
-    pub(super) async fn poll_work(&self, peer: &PeerAddress) -> Option<Work> {
+    /// Returns the work that the only peer of `session` claims, which nothing proves, or `None` if it does not answer.
+    pub(super) async fn poll_work(&self, session: &mut Session) -> Option<Work> {
         let environment = &self.options.environment;
-        let mut session =
-            Session::new(&self.network.consensus, std::slice::from_ref(peer), environment.clone());
         let is_udp_blocked = self.memory.lock().await.state.is_udp_blocked;
         if !is_udp_blocked
             && environment.select_transport(self.options.sync.transport) == Transport::Datagrams
@@ -76,7 +74,7 @@ impl Client {
             let action = Some(Action::SendDatagram { endpoint: ENDPOINT, datagram });
             return session.run_machine(DatagramPoll { tag, action, outcome: None }, |_| {}).await;
         }
-        let (mut queries, mut work) = (Queries::new(self, &mut session, &[], Duration::MAX), None);
+        let (mut queries, mut work) = (Queries::new(self, session, &[], Duration::MAX), None);
         let on_response = |_, claim: &Claim, _: Response| {
             work = Some(claim.tip.header.work);
             Step::FinishAll

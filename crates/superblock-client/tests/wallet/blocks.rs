@@ -76,7 +76,7 @@ async fn no_file_lock_is_held_while_a_call_waits_for_a_peer() {
     expect_verified(&client).await;
     let lock_path = network.get_state_path().with_added_extension("lock");
     network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
-    network.set_behavior(move |_| match std::fs::File::open(&lock_path).unwrap().try_lock() {
+    network.set_behavior(move |_| match fs4::FileExt::try_lock(&std::fs::File::open(&lock_path).unwrap()) {
         Ok(()) => Reaction::Answer,
         Err(_) => Reaction::Disconnect,
     });

@@ -176,14 +176,10 @@ async fn offline_follower_backs_off_and_recovers_within_an_interval() {
     let mut follower = client.follow(INTERVAL, TIMEOUT);
     assert!(follower.wait_for_update().await.unwrap().result.is_ok());
     network.set_behavior(|_| Reaction::Ignore);
-    // Three polls, the last one's timeout, and a sync without an answer.
+    let (start, report) = (Instant::now(), follower.wait_for_update().await.unwrap());
+    // The sync starts after three polls and the last one's timeout.
     assert!(
-        timeout(3 * INTERVAL + Duration::from_secs(2 + 20), follower.wait_for_update())
-            .await
-            .unwrap()
-            .unwrap()
-            .result
-            .is_err()
+        report.result.is_err() && start.elapsed() - report.elapsed <= 3 * INTERVAL + Duration::from_secs(2)
     );
     assert_eq!(follow_for(&mut follower, 20 * MINUTE).await, 4);
     network.set_behavior(|_| Reaction::Answer);
