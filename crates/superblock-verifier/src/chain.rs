@@ -78,6 +78,19 @@ fn compute_next_reference(consensus: &Consensus, proof: &Proof, reference: Work,
     next_reference
 }
 
+/// Returns the reference difficulty that the headers up to `height` give. The work above them may have
+/// lowered the stored reference in an earlier sync, and must not then be counted at the lower one.
+fn compute_earlier_reference(consensus: &Consensus, proof: &Proof, height: u64) -> Work {
+    let end_work = proof.find_at_or_below(height).header.work;
+    let headers =
+        proof.headers().iter().map(|header| &header.header).take_while(|header| header.height <= height);
+    let references = headers.map(|header| {
+        let decay = (end_work - header.work) / Work::from(2 * consensus.parameters().half_life);
+        consensus.compute_block_work(header).saturating_sub(decay)
+    });
+    references.max().unwrap_or(0)
+}
+
 impl StoredChain {
     /// Returns the state of a client that has adopted only `proof`.
     pub fn new(consensus: &Consensus, proof: Proof) -> Self {
@@ -188,6 +201,8 @@ impl VerifiedChain {
     /// header at `root_height` is that block or commits to it.
     pub fn count_confirmations(&self, consensus: &Consensus, block_height: u64, root_height: u64) -> u64 {
         let depth = (self.tip().height + 1).saturating_sub(block_height);
-        depth.min(count_shown_blocks(consensus, self.proof(), root_height.saturating_sub(1), self.difficulty))
+        let height = root_height.saturating_sub(1);
+        let difficulty = self.difficulty.max(compute_earlier_reference(consensus, self.proof(), height));
+        depth.min(count_shown_blocks(consensus, self.proof(), height, difficulty))
     }
 }

@@ -82,11 +82,11 @@ fn blocks_with_the_latest_timestamps_buy_no_cheap_confirmations() {
 }
 
 #[test]
-fn the_reference_follows_a_rise_at_once_but_counts_only_from_the_next_sync() {
+fn the_reference_and_the_count_follow_a_rise_at_once() {
     let chain = adopt_chain(Miner::fork_honest(TIP_HEIGHT, 0), TIP_HEIGHT - 1, 1);
     assert_eq!(
         (chain.chain().reference_difficulty, count_confirmations(&chain, 1, TIP_HEIGHT)),
-        (DIFFICULTY, 32)
+        (DIFFICULTY, 2)
     );
 }
 
@@ -126,7 +126,9 @@ fn hard_blocks_in_the_past_do_not_raise_the_reference() {
 
 #[test]
 fn a_new_client_counts_in_the_network_files_reference_or_the_mean_up_to_minimum_work() {
-    let honest = build_honest(TIP_HEIGHT);
+    // The depth of a cheap suffix's stable tip shows the reference.
+    let mine_suffix = || mine_stored_tip().set_step(600).mine_blocks(132).mine_at_level(64, 0);
+    let chain = mine_suffix().build_chain();
     let below_minimum = StoredChain { reference_difficulty: 1, ..store_chain(&build_honest(999)) };
     let at_minimum = StoredChain { reference_difficulty: 4, ..store_chain(&build_honest(1000)) };
     let cases = [
@@ -136,13 +138,13 @@ fn a_new_client_counts_in_the_network_files_reference_or_the_mean_up_to_minimum_
         (Some(at_minimum), Some(64), 4),
     ];
     for (stored, reference_difficulty, expected) in cases {
-        let mut driver = Driver::with_stored(stored, [Peer::new(&honest)]);
+        let mut driver = Driver::with_stored(stored, [Peer::new(&chain)]);
         (driver.policy.minimum_work, driver.policy.reference_difficulty) =
             (compute_work(1000), reference_difficulty);
-        assert_eq!(
-            count_confirmations(&driver.expect_adoption(&honest), 1, TIP_HEIGHT - 9),
-            2 * 160 / expected
-        );
+        let stable_tip = driver.expect_adoption(&chain).stable_tip();
+        let has_same_stable_tip =
+            |reference| adopt_chain(mine_suffix(), 1000, reference).stable_tip() == stable_tip;
+        assert!(has_same_stable_tip(expected) && !has_same_stable_tip(2 * expected), "{expected}");
     }
 }
 
@@ -179,4 +181,17 @@ fn the_reference_does_not_fall_in_a_reorg() {
         [Peer::new(&chain)],
     );
     assert_eq!(driver.expect_adoption(&chain).chain().reference_difficulty, 64);
+}
+
+#[test]
+fn a_payment_counts_in_the_difficulty_before_it_less_the_decay_since() {
+    let chain =
+        adopt_chain(mine_stored_tip().set_step(600).mine_blocks(132).mine_at_level(64, 0), STORED_HEIGHT, 1);
+    let height = chain.tip().height - 61;
+    let header = chain.proof().find_at_or_below(height - 1).header;
+    let decay = (header.work - compute_work(STORED_HEIGHT)) / 576;
+    assert_eq!(
+        (decay, Work::from(count_confirmations(&chain, height, height))),
+        (1, 2 * 62 * 2 / (DIFFICULTY - 1))
+    );
 }

@@ -29,7 +29,9 @@ pub(super) enum Technique {
 enum PaymentPosition {
     /// In a block that replaces an honest one in the history, this far below the fork point.
     History(u64),
+    /// In the first block of the first stage.
     BeforePadding,
+    /// In the first steady block of the last stage.
     AfterPadding,
 }
 
@@ -51,7 +53,7 @@ pub(super) struct Plan {
     extra_level_count: Level,
     /// Mined blocks at the block interval.
     steady_count: u64,
-    /// The phone syncs after each stage. A later stage repeats the parts from `inflation` on, and has the payment.
+    /// The phone syncs after each stage. A later stage repeats the parts from `inflation` on.
     stage_count: u64,
 }
 
@@ -79,7 +81,7 @@ impl Plan {
         let late_count = choose(has_timestamps, &step_counts).min(step_count - padding_count.min(step_count));
         let has_unmined_block = has_padding || has_inflation;
         let payment_position = match choose(has_history, &[1, 100, 2000]) {
-            0 if choose(has_unmined_block, &[0, 1]) == 1 => PaymentPosition::BeforePadding,
+            0 if choose(true, &[0, 1]) == 1 => PaymentPosition::BeforePadding,
             0 => PaymentPosition::AfterPadding,
             depth => PaymentPosition::History(depth),
         };
@@ -140,7 +142,7 @@ impl Plan {
         let mut stages = Vec::new();
         for stage in 1..=self.stage_count {
             let is_last = stage == self.stage_count;
-            if is_last && self.payment_position == PaymentPosition::BeforePadding {
+            if stage == 1 && self.payment_position == PaymentPosition::BeforePadding {
                 chain.add_transaction(create_payment());
                 chain.mine_blocks(1, long_step);
             }

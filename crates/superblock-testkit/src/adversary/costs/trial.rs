@@ -43,7 +43,8 @@ pub(super) struct Victim {
     pub honest_lag: Option<u64>,
 }
 
-/// The result of one forgery against one victim. All work is in blocks of the phone's reference difficulty.
+/// The result of one forgery against one victim. All work is in honest blocks: of the phone's reference
+/// difficulty, or of the fork point's if that is lower.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Gain {
     /// The expected hashes of all stages.
@@ -116,15 +117,17 @@ impl World {
         let stages =
             chains.into_iter().map(|chain| Adversary::from_chain(options, self.honest.view().clone(), chain));
         let stages = stages.collect::<Result<Vec<_>, _>>()?;
+        let fork_point = self.honest.view().read_record(stages[0].fork_height())?.header;
+        let fork_difficulty = self.honest.view().consensus().compute_block_work(&fork_point);
         let mut lockouts: Vec<(StoredChain, Work)> = Vec::new();
         let measure_gain = |victim: &Victim| {
             let mut stored = victim
                 .stored_age
                 .map(|age| build_stored_chain(&build_branch(&self.honest, HONEST_HEIGHT - age, 0, 0)));
-            let unit = stored
+            let reference = stored
                 .as_ref()
-                .map_or(self.compute_reference_difficulty(), |stored| stored.reference_difficulty)
-                as f64;
+                .map_or(self.compute_reference_difficulty(), |stored| stored.reference_difficulty);
+            let unit = reference.min(fork_difficulty) as f64;
             let mut gain = Gain { cost: hash_count as f64 / unit, ..Gain::default() };
             for forger in &stages {
                 let Some(verified) =
@@ -200,5 +203,13 @@ fn count_confirmations(verified: &VerifiedChain, forger: &Adversary) -> u64 {
     };
     // The forger chooses the root of the path. The oldest that verifies is the best.
     let heights = verified.proof().headers().iter().filter(|header| header.get_content_hash().is_some());
-    heights.map(|header| header.header.height).find_map(count_for_root).unwrap_or(0)
+    let path_count = heights.map(|header| header.header.height).find_map(count_for_root);
+    // It can also open the first proof header from the payment on, if that is one of its own.
+    let height = history.find_transaction(&id).ok().flatten().filter(|_| verified.tip() == forger.tip());
+    let anchor_count = height.and_then(|height| {
+        let anchor_height = verified.proof().get_headers_after(height - 1).first()?.header.height;
+        (anchor_height > forger.fork_height())
+            .then(|| verified.count_confirmations(consensus, height, anchor_height))
+    });
+    path_count.max(anchor_count).unwrap_or(0)
 }
