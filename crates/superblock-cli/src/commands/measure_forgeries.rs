@@ -12,10 +12,10 @@ use crate::output::{ExitStatus, Output};
 #[command(after_help = "Example:\n  superblock measure-forgeries --plans 100")]
 pub struct Arguments {
     /// The forgeries to try with each technique.
-    #[arg(long = "plans", value_name = "COUNT", default_value_t = 500, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    #[arg(long = "plans", value_name = "COUNT", default_value_t = 200, value_parser = value_parser!(u64).range(1..=1_000_000))]
     plan_count: u64,
     /// How often each of the best forgeries is mined again, to average its lockout.
-    #[arg(long = "repeats", value_name = "COUNT", default_value_t = 50, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    #[arg(long = "repeats", value_name = "COUNT", default_value_t = 30, value_parser = value_parser!(u64).range(1..=1_000_000))]
     repeat_count: u64,
     /// Seeds the honest chain and the search.
     #[arg(long, default_value_t = 1)]

@@ -130,12 +130,12 @@ fn a_new_client_counts_in_the_network_files_reference_or_the_mean_up_to_minimum_
     let mine_suffix = || mine_stored_tip().set_step(600).mine_blocks(132).mine_at_level(64, 0);
     let chain = mine_suffix().build_chain();
     let below_minimum = StoredChain { reference_difficulty: 1, ..store_chain(&build_honest(999)) };
-    let at_minimum = StoredChain { reference_difficulty: 4, ..store_chain(&build_honest(1000)) };
+    let at_minimum = StoredChain { reference_difficulty: 8, ..store_chain(&build_honest(1000)) };
     let cases = [
         (None, Some(64), 64),
-        (None, None, 8),
-        (Some(below_minimum), None, 8),
-        (Some(at_minimum), Some(64), 4),
+        (None, None, 4),
+        (Some(below_minimum), None, 4),
+        (Some(at_minimum), Some(64), 8),
     ];
     for (stored, reference_difficulty, expected) in cases {
         let mut driver = Driver::with_stored(stored, [Peer::new(&chain)]);
