@@ -11,7 +11,7 @@ use super::{
     progress::MajorityProgress,
     promise::{Promise, PromiseResults, describe_block},
 };
-use crate::recording::{NodeChange, NodeRecord, REPLACE_DISK_ACTION};
+use crate::recording::{FaultRecord, NodeChange, NodeRecord, REPLACE_DISK_ACTION};
 
 /// A node's change to a chain that lacks its previous tip.
 pub(super) struct Reorg {
@@ -59,7 +59,15 @@ impl NodeActivity {
                 if index > 0 {
                     let (time_us, ready_time_us) = (run[0].time_us, first_ready.map(|ready| ready.time_us));
                     activity.restarts.push(Restart { time_us, ready_time_us });
-                    check_recovery(evidence, node, time_us, &run[0].tip, "restarted with", results);
+                    // If the harness destroyed the segment of the tip, the node must have it again once it is ready.
+                    let is_damaged = |fault: &FaultRecord| {
+                        fault.action == "corrupt"
+                            && fault.nodes.contains(node)
+                            && (runs[index - 1][0].time_us..time_us).contains(&fault.time_us)
+                    };
+                    let is_tip_destroyed = run[0].tip.height == 0 && evidence.faults.iter().any(is_damaged);
+                    let recovered = first_ready.filter(|_| is_tip_destroyed).unwrap_or(&run[0]);
+                    check_recovery(evidence, node, time_us, &recovered.tip, "restarted with", results);
                 }
             }
         }
