@@ -137,7 +137,7 @@ of the best. We ran it against 0.2.0's client first, to see that it can fail. Wi
 | client | blocks per confirmation | stable tip, in k blocks | lockout per hash |
 |---|---|---|---|
 | 0.2.0 | 0.01 | 0.09 | 11.7 |
-| new rule | 0.50 | 0.70 | 2.5 |
+| new rule, first version | 0.50 | 0.70 | 2.5 |
 
 The lockout of 0.2.0 grows with the chain, which has only 20,000 blocks here.
 
@@ -150,7 +150,9 @@ The lockout of 0.2.0 grows with the chain, which has only 20,000 blocks here.
 Plans of several syncs exist because of a hole that we found by reading the first verifier. Its reference difficulty fell
 with all the work shown since the stored tip, so the honest blocks of three days paid for taking it to a forger's cheap
 difficulty, and the next sync counted cheap blocks in full. `one_cheap_sync_does_not_make_the_next_confirmations_cheap`
-keeps the case.
+keeps the case. A later run found 0.46: the first sync's own work lowered the reference, and the second sync counted that
+work at the lower one. A payment is now counted in at least the reference that the headers below it give, and the search's
+best is 0.51. Dividing by the reference plus the counted work's decay would also do, but it would cap honest payments too.
 
 ## What the new adversaries found in the new client
 
@@ -163,3 +165,11 @@ No wrong tip. All were refusals or delays with 13 honest peers of 20, in the fir
 | ever heavier claims with "unknown tip" | refusal at 19.5 s | each claim got a new timeout |
 | two claimants of one tip that reset | refusal at 19.5 s | a timeout was forgiven whenever a request was deferred |
 | only silent claimants | the 45 s deadline | no refusal time without a servable tip |
+| 7 claimants of inflated superblocks that go silent | refusal, for a new phone | the speculative download fetched their proof before any sample, and its score was a veto |
+| 7 claimants of a cheap tip | `header_budget` | the same download spent 465 headers |
+
+Two runs of 12,096 syncs on processes, before and after the last two fixes and a review's, at load averages of 60 to 260 and
+of 60 to 150: refusals with 13 honest peers fell from 19 to 5 of 4,032 on the fast link, and from 71 to 1 of 2,016 on the slow one.
+
+Left as misses: those refusals; a first sync against the superblock fork takes 60 KB, not 45; and 7 silent claims cost 6.9 s,
+not 6, because the claimants of a tip are asked in waves and the last wave's timeout starts after 1.15 s.
