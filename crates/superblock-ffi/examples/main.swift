@@ -1,6 +1,10 @@
 // Prints the verified tip and a payment's confirmations.
 // Arguments: NETWORK_FILE STATE_FILE TRANSACTION_ID
 
+#if canImport(Superblock)
+  import Superblock
+#endif
+
 let arguments = CommandLine.arguments
 let client = try WalletClient(networkPath: arguments[1], statePath: arguments[2])
 

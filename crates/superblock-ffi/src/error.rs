@@ -32,6 +32,7 @@ impl From<ClientError> for WalletError {
     fn from(error: ClientError) -> Self {
         match error {
             ClientError::NetworkFile(_) | ClientError::NoPeers => Self::NetworkFile(error.to_string()),
+            ClientError::Transaction(_) => Self::InvalidArgument(error.to_string()),
             _ => Self::StateFile(error.to_string()),
         }
     }
@@ -55,4 +56,11 @@ pub(crate) fn parse_argument<T: FromStr<Err: Display>>(name: &str, text: &str) -
     text.trim().parse().map_err(|cause| {
         WalletError::InvalidArgument(format!("{name} has the invalid value {text:?}: {cause}"))
     })
+}
+
+pub(crate) fn parse_arguments<T: FromStr<Err: Display>>(
+    name: &str,
+    texts: &[String],
+) -> Result<Vec<T>, WalletError> {
+    texts.iter().map(|text| parse_argument(name, text)).collect()
 }

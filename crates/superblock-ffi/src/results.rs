@@ -1,6 +1,16 @@
-//! The results in types that every language has.
+//! The results of a sync, in types that every language has.
 
-use superblock_client::{BlockReference, PaymentReport, PaymentStatus, Phase, Progress, SyncReport};
+use std::time::Duration;
+
+use superblock_client::{BlockReference, Phase, Progress, SyncReport};
+
+pub(crate) fn convert_duration(duration: Duration) -> f64 {
+    duration.as_secs_f64() * 1e3
+}
+
+pub(crate) fn convert_all<T: Into<R>, R>(items: Vec<T>) -> Vec<R> {
+    items.into_iter().map(T::into).collect()
+}
 
 /// Identifies a block.
 #[derive(uniffi::Record)]
@@ -54,6 +64,21 @@ pub struct Undecided {
     can_retry: bool,
 }
 
+/// Why no peer was reached.
+#[derive(uniffi::Record)]
+pub struct NetworkFailure {
+    /// The stable, machine-readable cause: `no_network`, `captive_portal`, `proxy_unreachable` or a later one.
+    reason: String,
+    /// The cause in English.
+    message: String,
+}
+
+impl From<superblock_client::NetworkFailure> for NetworkFailure {
+    fn from(failure: superblock_client::NetworkFailure) -> Self {
+        Self { reason: failure.get_code().to_owned(), message: failure.to_string() }
+    }
+}
+
 /// The result of one sync. Exactly one of `verified` and `undecided` is set.
 // An enum would say that by itself, but Python's type checkers cannot see its variants' fields.
 #[derive(uniffi::Record)]
@@ -72,6 +97,15 @@ pub struct SyncResult {
     byte_count: u64,
     /// The duration of the call inside the library.
     elapsed_ms: f64,
+    /// The peers that were asked.
+    #[uniffi(default = 0)]
+    asked_peer_count: u64,
+    /// Those of them that answered.
+    #[uniffi(default = 0)]
+    answered_peer_count: u64,
+    /// Set if the sync is undecided because of the device's network.
+    #[uniffi(default = None)]
+    network_failure: Option<NetworkFailure>,
 }
 
 impl From<SyncReport> for SyncResult {
@@ -92,56 +126,15 @@ impl From<SyncReport> for SyncResult {
                 message: report.describe_refusal().unwrap_or_default(),
                 can_retry: reason.can_retry(),
             }),
+            asked_peer_count: report.peers.len() as u64,
+            answered_peer_count: report.count_answered_peers() as u64,
+            network_failure: report.network_failure.map(Into::into),
             state_recovery: report.state_recovery,
             save_error: report.save_error,
             header_count: report.header_count as u64,
             byte_count: report.byte_count,
-            elapsed_ms: report.elapsed.as_secs_f64() * 1e3,
+            elapsed_ms: convert_duration(report.elapsed),
         }
-    }
-}
-
-/// A transaction that is proved to be in the verified chain.
-#[derive(uniffi::Record)]
-pub struct Confirmation {
-    /// The block that contains it.
-    block: Block,
-    /// The Unix time that the miner of `block` stated.
-    block_timestamp: u64,
-    /// The number of blocks from `block` to the tip, both included.
-    confirmation_count: u64,
-}
-
-/// What a call found out about a payment.
-#[uniffi::remote(Enum)]
-pub enum PaymentStatus {
-    /// A peer proved it.
-    Confirmed,
-    /// Most peers answered, and none proved it. That is no proof of its absence.
-    NotFound,
-    /// The sync was undecided, or too few peers answered. Keep what an earlier call found.
-    Unknown,
-}
-
-/// The result of `confirm`.
-#[derive(uniffi::Record)]
-pub struct PaymentResult {
-    /// Set if `status` is confirmed.
-    confirmation: Option<Confirmation>,
-    /// The sync that the confirmation refers to.
-    sync: SyncResult,
-    /// Whether the payment is confirmed, not found or unknown.
-    status: PaymentStatus,
-}
-
-impl From<PaymentReport> for PaymentResult {
-    fn from(report: PaymentReport) -> Self {
-        let confirmation = report.confirmation.map(|confirmation| Confirmation {
-            block: confirmation.block.into(),
-            block_timestamp: confirmation.block_timestamp,
-            confirmation_count: confirmation.confirmation_count,
-        });
-        Self { confirmation, status: report.get_status(), sync: report.sync.into() }
     }
 }
 

@@ -1,23 +1,19 @@
-"""Tests of the bindings against a real devnet. scripts/check-bindings builds what they need."""
+"""Tests of the blocking calls against a real devnet."""
 
 import fcntl
-import json
 import os
 import socket
-import subprocess
-import sys
 import threading
 import time
-import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 import pytest
 from superblock import (
+    BlockId,
     Cancellation,
+    Follower,
     FollowListener,
     PaymentStatus,
     Phase,
@@ -29,22 +25,7 @@ from superblock import (
     WalletError,
     WalletOptions,
 )
-
-EXECUTABLE = os.environ["SUPERBLOCK_EXECUTABLE"]
-BINDINGS_DIRECTORY = Path(os.environ["SUPERBLOCK_BINDINGS"])
-EXAMPLES_DIRECTORY = Path(__file__).parent.parent / "examples"
-TIMEOUT_SECONDS = 120
-
-
-@dataclass
-class Devnet:
-    network_path: str
-    http_url: str
-
-    def request_json(self, path: str, body: bytes | None = None) -> dict[str, Any]:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(self.http_url + path, body, TIMEOUT_SECONDS) as response:
-            return dict(json.load(response))
+from support import TIMEOUT_SECONDS, Devnet, format_peer
 
 
 class ProgressCallback(ProgressListener):
@@ -61,54 +42,6 @@ class UpdateCallback(FollowListener):
 
     def on_update(self, result: SyncResult) -> None:
         self.callback(result)
-
-
-def start_devnet(directory: Path, flags: list[str]) -> Iterator[Devnet]:
-    command = [EXECUTABLE, "devnet", "--json", "--directory", str(directory), "--blocks", "20000", *flags]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        try:
-            assert process.stdout
-            nodes = json.loads(process.stdout.readline())["nodes"]
-            yield Devnet(str(directory / "network.toml"), nodes[0]["http"])
-        finally:
-            process.terminate()
-
-
-@pytest.fixture(scope="module")
-def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    yield from start_devnet(tmp_path_factory.mktemp("devnet"), ["--nodes", "8", "--no-mine"])
-
-
-@pytest.fixture
-def mining_devnet(tmp_path: Path) -> Iterator[Devnet]:
-    yield from start_devnet(tmp_path / "devnet", ["--nodes", "2", "--mining-interval", "200ms"])
-
-
-@pytest.fixture
-def state_path(tmp_path: Path) -> str:
-    return str(tmp_path / "wallet.state")
-
-
-def build_java_command(main_class: str) -> list[str]:
-    directory = BINDINGS_DIRECTORY / "kotlin"
-    class_path = f"{directory}/examples.jar:{os.environ['JNA_JAR']}"
-    return ["java", f"-Djna.library.path={directory}", "-cp", class_path, main_class]
-
-
-@pytest.mark.parametrize("language", ["python", "kotlin"])
-def test_example_prints_tip_and_confirmation_count(devnet: Devnet, state_path: str, language: str) -> None:
-    command = {
-        "python": [sys.executable, str(EXAMPLES_DIRECTORY / "wallet.py")],
-        "kotlin": build_java_command("WalletKt"),
-    }[language]
-    tip = devnet.request_json("/v1/status")["tip"]
-    transaction_id = devnet.request_json("/v1/blocks/100")["transactions"][0]
-    output = subprocess.check_output([*command, devnet.network_path, state_path, transaction_id], text=True)
-    assert output == f"tip {tip['hash']} at height {tip['height']}\n{tip['height'] - 99} confirmations\n"
-
-
-def test_kotlin_cycles_leak_nothing(devnet: Devnet, state_path: str) -> None:
-    subprocess.run([*build_java_command("LeakTestKt"), devnet.network_path, state_path], check=True)
 
 
 def run_cancelled_sync(network_path: str, state_path: str, phase: Phase) -> bool:
@@ -146,10 +79,11 @@ def test_python_cycles_leak_nothing(devnet: Devnet, state_path: str) -> None:
         fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def test_cancellation_from_another_thread_closes_the_connection(devnet: Devnet, state_path: str) -> None:
-    with socket.create_server(("127.0.0.1", 0)) as silent_peer, ThreadPoolExecutor() as executor:
-        silent_peer.settimeout(TIMEOUT_SECONDS)
-        options = WalletOptions(peers=[f"{'ab' * 32}@127.0.0.1:{silent_peer.getsockname()[1]}"])
+def test_cancellation_from_another_thread_closes_the_connection(
+    devnet: Devnet, state_path: str, silent_peer: socket.socket
+) -> None:
+    with ThreadPoolExecutor() as executor:
+        options = WalletOptions(peers=[format_peer(silent_peer)])
         client, cancellation = WalletClient(devnet.network_path, state_path, options), Cancellation()
         call = executor.submit(client.sync, cancellation=cancellation)
         with silent_peer.accept()[0] as connection:
@@ -221,3 +155,39 @@ def test_errors_name_their_cause(devnet: Devnet, state_path: str, tmp_path: Path
         WalletClient(devnet.network_path, state_path, WalletOptions(socks5_proxy="9050"))
     with pytest.raises(WalletError.InvalidArgument, match="64 hexadecimal digits"):
         WalletClient(devnet.network_path, state_path).confirm("abc")
+    with pytest.raises(WalletError.InvalidArgument, match="transaction_ids"):
+        WalletClient(devnet.network_path, state_path).confirm_many(["00" * 32, "abc"])
+    with pytest.raises(WalletError.InvalidArgument, match="blocks"):
+        WalletClient(devnet.network_path, state_path).check_blocks([BlockId(height=1, hash="abc")])
+    with pytest.raises(WalletError.InvalidArgument, match="16385"):
+        WalletClient(devnet.network_path, state_path).send(bytes(16385))
+    with pytest.raises(WalletError.NetworkFile, match="line 1"):
+        WalletClient.from_network_bytes(b"not TOML", state_path)
+
+
+def test_results_describe_the_peers_and_the_network(devnet: Devnet, state_path: str) -> None:
+    result = WalletClient(devnet.network_path, state_path).sync()
+    assert (result.asked_peer_count, result.network_failure) == (8, None)
+    assert result.answered_peer_count > 4
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        options = WalletOptions(socks5_proxy=f"127.0.0.1:{closed_port.getsockname()[1]}")
+        client = WalletClient(devnet.network_path, state_path, options)
+        result, sent = client.sync(timeout_ms=3000), client.send(b"pay 5", timeout_ms=3000)
+    assert (result.answered_peer_count, sent.accepted_peer_count) == (0, 0)
+    assert result.network_failure and result.network_failure.reason == "proxy_unreachable"
+    assert sent.network_failure == result.network_failure
+
+
+def test_follower_reports_that_a_stored_block_is_orphaned(devnet: Devnet, state_path: str) -> None:
+    block = devnet.request_json("/v1/blocks/100")
+    follower = Follower(WalletClient(devnet.network_path, state_path))
+    follower.watch_payment(block["transactions"][0], BlockId(height=99, hash="11" * 32))
+    follower.watch_payment("22" * 32)
+    follower.unwatch_payment("22" * 32)
+    update = next(iter(follower))
+    assert [payment.id for payment in update.payments] == block["transactions"][:1]
+    assert [(event.kind, event.block.hash) for event in update.events] == [
+        ("reorged", "11" * 32),
+        ("confirmed", block["hash"]),
+    ]

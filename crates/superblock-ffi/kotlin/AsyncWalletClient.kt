@@ -1,0 +1,57 @@
+package superblock
+
+import kotlinx.coroutines.Dispatchers
+import kotlinx.coroutines.async
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.flow.Flow
+import kotlinx.coroutines.flow.flow
+
+private const val DEFAULT_TIMEOUT_MS = 45000u
+
+/** The calls of [client] as main-safe suspending functions. Cancelling the coroutine cancels the call. */
+class AsyncWalletClient(
+    val client: WalletClient,
+) {
+    /** See [WalletClient.sync]. */
+    suspend fun sync(timeoutMs: UInt = DEFAULT_TIMEOUT_MS): SyncResult = runCall { client.sync(timeoutMs, it) }
+
+    /** See [WalletClient.send]. */
+    suspend fun send(
+        transaction: ByteArray,
+        timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
+    ): SendResult = runCall { client.send(transaction, timeoutMs, it) }
+
+    /** See [WalletClient.confirm]. */
+    suspend fun confirm(
+        transactionId: String,
+        timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
+    ): PaymentResult = runCall { client.confirm(transactionId, timeoutMs, it) }
+
+    /** See [WalletClient.confirmMany]. */
+    suspend fun confirmMany(
+        transactionIds: List<String>,
+        timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
+    ): PaymentsResult = runCall { client.confirmMany(transactionIds, timeoutMs, it) }
+
+    /** See [WalletClient.checkBlocks]. */
+    suspend fun checkBlocks(
+        blocks: List<BlockId>,
+        timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
+    ): BlocksResult = runCall { client.checkBlocks(blocks, timeoutMs, it) }
+}
+
+/** Returns the updates as a flow that never completes. Each update goes to one collector. */
+fun Follower.asFlow(): Flow<FollowUpdate> = flow { while (true) emit(runCall(::waitForUpdate)) }
+
+private suspend fun <T> runCall(call: (Cancellation) -> T): T =
+    Cancellation().use { cancellation ->
+        coroutineScope {
+            // A thrown `WalletException.Cancelled` would fail the parent job instead of cancelling this one.
+            val result = async(Dispatchers.IO) { runCatching { call(cancellation) } }
+            try {
+                result.await().getOrThrow()
+            } finally {
+                cancellation.cancel()
+            }
+        }
+    }

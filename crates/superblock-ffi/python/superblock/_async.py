@@ -1,0 +1,33 @@
+"""The client's calls for asyncio."""
+
+from functools import partial
+
+from ._threads import DEFAULT_TIMEOUT_MS, run_async
+from .superblock import BlockId, BlocksResult, PaymentResult, PaymentsResult, SendResult, SyncResult, WalletClient
+
+
+class AsyncWalletClient:
+    """The calls of `client` as coroutines. Cancelling the task cancels the call."""
+
+    def __init__(self, client: WalletClient) -> None:
+        self.client = client
+
+    async def sync(self, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> SyncResult:
+        """Verifies the tip with the most work."""
+        return await run_async(partial(self.client.sync, timeout_ms))
+
+    async def send(self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> SendResult:
+        """Sends `transaction` to several peers. Sending it again is safe."""
+        return await run_async(partial(self.client.send, transaction, timeout_ms))
+
+    async def confirm(self, transaction_id: str, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> PaymentResult:
+        """Syncs, then asks the peers for a proof of the transaction."""
+        return await run_async(partial(self.client.confirm, transaction_id, timeout_ms))
+
+    async def confirm_many(self, transaction_ids: list[str], timeout_ms: int = DEFAULT_TIMEOUT_MS) -> PaymentsResult:
+        """Confirms all of `transaction_ids` with one sync."""
+        return await run_async(partial(self.client.confirm_many, transaction_ids, timeout_ms))
+
+    async def check_blocks(self, blocks: list[BlockId], timeout_ms: int = DEFAULT_TIMEOUT_MS) -> BlocksResult:
+        """Syncs, then checks which of `blocks` are still on the chain."""
+        return await run_async(partial(self.client.check_blocks, blocks, timeout_ms))

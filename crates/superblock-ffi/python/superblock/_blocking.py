@@ -1,0 +1,83 @@
+"""The generated classes, with blocking calls that Ctrl-C interrupts."""
+
+# The generated methods accept any `object` as `cancellation`.
+# mypy: disable-error-code="override"
+
+from collections.abc import AsyncIterator, Iterator
+from functools import partial
+
+from . import superblock as generated
+from ._errors import WalletError
+from ._threads import DEFAULT_TIMEOUT_MS, run_async, run_interruptibly
+from .superblock import (
+    BlockId,
+    BlocksResult,
+    Cancellation,
+    FollowListener,
+    FollowUpdate,
+    PaymentResult,
+    PaymentsResult,
+    SendResult,
+    SyncResult,
+)
+
+
+class Follower(generated.Follower):
+    """Reports new tips and the changes of watched payments. Iterate over it with `for` or `async for`."""
+
+    def wait_for_update(self, cancellation: Cancellation | None = None) -> FollowUpdate:
+        return run_interruptibly(super().wait_for_update, cancellation)
+
+    def __iter__(self) -> Iterator[FollowUpdate]:
+        while True:
+            yield self.wait_for_update()
+
+    async def __aiter__(self) -> AsyncIterator[FollowUpdate]:
+        while True:
+            yield await run_async(self.wait_for_update)
+
+
+class WalletClient(generated.WalletClient):
+    """A light client for one network. Its calls block; those of `AsyncWalletClient` do not."""
+
+    def sync(self, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None) -> SyncResult:
+        return run_interruptibly(partial(super().sync, timeout_ms), cancellation)
+
+    def send(
+        self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
+    ) -> SendResult:
+        return run_interruptibly(partial(super().send, transaction, timeout_ms), cancellation)
+
+    def confirm(
+        self, transaction_id: str, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
+    ) -> PaymentResult:
+        return run_interruptibly(partial(super().confirm, transaction_id, timeout_ms), cancellation)
+
+    def confirm_many(
+        self, transaction_ids: list[str], timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
+    ) -> PaymentsResult:
+        return run_interruptibly(partial(super().confirm_many, transaction_ids, timeout_ms), cancellation)
+
+    def check_blocks(
+        self, blocks: list[BlockId], timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
+    ) -> BlocksResult:
+        return run_interruptibly(partial(super().check_blocks, blocks, timeout_ms), cancellation)
+
+    def follow(
+        self,
+        listener: FollowListener,
+        cancellation: Cancellation,
+        interval_ms: int = 5000,
+        timeout_ms: int = DEFAULT_TIMEOUT_MS,
+    ) -> None:
+        # The generated method would call `listener` on the worker thread.
+        follower = Follower(self, interval_ms, timeout_ms)
+        while True:
+            try:
+                update = follower.wait_for_update(cancellation)
+            except WalletError.Cancelled:
+                return
+            try:
+                listener.on_update(update.sync)
+            except Exception as error:
+                raise WalletError.Listener(f"the listener threw an exception: {error!r}") from error

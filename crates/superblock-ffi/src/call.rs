@@ -1,0 +1,46 @@
+//! Runs and cancels one blocking call.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio_util::sync::CancellationToken;
+
+use crate::error::WalletError;
+
+/// Cancels the calls that it is passed to, from any thread.
+#[derive(Default, uniffi::Object)]
+pub struct Cancellation(CancellationToken);
+
+#[uniffi::export]
+impl Cancellation {
+    /// Returns a cancellation that is not yet requested.
+    #[uniffi::constructor]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Ends the running and all later calls that use this object.
+    pub fn cancel(&self) {
+        self.0.cancel();
+    }
+
+    /// Returns a cancellation that is requested with this one, and can also be requested alone.
+    pub fn create_child(&self) -> Self {
+        Self(self.0.child_token())
+    }
+}
+
+pub(crate) fn convert_milliseconds(milliseconds: u32) -> Duration {
+    Duration::from_millis(milliseconds.into())
+}
+
+/// Dropping the runtime waits for a state write in progress, so no lock outlives the call.
+pub(crate) fn run_call<T: Into<R>, R>(
+    cancellation: Option<Arc<Cancellation>>,
+    call: impl Future<Output = Result<T, superblock_client::ClientError>>,
+) -> Result<R, WalletError> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().enable_time().build();
+    let runtime =
+        runtime.map_err(|cause| WalletError::System(format!("cannot create the I/O runtime: {cause}")))?;
+    let report = runtime.block_on(cancellation.unwrap_or_default().0.run_until_cancelled(Box::pin(call)));
+    Ok(report.ok_or(WalletError::Cancelled)??.into())
+}

@@ -1,0 +1,179 @@
+//! The client and its options.
+
+use std::{path::Path, sync::Arc};
+
+use superblock_client::{Client, ClientOptions, Environment, sync::SyncOptions};
+
+use crate::{
+    call::{Cancellation, convert_milliseconds, run_call},
+    error::{ListenerError, WalletError, parse_argument, parse_arguments},
+    payments::{BlockId, BlocksResult, PaymentResult, PaymentsResult, SendResult},
+    results::{SyncProgress, SyncResult},
+};
+
+/// The optional settings of a client.
+#[derive(Default, uniffi::Record)]
+pub struct WalletOptions {
+    /// If not empty, the only peers that are contacted, each as `key@host:port`.
+    #[uniffi(default = [])]
+    peers: Vec<String>,
+    /// A SOCKS5 proxy as `ip:port`, which carries every connection and resolves every name.
+    #[uniffi(default = None)]
+    socks5_proxy: Option<String>,
+    /// The answering peers that suffice when others are silent. By default, more than half.
+    #[uniffi(default = None)]
+    minimum_peers: Option<u8>,
+    /// Receives the progress of every call.
+    #[uniffi(default = None)]
+    progress_listener: Option<Arc<dyn ProgressListener>>,
+    /// Makes each timeout a hard budget that includes suspended time. By default, a long suspension
+    /// restarts the call and its timeout.
+    #[uniffi(default = false)]
+    is_timeout_strict: bool,
+}
+
+fn parse_options(options: Option<WalletOptions>) -> Result<ClientOptions, WalletError> {
+    let WalletOptions { peers, socks5_proxy, minimum_peers, progress_listener, is_timeout_strict } =
+        options.unwrap_or_default();
+    let socks5_proxy = socks5_proxy.map(|proxy| parse_argument("socks5_proxy", &proxy)).transpose()?;
+    Ok(ClientOptions {
+        peers: parse_arguments("peers", &peers)?,
+        environment: Environment { socks5_proxy, ..Environment::default() },
+        sync: SyncOptions { minimum_peers: minimum_peers.map(usize::from), ..SyncOptions::default() },
+        on_progress: progress_listener.map(|listener| -> superblock_client::ProgressListener {
+            Arc::new(move |progress| drop(listener.on_progress(progress.into())))
+        }),
+        is_timeout_strict,
+    })
+}
+
+/// Receives progress events on the thread that runs the call, which need not be the caller's.
+#[uniffi::export(with_foreign)]
+pub trait ProgressListener: Send + Sync {
+    /// Must return quickly and must not start a call. An exception is ignored.
+    fn on_progress(&self, progress: SyncProgress) -> Result<(), ListenerError>;
+}
+
+/// Receives the results of `follow` on the thread that called it.
+#[uniffi::export(with_foreign)]
+pub trait FollowListener: Send + Sync {
+    /// May call `confirm`. An exception ends `follow`.
+    fn on_update(&self, result: SyncResult) -> Result<(), ListenerError>;
+}
+
+/// Returns the id of `transaction` in hexadecimal, without using the network.
+#[uniffi::export]
+pub fn compute_transaction_id(transaction: Vec<u8>) -> String {
+    superblock_client::compute_transaction_id(&transaction).to_string()
+}
+
+/// A light client for one network. Its calls block; those of `AsyncWalletClient` do not.
+#[derive(uniffi::Object)]
+pub struct WalletClient(pub(crate) Arc<Client>);
+
+#[uniffi::export]
+impl WalletClient {
+    /// Opens a client. The state file is created by the first sync.
+    #[uniffi::constructor(default(options = None))]
+    pub fn new(
+        network_path: String,
+        state_path: String,
+        options: Option<WalletOptions>,
+    ) -> Result<Self, WalletError> {
+        let (network_path, state_path) = (Path::new(&network_path), Path::new(&state_path));
+        Ok(Self(Client::open_with_options(network_path, Some(state_path), parse_options(options)?)?.into()))
+    }
+
+    /// Opens a client with the contents of a network file, such as an app's asset.
+    #[uniffi::constructor(default(options = None))]
+    pub fn from_network_bytes(
+        network: Vec<u8>,
+        state_path: String,
+        options: Option<WalletOptions>,
+    ) -> Result<Self, WalletError> {
+        let state_path = Path::new(&state_path);
+        Ok(Self(Client::open_with_network_bytes(&network, Some(state_path), parse_options(options)?)?.into()))
+    }
+
+    /// Asks random peers for their tips and verifies the one with the most work. After
+    /// `timeout_ms` the result is undecided.
+    #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
+    pub fn sync(
+        &self,
+        timeout_ms: u32,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<SyncResult, WalletError> {
+        run_call(cancellation, self.0.sync(convert_milliseconds(timeout_ms)))
+    }
+
+    /// Sends `transaction` to several peers. Sending it again is safe.
+    #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
+    pub fn send(
+        &self,
+        transaction: Vec<u8>,
+        timeout_ms: u32,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<SendResult, WalletError> {
+        run_call(cancellation, self.0.send(&transaction, convert_milliseconds(timeout_ms)))
+    }
+
+    /// Syncs, then asks the peers for a proof of the transaction with the hexadecimal `transaction_id`.
+    #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
+    pub fn confirm(
+        &self,
+        transaction_id: String,
+        timeout_ms: u32,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<PaymentResult, WalletError> {
+        let id = parse_argument("transaction_id", &transaction_id)?;
+        run_call(cancellation, self.0.confirm(id, convert_milliseconds(timeout_ms)))
+    }
+
+    /// Confirms all of `transaction_ids` with one sync.
+    #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
+    pub fn confirm_many(
+        &self,
+        transaction_ids: Vec<String>,
+        timeout_ms: u32,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<PaymentsResult, WalletError> {
+        let ids = parse_arguments("transaction_ids", &transaction_ids)?;
+        run_call(cancellation, self.0.confirm_many(&ids, convert_milliseconds(timeout_ms)))
+    }
+
+    /// Syncs, then checks which of `blocks` are still on the chain. It reveals no transaction id.
+    #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
+    pub fn check_blocks(
+        &self,
+        blocks: Vec<BlockId>,
+        timeout_ms: u32,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<BlocksResult, WalletError> {
+        let blocks: Vec<_> = blocks.iter().map(|block| block.parse("blocks")).collect::<Result<_, _>>()?;
+        run_call(cancellation, self.0.check_blocks(&blocks, convert_milliseconds(timeout_ms)))
+    }
+
+    /// Checks the chain every `interval_ms` and reports each new tip and each undecided sync. It
+    /// returns normally when it is cancelled. A `Follower` also watches payments.
+    #[uniffi::method(default(interval_ms = 5000, timeout_ms = 45000))]
+    pub fn follow(
+        &self,
+        listener: Arc<dyn FollowListener>,
+        cancellation: Arc<Cancellation>,
+        interval_ms: u32,
+        timeout_ms: u32,
+    ) -> Result<(), WalletError> {
+        let mut follower = self.0.follow(convert_milliseconds(interval_ms), convert_milliseconds(timeout_ms));
+        loop {
+            match run_call(Some(cancellation.clone()), follower.wait_for_update()) {
+                Err(WalletError::Cancelled) => return Ok(()),
+                result => listener.on_update(result?)?,
+            }
+        }
+    }
+
+    /// Restarts a running call on new connections. Call it when the device changes its network.
+    pub fn notify_network_change(&self) {
+        self.0.notify_network_change();
+    }
+}

@@ -1,0 +1,92 @@
+//! Following the chain with watched payments.
+
+use std::sync::Arc;
+
+use superblock_client::Watchlist;
+use tokio::sync::Mutex;
+
+use crate::{
+    call::{Cancellation, convert_milliseconds, run_call},
+    client::WalletClient,
+    error::{WalletError, parse_argument},
+    payments::{BlockId, Payment},
+    results::{SyncResult, convert_all},
+};
+
+/// Reports new tips and the changes of watched payments. It uses the network only during a wait.
+#[derive(uniffi::Object)]
+pub struct Follower {
+    follower: Mutex<superblock_client::Follower<'static>>,
+    watchlist: Watchlist,
+}
+
+#[uniffi::export]
+impl Follower {
+    /// Returns a follower that checks the chain every `interval_ms`, each time within `timeout_ms`.
+    #[uniffi::constructor(default(interval_ms = 5000, timeout_ms = 45000))]
+    pub fn new(client: &WalletClient, interval_ms: u32, timeout_ms: u32) -> Self {
+        let follower =
+            client.0.follow_shared(convert_milliseconds(interval_ms), convert_milliseconds(timeout_ms));
+        Self { watchlist: follower.get_watchlist(), follower: Mutex::new(follower) }
+    }
+
+    /// Watches a payment, also during a wait. `last_block` is the block that the app stored for it.
+    #[uniffi::method(default(last_block = None))]
+    pub fn watch_payment(
+        &self,
+        transaction_id: String,
+        last_block: Option<BlockId>,
+    ) -> Result<(), WalletError> {
+        let last_block = last_block.map(|block| block.parse("last_block")).transpose()?;
+        self.watchlist.watch_payment(parse_argument("transaction_id", &transaction_id)?, last_block);
+        Ok(())
+    }
+
+    /// Stops watching a payment.
+    pub fn unwatch_payment(&self, transaction_id: String) -> Result<(), WalletError> {
+        self.watchlist.unwatch_payment(&parse_argument("transaction_id", &transaction_id)?);
+        Ok(())
+    }
+
+    /// Blocks until there is a new tip, a changed payment or an undecided sync.
+    #[uniffi::method(default(cancellation = None))]
+    pub fn wait_for_update(
+        &self,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<FollowUpdate, WalletError> {
+        run_call(cancellation, async { self.follower.lock().await.wait_for_payments().await })
+    }
+}
+
+/// A change of a watched payment.
+#[derive(uniffi::Record)]
+pub struct PaymentEvent {
+    /// The transaction id.
+    id: String,
+    /// `confirmed` or `reorged`. Ignore other kinds.
+    kind: String,
+    /// The block that contains the payment, or that was orphaned.
+    block: BlockId,
+}
+
+/// What a follower reports.
+#[derive(uniffi::Record)]
+pub struct FollowUpdate {
+    /// The tip, or why there is none.
+    sync: SyncResult,
+    /// Every watched payment.
+    payments: Vec<Payment>,
+    /// The changes since the last update. A payment that moved is reorged, then confirmed.
+    events: Vec<PaymentEvent>,
+}
+
+impl From<superblock_client::FollowUpdate> for FollowUpdate {
+    fn from(update: superblock_client::FollowUpdate) -> Self {
+        let events = update.events.into_iter().map(|event| PaymentEvent {
+            id: event.id.to_string(),
+            kind: event.kind.get_code().to_owned(),
+            block: event.block.into(),
+        });
+        Self { sync: update.sync.into(), payments: convert_all(update.payments), events: events.collect() }
+    }
+}

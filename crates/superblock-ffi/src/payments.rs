@@ -1,0 +1,217 @@
+//! The results of sending, confirming and checking blocks.
+
+use superblock_client::{
+    BlockStatus, BlocksReport, PaymentReport, PaymentStatus, PaymentsReport, SendReport,
+};
+
+use crate::{
+    error::{WalletError, parse_argument},
+    results::{Block, NetworkFailure, SyncResult, convert_all, convert_duration},
+};
+
+/// A peer's refusal of a transaction.
+#[derive(uniffi::Record)]
+pub struct Refusal {
+    /// The peer, as `key@host:port`.
+    peer: String,
+    /// The stable, machine-readable reason.
+    reason: String,
+    /// The reason in English.
+    message: String,
+}
+
+/// The result of `send`.
+#[derive(uniffi::Record)]
+pub struct SendResult {
+    /// The transaction id.
+    id: String,
+    /// The peers that were asked.
+    asked_peer_count: u64,
+    /// The peers that claim to have queued the transaction. If 0, send it again.
+    accepted_peer_count: u64,
+    /// The peers that refused it.
+    refusals: Vec<Refusal>,
+    /// Why no peer was reached, if that is known.
+    network_failure: Option<NetworkFailure>,
+    /// The bytes sent to and received from all peers.
+    byte_count: u64,
+    /// The duration of the call inside the library.
+    elapsed_ms: f64,
+}
+
+impl From<SendReport> for SendResult {
+    fn from(report: SendReport) -> Self {
+        let refusals = report.refusals.iter().map(|refusal| Refusal {
+            peer: refusal.peer.to_string(),
+            reason: refusal.reason.get_code().to_owned(),
+            message: refusal.reason.to_string(),
+        });
+        Self {
+            id: report.id.to_string(),
+            asked_peer_count: report.asked_peer_count as u64,
+            accepted_peer_count: report.accepted_peer_count as u64,
+            refusals: refusals.collect(),
+            network_failure: report.network_failure.map(Into::into),
+            byte_count: report.byte_count,
+            elapsed_ms: convert_duration(report.elapsed),
+        }
+    }
+}
+
+/// A transaction that is proved to be in the verified chain.
+#[derive(uniffi::Record)]
+pub struct Confirmation {
+    /// The block that contains it.
+    block: Block,
+    /// The Unix time that the miner of `block` stated.
+    block_timestamp: u64,
+    /// The number of blocks from `block` to the tip, both included.
+    confirmation_count: u64,
+}
+
+impl From<superblock_client::Confirmation> for Confirmation {
+    fn from(confirmation: superblock_client::Confirmation) -> Self {
+        Self {
+            block: confirmation.block.into(),
+            block_timestamp: confirmation.block_timestamp,
+            confirmation_count: confirmation.confirmation_count,
+        }
+    }
+}
+
+/// What a call found out about a payment.
+#[uniffi::remote(Enum)]
+pub enum PaymentStatus {
+    /// A peer proved it.
+    Confirmed,
+    /// Most peers answered, and none proved it. That is no proof of its absence.
+    NotFound,
+    /// The sync was undecided, or too few peers answered. Keep what an earlier call found.
+    Unknown,
+}
+
+/// The result of `confirm`.
+#[derive(uniffi::Record)]
+pub struct PaymentResult {
+    /// Set if `status` is confirmed.
+    confirmation: Option<Confirmation>,
+    /// The sync that the confirmation refers to.
+    sync: SyncResult,
+    /// Whether the payment is confirmed, not found or unknown.
+    status: PaymentStatus,
+}
+
+impl From<PaymentReport> for PaymentResult {
+    fn from(report: PaymentReport) -> Self {
+        let status = report.get_status();
+        Self { confirmation: report.confirmation.map(Into::into), status, sync: report.sync.into() }
+    }
+}
+
+/// One of several payments.
+#[derive(uniffi::Record)]
+pub struct Payment {
+    /// The transaction id.
+    id: String,
+    /// Whether the payment is confirmed, not found or unknown.
+    status: PaymentStatus,
+    /// Set if `status` is confirmed.
+    confirmation: Option<Confirmation>,
+    /// The peers that were asked about it, and so learned `id`.
+    asked_peer_count: u64,
+    /// Those of them that answered.
+    answered_peer_count: u64,
+}
+
+impl From<superblock_client::Payment> for Payment {
+    fn from(payment: superblock_client::Payment) -> Self {
+        Self {
+            id: payment.id.to_string(),
+            status: payment.status,
+            confirmation: payment.confirmation.map(Into::into),
+            asked_peer_count: payment.asked_peer_count as u64,
+            answered_peer_count: payment.answered_peer_count as u64,
+        }
+    }
+}
+
+/// The result of `confirm_many`.
+#[derive(uniffi::Record)]
+pub struct PaymentsResult {
+    /// In the order of the ids.
+    payments: Vec<Payment>,
+    /// The sync that they refer to, with the whole call's bytes.
+    sync: SyncResult,
+}
+
+impl From<PaymentsReport> for PaymentsResult {
+    fn from(report: PaymentsReport) -> Self {
+        Self { payments: convert_all(report.payments), sync: report.sync.into() }
+    }
+}
+
+/// What an app stores of a block.
+#[derive(uniffi::Record)]
+pub struct BlockId {
+    /// The number of ancestors.
+    height: u64,
+    /// The hash in hexadecimal.
+    hash: String,
+}
+
+impl BlockId {
+    pub(crate) fn parse(&self, argument_name: &str) -> Result<superblock_client::BlockId, WalletError> {
+        Ok(superblock_client::BlockId {
+            height: self.height,
+            hash: parse_argument(argument_name, &self.hash)?,
+        })
+    }
+}
+
+impl From<superblock_client::BlockId> for BlockId {
+    fn from(block: superblock_client::BlockId) -> Self {
+        Self { height: block.height, hash: block.hash.to_string() }
+    }
+}
+
+/// What a call found out about a block.
+#[uniffi::remote(Enum)]
+pub enum BlockStatus {
+    /// The verified chain contains it.
+    OnChain,
+    /// The verified chain does not contain it. Confirm its payments again.
+    Orphaned,
+    /// The sync was undecided, or no peer gave a proof. Keep what an earlier call found.
+    Unknown,
+}
+
+/// One checked block.
+#[derive(uniffi::Record)]
+pub struct BlockCheck {
+    /// The block that was asked about.
+    block: BlockId,
+    /// Whether it is on the chain, orphaned or unknown.
+    status: BlockStatus,
+    /// Set if it is on the chain.
+    confirmation_count: Option<u64>,
+}
+
+/// The result of `check_blocks`.
+#[derive(uniffi::Record)]
+pub struct BlocksResult {
+    /// In the order of the arguments.
+    blocks: Vec<BlockCheck>,
+    /// The sync that they refer to, with the whole call's bytes.
+    sync: SyncResult,
+}
+
+impl From<BlocksReport> for BlocksResult {
+    fn from(report: BlocksReport) -> Self {
+        let blocks = report.blocks.into_iter().map(|check| BlockCheck {
+            block: check.block.into(),
+            status: check.status,
+            confirmation_count: check.confirmation_count,
+        });
+        Self { blocks: blocks.collect(), sync: report.sync.into() }
+    }
+}

@@ -1,0 +1,79 @@
+// Makes each suspending call, and cancels a call and a follower. The network must mine.
+// Arguments: NETWORK_FILE STATE_FILE SILENT_PEER
+
+import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.cancelAndJoin
+import kotlinx.coroutines.flow.first
+import kotlinx.coroutines.launch
+import kotlinx.coroutines.runBlocking
+import superblock.AsyncWalletClient
+import superblock.BlockId
+import superblock.BlockStatus
+import superblock.Follower
+import superblock.PaymentStatus
+import superblock.Phase
+import superblock.ProgressListener
+import superblock.SyncProgress
+import superblock.WalletClient
+import superblock.WalletOptions
+import superblock.asFlow
+import superblock.computeTransactionId
+import java.io.File
+
+private class SignallingListener : ProgressListener {
+    val started = CompletableDeferred<Unit>()
+
+    override fun onProgress(progress: SyncProgress) {
+        if (progress.phase == Phase.CONNECTING) started.complete(Unit)
+    }
+}
+
+private fun checkEqual(
+    expected: Any?,
+    actual: Any?,
+) = check(expected == actual) { "expected $expected, got $actual" }
+
+private suspend fun checkCalls(wallet: AsyncWalletClient) {
+    val transaction = "pay from Kotlin".toByteArray()
+    val sent = wallet.send(transaction)
+    check(sent.id == computeTransactionId(transaction) && sent.acceptedPeerCount > 0u) { "$sent" }
+
+    val update =
+        Follower(wallet.client, intervalMs = 100u).use { follower ->
+            follower.watchPayment(sent.id)
+            follower.asFlow().first { it.events.isNotEmpty() }
+        }
+    checkEqual(listOf(sent.id to "confirmed"), update.events.map { it.id to it.kind })
+
+    val block = update.events[0].block
+    check(checkNotNull(wallet.sync().verified).tip.height >= block.height)
+    val confirmation = checkNotNull(wallet.confirm(sent.id).confirmation)
+    checkEqual(block.hash, confirmation.block.hash)
+    val payments = wallet.confirmMany(listOf("00".repeat(32), sent.id)).payments
+    checkEqual(listOf(PaymentStatus.NOT_FOUND, PaymentStatus.CONFIRMED), payments.map { it.status })
+    val blocks = wallet.checkBlocks(listOf(block, BlockId(1u, block.hash))).blocks
+    checkEqual(listOf(BlockStatus.ON_CHAIN, BlockStatus.ORPHANED), blocks.map { it.status })
+}
+
+fun main(arguments: Array<String>) =
+    runBlocking {
+        val (networkPath, statePath, silentPeer) = arguments
+        WalletClient.fromNetworkBytes(File(networkPath).readBytes(), statePath).use { client ->
+            checkCalls(AsyncWalletClient(client))
+
+            // The second update is due in a day, so only a cancellation of the blocked call lets `join` return.
+            Follower(client, intervalMs = 86_400_000u).use { follower ->
+                val updated = CompletableDeferred<Unit>()
+                val job = launch { follower.asFlow().collect { updated.complete(Unit) } }
+                updated.await()
+                job.cancelAndJoin()
+            }
+        }
+        val listener = SignallingListener()
+        WalletClient(networkPath, statePath, WalletOptions(listOf(silentPeer), progressListener = listener)).use { client ->
+            val job = launch { error("expected a cancellation, got ${AsyncWalletClient(client).sync()}") }
+            listener.started.await()
+            job.cancelAndJoin()
+        }
+        println("passed")
+    }

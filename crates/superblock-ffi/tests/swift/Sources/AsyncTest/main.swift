@@ -1,0 +1,51 @@
+// Makes each async call, and cancels a call and a follower. The network must mine.
+// Arguments: NETWORK_FILE STATE_FILE SILENT_PEER
+
+import Foundation
+import Superblock
+
+final class SignallingListener: ProgressListener {
+  let (events, continuation) = AsyncStream<Phase>.makeStream()
+
+  func onProgress(progress: SyncProgress) {
+    continuation.yield(progress.phase)
+  }
+}
+
+func checkCancellation<T>(of task: Task<T, Error>) async {
+  task.cancel()
+  let result = await task.result
+  guard case .failure(is CancellationError) = result else { fatalError("expected CancellationError, got \(result)") }
+}
+
+let arguments = CommandLine.arguments
+let network = try Data(contentsOf: URL(fileURLWithPath: arguments[1]))
+let wallet = AsyncWalletClient(try WalletClient.fromNetworkBytes(network: network, statePath: arguments[2]))
+
+let transaction = Data("pay from Swift".utf8)
+let sent = try await wallet.send(transaction: transaction)
+precondition(sent.id == computeTransactionId(transaction: transaction) && sent.acceptedPeerCount > 0, "\(sent)")
+
+let follower = Follower(client: wallet.client, intervalMs: 100)
+try follower.watchPayment(transactionId: sent.id)
+let update = try await follower.first { @Sendable in !$0.events.isEmpty }!
+precondition(update.events.map { [$0.id, $0.kind] } == [[sent.id, "confirmed"]], "\(update)")
+
+let block = update.events[0].block
+let synced = try await wallet.sync()
+precondition(synced.verified!.tip.height >= block.height, "\(synced)")
+let payment = try await wallet.confirm(transactionId: sent.id)
+precondition(payment.confirmation?.block.hash == block.hash, "\(payment)")
+let many = try await wallet.confirmMany(transactionIds: [String(repeating: "0", count: 64), sent.id])
+precondition(many.payments.map(\.status) == [.notFound, .confirmed], "\(many)")
+let checked = try await wallet.checkBlocks(blocks: [block, BlockId(height: 1, hash: block.hash)])
+precondition(checked.blocks.map(\.status) == [.onChain, .orphaned], "\(checked)")
+
+let listener = SignallingListener()
+let options = WalletOptions(peers: [arguments[3]], progressListener: listener)
+let stalledClient = try WalletClient(networkPath: arguments[1], statePath: arguments[2], options: options)
+let call = Task { try await AsyncWalletClient(stalledClient).sync() }
+_ = await listener.events.first { @Sendable in $0 == .connecting }
+await checkCancellation(of: call)
+await checkCancellation(of: Task { for try await _ in follower {} })
+print("passed")
