@@ -14,6 +14,15 @@ fn run_against_silent_claim(others: &[Vec<SimulatedPeer>]) -> SyncRecord {
     set_up_new_client([vec![stop_after_claim(&HONEST)], others.concat()].concat()).run_sync()
 }
 
+#[track_caller]
+fn assert_overruled_if(record: &SyncRecord, is_expected: bool) {
+    if is_expected {
+        assert_adopts(record, &LIGHTER);
+    } else {
+        assert_blocked_by(record, [0]);
+    }
+}
+
 #[test]
 fn twelve_supporters_are_needed() {
     assert_blocked_by(&run_against_silent_claim(&[list_peers(&LIGHTER, 11)]), [0]);
@@ -54,11 +63,7 @@ fn a_supporter_is_ready_and_within_k_blocks() {
         (SimulatedPeer::from_syncing_prover(&LIGHTER), false),
     ] {
         let record = run_against_silent_claim(&[list_peers(&LIGHTER, 11), vec![twelfth]]);
-        if is_supporter {
-            assert_adopts(&record, &LIGHTER);
-        } else {
-            assert_blocked_by(&record, [0]);
-        }
+        assert_overruled_if(&record, is_supporter);
     }
 }
 
@@ -91,11 +96,7 @@ fn a_wallet_may_raise_the_supporter_count_up_to_never_but_not_lower_it() {
         let mut setup = set_up_new_client(oppose_peer(stop_after_claim(&HONEST), peer_count));
         setup.options.supporter_count = supporter_count;
         let record = setup.run_sync();
-        if is_overruled {
-            assert_adopts(&record, &LIGHTER);
-        } else {
-            assert_blocked_by(&record, [0]);
-        }
+        assert_overruled_if(&record, is_overruled);
     }
 }
 
