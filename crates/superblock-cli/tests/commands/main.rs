@@ -11,6 +11,7 @@ mod node;
 mod node_operations;
 mod peer_list;
 mod scenario;
+mod simulate;
 mod support;
 mod verify;
 mod verify_store;
