@@ -27,8 +27,8 @@ pub(super) struct Assignment {
     sent_at: Duration,
     /// The time of its last response.
     progress_at: Duration,
-    /// The number of its peer's other machines to which rounds have been repeated.
-    hedge_count: usize,
+    /// The machine that gave the claim or the last answer, at which each new round starts.
+    answering_replica: usize,
     failure_count: u32,
     retry_at: Duration,
     answered_round_count: u32,
@@ -41,7 +41,7 @@ pub(super) struct Assignment {
 
 impl Assignment {
     pub(super) fn new(replica: usize) -> Self {
-        Self { replica, ..Self::default() }
+        Self { replica, answering_replica: replica, ..Self::default() }
     }
 
     pub(super) fn start_round(&mut self, now: Duration) {
@@ -124,8 +124,7 @@ impl SyncMachine {
     /// retries a connection that seems dead.
     pub(super) fn expire_rounds(&mut self) {
         for claim in 0..self.assignments.len() {
-            let Assignment { owed_since: Some(start), sent_at, hedge_count, .. } = self.assignments[claim]
-            else {
+            let Assignment { owed_since: Some(start), sent_at, .. } = self.assignments[claim] else {
                 continue;
             };
             let (hedge_delay, timeout) = (self.timing.get_hedge_delay(), self.timing.get_request_timeout());
@@ -144,11 +143,12 @@ impl SyncMachine {
             if !is_late || !self.is_pending_at(claim, endpoint) {
                 continue;
             }
-            if hedge_count + 1 < replica_count && self.clock.has_reached(sent_at + hedge_delay) {
+            let idle_replica = (1..replica_count)
+                .map(|offset| (endpoint.replica + offset) % replica_count)
+                .find(|&replica| !self.is_pending_at(claim, Endpoint { replica, ..endpoint }));
+            if let Some(replica) = idle_replica.filter(|_| self.clock.has_reached(sent_at + hedge_delay)) {
                 // The first machine keeps its round and its whole timeout.
-                let assignment = &mut self.assignments[claim];
-                (assignment.hedge_count, assignment.replica) =
-                    (hedge_count + 1, (endpoint.replica + 1) % replica_count);
+                self.assignments[claim].replica = replica;
             } else if self.clock.has_reached(sent_at + 2 * timeout) {
                 self.close_round_stream(claim);
                 self.fail_round(claim, endpoint, false);
@@ -208,7 +208,7 @@ impl SyncMachine {
                 assignment.owed_since = assignment.owed_since.filter(|_| assignment.failure_count > 0);
             }
             let assignment = &mut self.assignments[claim];
-            assignment.replica = endpoint.replica;
+            (assignment.replica, assignment.answering_replica) = (endpoint.replica, endpoint.replica);
             assignment.answered_round_count += 1;
             assignment.proof_round_count += u32::from(assignment.is_proof_round && !assignment.is_trial);
             self.forgive_idle_claims(tip);
@@ -217,7 +217,8 @@ impl SyncMachine {
 
     fn cancel_round(&mut self, claim: usize) {
         self.close_round_stream(claim);
-        self.assignments[claim].owed_since = None;
+        let assignment = &mut self.assignments[claim];
+        (assignment.owed_since, assignment.replica) = (None, assignment.answering_replica);
     }
 
     fn forgive_idle_claims(&mut self, tip: TipIndex) {

@@ -98,3 +98,18 @@ fn a_dead_replica_does_not_take_the_retry_after_a_reset() {
         run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
     }
 }
+
+#[test]
+fn a_round_returns_from_a_dead_replica_after_any_interruption() {
+    for round_trip in [100, 230, 300].map(to_duration) {
+        for time in (600..2000).step_by(100).map(to_duration) {
+            let machine = SimulatedPeer { round_trip, ..delay_rounds(&HONEST, to_duration(400)) };
+            for outage in [time..time, time..time + to_duration(500)] {
+                let peer = add_replica(machine.clone().add_outage(outage), SimulatedPeer::new_silent());
+                let late_rival = start_late(&build_fork(500, 100), time);
+                let peers = [vec![peer, late_rival], list_peers(&LIGHTER, 19)].concat();
+                assert_adopts_honest_tip(&set_up_new_client(peers).run_sync());
+            }
+        }
+    }
+}
