@@ -44,6 +44,10 @@ impl Assignment {
         Self { replica, answering_replica: replica, ..Self::default() }
     }
 
+    fn end_round(&mut self) {
+        (self.owed_since, self.replica) = (None, self.answering_replica);
+    }
+
     pub(super) fn start_round(&mut self, now: Duration) {
         self.owed_since.get_or_insert(now);
         self.sent_at = now;
@@ -204,8 +208,9 @@ impl SyncMachine {
         if !self.is_pending_at(claim, endpoint) {
             self.close_round_stream(claim);
             for lighter in self.list_peer_claims(claim).into_iter().filter(|other| *other < claim) {
-                let assignment = &mut self.assignments[lighter];
-                assignment.owed_since = assignment.owed_since.filter(|_| assignment.failure_count > 0);
+                if self.assignments[lighter].failure_count == 0 {
+                    self.assignments[lighter].end_round();
+                }
             }
             let assignment = &mut self.assignments[claim];
             (assignment.replica, assignment.answering_replica) = (endpoint.replica, endpoint.replica);
@@ -217,14 +222,13 @@ impl SyncMachine {
 
     fn cancel_round(&mut self, claim: usize) {
         self.close_round_stream(claim);
-        let assignment = &mut self.assignments[claim];
-        (assignment.owed_since, assignment.replica) = (None, assignment.answering_replica);
+        self.assignments[claim].end_round();
     }
 
     fn forgive_idle_claims(&mut self, tip: TipIndex) {
         for claim in self.list_claim_indexes(tip) {
             if !self.is_busy(claim) {
-                self.assignments[claim].owed_since = None;
+                self.assignments[claim].end_round();
             }
         }
     }
@@ -257,7 +261,7 @@ impl SyncMachine {
             {
                 self.cancel_round(claim);
             } else if query.is_none() && !self.is_busy(claim) {
-                self.assignments[claim].owed_since = None;
+                self.assignments[claim].end_round();
             }
         }
         let mut queries: Vec<_> = needs.queries.iter().collect();
