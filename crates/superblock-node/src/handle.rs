@@ -1,7 +1,7 @@
 //! The interface between the node's core and its proof server and HTTP API.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     net::SocketAddr,
     sync::Arc,
 };
@@ -10,12 +10,12 @@ use arc_swap::ArcSwap;
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use superblock_chain::{BlockReference, Hash, ReadError, Transaction};
-use superblock_wire::{PeerAddress, transport::Connection};
+use superblock_wire::{PeerAddress, PublicKey, transport::Connection};
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{
     Clock, NodeMetrics, PeerListStore, Problem, ProblemSet, Snapshot, SubmitError,
-    peer::{Peer, protocol::SyncStatus},
+    peer::{Peer, PeerError, protocol::SyncStatus},
     pool::{Origin, TransactionPool},
     readiness::{ChainProgress, SeedReports},
 };
@@ -53,6 +53,15 @@ pub struct Reorg {
     pub new_tip: BlockReference,
 }
 
+/// Why the latest connection to a seed failed or ended.
+#[derive(Clone)]
+pub(crate) struct SeedFailure {
+    /// Unix time in seconds.
+    pub timestamp: u64,
+    pub cause: String,
+    pub was_connected: bool,
+}
+
 /// The queues that the node's core reads.
 pub struct NodeInbox {
     /// The connections passed to [`NodeHandle::accept_peer`].
@@ -74,6 +83,7 @@ struct SharedState {
     progress: ChainProgress,
     seeds: watch::Sender<Vec<PeerAddress>>,
     seed_reports: Mutex<SeedReports>,
+    seed_failures: Mutex<HashMap<PublicKey, SeedFailure>>,
     survey_requests: Notify,
     inbound_peers: mpsc::Sender<(Connection, SocketAddr)>,
     corrupt_heights: mpsc::Sender<u64>,
@@ -85,7 +95,7 @@ pub struct NodeHandle(Arc<SharedState>);
 
 impl NodeHandle {
     /// Returns a handle that serves `snapshot`, with the receiving ends of its queues.
-    pub fn new(snapshot: Snapshot) -> (Self, NodeInbox) {
+    pub(crate) fn new(snapshot: Snapshot) -> (Self, NodeInbox) {
         let (inbound_sender, inbound_peers) = mpsc::channel(INBOUND_QUEUE_LENGTH);
         let (corrupt_sender, corrupt_heights) = mpsc::channel(16);
         let metrics = NodeMetrics::default();
@@ -102,6 +112,7 @@ impl NodeHandle {
             progress: ChainProgress::default(),
             seeds: watch::Sender::default(),
             seed_reports: Mutex::default(),
+            seed_failures: Mutex::default(),
             survey_requests: Notify::new(),
             metrics,
             inbound_peers: inbound_sender,
@@ -116,7 +127,7 @@ impl NodeHandle {
     }
 
     /// Makes `snapshot` current. Its chain must have been flushed.
-    pub fn publish_snapshot(&self, snapshot: Snapshot) {
+    pub(crate) fn publish_snapshot(&self, snapshot: Snapshot) {
         let snapshot = Arc::new(snapshot);
         self.0.snapshot.store(snapshot.clone());
         self.0.snapshot_changes.send_replace(());
@@ -228,6 +239,19 @@ impl NodeHandle {
 
     pub(crate) fn lock_seed_reports(&self) -> MutexGuard<'_, SeedReports> {
         self.0.seed_reports.lock()
+    }
+
+    /// An eviction is the local node's choice, so it clears the failure of the seed with `key`.
+    pub(crate) fn record_seed_disconnection(&self, key: PublicKey, error: &PeerError, was_connected: bool) {
+        let (timestamp, mut failures) = (self.clock().read_time().as_secs(), self.0.seed_failures.lock());
+        match error {
+            PeerError::Evicted => failures.remove(&key),
+            _ => failures.insert(key, SeedFailure { timestamp, cause: error.to_string(), was_connected }),
+        };
+    }
+
+    pub(crate) fn find_seed_failure(&self, key: &PublicKey) -> Option<SeedFailure> {
+        self.0.seed_failures.lock().get(key).cloned()
     }
 
     pub(crate) fn survey_requests(&self) -> &Notify {

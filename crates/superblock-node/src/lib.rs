@@ -21,6 +21,7 @@ mod proof_cache;
 mod readiness;
 pub mod server;
 mod snapshot;
+mod store_publisher;
 mod sync;
 
 pub use clock::Clock;
@@ -33,4 +34,5 @@ pub use peer_list::{AdoptListError, PeerListStore};
 pub use pool::SubmitError;
 pub use readiness::{Problem, ProblemSet};
 pub use snapshot::Snapshot;
+pub use store_publisher::StorePublisher;
 pub use sync::MAXIMUM_CLOCK_DRIFT;

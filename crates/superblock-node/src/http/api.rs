@@ -20,7 +20,7 @@ use superblock_chain::{
 use superblock_store::StoreView;
 
 use super::{ApiError, HttpState};
-use crate::{NodeHandle, SubmitError, chain_service::run_blocking};
+use crate::{NodeHandle, Snapshot, SubmitError, chain_service::run_blocking};
 
 #[derive(Serialize)]
 pub(super) struct Status {
@@ -99,21 +99,21 @@ impl FromStr for BlockSelector {
 }
 
 #[derive(Serialize)]
-struct InterlinkBlock {
-    hash: Hash,
-    height: u64,
-    level: Level,
+pub(super) struct InterlinkBlock {
+    pub hash: Hash,
+    pub height: u64,
+    pub level: Level,
 }
 
 #[derive(Serialize)]
 pub(super) struct BlockDetails {
     #[serde(flatten)]
-    reference: BlockReference,
-    parent_hash: Option<Hash>,
-    timestamp: u64,
-    level: Level,
-    interlink: Vec<InterlinkBlock>,
-    transactions: Vec<Hash>,
+    pub reference: BlockReference,
+    pub parent_hash: Option<Hash>,
+    pub timestamp: u64,
+    pub level: Level,
+    pub interlink: Vec<InterlinkBlock>,
+    pub transactions: Vec<Hash>,
 }
 
 fn read_block_details(view: &StoreView, selector: BlockSelector) -> Result<Option<BlockDetails>, ReadError> {
@@ -144,10 +144,19 @@ pub(super) async fn get_block(
     path: Result<Path<String>, PathRejection>,
 ) -> Result<Json<BlockDetails>, ApiError> {
     let Path(text) = path.map_err(|rejection| ApiError::new(rejection.status(), rejection.body_text()))?;
-    let (selector, snapshot) = (text.parse()?, state.node.load_snapshot());
+    find_block(&state.node, state.node.load_snapshot(), &text).await.map(Json)
+}
+
+/// Returns the block of `snapshot` whose height or hash is `text`.
+pub(super) async fn find_block(
+    node: &NodeHandle,
+    snapshot: Arc<Snapshot>,
+    text: &str,
+) -> Result<BlockDetails, ApiError> {
+    let selector = text.parse()?;
     let (tip_height, is_awaiting_repair) = (snapshot.tip().height, snapshot.is_awaiting_repair());
     let details = run_blocking(move || read_block_details(snapshot.view(), selector)).await;
-    details.map_err(|error| report_read_error(&state.node, &error))?.map(Json).ok_or_else(|| {
+    details.map_err(|error| report_read_error(node, &error))?.ok_or_else(|| {
         if is_awaiting_repair {
             let message = format!("block {text} is unavailable until the node has repaired its stored chain");
             return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message);

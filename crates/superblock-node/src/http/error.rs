@@ -8,8 +8,8 @@ use axum::{
 
 /// A status code with the body `{"error": message}`.
 pub(super) struct ApiError {
-    status: StatusCode,
-    message: String,
+    pub status: StatusCode,
+    pub message: String,
 }
 
 impl ApiError {

@@ -28,7 +28,7 @@ use prometheus_client::registry::Registry;
 use superblock_chain::payload::MAXIMUM_TRANSACTION_BYTES;
 use tokio::net::{TcpListener, TcpStream};
 
-use self::error::ApiError;
+use self::{error::ApiError, status_page::TrafficHistory};
 use crate::{
     NodeHandle,
     server::{
@@ -47,15 +47,17 @@ const MAXIMUM_HEADER_BYTES: usize = 32 << 10;
 
 struct HttpState {
     node: NodeHandle,
-    server_metrics: ServerMetrics,
+    traffic: TrafficHistory,
     registry: Registry,
 }
 
 /// Serves HTTP/1.1 on `listener`. Dropping the future closes the listener and every connection.
 pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: ServerMetrics) {
     let registry = metrics::build_registry(&node, &server_metrics);
+    let state = Arc::new(HttpState { node, traffic: TrafficHistory::new(server_metrics), registry });
     let router = Router::new()
         .route("/", get(status_page::get_status_page))
+        .route("/block", get(status_page::get_block_page))
         .route("/health", get(api::get_health))
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/status", get(api::get_status))
@@ -72,9 +74,12 @@ pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: Server
             )
         })
         .layer(DefaultBodyLimit::max(MAXIMUM_TRANSACTION_BYTES))
-        .with_state(Arc::new(HttpState { node, server_metrics, registry }));
+        .with_state(state.clone());
     let table = ConnectionTable::new(CONNECTION_LIMIT, 0, TableMetrics::default());
-    accept_connections(listener, table, |stream, slot| serve_connection(router.clone(), stream, slot)).await
+    tokio::join!(
+        accept_connections(listener, table, |stream, slot| serve_connection(router.clone(), stream, slot)),
+        state.traffic.record_samples(),
+    );
 }
 
 async fn serve_connection(router: Router, stream: TcpStream, slot: ConnectionSlot) {

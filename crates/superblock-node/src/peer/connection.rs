@@ -5,7 +5,7 @@ use std::{
     convert::Infallible,
     net::SocketAddr,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -50,6 +50,8 @@ pub(crate) struct Peer {
     pub socket_address: SocketAddr,
     /// The authenticated address of an outbound peer.
     pub address: Option<PeerAddress>,
+    /// The unverified key in the `Hello` of the peer, if that has one.
+    pub advertised_key: OnceLock<PublicKey>,
     pub announcement: watch::Sender<Announcement>,
     pub pool_sequence: watch::Sender<u64>,
     /// The headers validated in the current attempt to follow this peer.
@@ -87,6 +89,7 @@ impl Peer {
             socket_address,
             is_clock_pending: AtomicBool::new(address.is_some()),
             address,
+            advertised_key: OnceLock::new(),
             announcement: watch::Sender::new(announcement),
             pool_sequence: watch::Sender::new(0),
             validated_header_count: AtomicU64::new(0),

@@ -1,6 +1,6 @@
 //! Prometheus metrics of the proof server.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Sub, sync::Arc, time::Duration};
 
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, histogram::Histogram},
@@ -75,6 +75,35 @@ fn get_request_label(request: &Request) -> &'static str {
         Request::Details => "details",
         Request::JoinPeerNetwork => "join_peer_network",
         Request::Batch { .. } => "batch",
+    }
+}
+
+/// The requests of clients, by outcome. A TCP connection counts as one.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestCounts {
+    pub claim_count: u64,
+    pub data_count: u64,
+    pub connection_count: u64,
+    /// Dropped datagrams, and connections that were closed for overload or evicted.
+    pub refused_count: u64,
+}
+
+impl RequestCounts {
+    pub fn count_answered(self) -> u64 {
+        self.claim_count + self.data_count + self.connection_count
+    }
+}
+
+impl Sub for RequestCounts {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self {
+            claim_count: self.claim_count - earlier.claim_count,
+            data_count: self.data_count - earlier.data_count,
+            connection_count: self.connection_count - earlier.connection_count,
+            refused_count: self.refused_count - earlier.refused_count,
+        }
     }
 }
 
@@ -168,6 +197,23 @@ impl ServerMetrics {
         self.0.served_count.get()
     }
 
+    pub(crate) fn count_requests(&self) -> RequestCounts {
+        let count_datagrams = |outcome: DatagramOutcome| self.0.datagram_counters[outcome as usize].get();
+        RequestCounts {
+            claim_count: count_datagrams(DatagramOutcome::Claim),
+            data_count: count_datagrams(DatagramOutcome::Data)
+                + count_datagrams(DatagramOutcome::Unavailable),
+            connection_count: self.served_connection_count(),
+            refused_count: count_datagrams(DatagramOutcome::Dropped)
+                + self.get_refusal_counter(Refusal::Overload).get()
+                + self.0.table.evicted_count.get(),
+        }
+    }
+
+    fn get_refusal_counter(&self, refusal: Refusal) -> Counter {
+        self.0.refused_counts.get_or_create_owned(&[("reason", REFUSAL_LABELS[refusal as usize])])
+    }
+
     pub(super) fn table(&self) -> &TableMetrics {
         &self.0.table
     }
@@ -189,7 +235,7 @@ impl ServerMetrics {
     }
 
     pub(super) fn record_refusal(&self, refusal: Refusal) {
-        self.0.refused_counts.get_or_create(&[("reason", REFUSAL_LABELS[refusal as usize])]).inc();
+        self.get_refusal_counter(refusal).inc();
     }
 
     pub(super) fn record_request(&self, request: &Request, latency: Duration) {

@@ -32,6 +32,7 @@ use superblock_chain::{ChainView, Hash};
 use superblock_wire::KeyPair;
 use tokio::time::sleep;
 
+pub(crate) use self::metrics::RequestCounts;
 use self::{
     connection_table::ConnectionTable, handshake_queue::HandshakeQueue, read_pool::ReadPool,
     send_quota::SendQuota, source::Tier, tip_cache::TipCache, update_cache::UpdateCache,

@@ -1,92 +1,185 @@
-//! The status page in headless Chromium, driven over WebDriver.
+//! The status page in a browser. The tests need Chromium and ChromeDriver, so `.ci/run` runs them.
 
-use std::{
-    io::{BufRead, BufReader},
-    process::{Child, Command, Stdio},
-};
+use std::{path::Path, time::Duration};
 
-use serde_json::{Value, json};
+use superblock_chain::{ChainView, Consensus, Parameters};
+use superblock_node::{Node, NodeConfig, NodeHandle, PeerConfig, Problem, http, server::*};
+use superblock_wire::{NetworkFile, Request};
 
-use crate::fixture::*;
+use crate::{datagrams::Client, fixture::*, webdriver::Browser};
 
-const READ_PAGE_SCRIPT: &str = "
-    const picture = document.querySelector('svg').getBoundingClientRect();
-    const isInPicture = box => box.width > 0 && box.left >= picture.left && box.right <= picture.right
-        && box.top >= picture.top && box.bottom <= picture.bottom;
-    const readiness = document.querySelector('#readiness');
-    return {
-        heading: document.querySelector('h1').innerText,
-        readinessColor: getComputedStyle(readiness).color,
-        tipHeight: document.querySelector('#tip-height').innerText,
-        visiblePointCount: [...document.querySelectorAll('circle')]
-            .filter(point => isInPicture(point.getBoundingClientRect())).length,
-        resourceCount: performance.getEntriesByType('resource').length,
-        scrollsHorizontally: document.documentElement.scrollWidth > innerWidth,
-    };";
+const HAS_GREEN: &str = "[...document.querySelectorAll('main *')].some(element => element.checkVisibility()
+    && getComputedStyle(element).color == 'rgb(17, 99, 41)')";
+const HAS_OVERFLOW: &str = "document.documentElement.scrollWidth > document.documentElement.clientWidth";
 
-struct Browser {
-    driver: Child,
-    session_url: String,
+fn set_tip_age(node: &NodeHandle, age_seconds: u64) {
+    let expected_time = node.load_snapshot().prover().sealed_tip().header.timestamp + age_seconds;
+    let system_time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    node.clock().set_offset(expected_time as i64 - system_time as i64);
 }
 
-impl Browser {
-    fn start() -> Self {
-        let mut command = Command::new("chromedriver");
-        let mut driver =
-            command.arg("--port=0").stdout(Stdio::piped()).spawn().expect("chromedriver is on the PATH");
-        let mut lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let port = lines
-            .find_map(|line| Some(line.split_once("successfully on port ")?.1.replace('.', "")))
-            .unwrap();
-        let mut browser = Self { driver, session_url: format!("http://127.0.0.1:{port}/session") };
-        let mut arguments =
-            vec!["--headless", "--disable-gpu", "--disable-quic", "--disable-component-update"];
-        // Chromium refuses to run its sandbox as root.
-        arguments.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-        let capabilities = json!({"alwaysMatch": {"goog:chromeOptions": {"args": arguments}}});
-        let session = browser.send_command("", json!({"capabilities": capabilities}));
-        browser.session_url += &format!("/{}", session["sessionId"].as_str().unwrap());
-        browser
-    }
-
-    fn send_command(&self, path: &str, parameters: Value) -> Value {
-        let request = create_http_agent().post(format!("{}{path}", self.session_url));
-        let mut response = request.send(parameters.to_string()).unwrap();
-        let text = response.body_mut().read_to_string().unwrap();
-        assert_eq!(response.status(), 200, "{text}");
-        serde_json::from_str::<Value>(&text).unwrap()["value"].take()
-    }
+fn open_healthy_page(limits: ServerLimits) -> (Fixture, Browser) {
+    let (fixture, browser) = (Fixture::start(limits), Browser::start());
+    set_tip_age(&fixture.node, 0);
+    browser.open_page(fixture.http_address);
+    assert_healthy(&browser);
+    (fixture, browser)
 }
 
-impl Drop for Browser {
-    fn drop(&mut self) {
-        create_http_agent().delete(&self.session_url).call().ok();
-        self.driver.kill().and_then(|()| self.driver.wait()).ok();
-    }
+fn assert_healthy(browser: &Browser) {
+    assert_eq!(browser.read_text(".banner h2"), "Healthy");
+    assert_eq!(browser.evaluate_expression(HAS_GREEN), true);
+}
+
+/// Waits until the only banner has `headline` and mentions `detail`.
+async fn wait_for_unhealthy(browser: &Browser, headline: &str, detail: &str) {
+    browser.wait_for_text(".banner", detail).await;
+    assert_eq!(browser.read_text(".banner h2"), headline);
+    assert!(browser.evaluate_expression("document.title").as_str().unwrap().starts_with(headline));
+    assert_eq!(browser.evaluate_expression(HAS_GREEN), false);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[ignore = "needs Chromium and ChromeDriver; .ci/run runs it"]
-async fn the_status_page_shows_the_snapshot_at_any_width() {
-    let (fixture, browser) = (Fixture::start(create_limits()), Browser::start());
-    for (readiness, color, width) in [("ready", "rgb(17, 99, 41)", 1280), ("syncing", "rgb(125, 78, 0)", 500)]
+#[ignore = "needs Chromium"]
+async fn each_defect_replaces_the_healthy_banner() {
+    let (fixture, browser) = open_healthy_page(create_limits());
+    let problems = fixture.node.problems();
+    set_tip_age(&fixture.node, 3 * 86_400);
+    wait_for_unhealthy(&browser, "Stale tip", "mined 3 days ago").await;
+    set_tip_age(&fixture.node, 0);
+    let markup = "<img src=x onerror=alert(1)></li>";
+    problems.report_problem(Problem::ReloadFailed, markup);
+    wait_for_unhealthy(&browser, "Ready, with warnings", markup).await;
+    problems.report_problem(Problem::CorruptHistory, "heights 1 to 9");
+    wait_for_unhealthy(&browser, "Not ready: corrupt_history", "heights 1 to 9").await;
+    problems.clear_problem(Problem::ReloadFailed);
+    problems.clear_problem(Problem::CorruptHistory);
+    browser.wait_for_text(".banner h2", "Healthy").await;
+    fixture.publisher.publish_chain(false).unwrap();
+    wait_for_unhealthy(&browser, "Not ready: catching_up", "catching_up").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn claims_count_as_clients_and_refusals_as_overload() {
+    let limits = ServerLimits { handshake_queue_timeout: Duration::ZERO, ..create_limits() };
+    let (fixture, browser) = open_healthy_page(limits);
+    let client = Client::connect(&fixture).await;
+    for _ in 0..20 {
+        client.request_claim(None).await;
+    }
+    for (headline, detail) in
+        [("Ready, with warnings", "1 of 21 requests"), ("Overloaded", "2 of 22 requests")]
     {
-        let snapshot = fixture.node.load_snapshot().with_readiness(readiness == "ready");
-        fixture.node.publish_snapshot(snapshot.clone());
-        browser.send_command("/window/rect", json!({"width": width, "height": 900}));
-        browser.send_command("/url", json!({"url": format!("http://{}/", fixture.http_address)}));
-        let expected = json!({
-            "heading": format!("{NETWORK_NAME} node {readiness}"),
-            "readinessColor": color,
-            "tipHeight": snapshot.tip().height.to_string(),
-            "visiblePointCount": snapshot.prover().proof().headers().len(),
-            "resourceCount": 0,
-            "scrollsHorizontally": false,
-        });
-        assert_eq!(
-            browser.send_command("/execute/sync", json!({"script": READ_PAGE_SCRIPT, "args": []})),
-            expected
+        assert!(fixture.connect(&Request::Claim).await.is_err());
+        wait_for_unhealthy(&browser, headline, detail).await;
+    }
+    assert_eq!(browser.read_text("#summary div:nth-child(2) .value"), "20");
+    wait_until(async || browser.evaluate_expression("!!document.querySelector('rect.refused')") == true)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn a_dead_or_hung_node_is_reported_until_it_answers_again() {
+    let (fixture, browser) = open_healthy_page(create_limits());
+    let start_server =
+        |listener| tokio::spawn(http::run(listener, fixture.node.clone(), fixture.metrics.clone()));
+    let listener = bind_listener(FREE_ADDRESS).unwrap();
+    let (address, server) = (listener.local_addr().unwrap(), start_server(listener));
+    browser.open_page(address);
+    assert_healthy(&browser);
+    server.abort();
+    server.await.unwrap_err();
+    wait_for_unhealthy(&browser, "No response", "The request failed").await;
+    // The kernel completes connections that the listener does not accept, as for a stopped process.
+    let listener = bind_listener(address).unwrap();
+    wait_for_unhealthy(&browser, "No response", "did not answer in 5 s").await;
+    start_server(listener);
+    browser.wait_for_text(".banner h2", "Healthy").await;
+    assert_healthy(&browser);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn a_refresh_follows_a_download_and_keeps_typed_text() {
+    let (fixture, browser) = open_healthy_page(create_limits());
+    browser.type_text("input", "12");
+    browser.click_element("a[download]");
+    let path = browser.download_directory.path().join(format!("{BLOCK_COUNT}.proof"));
+    wait_until(async || path.exists()).await;
+    fixture.publish_reorg(1, 6);
+    browser.wait_for_text("#summary a", &(BLOCK_COUNT + 1).to_string()).await;
+    assert_eq!(browser.evaluate_expression("document.querySelector('input').value"), "12");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn the_proof_and_the_blocks_are_shown_at_any_width() {
+    let (fixture, browser) = open_healthy_page(create_limits());
+    let snapshot = fixture.node.load_snapshot();
+    fixture.node.problems().report_problem(Problem::ReloadFailed, "x".repeat(300));
+    for width in [1280, 320] {
+        browser.set_width(width);
+        browser.open_page(fixture.http_address);
+        assert_eq!(browser.read_text("h1"), format!("{NETWORK_NAME} node"));
+        assert!(browser.read_text(".legend").starts_with("● a header of this proof"));
+        let point_count = browser.evaluate_expression(
+            "[...document.querySelectorAll('circle')].filter(point => {
+                const box = point.getBoundingClientRect(), picture = point.closest('svg').getBoundingClientRect();
+                return box.width > 3 && box.left >= picture.left && box.right <= picture.right
+                    && box.top >= picture.top && box.bottom <= picture.bottom;
+            }).length",
         );
-        fixture.publish_reorg(readiness.len() as u8, 6);
+        assert_eq!(point_count, snapshot.prover().proof().headers().len());
+        assert_eq!(browser.evaluate_expression(HAS_OVERFLOW), false);
+        let hash = snapshot.view().read_record(77).unwrap().hash;
+        browser.type_text("input", &format!(" {hash} "));
+        for (selector, height) in
+            [("button", 77), ("[rel=prev]", 76), ("[rel=next]", 77), ("#interlink tr:last-child a", 0)]
+        {
+            browser.click_element(selector);
+            browser.wait_for_text("#block h2", &format!("Block {height}")).await;
+            let expected_id = (height > 0).then(|| create_transaction(0, height).compute_id().to_string());
+            assert_eq!(browser.read_text("#transactions li"), expected_id.unwrap_or_default());
+            assert_eq!(browser.evaluate_expression(HAS_OVERFLOW), false);
+        }
+    }
+    browser.type_text("input", "<i>7</i>\n");
+    browser.wait_for_text(".banner", "block \"<i>7</i>\" is neither a height nor a hash").await;
+}
+
+async fn start_node(directory: &Path, is_discovery_enabled: bool) -> Node {
+    let config = NodeConfig::new(NetworkFile::new(Consensus::new(Parameters::default()).unwrap()), directory);
+    let peers = PeerConfig { is_discovery_enabled, ..config.peers };
+    let config =
+        NodeConfig { peers, http_address: Some(FREE_ADDRESS), server_limits: create_limits(), ..config };
+    Node::start(config).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs Chromium"]
+async fn a_peer_has_one_row_with_its_state() {
+    let browser = Browser::start();
+    for is_discovery_enabled in [true, false] {
+        let directories = [0; 2].map(|_| tempfile::tempdir().unwrap());
+        let node = start_node(directories[0].path(), is_discovery_enabled).await;
+        let peer = start_node(directories[1].path(), is_discovery_enabled).await;
+        set_tip_age(node.handle(), 0);
+        set_tip_age(peer.handle(), 0);
+        node.handle().replace_seeds(vec![peer.address().clone()]);
+        peer.handle().replace_seeds(vec![node.address().clone()]);
+        browser.set_width(1280);
+        browser.open_page(node.http_address().unwrap());
+        browser.wait_for_text("#peers td", "both").await;
+        browser.wait_for_text("#peers .healthy", "in sync").await;
+        assert_eq!(browser.read_text("#summary div:nth-child(3) .value"), "1");
+        peer.handle().set_draining(true);
+        browser.wait_for_text("#peers .warning", "not ready").await;
+        peer.shut_down().await.unwrap();
+        browser.wait_for_text("#peers .fault", "unreachable").await;
+        browser.wait_for_text(".banner", "1 of 1 seeds are unreachable").await;
+        browser.set_width(320);
+        assert_eq!(browser.evaluate_expression(HAS_OVERFLOW), false);
     }
 }

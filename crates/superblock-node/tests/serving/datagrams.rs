@@ -110,7 +110,7 @@ async fn claims_are_answered_from_the_requested_address() {
         let fixture = Fixture::start_with_sockets(create_limits(), sockets);
         let client = Client::connect_to(&fixture, address).await;
         for is_ready in [false, true] {
-            fixture.node.publish_snapshot(fixture.node.load_snapshot().with_readiness(is_ready));
+            fixture.publisher.publish_chain(is_ready).unwrap();
             assert_eq!(client.request_claim(None).await.0.is_ready, is_ready);
         }
         assert_eq!(count_datagrams(&fixture, "claim").await, 2);

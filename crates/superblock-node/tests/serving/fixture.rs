@@ -11,7 +11,7 @@ use std::{
 
 use superblock_chain::{ChainState, ChainView, Consensus, MemoryChain, Parameters, Transaction, payload};
 use superblock_node::{
-    NodeHandle, NodeInbox, Snapshot, http,
+    NodeHandle, NodeInbox, StorePublisher, http,
     server::{self, ServerLimits, ServerMetrics, ServerSockets, bind_listener},
 };
 use superblock_proof::Prover;
@@ -40,7 +40,7 @@ pub struct Fixture {
     pub address: PeerAddress,
     pub http_address: SocketAddr,
     pub data_directory: TempDir,
-    store: Store,
+    pub publisher: StorePublisher,
     _tasks: JoinSet<()>,
 }
 
@@ -49,14 +49,14 @@ pub fn create_transaction(branch_id: u8, height: u64) -> Transaction {
     Transaction(format!("{branch_id} {height}").into_bytes())
 }
 
-fn commit_branch(store: &Store, branch_id: u8, fork_height: u64, tip_height: u64) -> Snapshot {
+fn commit_branch(store: &Store, branch_id: u8, fork_height: u64, tip_height: u64) {
     let mut state = ChainState::load(&*store.view(), fork_height).unwrap();
     let blocks = (fork_height + 1..=tip_height).map(|height| {
         let transactions = vec![create_transaction(branch_id, height)];
         let timestamp = state.tip().header.timestamp + 60;
         Block { connected: state.mine_block(timestamp, payload::compute_root(&transactions)), transactions }
     });
-    Snapshot::new(store.commit(fork_height, blocks).unwrap(), true).unwrap()
+    store.commit(fork_height, blocks).unwrap();
 }
 
 impl Fixture {
@@ -70,7 +70,9 @@ impl Fixture {
         let data_directory = tempfile::tempdir().unwrap();
         let store_limits = Limits { tail_byte_count: 64 << 10, ..Limits::default() };
         let store = Store::open_with_limits(&data_directory, &consensus, store_limits).unwrap();
-        let (node, inbox) = NodeHandle::new(commit_branch(&store, 0, 0, BLOCK_COUNT));
+        commit_branch(&store, 0, 0, BLOCK_COUNT);
+        let (publisher, inbox) = StorePublisher::new(store, true).unwrap();
+        let node = publisher.handle().clone();
         let http_listener = bind_listener(FREE_ADDRESS).unwrap();
         let (key_pair, metrics) = (KeyPair::generate(), ServerMetrics::default());
         let address = PeerAddress::from_key_pair(&key_pair, sockets.address());
@@ -78,19 +80,30 @@ impl Fixture {
         let mut tasks = JoinSet::new();
         tasks.spawn(server::run(sockets, key_pair, node.clone(), metrics.clone(), limits));
         tasks.spawn(http::run(http_listener, node.clone(), metrics.clone()));
-        Self { consensus, node, inbox, metrics, address, http_address, data_directory, store, _tasks: tasks }
+        Self {
+            consensus,
+            node,
+            inbox,
+            metrics,
+            address,
+            http_address,
+            data_directory,
+            publisher,
+            _tasks: tasks,
+        }
     }
 
     /// Replaces the last `depth` blocks with `depth + 1` others.
     pub fn publish_reorg(&self, branch_id: u8, depth: u64) {
-        let tip_height = self.store.view().tip_height();
-        self.node.publish_snapshot(commit_branch(&self.store, branch_id, tip_height - depth, tip_height + 1));
+        let tip_height = self.publisher.store().view().tip_height();
+        commit_branch(self.publisher.store(), branch_id, tip_height - depth, tip_height + 1);
+        self.publisher.publish_chain(true).unwrap();
     }
 
     /// Returns the prover of the current chain's block `depth` below the tip, built by another route
     /// than the server's.
     pub fn build_ancestor_prover(&self, depth: u64) -> Prover {
-        let view = self.store.view();
+        let view = self.publisher.store().view();
         let height = view.tip_height() - depth;
         Prover::new(Arc::new(MemoryChain::fork(view, height).unwrap())).unwrap()
     }

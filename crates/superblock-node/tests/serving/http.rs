@@ -18,7 +18,7 @@ async fn status_health_and_metrics_follow_the_snapshot() {
     let fixture = Fixture::start(create_limits());
     for (is_ready, expected_health) in [(true, 200), (false, 503)] {
         fixture.publish_reorg(is_ready.into(), 3);
-        fixture.node.publish_snapshot(fixture.node.load_snapshot().with_readiness(is_ready));
+        fixture.publisher.publish_chain(is_ready).unwrap();
         let tip = fixture.node.load_snapshot().tip();
         let status = parse_json(fixture.get_http("/v1/status").await, 200);
         let expected_tip =

@@ -10,3 +10,4 @@ mod limits;
 mod peer_list;
 mod requests;
 mod transactions;
+mod webdriver;

@@ -64,7 +64,7 @@ async fn a_connection_answers_pipelined_requests_from_its_first_snapshot() {
 async fn a_claim_reports_the_readiness_of_its_snapshot() {
     let fixture = Fixture::start(create_limits());
     for is_ready in [true, false, true] {
-        fixture.node.publish_snapshot(fixture.node.load_snapshot().with_readiness(is_ready));
+        fixture.publisher.publish_chain(is_ready).unwrap();
         let response = decode(&fixture.connect(&Request::Claim).await.unwrap().1).unwrap();
         assert!(matches!(response, Response::Claim(claim) if claim.is_ready == is_ready));
     }

@@ -1,0 +1,37 @@
+//! Times and links as the pages show them.
+
+use jiff::Timestamp;
+use maud::{Markup, html};
+use superblock_chain::Hash;
+
+/// RFC 3339 ends with the year 9999, but block timestamps do not.
+pub(super) fn format_timestamp(unix_seconds: u64) -> String {
+    let timestamp = unix_seconds.try_into().ok().and_then(|seconds| Timestamp::from_second(seconds).ok());
+    timestamp
+        .map_or_else(|| format!("Unix time {unix_seconds}"), |time| time.strftime("%F %T UTC").to_string())
+}
+
+/// Returns the time between `timestamp` and `now` in a rounded-down unit, such as `3 days ago`.
+pub(super) fn format_age(timestamp: u64, now: u64) -> String {
+    let seconds = now.abs_diff(timestamp);
+    let units = [(86_400, "days"), (3600, "h"), (60, "min")];
+    let (length, unit) = units.into_iter().find(|(length, _)| seconds >= 2 * length).unwrap_or((1, "s"));
+    format!("{} {unit} {}", seconds / length, if timestamp > now { "ahead" } else { "ago" })
+}
+
+pub(super) fn render_age(timestamp: u64, now: u64) -> Markup {
+    html! { span title=(format_timestamp(timestamp)) { (format_age(timestamp, now)) } }
+}
+
+pub(super) fn render_short_hash(hash: Hash) -> Markup {
+    html! { code title=(hash) { (format!("{hash:.16}")) } }
+}
+
+/// The link names the hash, so it never leads to another block after a reorg.
+pub(super) fn render_block_link(height: u64, hash: Hash) -> Markup {
+    html! { a href={ "block?id=" (hash) } { (height) } }
+}
+
+pub(super) fn render_table(columns: &[&str], rows: Markup) -> Markup {
+    html! { table { thead { tr { @for column in columns { th { (column) } } } } tbody { (rows) } } }
+}
