@@ -185,7 +185,8 @@ impl ForksReport {
         if let Some(record) = record {
             tally.eclipsed_count = sync.is_eclipsed(record).into();
             tally.blamed_honest_count = sync.count_blamed_honest_peers(record) as u64;
-            tally.deep_adoption_count = trial.is_deep_adoption(record).into();
+            tally.deep_adoption_count =
+                (judgement == Judgement::HeavierFork && trial.is_deep_adoption(record)).into();
             tally.maximum_header_count = record.outcome.header_count;
             tally.maximum_byte_count = record.count_bytes();
             if let Err(reason) = &record.outcome.result {
