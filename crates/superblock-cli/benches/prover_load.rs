@@ -45,7 +45,7 @@ struct Arguments {
     #[arg(long, value_delimiter = ',', required = true)]
     rates: Vec<f64>,
     #[arg(long, default_value = "5s")]
-    phase_duration: humantime::Duration,
+    phase_duration: superblock_node::duration::DurationText,
     /// The number of honest nodes.
     #[arg(long = "nodes", default_value_t = 20)]
     node_count: usize,
@@ -65,7 +65,7 @@ struct Arguments {
     zipf_exponent: f64,
     /// The emulated round trip of each client's link.
     #[arg(long, default_value = "0s")]
-    round_trip: humantime::Duration,
+    round_trip: superblock_node::duration::DurationText,
     /// Connect all clients from one address, as behind a carrier's NAT.
     #[arg(long)]
     one_source: bool,
@@ -145,7 +145,7 @@ fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Resu
         peers: LoadPeer::list_by_rank(&devnet.network.peers, arguments.zipf_exponent),
         groups: vec![ClientGroup {
             distinct_sources: !arguments.one_source,
-            link: LinkProfile { round_trip: *arguments.round_trip, ..LinkProfile::default() },
+            link: LinkProfile { round_trip: arguments.round_trip.0, ..LinkProfile::default() },
             ..ClientGroup::default()
         }],
         chain: Some(StoreView::open(devnet.history_directory())?),
@@ -166,7 +166,7 @@ fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Resu
     let mut readings = vec![read_metrics(&urls)?];
     for rate in &arguments.rates {
         load.set_rate(0, *rate);
-        thread::sleep(*arguments.phase_duration);
+        thread::sleep(arguments.phase_duration.0);
         readings.push(read_metrics(&urls)?);
     }
     load.finish(&Interrupt::default())?;

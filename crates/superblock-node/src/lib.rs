@@ -7,6 +7,7 @@ mod chain_service;
 mod clock;
 mod config;
 pub mod drawing;
+pub mod duration;
 mod events;
 mod handle;
 pub mod http;

@@ -61,7 +61,7 @@ pub struct Arguments {
     no_mine: bool,
     /// The mean time between blocks, over all honest nodes.
     #[arg(long, value_name = "DURATION", default_value = "5s", conflicts_with = "no_mine")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = superblock_node::duration::parse_duration)]
     mining_interval: Duration,
 }
 

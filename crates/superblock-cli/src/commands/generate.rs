@@ -2,11 +2,12 @@
 
 use std::{
     path::PathBuf,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use indicatif::HumanCount;
+use jiff::{fmt::temporal::Pieces, tz::Offset};
 use serde_json::json;
 use superblock_chain::Parameters;
 use superblock_testkit::{
@@ -39,7 +40,7 @@ pub struct Arguments {
     #[arg(long, value_name = "SCHEDULE")]
     hash_rate: Option<HashRateSchedule>,
     /// The target time between blocks. It is halved while the history would begin before 1970.
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = superblock_node::duration::parse_duration)]
     block_interval: Duration,
     /// The network's name.
     #[arg(long, default_value_t = Parameters::default().name)]
@@ -57,9 +58,10 @@ fn parse_time(text: &str) -> anyhow::Result<u64> {
         ensure!(seconds <= u32::MAX.into(), "expected seconds, not milliseconds: at most {}", u32::MAX);
         return Ok(seconds);
     }
-    let time =
-        humantime::parse_rfc3339_weak(text).context("expected Unix seconds or an RFC 3339 UTC time")?;
-    Ok(time.duration_since(SystemTime::UNIX_EPOCH)?.as_secs())
+    let pieces = Pieces::parse(text).context("expected Unix seconds or an RFC 3339 time")?;
+    let offset = pieces.to_numeric_offset().unwrap_or(Offset::UTC);
+    let time = offset.to_timestamp(pieces.date().to_datetime(pieces.time().unwrap_or_default()))?;
+    time.as_second().try_into().context("expected a time since 1970")
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {

@@ -8,8 +8,8 @@ use std::{
 };
 
 use anyhow::Context;
-use humantime::parse_duration;
 use superblock_chain::ChainView;
+use superblock_node::duration::{DurationText, parse_duration};
 use superblock_store::StoreView;
 use superblock_testkit::{
     checker::{Evidence, check_history},
@@ -66,11 +66,11 @@ pub struct Arguments {
     #[arg(long, value_name = "FRACTION", default_value_t = ClientGroup::default().fresh_share)]
     fresh_share: f64,
     /// The shortest time offline. The times are log-uniform.
-    #[arg(long, value_name = "DURATION", default_value_t = ClientGroup::default().minimum_offline.into())]
-    minimum_offline: humantime::Duration,
+    #[arg(long, value_name = "DURATION", default_value_t = DurationText(ClientGroup::default().minimum_offline))]
+    minimum_offline: DurationText,
     /// The longest time offline.
-    #[arg(long, value_name = "DURATION", default_value_t = ClientGroup::default().maximum_offline.into())]
-    maximum_offline: humantime::Duration,
+    #[arg(long, value_name = "DURATION", default_value_t = DurationText(ClientGroup::default().maximum_offline))]
+    maximum_offline: DurationText,
     /// The fraction of stored tips that are on an abandoned branch of up to 6 blocks.
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     abandoned_share: f64,
@@ -90,8 +90,8 @@ pub struct Arguments {
     #[arg(long = "block-udp")]
     blocks_udp: bool,
     /// The limit on one attempt.
-    #[arg(long, value_name = "DURATION", default_value_t = ClientGroup::default().timeout.into())]
-    timeout: humantime::Duration,
+    #[arg(long, value_name = "DURATION", default_value_t = DurationText(ClientGroup::default().timeout))]
+    timeout: DurationText,
     /// The attempts that follow an undecided one.
     #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
     retry_count: u32,
@@ -108,10 +108,10 @@ impl Arguments {
             name: self.group.clone(),
             rate,
             fresh_share,
-            minimum_offline: self.minimum_offline.into(),
-            maximum_offline: self.maximum_offline.into(),
+            minimum_offline: self.minimum_offline.0,
+            maximum_offline: self.maximum_offline.0,
             abandoned_share,
-            timeout: self.timeout.into(),
+            timeout: self.timeout.0,
             retry_count,
             link: LinkProfile {
                 round_trip,

@@ -2,7 +2,7 @@
 //!
 //! Each module has a `clap::Args` struct named `Arguments`, whose documentation and `after_help`
 //! example form its `--help`, and `fn run(Arguments, Output) -> anyhow::Result<ExitStatus>`.
-//! Duration flags use `value_parser = humantime::parse_duration`.
+//! Duration flags use `value_parser = superblock_node::duration::parse_duration`.
 
 mod check;
 mod confirm;

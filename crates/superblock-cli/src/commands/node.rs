@@ -81,8 +81,8 @@ struct Settings {
     mine: bool,
     /// This miner's mean time per block, until the difficulty has grown 1,024-fold [default: a
     /// constant hash rate that starts at one block per block interval].
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    #[serde(with = "humantime_serde")]
+    #[arg(long, value_name = "DURATION", value_parser = superblock_node::duration::parse_duration)]
+    #[serde(deserialize_with = "superblock_node::duration::deserialize_duration")]
     mining_interval: Option<Duration>,
     /// Stay unready, so that wallets and load balancers turn to other nodes before maintenance.
     #[arg(long)]

@@ -31,7 +31,7 @@ pub struct Arguments {
     transactions: Vec<Hash>,
     /// The time between two looks for a new tip with --follow.
     #[arg(long, value_name = "DURATION", default_value = "5s", requires = "follow")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = superblock_node::duration::parse_duration)]
     interval: Duration,
 }
 
@@ -48,7 +48,7 @@ pub(super) struct ClientArguments {
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
     /// After this time the result is "cannot decide".
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = superblock_node::duration::parse_duration)]
     #[arg(default_value = "45s")]
     pub(super) timeout: Duration,
     /// A SOCKS5 proxy, such as Tor's 127.0.0.1:9050, for all connections and name resolution.

@@ -12,6 +12,8 @@ fn history_is_reproducible_and_passes_full_validation() {
     let tip = generate_tip("--seed 5 --end-time 1700000000 --output-directory first");
     assert_eq!(tip["height"], 20_000);
     assert_eq!(generate_tip("--seed 5 --end-time 2023-11-14T22:13:20Z --output-directory second"), tip);
+    assert_eq!(generate_tip("--seed 5 --end-time 2023-11-14T22:13:20 --output-directory utc"), tip);
+    assert_eq!(generate_tip("--seed 5 --end-time 2023-11-14T23:13:20+01:00 --output-directory offset"), tip);
     assert_ne!(generate_tip("--seed 6 --end-time 1700000000 --output-directory third"), tip);
     let report = workspace.run_json("verify-store --data-directory first --network second/network.toml", 0);
     assert_eq!(report["tip"], tip);

@@ -34,12 +34,12 @@ pub struct Arguments {
     #[arg(long = "seeds", default_value_t = 8)]
     seed_count: usize,
     /// The round trip of every connection.
-    #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "100ms", value_parser = superblock_node::duration::parse_duration)]
     round_trip: Duration,
     /// The number of blocks whose propagation is timed.
     #[arg(long = "samples", default_value_t = 10)]
     sample_count: usize,
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = superblock_node::duration::parse_duration)]
     partition_duration: Duration,
 }
 

@@ -189,7 +189,7 @@ impl Devnet {
                 node.arguments.extend(["--data-directory".into(), format_path(&data_directory)]);
                 if let Some(interval) = options.mining_interval {
                     let node_interval = interval.saturating_mul(options.honest_count as u32);
-                    let node_interval = humantime::format_duration(node_interval).to_string();
+                    let node_interval = superblock_node::duration::DurationText(node_interval).to_string();
                     node.arguments.extend(["--mine".into(), "--mining-interval".into(), node_interval]);
                 }
             }

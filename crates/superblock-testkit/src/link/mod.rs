@@ -20,6 +20,7 @@ use superblock_client::{
     DatagramSocket, Dialer, Environment, Stream,
     io::{UdpSockets, dial_tcp},
 };
+use superblock_node::duration::deserialize_duration;
 use superblock_wire::PeerAddress;
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -47,10 +48,10 @@ type GetExtraDelay = Arc<dyn Fn(&PeerAddress) -> Duration + Send + Sync>;
 #[serde(default, deny_unknown_fields)]
 pub struct LinkProfile {
     /// The round-trip time.
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub round_trip: Duration,
     /// The upper bound of a uniformly random addition to each round trip.
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub jitter: Duration,
     /// The download rate that all connections of the link share; unlimited if `None`.
     pub kilobits_per_second: Option<std::num::NonZeroU64>,

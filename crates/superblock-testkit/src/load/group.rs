@@ -5,6 +5,7 @@ use std::{fmt::Display, ops::RangeInclusive, time::Duration};
 use anyhow::ensure;
 use serde::Deserialize;
 use superblock_client::sync::SyncOptions;
+use superblock_node::duration::deserialize_duration;
 
 use crate::link::LinkProfile;
 
@@ -25,10 +26,10 @@ pub struct ClientGroup {
     /// The fraction of clients without a stored chain.
     pub fresh_share: f64,
     /// The shortest time since a returning client's last sync. The times are log-uniform.
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub minimum_offline: Duration,
     /// The longest such time.
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub maximum_offline: Duration,
     /// The fraction of stored tips that are on a branch that the network abandoned.
     pub abandoned_share: f64,
@@ -39,12 +40,12 @@ pub struct ClientGroup {
     /// How far the clients' clocks are ahead.
     pub clock_offset_seconds: i64,
     /// The limit on one attempt.
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub timeout: Duration,
     /// The attempts that follow an undecided one, each with newly drawn peers.
     pub retry_count: u32,
     /// The pause before each of them.
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub retry_delay: Duration,
     /// The indexes of the nodes in the clients' address book; every node if `None`.
     pub peers: Option<Vec<usize>>,

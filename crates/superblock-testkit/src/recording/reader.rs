@@ -4,7 +4,6 @@ use std::{
     fs::File,
     io::{BufRead, BufReader, Read},
     path::Path,
-    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, ensure};
@@ -105,8 +104,8 @@ fn parse_line(line: &str, node: &mut Option<PublicKey>) -> anyhow::Result<Option
 fn parse_problem(log_line: &str, node: PublicKey) -> Option<ProblemRecord> {
     let line: Value = serde_json::from_str(log_line).ok()?;
     let code = line["fields"]["code"].as_str().filter(|_| line["fields"]["message"] == "problem_reported")?;
-    let time = humantime::parse_rfc3339(line["timestamp"].as_str()?).ok()?;
-    let time_us = time.duration_since(UNIX_EPOCH).ok()?.as_micros() as u64;
+    let time: jiff::Timestamp = line["timestamp"].as_str()?.parse().ok()?;
+    let time_us = time.as_microsecond().try_into().ok()?;
     Some(ProblemRecord { time_us, node, code: code.to_owned() })
 }
 

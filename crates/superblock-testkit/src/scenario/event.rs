@@ -4,6 +4,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use anyhow::ensure;
 use serde::Deserialize;
+use superblock_node::duration::deserialize_duration;
 use toml::Spanned;
 
 use super::Scenario;
@@ -23,7 +24,7 @@ const MAXIMUM_DEPTH: u64 = 1_000_000;
 #[derive(Clone, Debug, Deserialize)]
 pub struct Event {
     /// The time on the timeline, whose clock stops while an event is performed.
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub at: Duration,
     /// What happens.
     #[serde(flatten)]

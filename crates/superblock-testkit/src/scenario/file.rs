@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 use superblock_chain::Parameters;
+use superblock_node::duration::deserialize_duration;
 use superblock_wire::TextFile;
 use toml::Spanned;
 
@@ -34,7 +35,7 @@ pub struct Scenario {
     #[serde(default)]
     pub seed: u64,
     /// The length of the timeline.
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub duration: Duration,
     /// The chain.
     pub chain: ChainSettings,
@@ -63,7 +64,7 @@ pub struct ChainSettings {
     /// The history's hash rate, in the text form of [`HashRateSchedule`].
     pub hash_rate: Option<String>,
     /// The mean time between live blocks over all honest nodes; no mining if `None`.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, deserialize_with = "deserialize_duration")]
     pub mining_interval: Option<Duration>,
     /// Replaces the default network parameter k.
     pub k: Option<u32>,
@@ -120,7 +121,7 @@ pub struct NodeDelay {
     /// The nodes' indexes.
     pub nodes: Vec<usize>,
     /// The addition.
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub delay: Duration,
 }
 

@@ -48,6 +48,7 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
                 dt { "Tip hash" } dd { code { (tip.hash) } }
                 dt { "Cumulative work" } dd { (tip.work) }
                 dt { "Genesis hash" } dd { code { (consensus.genesis().hash) } }
+                dt { "Repairs since start" } dd { (node.metrics().repair_count.get()) }
                 dt { "Signed peer list" }
                 dd { @match node.peer_list().get_version() { 0 => "none", version => { "version " (version) } } }
             }
