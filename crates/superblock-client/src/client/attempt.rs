@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use superblock_proof::Proof;
 
-use super::{Call, Client, Memory, queries::Queries, search::Findings};
+use super::{Call, Client, Memory, findings::Findings, queries::Queries};
 use crate::{
     ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
     query::Suspended,

@@ -136,7 +136,7 @@ impl<'a> Follower<'a> {
             self.penalties.insert(key, now + FALSE_POLL_PENALTY);
         }
         self.penalties.retain(|_, end_time| now < *end_time);
-        let is_offline = tip.is_none() && report.count_answered_peers() == 0;
+        let is_offline = tip.is_none() && !report.peers.is_empty() && report.count_answered_peers() == 0;
         let factor = 2_u32.saturating_pow(self.failure_count);
         let delay = match tip {
             Some(_) => SYNC_PERIOD,

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod explanation;
+mod findings;
 mod follow;
 mod payment;
 mod peer_list;
@@ -23,7 +24,10 @@ use superblock_wire::{FileError, NetworkFile, PeerAddress, TextFile};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 pub use watchlist::Watchlist;
 
-use self::search::{Findings, ProvenBlock, SearchScope};
+use self::{
+    findings::{Findings, ProvenBlock},
+    search::SearchScope,
+};
 use crate::{
     BlockId, ClientError, Environment, Progress, SyncReport, UndecidedReason,
     state::{FileContents, State, StateFile},

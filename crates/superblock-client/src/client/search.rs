@@ -17,10 +17,11 @@ use superblock_wire::{Claim, Request, Response, encode};
 
 use super::{
     Call,
+    findings::{Findings, ProvenBlock},
     queries::{MAXIMUM_RESPONSE_BYTES, QUERY_TIMEOUT, Queries},
 };
 use crate::{
-    BlockId, BlockStatus, Confirmation, Payment, PaymentStatus,
+    BlockId, BlockStatus, Confirmation, Payment,
     environment::create_generator,
     query::{QueryHandler, Step, Suspended},
     sync::VerifiedChain,
@@ -41,47 +42,6 @@ pub(super) enum SearchScope {
     Waves,
     /// Waves of a few random peers, for payments that all peers lacked a moment ago.
     Sample,
-}
-
-/// A block of the verified chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct ProvenBlock {
-    pub(super) confirmation: Confirmation,
-    /// A proof header that commits to the block, or the block itself.
-    anchor: BlockReference,
-}
-
-/// The result of a search. By default, everything is unknown.
-#[derive(Default)]
-pub(super) struct Findings {
-    tip_height: Option<u64>,
-    /// By height.
-    blocks: BTreeMap<u64, ProvenBlock>,
-    payments: BTreeMap<Hash, Payment>,
-}
-
-impl Findings {
-    pub(super) fn find_block(&self, block: BlockId) -> Option<ProvenBlock> {
-        self.blocks.get(&block.height).filter(|proven| proven.confirmation.block.hash == block.hash).copied()
-    }
-
-    pub(super) fn get_block_status(&self, block: BlockId) -> BlockStatus {
-        let is_above_tip = self.tip_height.is_some_and(|tip_height| block.height > tip_height);
-        match self.find_block(block) {
-            Some(_) => BlockStatus::OnChain,
-            None if is_above_tip || self.blocks.contains_key(&block.height) => BlockStatus::Orphaned,
-            None => BlockStatus::Unknown,
-        }
-    }
-
-    pub(super) fn get_payment(&self, id: Hash) -> Payment {
-        let payment = self.payments.get(&id).copied().unwrap_or(Payment::new_unknown(id));
-        let Payment { confirmation, asked_peer_count, answered_peer_count, .. } = payment;
-        Payment {
-            status: PaymentStatus::new(confirmation.is_some(), asked_peer_count, answered_peer_count),
-            ..payment
-        }
-    }
 }
 
 /// A peer's statement that a transaction is in a block that must be opened.
@@ -218,17 +178,17 @@ impl<'a> Search<'a> {
         let location_count: usize = locations.iter().map(|(_, locations)| locations.len()).sum();
         let shared_byte_count = encode(opening).len() / location_count.max(1);
         for (height, locations) in locations {
+            // A false location ends the peer's exchange, because its other openings would cost bytes.
+            let opened_root = blocks.get(&height).map(|(.., payload_root)| *payload_root);
+            locations.iter().all(|location| Some(location.payload_root) == opened_root).then_some(())?;
             let anchor = self.find_anchor(height)?.to_reference();
             let has_anchor = blocks.get(&anchor.height).is_some_and(|(_, hash, _)| *hash == anchor.hash);
-            let block = blocks.get(&height).filter(|_| has_anchor).map(|(header, hash, payload_root)| {
-                (self.record_block(header.to_reference(*hash), header.timestamp, anchor), *payload_root)
+            let block = (blocks.get(&height).filter(|_| has_anchor)).map(|(header, hash, _)| {
+                self.record_block(header.to_reference(*hash), header.timestamp, anchor)
             });
-            for Location { id, payload_root, byte_count } in locations {
-                let confirmation =
-                    block.filter(|(_, root)| *root == payload_root).map(|(confirmation, _)| Confirmation {
-                        proof_byte_count: byte_count + shared_byte_count,
-                        ..confirmation
-                    });
+            for Location { id, byte_count, .. } in locations {
+                let confirmation = block
+                    .map(|found| Confirmation { proof_byte_count: byte_count + shared_byte_count, ..found });
                 self.record_answer(id, confirmation);
             }
         }

@@ -8,7 +8,7 @@ use std::{
 use superblock_chain::Hash;
 use tokio::sync::Notify;
 
-use super::search::{Findings, ProvenBlock};
+use super::findings::{Findings, ProvenBlock};
 use crate::{BlockId, BlockStatus, Payment, PaymentEvent, PaymentEventKind, PaymentStatus};
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,10 +1,14 @@
 //! Many payments in one call.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
 
 use superblock_chain::{ChainView, Hash};
 use superblock_client::{PaymentStatus, PaymentsReport};
-use superblock_wire::Request;
+use superblock_proof::InclusionProof;
+use superblock_wire::{Request, Response};
 
 use crate::{
     payment::{set_inclusion_proof, set_inclusion_reaction},
@@ -78,6 +82,19 @@ async fn seven_faster_peers_cannot_hide_payments() {
         assert_eq!(list_statuses(&report), [PaymentStatus::Confirmed; 30]);
         assert!(report.sync.elapsed < Duration::from_secs(5), "{:?}", report.sync.elapsed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_locations_confirm_nothing_and_cost_no_second_round_of_openings() {
+    let (network, chain) = (TestNetwork::new(1), build_branch("main", TIP_HEIGHT, TIP_HEIGHT));
+    let (ids, next_height) = (list_ids("absent", 1..=600), AtomicU64::new(1));
+    set_inclusion_reaction(&network.peers[0], move || {
+        let id = build_transaction("main", next_height.fetch_add(1, Ordering::Relaxed)).compute_id();
+        Reaction::Replace(Response::Inclusion(InclusionProof::build(&chain, &id, 0).unwrap()).into())
+    });
+    let report = network.open_client().confirm_many(&ids, TIMEOUT).await.unwrap();
+    assert!(report.payments.iter().all(|payment| payment.confirmation.is_none()));
+    assert_eq!(count_id_requests(&network, &ids), 256);
 }
 
 /// One opening holds blocks from both sides of the fork, so each block needs its own anchor.
