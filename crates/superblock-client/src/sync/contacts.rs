@@ -18,8 +18,8 @@ use super::{
     timing::{CLOSED_PORT_DURATION, Timing},
 };
 
-/// The datagrams to a peer before Noise is tried too, without pacing and with it.
-const FALLBACK_DATAGRAM_COUNTS: [u32; 2] = [3, 6];
+/// The datagrams to a peer before a sync that is paced tries Noise too.
+const PACED_DATAGRAM_COUNT: u32 = 6;
 
 /// One asked peer.
 #[derive(Debug, Default)]
@@ -27,6 +27,7 @@ pub(super) struct Contact {
     pub(super) nonce: Nonce,
     asked_at: Duration,
     has_datagram_error: bool,
+    has_refused: bool,
     datagram_count: u32,
     last_datagram_at: Duration,
     stream_count: u32,
@@ -58,17 +59,13 @@ impl SyncMachine {
         }
         let answer_count =
             (0..self.contacts.len()).filter(|peer| self.get_hearing(*peer) == Hearing::Answered).count();
-        if answer_count >= self.options.peer_count.max(self.contacts.len() / 2 + 1) {
+        if answer_count >= self.options.peer_count.max(self.contacts.len() / 2 + 1)
+            && !self.pacer.is_congested()
+        {
             self.pacer.record_clear_path();
         }
         let first_backoff = self.timing.get_retransmission_delay();
-        self.pacer.update(
-            &mut self.clock,
-            silent_peers.len(),
-            answer_count > 0,
-            first_backoff,
-            &mut self.generator,
-        );
+        self.pacer.update(&mut self.clock, silent_peers.len(), first_backoff, &mut self.generator);
         silent_peers
             .sort_by_key(|peer| self.contacts[*peer].datagram_count + self.contacts[*peer].stream_count);
         silent_peers.into_iter().for_each(|peer| self.repeat_request(peer));
@@ -122,7 +119,7 @@ impl SyncMachine {
         self.evidence.get_hearing(PeerIndex(peer))
     }
 
-    fn is_window_open(&self, peer: usize) -> bool {
+    pub(super) fn is_window_open(&self, peer: usize) -> bool {
         matches!(self.get_hearing(peer), Hearing::Awaited | Hearing::Overdue)
     }
 
@@ -173,19 +170,35 @@ impl SyncMachine {
     /// Repeats the datagram to `peer` if that is due. After a few, it tries Noise too. While no peer has
     /// answered by datagram, Noise comes first, because UDP may be blocked.
     fn repeat_request(&mut self, peer: usize) {
-        let Contact { datagram_count, last_datagram_at, stream_count, .. } = self.contacts[peer];
-        let fallback_count = FALLBACK_DATAGRAM_COUNTS[usize::from(self.pacer.is_active())];
-        let is_fallback_due = datagram_count >= fallback_count
-            || !self.has_datagram_answer
-            || (!self.pacer.is_active() && self.get_hearing(peer) == Hearing::Overdue);
-        let backoff_factor = if stream_count > 0 { 1 << datagram_count.saturating_sub(2).min(3) } else { 1 };
-        let is_due = self
-            .clock
-            .has_reached(last_datagram_at + self.timing.get_retransmission_delay() * backoff_factor);
-        if stream_count > 0 || (is_fallback_due && is_due && self.pacer.take_retry()) {
+        let Contact { asked_at, datagram_count, last_datagram_at, stream_count, .. } = self.contacts[peer];
+        let attempt_count = datagram_count.div_ceil(self.candidates[peer].replica_count.max(1) as u32);
+        let delay = if self.pacer.is_congested() {
+            self.timing.get_congested_delay(attempt_count)
+        } else if self.pacer.is_active()
+            || !(datagram_count as usize).is_multiple_of(self.candidates[peer].replica_count.max(1))
+        {
+            self.timing.get_retransmission_delay()
+        } else {
+            self.timing.get_repetition_delay(attempt_count)
+        };
+        let is_due = self.clock.has_reached(last_datagram_at + delay);
+        let is_fallback_due = if self.pacer.is_congested() {
+            false
+        } else if !self.has_datagram_answer {
+            is_due && (self.pacer.is_fallback_turn() || !self.evidence.claims().is_empty())
+        } else if self.pacer.is_active() {
+            is_due && datagram_count >= PACED_DATAGRAM_COUNT
+        } else {
+            self.clock.has_reached(asked_at + self.timing.get_fallback_delay())
+        };
+        let is_fallback = (stream_count == 0 || self.pacer.is_active())
+            && is_fallback_due
+            && super::read_switch!("TCP", 1) == 1
+            && self.pacer.take_retry();
+        if (stream_count > 0 && !self.pacer.is_active()) || is_fallback {
             self.open_claim_stream(peer);
         }
-        if is_due && self.pacer.take_retry() {
+        if is_due && (is_fallback || self.pacer.take_retry()) {
             self.send_next_datagram(peer);
         }
     }
@@ -227,7 +240,7 @@ impl SyncMachine {
                 count >= self.candidates[peer].replica_count.max(2)
                     && clock.has_reached(start + CLOSED_PORT_DURATION)
             });
-            let window_end = contact.first_stream_at.map(|start| {
+            let window_end = contact.first_stream_at.filter(|_| !self.pacer.is_congested()).map(|start| {
                 (start + timing.get_stream_window()).max(contact.asked_at + timing.get_window())
             });
             if (is_port_closed && !self.has_stream(peer))
@@ -239,6 +252,14 @@ impl SyncMachine {
             {
                 self.evidence.set_hearing(PeerIndex(peer), Hearing::Overdue);
             }
+        }
+    }
+
+    /// `peer` is alive and overloaded, or says so. Its window stays open, and the sync slows down.
+    pub(super) fn record_refusal(&mut self, peer: usize) {
+        if self.is_window_open(peer) {
+            let is_new_peer = !std::mem::replace(&mut self.contacts[peer].has_refused, true);
+            self.pacer.record_refusal(self.clock.now(), is_new_peer, &mut self.generator);
         }
     }
 
@@ -277,12 +298,16 @@ impl SyncMachine {
             .and_then(|signing_key| signed.verify(&genesis_hash, &candidate.key, &signing_key, nonce));
         let Some((claim, details)) = verified else { return false };
         self.has_datagram_answer = true;
+        let due_at = self.contacts[endpoint.peer].asked_at + self.timing.get_retransmission_delay();
         self.contacts[endpoint.peer].cookie = Some((endpoint.replica, cookie));
         self.timing.record_round_trip(self.clock.get_run_time() - sent.run_time);
         match sent.purpose {
             Purpose::Claim { is_first, probe_count: 0 } => {
-                self.has_seen_loss |= !is_first && self.is_window_open(endpoint.peer);
-                self.pacer.record_answer(is_first && endpoint.peer >= self.options.peer_count);
+                if self.is_window_open(endpoint.peer) && (!is_first || self.clock.now() > due_at) {
+                    self.pacer.record_late_answer();
+                }
+                self.pacer
+                    .record_answer(self.clock.now(), is_first && endpoint.peer >= self.options.peer_count);
             }
             Purpose::Claim { probe_count: 1, .. } => self.pacer.record_clear_path(),
             Purpose::Claim { probe_count, .. } => self.send_claim_request(endpoint, probe_count - 1),

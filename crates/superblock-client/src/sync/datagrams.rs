@@ -43,7 +43,10 @@ impl SyncMachine {
         range: Option<ByteRange>,
         build_request: impl FnOnce(Tag) -> DatagramRequest,
     ) {
-        let tag = Tag { session: self.session, request: self.generator.random() };
+        // Overloaded nodes answer some sessions and not others, so a probe must not have the sync's own.
+        let is_probe = matches!(purpose, Purpose::Claim { probe_count: 1.., .. });
+        let session = if is_probe { self.generator.random() } else { self.session };
+        let tag = Tag { session, request: self.generator.random() };
         self.actions.push_back(Action::SendDatagram { endpoint, datagram: build_request(tag).encode() });
         self.sent_datagrams.push(SentDatagram {
             tag,
@@ -88,6 +91,11 @@ impl SyncMachine {
             (DatagramReply::Unavailable { .. }, Purpose::Download(download)) => {
                 self.downloads[download].expire_request();
                 (None, true)
+            }
+            (DatagramReply::Unavailable { .. }, Purpose::Claim { .. }) => {
+                // The refusal is not authenticated, so the claim may still come.
+                self.record_refusal(sent.endpoint.peer);
+                return None;
             }
             _ => return None,
         };

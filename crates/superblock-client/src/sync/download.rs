@@ -34,6 +34,8 @@ pub(super) struct Download {
     /// Whether it takes the data that came with the claims, which any claimant can corrupt.
     uses_early_chunks: bool,
     attempt_count: u32,
+    /// The ranges that the current attempt has asked for.
+    requested: Vec<Range<u32>>,
     next_attempt_at: Duration,
     /// Whether it sends no more requests. Chunks that were queued on a slow link can still complete it.
     has_ended: bool,
@@ -45,15 +47,15 @@ impl Download {
         self.next_attempt_at = Duration::ZERO;
     }
 
-    /// Returns the ranges that are missing. The first chunk tells the update's length.
-    fn list_gaps(&self) -> Vec<Range<u32>> {
+    /// Returns the ranges that are missing and not among `excluded`. The first chunk tells the update's length.
+    fn list_gaps(&self, excluded: &[Range<u32>]) -> Vec<Range<u32>> {
         let length = self.chunks.first().map_or(MAXIMUM_UPDATE_LENGTH, |(_, chunk)| chunk.update_length);
         let mut ranges: Vec<_> = self
             .chunks
             .iter()
             .map(|(_, chunk)| (chunk.offset, chunk.offset + chunk.bytes.len() as u32))
             .collect();
-        ranges.push((length, length));
+        ranges.extend(excluded.iter().map(|range| (range.start, range.end)).chain([(length, length)]));
         ranges.sort_unstable();
         let mut covered = 0;
         let gaps = ranges.into_iter().map(|(start, end)| {
@@ -103,7 +105,10 @@ impl SyncMachine {
         let offset = u32::try_from(peer).ok()? * STRIPE_LENGTH;
         let has_stripes = matches!(self.options.carrier, Carrier::Stripes | Carrier::PaddedStripes);
         (has_stripes
+            && (super::read_switch!("FIT", 1) == 0
+                || self.estimate_update_length() <= self.options.peer_count as u32 * STRIPE_LENGTH)
             && self.downloads.is_empty()
+            && !self.pacer.is_active()
             && peer < self.options.peer_count
             && offset < self.estimate_update_length())
         .then(|| ByteRange { rounded_height: self.round_stored_height(), offset, length: STRIPE_LENGTH })
@@ -164,10 +169,9 @@ impl SyncMachine {
         download
             .chunks
             .extend(self.early_chunks.extract_if(.., |chunk| uses_early_chunks && is_from_claimant(chunk)));
-        let gaps = download.list_gaps();
-        if !gaps.is_empty() {
+        if !download.list_gaps(&[]).is_empty() {
             if !download.has_ended {
-                self.request_gaps(gaps);
+                self.request_gaps();
             }
             return false;
         }
@@ -203,16 +207,17 @@ impl SyncMachine {
         {
             return None;
         }
-        let mut needed = needs
-            .queries
-            .iter()
-            .filter(|(_, query)| query.proof == Some(ProofExtent::Whole))
-            .map(|(tip, _)| *tip);
+        let is_needed = |tip: &TipIndex| {
+            needs.queries.get(tip).is_some_and(|query| query.proof == Some(ProofExtent::Whole))
+        };
+        let mut needed = self.evidence.rank_tips().into_iter().filter(is_needed);
         if let Some(tip) = needed.find(|tip| self.is_downloadable(*tip)) {
             return Some(tip);
         }
         if !self.downloads.is_empty()
-            || (0..self.contacts.len().min(self.options.peer_count)).any(|peer| self.is_answer_imminent(peer))
+            || ((0..self.contacts.len().min(self.options.peer_count))
+                .any(|peer| self.is_answer_imminent(peer))
+                && !self.clock.has_reached(self.timing.get_download_delay()))
         {
             return None;
         }
@@ -245,47 +250,62 @@ impl SyncMachine {
             chunks,
             uses_early_chunks,
             attempt_count: 0,
+            requested: Vec::new(),
             next_attempt_at,
             has_ended: false,
             is_complete: false,
         });
     }
 
-    /// Asks the fastest claimant for `gaps`, and after each timeout the next one.
-    fn request_gaps(&mut self, gaps: Vec<Range<u32>>) {
-        let index = self.downloads.len() - 1;
-        let Download { tip, rounded_height, attempt_count, next_attempt_at, .. } = self.downloads[index];
-        let early_end = self
-            .sent_datagrams
-            .iter()
-            .find(|sent| sent.purpose == Purpose::EarlyData)
-            .filter(|_| index == 0 && attempt_count == 0);
-        let is_early_data_imminent = early_end.is_some_and(|sent| {
-            self.evidence.list_claims(tip).any(|heard| heard.peer.0 == sent.endpoint.peer)
-        }) && self.downloads[index]
-            .chunks
-            .iter()
-            .all(|(_, chunk)| chunk.update_length <= self.estimate_update_length())
-            && !self.clock.has_reached(self.timing.get_retransmission_delay());
-        if is_early_data_imminent || !self.clock.has_reached(next_attempt_at) {
+    /// Returns the ranges that were requested with the claims, until their replies are late.
+    fn list_imminent_ranges(&mut self) -> Vec<Range<u32>> {
+        if self.downloads.len() > 1 || self.clock.has_reached(self.timing.get_retransmission_delay()) {
+            return Vec::new();
+        }
+        let early = self.sent_datagrams.iter().filter(|sent| !matches!(sent.purpose, Purpose::Download(_)));
+        early.filter_map(|sent| sent.range).map(|range| range.offset..range.offset + range.length).collect()
+    }
+
+    /// Asks the fastest claimant for the gaps, and after each timeout the next one.
+    fn request_gaps(&mut self) {
+        if self.pacer.is_congested() && self.evidence.has_open_window() {
             return;
         }
-        let sources: Vec<_> = (self.evidence.list_claims(tip).map(|heard| heard.peer.0))
+        let (index, mut excluded) = (self.downloads.len() - 1, self.list_imminent_ranges());
+        let Download { tip, rounded_height, attempt_count, next_attempt_at, .. } = self.downloads[index];
+        let is_new_attempt = self.clock.has_reached(next_attempt_at);
+        excluded.extend(self.downloads[index].requested.iter().filter(|_| !is_new_attempt).cloned());
+        let gaps = self.downloads[index].list_gaps(&excluded);
+        if gaps.is_empty() {
+            return;
+        }
+        let mut peers: Vec<_> = self.evidence.list_claims(tip).map(|heard| heard.peer.0).collect();
+        if self.pacer.is_congested() {
+            // The other claims may be seconds old, and their peers probably have the tip by now.
+            peers.extend((0..self.contacts.len()).filter(|peer| !peers.contains(peer)).collect::<Vec<_>>());
+        }
+        let sources: Vec<_> = peers
+            .into_iter()
             .filter_map(|peer| {
                 self.contacts[peer].cookie.map(|(replica, cookie)| (Endpoint { peer, replica }, cookie))
             })
             .collect();
         let download = &mut self.downloads[index];
-        if sources.is_empty()
-            || attempt_count >= ATTEMPT_LIMITS[usize::from(self.has_seen_loss)].min(1 + sources.len() as u32)
-        {
+        let attempt_limit =
+            ATTEMPT_LIMITS[usize::from(self.pacer.has_late_answer())].min(1 + sources.len() as u32);
+        if sources.is_empty() || (is_new_attempt && attempt_count >= attempt_limit) {
             download.has_ended = true;
             return;
         }
-        let (endpoint, cookie) = sources[(index + attempt_count as usize) % sources.len()];
-        download.attempt_count += 1;
-        download.next_attempt_at =
-            self.clock.now() + self.timing.get_retransmission_delay() * (1 + attempt_count / 3);
+        if is_new_attempt {
+            download.attempt_count += 1;
+            download.requested.clear();
+        }
+        let attempt_index = download.attempt_count - 1;
+        let (endpoint, cookie) = sources[(index + attempt_index as usize) % sources.len()];
+        download.requested.extend_from_slice(&gaps);
+        let factor = if self.pacer.is_congested() { 1 << attempt_index } else { 1 + attempt_index / 3 };
+        download.next_attempt_at = self.clock.now() + self.timing.get_retransmission_delay() * factor;
         let (tip, cookie) = (Some(shorten_hash(&self.evidence.get_tip(tip).block().hash)), Some(cookie));
         for gap in gaps.into_iter().take(self.options.peer_count) {
             let range = ByteRange { rounded_height, offset: gap.start, length: gap.end - gap.start };

@@ -43,6 +43,17 @@ use self::{
 /// Duplicated replies stay far below this many unrequested bytes.
 const FLOOD_BYTE_COUNT: usize = 1 << 17;
 
+/// Reads a switch of an experiment from the environment.
+macro_rules! read_switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default)
+        });
+        *VALUE
+    }};
+}
+use read_switch;
+
 /// One sync.
 #[derive(Debug)]
 pub struct SyncMachine {
@@ -63,8 +74,6 @@ pub struct SyncMachine {
     assignments: Vec<Assignment>,
     session: u32,
     has_datagram_answer: bool,
-    /// Whether a peer has answered only a repeated datagram.
-    has_seen_loss: bool,
     sent_datagrams: Vec<SentDatagram>,
     /// The bytes of the datagrams that answered no request.
     unrequested_byte_count: usize,
@@ -108,7 +117,6 @@ impl SyncMachine {
             contacts: Vec::new(),
             assignments: Vec::new(),
             has_datagram_answer: false,
-            has_seen_loss: false,
             sent_datagrams: Vec::new(),
             unrequested_byte_count: 0,
             early_chunks: Vec::new(),
@@ -174,7 +182,9 @@ impl SyncMachine {
         // On a link that is busy most of the time, the peers have had less than half of it.
         let age = if is_flooded { elapsed } else { elapsed.min(2 * now) };
         let remaining = self.timing.get_refusal_time(has_stalled).saturating_sub(age);
-        let is_blocked = (needs.blocker.is_some() || is_flooded || (has_liar && !self.pacer.is_active()))
+        let is_blocked = ((needs.blocker.is_some() && !self.pacer.is_congested())
+            || is_flooded
+            || (has_liar && !self.pacer.is_active()))
             && self.clock.has_reached(now + remaining);
         (is_blocked || elapsed >= self.options.deadline).then(|| match &needs.blocker {
             Some(blocker) => blocker.reason.clone(),

@@ -177,10 +177,12 @@ impl SyncMachine {
             }
             (Expected::Claim(details), Response::Claim(claim)) => {
                 self.timing.record_round_trip((self.clock.get_run_time() - opened_at) / 2);
-                self.pacer.record_answer(false);
+                self.pacer.record_answer(self.clock.now(), false);
                 if !self.has_datagram_answer
                     && self.candidates[id.endpoint.peer].signing_key.is_some()
                     && self.pacer.has_begun()
+                    && self.clock.elapsed() - opened_at
+                        < Duration::from_millis(super::read_switch!("PROMPT", 600).into())
                 {
                     self.pacer.record_clear_path();
                 }

@@ -22,16 +22,26 @@ pub(super) struct Timing {
     transport: Transport,
     /// The lowest that any peer has shown, so that slow peers cannot lengthen their own timeouts.
     round_trip: Option<Duration>,
+    /// The highest that any peer has shown.
+    longest_round_trip: Duration,
 }
 
 impl Timing {
     pub(super) fn new(options: &SyncOptions) -> Self {
         let SyncOptions { claim_timeout, request_timeout, hedge_delay, transport, .. } = *options;
-        Self { claim_timeout, request_timeout, hedge_delay, transport, round_trip: None }
+        Self {
+            claim_timeout,
+            request_timeout,
+            hedge_delay,
+            transport,
+            round_trip: None,
+            longest_round_trip: Duration::ZERO,
+        }
     }
 
     pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
         self.round_trip = Some(self.round_trip.map_or(round_trip, |known| known.min(round_trip)));
+        self.longest_round_trip = self.longest_round_trip.max(round_trip);
     }
 
     /// Before any answer, the link is assumed to be slow.
@@ -50,8 +60,41 @@ impl Timing {
     /// The wait for a datagram before the next attempt.
     pub(super) fn get_retransmission_delay(&self) -> Duration {
         self.round_trip.map_or(FIRST_RETRANSMISSION_DELAY, |round_trip| {
+            let spread = (self.longest_round_trip - round_trip) * super::read_switch!("SPREAD", 4);
             (2 * round_trip).max(SHORTEST_RETRANSMISSION_DELAY)
+                + spread.min(Duration::from_millis(super::read_switch!("SPREAD_LIMIT", 300).into()))
         })
+    }
+
+    /// The wait after the last of `attempt_count` datagrams to a machine. Three overcome a lossy link. More
+    /// would keep a machine that is only overloaded from recovering.
+    pub(super) fn get_repetition_delay(&self, attempt_count: u32) -> Duration {
+        let percent = [
+            super::read_switch!("FIRST", 100),
+            super::read_switch!("SECOND", 125),
+            super::read_switch!("LATER", 1000),
+        ];
+        self.get_retransmission_delay() * percent[attempt_count.clamp(1, 3) as usize - 1] / 100
+    }
+
+    /// The wait for the claims of all peers before the download starts without the last of them.
+    pub(super) fn get_download_delay(&self) -> Duration {
+        self.get_round_trip() * super::read_switch!("EARLY", 125) / 100
+    }
+
+    /// The wait for a claim before Noise is tried too.
+    pub(super) fn get_fallback_delay(&self) -> Duration {
+        super::read_switch!("FALLBACK", 4) * self.get_retransmission_delay()
+    }
+
+    /// The wait after the last of `datagram_count` datagrams to a peer while the network is congested. A
+    /// datagram that only waits in a queue must not be repeated.
+    pub(super) fn get_congested_delay(&self, datagram_count: u32) -> Duration {
+        let delay = self
+            .get_retransmission_delay()
+            .max(self.longest_round_trip * super::read_switch!("RTO", 15) / 10);
+        (delay * (1 << datagram_count.saturating_sub(1).min(super::read_switch!("DOUBLINGS", 2))))
+            .min(Duration::from_secs(4))
     }
 
     /// The wait for a claim before its peer is replaced.

@@ -20,34 +20,74 @@ pub(super) struct QueuedRequest {
     pub received_at: Instant,
 }
 
+/// The queues of the requests without a valid cookie. A request's session selects one.
+const RANK_COUNT: usize = 64;
+/// After this time, the first rank becomes the last.
+const ROTATION_INTERVAL: Duration = Duration::from_millis(300);
+
 /// Requests with a valid cookie wait apart from the others, so that neither class delays the other.
-#[derive(Default)]
-pub(super) struct DatagramQueue([VecDeque<QueuedRequest>; 2]);
+///
+/// A sync needs the claims of 8 nodes, so overloaded nodes that each answered another part of the syncs would
+/// complete almost none. They therefore all rank the sessions alike, in an order that rotates with the Unix time.
+pub(super) struct DatagramQueue {
+    /// By rank, and then the one for cookies.
+    queues: [VecDeque<QueuedRequest>; RANK_COUNT + 1],
+}
+
+impl Default for DatagramQueue {
+    fn default() -> Self {
+        Self { queues: std::array::from_fn(|_| VecDeque::new()) }
+    }
+}
 
 impl DatagramQueue {
     /// Returns false if the request was dropped.
     pub(super) fn push_request(&mut self, request: QueuedRequest, has_valid_cookie: bool) -> bool {
-        let queue = &mut self.0[usize::from(has_valid_cookie)];
-        let has_room = queue.len() < LENGTH_LIMIT;
-        queue.extend(has_room.then_some(request));
+        let (DatagramRequest::Claim { tag, .. } | DatagramRequest::Data { tag, .. }) = request.request;
+        let (index, limit) = match has_valid_cookie {
+            true => (RANK_COUNT, LENGTH_LIMIT),
+            false if super::read_switch!("RANK", 1) == 0 => (0, LENGTH_LIMIT),
+            false => (tag.session as usize % RANK_COUNT, LENGTH_LIMIT / RANK_COUNT),
+        };
+        let has_room = self.queues[index].len() < limit;
+        self.queues[index].extend(has_room.then_some(request));
         has_room
     }
 
     /// Returns the requests of one turn, and the number of those that were dropped for their age.
-    pub(super) fn take_turn(&mut self, now: Instant, timeout: Duration) -> (Vec<QueuedRequest>, usize) {
-        let (mut requests, mut dropped_count) = (Vec::new(), 0);
-        for (queue, turn_length) in self.0.iter_mut().zip(TURN_LENGTHS) {
-            let expired_count =
-                queue.partition_point(|queued| now.duration_since(queued.received_at) >= timeout);
-            dropped_count += queue.drain(..expired_count).count();
-            requests.extend(queue.drain(..turn_length.min(queue.len())));
+    pub(super) fn take_turn(
+        &mut self,
+        now: Instant,
+        unix_time: Duration,
+        timeout: Duration,
+    ) -> (Vec<QueuedRequest>, Vec<QueuedRequest>) {
+        let (mut requests, mut expired) = (Vec::new(), Vec::new());
+        let first_rank = (unix_time.as_millis() / ROTATION_INTERVAL.as_millis()) as usize % RANK_COUNT;
+        for index in
+            [RANK_COUNT].into_iter().chain((0..RANK_COUNT).map(|offset| (first_rank + offset) % RANK_COUNT))
+        {
+            let queue = &mut self.queues[index];
+            expired.extend(std::iter::from_fn(|| {
+                queue.pop_front_if(|queued| now.duration_since(queued.received_at) >= timeout)
+            }));
         }
-        (requests, dropped_count)
+        let mut fill_turn = |index: usize, length: usize| {
+            let queue = &mut self.queues[index];
+            let count = length.saturating_sub(requests.len()).min(queue.len());
+            let start = if super::read_switch!("LIFO", 1) == 1 { queue.len() - count } else { 0 };
+            requests.extend(queue.drain(start..start + count));
+        };
+        let turn_length = super::read_switch!("TURN", 32) as usize;
+        (0..RANK_COUNT).for_each(|offset| fill_turn((first_rank + offset) % RANK_COUNT, turn_length));
+        fill_turn(RANK_COUNT, turn_length * 3 / 2);
+        (requests, expired)
     }
 
     /// Returns the number of turns that empty the queue.
     pub(super) fn count_turns(&self) -> usize {
-        self.0.iter().zip(TURN_LENGTHS).map(|(queue, length)| queue.len().div_ceil(length)).max().unwrap_or(0)
+        let lengths =
+            [self.queues[..RANK_COUNT].iter().map(VecDeque::len).sum(), self.queues[RANK_COUNT].len()];
+        lengths.iter().zip(TURN_LENGTHS).map(|(count, length)| count.div_ceil(length)).max().unwrap_or(0)
     }
 }
 

@@ -25,7 +25,7 @@ use super::{
 
 /// The reads of a turn. They cost far less than its replies, so a backlog forms in the queue, where
 /// requests have a class and an age, and not in the socket.
-const READS_PER_TURN: usize = 8;
+const READS_PER_TURN: usize = 32;
 /// Per core and [`Tier`], the read threads that may build updates. The archive's limit leaves half of
 /// its read pool to audits and payments.
 const BUILD_THREAD_LIMITS: [usize; 2] = [1, 2];
@@ -47,9 +47,16 @@ impl DatagramService {
         let now = Instant::now();
         let has_unread = (0..READS_PER_TURN)
             .all(|_| self.socket.receive_batch(|datagram, path| self.queue_datagram(datagram, path, now)));
-        let (requests, dropped_count) =
-            self.queue.lock().take_turn(now, self.server.limits.datagram_queue_timeout);
-        (0..dropped_count).for_each(|_| self.server.metrics.record_datagram(DatagramOutcome::Dropped));
+        let (requests, expired) = self.queue.lock().take_turn(
+            now,
+            std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            std::time::Duration::from_millis(super::read_switch!("TIMEOUT", 80)),
+        );
+        expired.iter().for_each(|_| self.server.metrics.record_datagram(DatagramOutcome::Dropped));
+        for queued in expired.iter().take(super::read_switch!("REFUSALS", 16) as usize) {
+            let (DatagramRequest::Claim { tag, .. } | DatagramRequest::Data { tag, .. }) = queued.request;
+            self.socket.send_replies(vec![(&DatagramReply::Unavailable { tag }.encode(), queued.path)]);
+        }
         if !requests.is_empty() {
             self.answer_turn(requests);
         }
@@ -89,11 +96,24 @@ impl DatagramService {
 
     fn answer_turn(self: &Arc<Self>, requests: Vec<QueuedRequest>) {
         let source = NodeSource::load(&self.server);
+        let has_backlog = super::read_switch!("SKIP", 1) == 1 && self.queue.lock().count_turns() > 0;
         let mut immediate_requests = Vec::with_capacity(requests.len());
         let mut misses: [(Vec<QueuedRequest>, Vec<UpdateKey>); 2] = Default::default();
         for queued in requests {
             match self.find_missing_update(&source, &queued) {
                 None => immediate_requests.push(queued),
+                Some(_) if has_backlog && matches!(queued.request, DatagramRequest::Claim { .. }) => {
+                    immediate_requests.push(queued)
+                }
+                Some(key)
+                    if super::read_switch!("INLINE", 1) == 1
+                        && source.get_update_tier(&key) == Tier::Recent =>
+                {
+                    source
+                        .load_update(key)
+                        .unwrap_or_else(|error| self.server.node.report_read_error(&error));
+                    immediate_requests.push(queued);
+                }
                 Some(key) => misses[source.get_update_tier(&key) as usize].extend([(queued, key)]),
             }
         }
@@ -139,10 +159,9 @@ impl DatagramService {
         });
         metrics.record_events(Event::Signature, has_claim.into());
         metrics.record_events(Event::DatagramBytes, replies.iter().map(Vec::len).sum());
-        replies
-            .iter()
-            .zip(queued)
-            .for_each(|(datagrams, queued)| self.socket.send_datagrams(datagrams, queued.path));
+        self.socket.send_replies(
+            replies.iter().zip(queued).map(|(reply, queued)| (&reply[..], queued.path)).collect(),
+        );
     }
 }
 
@@ -177,6 +196,7 @@ pub(super) async fn serve_datagrams(server: Arc<Server>, socket: DatagramSocket,
     });
     let mut workers = JoinSet::new();
     loop {
+        let start = tokio::time::Instant::now();
         let turn_count = service.run_turn();
         while let Some(result) = workers.try_join_next() {
             result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
@@ -192,6 +212,10 @@ pub(super) async fn serve_datagrams(server: Arc<Server>, socket: DatagramSocket,
         if turn_count > 0 {
             yield_now().await;
         } else {
+            let interval = std::time::Duration::from_micros(super::read_switch!("INTERVAL", 2000));
+            if !interval.is_zero() {
+                tokio::time::sleep_until(start + interval).await;
+            }
             service.socket.wait_until_readable().await;
             tokio::task::coop::consume_budget().await;
         }

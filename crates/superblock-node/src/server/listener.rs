@@ -5,10 +5,7 @@ use std::{io, net::SocketAddr, time::Duration};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use super::{
-    connection_table::{ConnectionSlot, ConnectionTable},
-    datagram_socket::DatagramSocket,
-};
+use super::connection_table::{ConnectionSlot, ConnectionTable};
 
 /// The operating system lowers this to its own maximum (`net.core.somaxconn` on Linux).
 const BACKLOG_LENGTH: u32 = 16_384;
@@ -20,7 +17,7 @@ const FREE_PORT_ATTEMPT_COUNT: usize = 64;
 /// The TCP and UDP sockets of a proof server, which share an address.
 pub struct ServerSockets {
     pub(super) listener: TcpListener,
-    pub(super) datagram_socket: DatagramSocket,
+    pub(super) datagram_socket: std::net::UdpSocket,
     address: SocketAddr,
 }
 
@@ -30,7 +27,7 @@ impl ServerSockets {
         let bind_once = || {
             let listener = bind_listener(address)?;
             let address = listener.local_addr()?;
-            let datagram_socket = DatagramSocket::bind(address)
+            let datagram_socket = super::datagram_socket::bind_socket(address)
                 .map_err(|cause| io::Error::new(cause.kind(), format!("UDP: {cause}")))?;
             Ok(Self { listener, datagram_socket, address })
         };

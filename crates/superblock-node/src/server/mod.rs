@@ -18,6 +18,8 @@ mod limits;
 pub(crate) mod listener;
 mod metrics;
 mod read_pool;
+#[cfg(target_os = "linux")]
+mod send_batch;
 mod send_quota;
 mod source;
 mod tip_cache;
@@ -43,6 +45,17 @@ pub use self::{
     metrics::ServerMetrics,
 };
 use crate::NodeHandle;
+
+/// Reads a switch of an experiment from the environment.
+macro_rules! read_switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default)
+        });
+        *VALUE
+    }};
+}
+use read_switch;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -107,7 +120,28 @@ pub async fn run(
         ],
     });
     tokio::join!(
-        datagrams::serve_datagrams(server.clone(), sockets.datagram_socket, thread_count),
+        async {
+            let server = server.clone();
+            let serve = async move {
+                datagrams::serve_datagrams(
+                    server,
+                    datagram_socket::DatagramSocket::new(sockets.datagram_socket).unwrap(),
+                    thread_count,
+                )
+                .await
+            };
+            if read_switch!("OWN_THREADS", 1) == 1 {
+                let runtime = tokio::runtime::Builder::new_multi_thread()
+                    .worker_threads(thread_count)
+                    .thread_name("datagrams")
+                    .enable_all()
+                    .build()
+                    .unwrap();
+                Box::leak(Box::new(runtime)).spawn(serve).await.unwrap()
+            } else {
+                serve.await
+            }
+        },
         listener::accept_connections(sockets.listener, table, |stream, slot| {
             connection::serve(server.clone(), stream, slot)
         }),

@@ -13,7 +13,7 @@ use super::{Server, metrics::Event, update_cache::UpdateKey};
 use crate::Snapshot;
 
 /// Returning phones keep the history of this many recent blocks in the page cache.
-const RECENT_BLOCK_COUNT: u64 = 1 << 15;
+const RECENT_BLOCK_COUNT: u64 = 1 << 16;
 
 /// A class of reads, with its own threads and its own cache of updates. A client can name any
 /// height, so the reads of old history must not delay or evict those of recent history.
@@ -26,7 +26,9 @@ pub(super) enum Tier {
 impl Tier {
     /// Height 0 stands for a new client, which needs no history.
     pub(super) fn from_height(stored_height: u64, tip_height: u64) -> Self {
-        match stored_height == 0 || tip_height.saturating_sub(stored_height) <= RECENT_BLOCK_COUNT {
+        match stored_height == 0
+            || tip_height.saturating_sub(stored_height) <= super::read_switch!("RECENT", RECENT_BLOCK_COUNT)
+        {
             true => Self::Recent,
             false => Self::Archive,
         }
