@@ -15,7 +15,7 @@ use crate::{
     io::Session,
     peers::draw_peers,
     state::State,
-    sync::{Action, Carrier, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
+    sync::{Action, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
 };
 
 /// The peers that get a datagram while UDP is believed to be blocked.
@@ -48,10 +48,8 @@ impl Client {
         let mut candidates = session.list_candidates();
         state.peer_memory.annotate_candidates(&mut candidates, unix_time);
         let mut options = self.build_sync_options(deadline);
-        if is_tip_recent && options.carrier == Carrier::Stripes {
-            // The stripes would most often be of the stored tip.
-            options.carrier = Carrier::Cookie;
-        }
+        // The stripes would most often be of the stored tip.
+        options.uses_stripes &= !is_tip_recent;
         if state.is_udp_blocked && environment.select_transport(options.transport) == Transport::Datagrams {
             options.transport = Transport::Streams;
             send_udp_probes(&mut session, candidates.len());

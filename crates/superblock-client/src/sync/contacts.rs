@@ -27,7 +27,6 @@ pub(super) struct Contact {
     pub(super) nonce: Nonce,
     asked_at: Duration,
     has_datagram_error: bool,
-    has_refused: bool,
     datagram_count: u32,
     last_datagram_at: Duration,
     stream_count: u32,
@@ -119,7 +118,7 @@ impl SyncMachine {
         self.evidence.get_hearing(PeerIndex(peer))
     }
 
-    pub(super) fn is_window_open(&self, peer: usize) -> bool {
+    fn is_window_open(&self, peer: usize) -> bool {
         matches!(self.get_hearing(peer), Hearing::Awaited | Hearing::Overdue)
     }
 
@@ -161,41 +160,35 @@ impl SyncMachine {
         });
         if self.can_use_datagrams(peer) {
             self.send_next_datagram(peer);
-            self.request_padded_data(peer);
         } else {
             self.open_claim_stream(peer);
         }
     }
 
-    /// Repeats the datagram to `peer` if that is due. After a few, it tries Noise too. While no peer has
-    /// answered by datagram, Noise comes first, because UDP may be blocked.
+    /// Repeats the datagram to `peer` if that is due. After a few, it tries Noise too, unless the network is
+    /// congested. While no peer has answered by datagram, Noise comes sooner, because UDP may be blocked.
     fn repeat_request(&mut self, peer: usize) {
         let Contact { asked_at, datagram_count, last_datagram_at, stream_count, .. } = self.contacts[peer];
-        let attempt_count = datagram_count.div_ceil(self.candidates[peer].replica_count.max(1) as u32);
+        let (replica_count, is_paced) =
+            (self.candidates[peer].replica_count.max(1) as u32, self.pacer.is_active());
+        let attempt_count = datagram_count.div_ceil(replica_count);
         let delay = if self.pacer.is_congested() {
             self.timing.get_congested_delay(attempt_count)
-        } else if self.pacer.is_active()
-            || !(datagram_count as usize).is_multiple_of(self.candidates[peer].replica_count.max(1))
-        {
+        } else if is_paced || !datagram_count.is_multiple_of(replica_count) {
             self.timing.get_retransmission_delay()
         } else {
             self.timing.get_repetition_delay(attempt_count)
         };
         let is_due = self.clock.has_reached(last_datagram_at + delay);
-        let is_fallback_due = if self.pacer.is_congested() {
-            false
-        } else if !self.has_datagram_answer {
-            is_due && (self.pacer.is_fallback_turn() || !self.evidence.claims().is_empty())
-        } else if self.pacer.is_active() {
-            is_due && datagram_count >= PACED_DATAGRAM_COUNT
+        let is_fallback_due = if !self.has_datagram_answer {
+            is_due && self.pacer.is_fallback_turn(self.evidence.stored().is_some())
+        } else if is_paced {
+            is_due && !self.pacer.is_congested() && datagram_count >= PACED_DATAGRAM_COUNT
         } else {
-            self.clock.has_reached(asked_at + self.timing.get_fallback_delay())
+            stream_count == 0 && self.clock.has_reached(asked_at + self.timing.get_fallback_delay())
         };
-        let is_fallback = (stream_count == 0 || self.pacer.is_active())
-            && is_fallback_due
-            && super::read_switch!("TCP", 1) == 1
-            && self.pacer.take_retry();
-        if (stream_count > 0 && !self.pacer.is_active()) || is_fallback {
+        let is_fallback = is_fallback_due && self.pacer.take_retry();
+        if is_fallback || (stream_count > 0 && !is_paced) {
             self.open_claim_stream(peer);
         }
         if is_due && (is_fallback || self.pacer.take_retry()) {
@@ -255,14 +248,6 @@ impl SyncMachine {
         }
     }
 
-    /// `peer` is alive and overloaded, or says so. Its window stays open, and the sync slows down.
-    pub(super) fn record_refusal(&mut self, peer: usize) {
-        if self.is_window_open(peer) {
-            let is_new_peer = !std::mem::replace(&mut self.contacts[peer].has_refused, true);
-            self.pacer.record_refusal(self.clock.now(), is_new_peer, &mut self.generator);
-        }
-    }
-
     pub(super) fn record_datagram_error(&mut self, Endpoint { peer, .. }: Endpoint) {
         if let Some(contact) = self.contacts.get_mut(peer) {
             contact.has_datagram_error |=
@@ -312,7 +297,7 @@ impl SyncMachine {
             Purpose::Claim { probe_count: 1, .. } => self.pacer.record_clear_path(),
             Purpose::Claim { probe_count, .. } => self.send_claim_request(endpoint, probe_count - 1),
             Purpose::LinkCheck => self.end_link_check(sent),
-            Purpose::EarlyData | Purpose::Download(_) => {}
+            Purpose::Download(_) => {}
         }
         self.accept_claim(endpoint, claim, details);
         true

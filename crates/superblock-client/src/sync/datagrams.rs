@@ -13,8 +13,6 @@ pub(super) enum Purpose {
     Claim { is_first: bool, probe_count: u32 },
     /// A claim whose delay shows whether the link is busy.
     LinkCheck,
-    /// Data of the tip that the peer is about to claim.
-    EarlyData,
     /// Data of the download with this index.
     Download(usize),
 }
@@ -43,7 +41,7 @@ impl SyncMachine {
         range: Option<ByteRange>,
         build_request: impl FnOnce(Tag) -> DatagramRequest,
     ) {
-        // Overloaded nodes answer some sessions and not others, so a probe must not have the sync's own.
+        // An overloaded node answers some sessions and not others, so each probe draws its own.
         let is_probe = matches!(purpose, Purpose::Claim { probe_count: 1.., .. });
         let session = if is_probe { self.generator.random() } else { self.session };
         let tag = Tag { session, request: self.generator.random() };
@@ -84,18 +82,13 @@ impl SyncMachine {
             {
                 (stripe, true)
             }
-            (DatagramReply::Data { chunk, .. }, Purpose::EarlyData | Purpose::Download(_)) => {
+            (DatagramReply::Data { chunk, .. }, Purpose::Download(_)) => {
                 let is_final = chunk.bytes.len() >= sent.remaining_length || sent.remaining_chunk_count == 1;
                 (Some(chunk), is_final)
             }
             (DatagramReply::Unavailable { .. }, Purpose::Download(download)) => {
                 self.downloads[download].expire_request();
                 (None, true)
-            }
-            (DatagramReply::Unavailable { .. }, Purpose::Claim { .. }) => {
-                // The refusal is not authenticated, so the claim may still come.
-                self.record_refusal(sent.endpoint.peer);
-                return None;
             }
             _ => return None,
         };

@@ -5,15 +5,13 @@ use std::{ops::Range, time::Duration};
 use superblock_proof::Update;
 use superblock_verifier::{Needs, PeerIndex, ProofExtent, Query, TipIndex};
 use superblock_wire::{
-    datagram::{
-        ByteRange, Chunk, DatagramRequest, MAXIMUM_UPDATE_LENGTH, PADDED_RANGE_LENGTH, STRIPE_LENGTH,
-    },
+    datagram::{ByteRange, Chunk, DatagramRequest, MAXIMUM_UPDATE_LENGTH, STRIPE_LENGTH},
     decode,
     message::shorten_hash,
 };
 
 use super::{
-    Carrier, Endpoint, SyncMachine,
+    Endpoint, SyncMachine,
     datagrams::{Purpose, SentDatagram},
 };
 
@@ -21,7 +19,9 @@ use super::{
 const DOWNLOAD_LIMIT: usize = 3;
 /// The rounds of requests of one download, before any loss has been seen and after it.
 const ATTEMPT_LIMITS: [u32; 2] = [3, 5];
-/// The bytes of a proof header, and of the rest of an update, for estimates.
+/// The attempts whose source may lack the update, before any loss has been seen.
+const REFUSAL_LIMIT: u32 = 2;
+/// The bytes of a proof header, and of the rest of a returning client's update, for estimates.
 const HEADER_LENGTH: f64 = 43.0;
 const UPDATE_OVERHEAD: f64 = 1500.0;
 
@@ -34,6 +34,7 @@ pub(super) struct Download {
     /// Whether it takes the data that came with the claims, which any claimant can corrupt.
     uses_early_chunks: bool,
     attempt_count: u32,
+    refusal_count: u32,
     /// The ranges that the current attempt has asked for.
     requested: Vec<Range<u32>>,
     next_attempt_at: Duration,
@@ -43,7 +44,9 @@ pub(super) struct Download {
 }
 
 impl Download {
+    /// Ends the current attempt, whose source has answered that it lacks the update.
     pub(super) fn expire_request(&mut self) {
+        self.refusal_count += u32::from(!self.next_attempt_at.is_zero());
         self.next_attempt_at = Duration::ZERO;
     }
 
@@ -83,57 +86,36 @@ impl SyncMachine {
         Update::round_height(self.evidence.consensus(), self.get_stored_height().unwrap_or(0))
     }
 
-    /// Estimates the length of the update from the age of the stored tip.
+    /// Estimates the length of the update from the age of the stored tip, or of genesis.
     fn estimate_update_length(&self) -> u32 {
-        let (parameters, Some(stored)) = (self.evidence.consensus().parameters(), self.evidence.stored())
-        else {
-            return MAXIMUM_UPDATE_LENGTH;
-        };
-        let block_count = self.start_unix_time.saturating_sub(stored.proof.tip().header.timestamp)
-            / parameters.block_interval;
-        let known_count =
-            stored.proof.tip().header.height - self.round_stored_height() + u64::from(parameters.k);
+        let (consensus, stored) = (self.evidence.consensus(), self.evidence.stored());
+        let known = stored.map_or(consensus.genesis().header, |stored| stored.proof.tip().header);
+        let parameters = consensus.parameters();
+        let block_count = self.start_unix_time.saturating_sub(known.timestamp) / parameters.block_interval;
+        let known_count = known.height - self.round_stored_height() + u64::from(parameters.k);
         let (span, contiguous_count) =
             ((block_count + known_count + 1) as f64, f64::from(parameters.k + 2 * parameters.m));
         let header_count =
             span.min(contiguous_count) + f64::from(parameters.m) * (span / contiguous_count).max(1.0).log2();
-        (UPDATE_OVERHEAD + HEADER_LENGTH * header_count) as u32
+        (stored.map_or(0.0, |_| UPDATE_OVERHEAD) + HEADER_LENGTH * header_count) as u32
     }
 
-    /// Returns the part of the update that the claim of `peer` carries.
+    /// Returns the part of the update that the claim of `peer` carries. Stripes cost padding and every
+    /// node's time, so they are used only if they save the second round trip.
     pub(super) fn select_stripe(&self, peer: usize) -> Option<ByteRange> {
-        let offset = u32::try_from(peer).ok()? * STRIPE_LENGTH;
-        let has_stripes = matches!(self.options.carrier, Carrier::Stripes | Carrier::PaddedStripes);
-        (has_stripes
-            && (super::read_switch!("FIT", 1) == 0
-                || self.estimate_update_length() <= self.options.peer_count as u32 * STRIPE_LENGTH)
+        let (offset, length) = (u32::try_from(peer).ok()? * STRIPE_LENGTH, self.estimate_update_length());
+        (self.options.uses_stripes
+            && offset < length
+            && length.div_ceil(STRIPE_LENGTH) as usize <= self.options.peer_count
             && self.downloads.is_empty()
-            && !self.pacer.is_active()
-            && peer < self.options.peer_count
-            && offset < self.estimate_update_length())
+            && !self.pacer.is_active())
         .then(|| ByteRange { rounded_height: self.round_stored_height(), offset, length: STRIPE_LENGTH })
-    }
-
-    /// Asks the first peer of a returning client for the part of the update that no stripe covers.
-    pub(super) fn request_padded_data(&mut self, peer: usize) {
-        let start = match self.options.carrier {
-            _ if peer > 0 || self.evidence.stored().is_none() => return,
-            Carrier::Padded => 0,
-            Carrier::PaddedStripes => self.options.peer_count as u32 * STRIPE_LENGTH,
-            _ => return,
-        };
-        let (end, rounded_height) = (self.estimate_update_length(), self.round_stored_height());
-        for offset in (start..end).step_by(PADDED_RANGE_LENGTH as usize) {
-            let range = ByteRange { rounded_height, offset, length: PADDED_RANGE_LENGTH.min(end - offset) };
-            let build_request = |tag| DatagramRequest::Data { tag, tip: None, range, cookie: None };
-            self.send_datagram(Endpoint { peer, replica: 0 }, Purpose::EarlyData, Some(range), build_request);
-        }
     }
 
     pub(super) fn accept_chunk(&mut self, sent: &SentDatagram, chunk: Chunk) {
         let chunks = match sent.purpose {
             Purpose::Download(index) => &mut self.downloads[index].chunks,
-            Purpose::Claim { .. } | Purpose::LinkCheck | Purpose::EarlyData => &mut self.early_chunks,
+            Purpose::Claim { .. } | Purpose::LinkCheck => &mut self.early_chunks,
         };
         chunks.push((PeerIndex(sent.endpoint.peer), chunk));
     }
@@ -201,10 +183,7 @@ impl SyncMachine {
     /// Returns a tip whose proof the rule needs. Before that, once the first claims are in, it returns the
     /// heaviest tip if a third of them are near it: a lone liar's proof must wait for its screen.
     fn select_download_tip(&mut self, needs: &Needs) -> Option<TipIndex> {
-        if !self.has_datagram_answer
-            || self.options.carrier == Carrier::Stream
-            || self.downloads.len() >= DOWNLOAD_LIMIT
-        {
+        if !self.has_datagram_answer || self.downloads.len() >= DOWNLOAD_LIMIT {
             return None;
         }
         let is_needed = |tip: &TipIndex| {
@@ -215,9 +194,7 @@ impl SyncMachine {
             return Some(tip);
         }
         if !self.downloads.is_empty()
-            || ((0..self.contacts.len().min(self.options.peer_count))
-                .any(|peer| self.is_answer_imminent(peer))
-                && !self.clock.has_reached(self.timing.get_download_delay()))
+            || (0..self.contacts.len().min(self.options.peer_count)).any(|peer| self.is_answer_imminent(peer))
         {
             return None;
         }
@@ -250,6 +227,7 @@ impl SyncMachine {
             chunks,
             uses_early_chunks,
             attempt_count: 0,
+            refusal_count: 0,
             requested: Vec::new(),
             next_attempt_at,
             has_ended: false,
@@ -293,7 +271,8 @@ impl SyncMachine {
         let download = &mut self.downloads[index];
         let attempt_limit =
             ATTEMPT_LIMITS[usize::from(self.pacer.has_late_answer())].min(1 + sources.len() as u32);
-        if sources.is_empty() || (is_new_attempt && attempt_count >= attempt_limit) {
+        let is_refused = download.refusal_count >= REFUSAL_LIMIT && !self.pacer.has_late_answer();
+        if sources.is_empty() || is_refused || (is_new_attempt && attempt_count >= attempt_limit) {
             download.has_ended = true;
             return;
         }

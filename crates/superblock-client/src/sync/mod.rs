@@ -24,7 +24,7 @@ use std::{collections::VecDeque, time::Duration};
 pub(crate) use clock::SUSPENSION_THRESHOLD;
 pub use clock::{CLOCK_POLL_INTERVAL, LinkClock};
 pub use interface::{Action, Candidate, ConnectionId, Endpoint, Input, StateMachine};
-pub use options::{Carrier, SyncOptions, Transport};
+pub use options::{SyncOptions, Transport};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 pub use report::{ForkReport, PeerOutcome, PeerReport, SyncOutcome};
 use superblock_chain::Consensus;
@@ -42,17 +42,6 @@ use self::{
 
 /// Duplicated replies stay far below this many unrequested bytes.
 const FLOOD_BYTE_COUNT: usize = 1 << 17;
-
-/// Reads a switch of an experiment from the environment.
-macro_rules! read_switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}
-use read_switch;
 
 /// One sync.
 #[derive(Debug)]
@@ -182,7 +171,7 @@ impl SyncMachine {
         // On a link that is busy most of the time, the peers have had less than half of it.
         let age = if is_flooded { elapsed } else { elapsed.min(2 * now) };
         let remaining = self.timing.get_refusal_time(has_stalled).saturating_sub(age);
-        let is_blocked = ((needs.blocker.is_some() && !self.pacer.is_congested())
+        let is_blocked = ((needs.blocker.is_some() && !self.pacer.is_congested_since_start())
             || is_flooded
             || (has_liar && !self.pacer.is_active()))
             && self.clock.has_reached(now + remaining);

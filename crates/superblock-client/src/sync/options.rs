@@ -18,22 +18,6 @@ pub enum Transport {
     Proxy,
 }
 
-/// How proof data travels when datagrams are in use.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Carrier {
-    /// Over Noise.
-    Stream,
-    /// In datagrams, after a cookie.
-    Cookie,
-    /// In datagrams from one peer, paid for by padding.
-    Padded,
-    /// In stripes across the claims, and the rest after a cookie.
-    #[default]
-    Stripes,
-    /// In stripes across the claims, and the rest paid for by padding.
-    PaddedStripes,
-}
-
 /// The settings of one sync. The defaults give the promises in `docs/security.md`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SyncOptions {
@@ -65,8 +49,9 @@ pub struct SyncOptions {
     pub clock_tolerance: Duration,
     /// How peers are reached.
     pub transport: Transport,
-    /// How proof data travels when datagrams are in use.
-    pub carrier: Carrier,
+    /// Whether a short update comes with the claims. That saves a round trip, and wastes its bytes if the
+    /// stored tip is still the newest.
+    pub uses_stripes: bool,
 }
 
 impl Default for SyncOptions {
@@ -86,7 +71,7 @@ impl Default for SyncOptions {
             close_race_ratio: policy.close_race_ratio,
             clock_tolerance: Duration::from_secs(policy.clock_tolerance_seconds),
             transport: Transport::default(),
-            carrier: Carrier::default(),
+            uses_stripes: true,
         }
     }
 }

@@ -16,6 +16,8 @@ const MAXIMUM_CLAIM_BYTES: usize = 256;
 /// Covers an interlink of 129 entries, or a history path, with the other fields of its message.
 const MAXIMUM_PATH_BYTES: usize = 4300;
 const MAXIMUM_PROOF_HEADER_BYTES: usize = 80;
+/// A claim over Noise shows that only UDP is blocked if it is this fast. An overloaded node's is slower.
+const PROMPT_STREAM_DURATION: Duration = Duration::from_millis(600);
 
 /// The next response to one request.
 #[derive(Clone, Debug)]
@@ -181,8 +183,7 @@ impl SyncMachine {
                 if !self.has_datagram_answer
                     && self.candidates[id.endpoint.peer].signing_key.is_some()
                     && self.pacer.has_begun()
-                    && self.clock.elapsed() - opened_at
-                        < Duration::from_millis(super::read_switch!("PROMPT", 600).into())
+                    && self.clock.elapsed() - opened_at < PROMPT_STREAM_DURATION
                 {
                     self.pacer.record_clear_path();
                 }

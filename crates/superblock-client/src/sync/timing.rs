@@ -10,6 +10,9 @@ const NOMINAL_ROUND_TRIP: Duration = Duration::from_millis(500);
 const PROXY_ROUND_TRIP: Duration = Duration::from_millis(2500);
 const SHORTEST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
 const FIRST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(300);
+/// The most that slow peers add to the retransmission delay.
+const LONGEST_SPREAD_ALLOWANCE: Duration = Duration::from_millis(300);
+const LONGEST_CONGESTED_DELAY: Duration = Duration::from_secs(4);
 /// A closed port is retried for this long.
 pub(super) const CLOSED_PORT_DURATION: Duration = Duration::from_secs(1);
 
@@ -57,44 +60,30 @@ impl Timing {
             .min(Duration::from_secs(u32::MAX.into()))
     }
 
-    /// The wait for a datagram before the next attempt.
+    /// The wait for a datagram before the next attempt. It grows with the spread of the round trips, because
+    /// repeating what only waits in a busy node's queue doubles that node's load.
     pub(super) fn get_retransmission_delay(&self) -> Duration {
         self.round_trip.map_or(FIRST_RETRANSMISSION_DELAY, |round_trip| {
-            let spread = (self.longest_round_trip - round_trip) * super::read_switch!("SPREAD", 4);
             (2 * round_trip).max(SHORTEST_RETRANSMISSION_DELAY)
-                + spread.min(Duration::from_millis(super::read_switch!("SPREAD_LIMIT", 300).into()))
+                + (4 * (self.longest_round_trip - round_trip)).min(LONGEST_SPREAD_ALLOWANCE)
         })
     }
 
-    /// The wait after the last of `attempt_count` datagrams to a machine. Three overcome a lossy link. More
-    /// would keep a machine that is only overloaded from recovering.
+    /// The wait after the last of `attempt_count` datagrams to a machine. Three overcome a lossy link, and
+    /// more would keep an overloaded machine from recovering.
     pub(super) fn get_repetition_delay(&self, attempt_count: u32) -> Duration {
-        let percent = [
-            super::read_switch!("FIRST", 100),
-            super::read_switch!("SECOND", 125),
-            super::read_switch!("LATER", 1000),
-        ];
-        self.get_retransmission_delay() * percent[attempt_count.clamp(1, 3) as usize - 1] / 100
+        self.get_retransmission_delay().mul_f64([1.0, 1.25, 10.0][attempt_count.clamp(1, 3) as usize - 1])
     }
 
-    /// The wait for the claims of all peers before the download starts without the last of them.
-    pub(super) fn get_download_delay(&self) -> Duration {
-        self.get_round_trip() * super::read_switch!("EARLY", 125) / 100
+    /// The same wait while the network is congested.
+    pub(super) fn get_congested_delay(&self, attempt_count: u32) -> Duration {
+        let delay = self.get_retransmission_delay().max(self.longest_round_trip.mul_f64(1.5));
+        (delay * (1 << (attempt_count.clamp(1, 3) - 1))).min(LONGEST_CONGESTED_DELAY)
     }
 
     /// The wait for a claim before Noise is tried too.
     pub(super) fn get_fallback_delay(&self) -> Duration {
-        super::read_switch!("FALLBACK", 4) * self.get_retransmission_delay()
-    }
-
-    /// The wait after the last of `datagram_count` datagrams to a peer while the network is congested. A
-    /// datagram that only waits in a queue must not be repeated.
-    pub(super) fn get_congested_delay(&self, datagram_count: u32) -> Duration {
-        let delay = self
-            .get_retransmission_delay()
-            .max(self.longest_round_trip * super::read_switch!("RTO", 15) / 10);
-        (delay * (1 << datagram_count.saturating_sub(1).min(super::read_switch!("DOUBLINGS", 2))))
-            .min(Duration::from_secs(4))
+        4 * self.get_retransmission_delay()
     }
 
     /// The wait for a claim before its peer is replaced.

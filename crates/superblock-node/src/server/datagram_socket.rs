@@ -21,6 +21,9 @@ thread_local! {
     static RECEIVE_BUFFERS: RefCell<Vec<u8>> = RefCell::new(vec![0; BATCH_SIZE * RECEIVE_BUFFER_BYTES]);
 }
 
+/// A socket that no runtime reads yet.
+pub(super) struct BoundSocket(std::net::UdpSocket, UdpSocketState);
+
 pub(super) struct DatagramSocket {
     socket: UdpSocket,
     state: UdpSocketState,
@@ -34,18 +37,22 @@ pub(super) struct ReplyPath {
     pub local_ip: Option<IpAddr>,
 }
 
-pub(super) fn bind_socket(address: SocketAddr) -> io::Result<std::net::UdpSocket> {
-    std::net::UdpSocket::bind(address)
-}
-
-impl DatagramSocket {
-    pub(super) fn new(socket: std::net::UdpSocket) -> io::Result<Self> {
+impl BoundSocket {
+    pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = std::net::UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-        Ok(Self { socket: UdpSocket::from_std(socket)?, state })
+        Ok(Self(socket, state))
     }
 
+    /// Registers the socket with the current runtime.
+    pub(super) fn register(self) -> io::Result<DatagramSocket> {
+        Ok(DatagramSocket { socket: UdpSocket::from_std(self.0)?, state: self.1 })
+    }
+}
+
+impl DatagramSocket {
     pub(super) async fn wait_until_readable(&self) {
         self.socket.readable().await.expect("the runtime outlives its tasks");
     }
@@ -75,27 +82,10 @@ impl DatagramSocket {
         })
     }
 
-    /// Sends each of `replies` as [`Self::send_datagrams`] does.
-    pub(super) fn send_replies(&self, mut replies: Vec<(&[u8], ReplyPath)>) {
-        #[cfg(target_os = "linux")]
-        if super::read_switch!("SEND_BATCH", 0) == 1 {
-            use std::os::fd::AsRawFd;
-            let datagrams: Vec<_> =
-                replies.extract_if(.., |(reply, _)| reply.len() <= MAXIMUM_DATAGRAM_SIZE).collect();
-            for batch in datagrams.chunk_by(|left, right| left.1.local_ip == right.1.local_ip) {
-                super::send_batch::send_batch(self.socket.as_raw_fd(), batch[0].1.local_ip, batch);
-            }
-        }
-        replies.into_iter().for_each(|(datagrams, path)| self.send_datagrams(datagrams, path));
-    }
-
     /// Sends the concatenated `datagrams`, of which all but the last have [`MAXIMUM_DATAGRAM_SIZE`]
     /// bytes. One that cannot be sent is lost like any other datagram.
-    fn send_datagrams(&self, datagrams: &[u8], path: ReplyPath) {
-        for contents in datagrams.chunks(
-            self.state.max_gso_segments().min(super::read_switch!("SEGMENTS", 64) as usize)
-                * MAXIMUM_DATAGRAM_SIZE,
-        ) {
+    pub(super) fn send_datagrams(&self, datagrams: &[u8], path: ReplyPath) {
+        for contents in datagrams.chunks(self.state.max_gso_segments() * MAXIMUM_DATAGRAM_SIZE) {
             let transmit = Transmit {
                 destination: path.client,
                 ecn: None,

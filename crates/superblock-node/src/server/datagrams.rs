@@ -1,23 +1,28 @@
 //! Answers claim and data requests on the UDP socket.
 //!
 //! One task reads and answers, and starts workers only for a backlog, because waking a thread costs
-//! as much as several claims. It reads only memory: a request whose update is not cached waits
-//! briefly for a read pool, while the others go on.
+//! as much as several claims. They have a runtime of their own: on the connections' runtime, a few
+//! thousand handshakes left them three turns a second. They read only recent history. A request for an
+//! older update that is not cached waits briefly for a read pool, while the others go on.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
 
 use parking_lot::Mutex;
 use superblock_wire::datagram::{DatagramReply, DatagramRequest, DatagramResponder};
 use tokio::{
+    runtime::{Builder, Runtime},
     sync::Semaphore,
     task::{JoinSet, yield_now},
-    time::timeout,
+    time::{sleep_until, timeout},
 };
 
 use super::{
     Server,
     datagram_queue::{DatagramQueue, QueuedRequest},
-    datagram_socket::{DatagramSocket, ReplyPath},
+    datagram_socket::{BoundSocket, DatagramSocket, ReplyPath},
     metrics::{DatagramOutcome, Event},
     source::{NodeSource, Tier},
     update_cache::UpdateKey,
@@ -26,9 +31,12 @@ use super::{
 /// The reads of a turn. They cost far less than its replies, so a backlog forms in the queue, where
 /// requests have a class and an age, and not in the socket.
 const READS_PER_TURN: usize = 32;
-/// Per core and [`Tier`], the read threads that may build updates. The archive's limit leaves half of
-/// its read pool to audits and payments.
-const BUILD_THREAD_LIMITS: [usize; 2] = [1, 2];
+/// Per core, the read threads that may build old updates. It leaves half of the archive's read pool to
+/// audits and payments.
+const BUILD_THREAD_LIMIT: usize = 2;
+/// The least time from a turn that empties the socket until the next. An idle node answers at once, and
+/// a busy one gathers many claims for each wake-up and signature.
+const TURN_INTERVAL: Duration = Duration::from_millis(2);
 
 struct DatagramService {
     server: Arc<Server>,
@@ -36,8 +44,7 @@ struct DatagramService {
     responder: DatagramResponder,
     start_time: Instant,
     queue: Mutex<DatagramQueue>,
-    /// By tier.
-    build_permits: [Arc<Semaphore>; 2],
+    build_permits: Arc<Semaphore>,
 }
 
 impl DatagramService {
@@ -47,18 +54,14 @@ impl DatagramService {
         let now = Instant::now();
         let has_unread = (0..READS_PER_TURN)
             .all(|_| self.socket.receive_batch(|datagram, path| self.queue_datagram(datagram, path, now)));
-        let (requests, expired) = self.queue.lock().take_turn(
-            now,
-            std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
-            std::time::Duration::from_millis(super::read_switch!("TIMEOUT", 80)),
-        );
-        expired.iter().for_each(|_| self.server.metrics.record_datagram(DatagramOutcome::Dropped));
-        for queued in expired.iter().take(super::read_switch!("REFUSALS", 16) as usize) {
-            let (DatagramRequest::Claim { tag, .. } | DatagramRequest::Data { tag, .. }) = queued.request;
-            self.socket.send_replies(vec![(&DatagramReply::Unavailable { tag }.encode(), queued.path)]);
-        }
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let mut queue = self.queue.lock();
+        let dropped_count = queue.remove_expired(now, self.server.limits.datagram_queue_timeout);
+        let (requests, has_backlog) = (queue.take_turn(unix_time), queue.count_turns() > 0);
+        drop(queue);
+        (0..dropped_count).for_each(|_| self.server.metrics.record_datagram(DatagramOutcome::Dropped));
         if !requests.is_empty() {
-            self.answer_turn(requests);
+            self.answer_turn(requests, has_backlog);
         }
         self.queue.lock().count_turns().max(has_unread.into())
     }
@@ -94,40 +97,32 @@ impl DatagramService {
         source.find_cached_update(&key).is_none().then_some(key)
     }
 
-    fn answer_turn(self: &Arc<Self>, requests: Vec<QueuedRequest>) {
+    /// With a backlog, no update is built for a stripe: its client can ask a faster node for it.
+    fn answer_turn(self: &Arc<Self>, requests: Vec<QueuedRequest>, has_backlog: bool) {
         let source = NodeSource::load(&self.server);
-        let has_backlog = super::read_switch!("SKIP", 1) == 1 && self.queue.lock().count_turns() > 0;
-        let mut immediate_requests = Vec::with_capacity(requests.len());
-        let mut misses: [(Vec<QueuedRequest>, Vec<UpdateKey>); 2] = Default::default();
+        let (mut immediate_requests, mut waiting_requests, mut keys) = (Vec::new(), Vec::new(), Vec::new());
         for queued in requests {
-            match self.find_missing_update(&source, &queued) {
-                None => immediate_requests.push(queued),
-                Some(_) if has_backlog && matches!(queued.request, DatagramRequest::Claim { .. }) => {
-                    immediate_requests.push(queued)
+            let is_optional =
+                has_backlog && !matches!(queued.request, DatagramRequest::Data { cookie: Some(_), .. });
+            match self.find_missing_update(&source, &queued).filter(|_| !is_optional) {
+                Some(key) if source.get_update_tier(&key) == Tier::Archive => {
+                    waiting_requests.push(queued);
+                    keys.push(key);
                 }
-                Some(key)
-                    if super::read_switch!("INLINE", 1) == 1
-                        && source.get_update_tier(&key) == Tier::Recent =>
-                {
-                    source
-                        .load_update(key)
-                        .unwrap_or_else(|error| self.server.node.report_read_error(&error));
+                key => {
+                    build_updates(&self.server, &source, key);
                     immediate_requests.push(queued);
                 }
-                Some(key) => misses[source.get_update_tier(&key) as usize].extend([(queued, key)]),
             }
         }
-        for (tier, (requests, keys)) in [Tier::Recent, Tier::Archive].into_iter().zip(misses) {
-            if keys.is_empty() {
-                continue;
-            }
-            let permits = self.build_permits[tier as usize].clone();
-            let load = load_updates(self.server.clone(), source.clone(), tier, keys, permits);
+        if !keys.is_empty() {
+            let load =
+                load_old_updates(self.server.clone(), source.clone(), keys, self.build_permits.clone());
             let (service, source) = (Arc::downgrade(self), source.clone());
             let update_timeout = self.server.limits.update_timeout;
             tokio::spawn(async move {
                 timeout(update_timeout, load).await.ok();
-                service.upgrade().inspect(|service| service.send_replies(&source, &requests));
+                service.upgrade().inspect(|service| service.send_replies(&source, &waiting_requests));
             });
         }
         self.send_replies(&source, &immediate_requests);
@@ -159,45 +154,72 @@ impl DatagramService {
         });
         metrics.record_events(Event::Signature, has_claim.into());
         metrics.record_events(Event::DatagramBytes, replies.iter().map(Vec::len).sum());
-        self.socket.send_replies(
-            replies.iter().zip(queued).map(|(reply, queued)| (&reply[..], queued.path)).collect(),
-        );
+        replies
+            .iter()
+            .zip(queued)
+            .for_each(|(datagrams, queued)| self.socket.send_datagrams(datagrams, queued.path));
     }
 }
 
+fn build_updates(server: &Server, source: &NodeSource, keys: impl IntoIterator<Item = UpdateKey>) {
+    let errors = keys.into_iter().filter_map(|key| source.load_update(key).err());
+    errors.for_each(|error| server.node.report_read_error(&error));
+}
+
 /// Once the job has started, it fills the cache even if this future is dropped.
-async fn load_updates(
+async fn load_old_updates(
     server: Arc<Server>,
     source: NodeSource,
-    tier: Tier,
     keys: Vec<UpdateKey>,
     permits: Arc<Semaphore>,
 ) {
     let permit = permits.acquire_owned().await;
-    let (read_pool, node) = (&server.get_resources(tier).read_pool, server.node.clone());
+    let (read_pool, server) = (&server.get_resources(Tier::Archive).read_pool, server.clone());
     let job = move || {
         let _permit = permit;
-        keys.into_iter()
-            .filter_map(|key| source.load_update(key).err())
-            .for_each(|error| node.report_read_error(&error));
+        build_updates(&server, &source, keys);
     };
     read_pool.run_job(read_pool.reserve_thread().await, job).await
 }
 
-/// Serves `socket` on at most `thread_count` threads at a time, until the future is dropped.
-pub(super) async fn serve_datagrams(server: Arc<Server>, socket: DatagramSocket, thread_count: usize) {
+/// Dropping it waits for the current turns, so that the socket is closed afterwards.
+struct DatagramRuntime(Option<Runtime>);
+
+impl Drop for DatagramRuntime {
+    fn drop(&mut self) {
+        // An asynchronous context forbids dropping a runtime on its own thread.
+        let runtime = self.0.take();
+        std::thread::scope(|scope| drop(scope.spawn(|| drop(runtime))));
+    }
+}
+
+/// Serves `socket` on `thread_count` new threads, until the future is dropped.
+pub(super) async fn serve_datagrams(server: Arc<Server>, socket: BoundSocket, thread_count: usize) {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("datagrams")
+        .enable_all()
+        .build();
+    let runtime = runtime.expect("a starting node has descriptors for a runtime");
+    let task = runtime.spawn(async move {
+        run_turns(server, socket.register().expect("a new runtime accepts a socket"), thread_count).await
+    });
+    let _runtime = DatagramRuntime(Some(runtime));
+    task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+async fn run_turns(server: Arc<Server>, socket: DatagramSocket, thread_count: usize) {
     let service = Arc::new(DatagramService {
         responder: DatagramResponder::new(server.genesis_hash, server.key_pair.clone(), rand::random()),
         server,
         socket,
         start_time: Instant::now(),
         queue: Mutex::default(),
-        build_permits: BUILD_THREAD_LIMITS.map(|limit| Arc::new(Semaphore::new(limit * thread_count))),
+        build_permits: Arc::new(Semaphore::new(BUILD_THREAD_LIMIT * thread_count)),
     });
     let mut workers = JoinSet::new();
     loop {
-        let start = tokio::time::Instant::now();
-        let turn_count = service.run_turn();
+        let (start_time, turn_count) = (tokio::time::Instant::now(), service.run_turn());
         while let Some(result) = workers.try_join_next() {
             result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
         }
@@ -212,12 +234,8 @@ pub(super) async fn serve_datagrams(server: Arc<Server>, socket: DatagramSocket,
         if turn_count > 0 {
             yield_now().await;
         } else {
-            let interval = std::time::Duration::from_micros(super::read_switch!("INTERVAL", 2000));
-            if !interval.is_zero() {
-                tokio::time::sleep_until(start + interval).await;
-            }
+            sleep_until(start_time + TURN_INTERVAL).await;
             service.socket.wait_until_readable().await;
-            tokio::task::coop::consume_budget().await;
         }
     }
 }

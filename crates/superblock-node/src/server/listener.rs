@@ -5,7 +5,10 @@ use std::{io, net::SocketAddr, time::Duration};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use super::connection_table::{ConnectionSlot, ConnectionTable};
+use super::{
+    connection_table::{ConnectionSlot, ConnectionTable},
+    datagram_socket::BoundSocket,
+};
 
 /// The operating system lowers this to its own maximum (`net.core.somaxconn` on Linux).
 const BACKLOG_LENGTH: u32 = 16_384;
@@ -17,7 +20,7 @@ const FREE_PORT_ATTEMPT_COUNT: usize = 64;
 /// The TCP and UDP sockets of a proof server, which share an address.
 pub struct ServerSockets {
     pub(super) listener: TcpListener,
-    pub(super) datagram_socket: std::net::UdpSocket,
+    pub(super) datagram_socket: BoundSocket,
     address: SocketAddr,
 }
 
@@ -27,7 +30,7 @@ impl ServerSockets {
         let bind_once = || {
             let listener = bind_listener(address)?;
             let address = listener.local_addr()?;
-            let datagram_socket = super::datagram_socket::bind_socket(address)
+            let datagram_socket = BoundSocket::bind(address)
                 .map_err(|cause| io::Error::new(cause.kind(), format!("UDP: {cause}")))?;
             Ok(Self { listener, datagram_socket, address })
         };

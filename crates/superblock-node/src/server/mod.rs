@@ -2,8 +2,8 @@
 //!
 //! Under overload, no kind of work starves another:
 //!
-//! - Datagrams are answered in short turns, between which connections and block relay run. Each turn
-//!   has a share for data requests with a cookie, whose syncs are nearly done.
+//! - Datagrams have threads of their own, and are answered in turns. Each turn has a share for data
+//!   requests with a cookie, whose syncs are nearly done.
 //! - The connection table bounds connections and unsent bytes, and evicts the least recently active.
 //! - The handshake queue orders key exchanges, and drops those that wait too long.
 //! - Whatever can wait for the disk runs in a read pool.
@@ -18,8 +18,6 @@ mod limits;
 pub(crate) mod listener;
 mod metrics;
 mod read_pool;
-#[cfg(target_os = "linux")]
-mod send_batch;
 mod send_quota;
 mod source;
 mod tip_cache;
@@ -45,17 +43,6 @@ pub use self::{
     metrics::ServerMetrics,
 };
 use crate::NodeHandle;
-
-/// Reads a switch of an experiment from the environment.
-macro_rules! read_switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}
-use read_switch;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -109,7 +96,7 @@ pub async fn run(
         send_quota: SendQuota::new(limits.transaction_byte_count, Instant::now()),
         tips: TipCache::new(limits.tip_retention),
         tiers: [
-            // The budget holds every recent update of one tip.
+            // The budget holds the updates of one tip for a month of stored heights.
             TierResources { read_pool: ReadPool::new(thread_count, 0), updates: UpdateCache::new(24 << 20) },
             // More threads than cores keep a disk busy while the page cache is cold. At this nice
             // value, they get under a third of a core that the server also needs.
@@ -120,28 +107,7 @@ pub async fn run(
         ],
     });
     tokio::join!(
-        async {
-            let server = server.clone();
-            let serve = async move {
-                datagrams::serve_datagrams(
-                    server,
-                    datagram_socket::DatagramSocket::new(sockets.datagram_socket).unwrap(),
-                    thread_count,
-                )
-                .await
-            };
-            if read_switch!("OWN_THREADS", 1) == 1 {
-                let runtime = tokio::runtime::Builder::new_multi_thread()
-                    .worker_threads(thread_count)
-                    .thread_name("datagrams")
-                    .enable_all()
-                    .build()
-                    .unwrap();
-                Box::leak(Box::new(runtime)).spawn(serve).await.unwrap()
-            } else {
-                serve.await
-            }
-        },
+        datagrams::serve_datagrams(server.clone(), sockets.datagram_socket, thread_count),
         listener::accept_connections(sockets.listener, table, |stream, slot| {
             connection::serve(server.clone(), stream, slot)
         }),

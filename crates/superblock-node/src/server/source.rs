@@ -26,9 +26,7 @@ pub(super) enum Tier {
 impl Tier {
     /// Height 0 stands for a new client, which needs no history.
     pub(super) fn from_height(stored_height: u64, tip_height: u64) -> Self {
-        match stored_height == 0
-            || tip_height.saturating_sub(stored_height) <= super::read_switch!("RECENT", RECENT_BLOCK_COUNT)
-        {
+        match stored_height == 0 || tip_height.saturating_sub(stored_height) <= RECENT_BLOCK_COUNT {
             true => Self::Recent,
             false => Self::Archive,
         }

@@ -28,18 +28,6 @@ use crate::{
 /// The reason of a sync that was not started, because the process has too many clients or descriptors.
 const DESCRIPTOR_LIMIT_REASON: &str = "load_generator_descriptor_limit";
 
-static CARRIER: std::sync::LazyLock<superblock_client::sync::Carrier> = std::sync::LazyLock::new(|| {
-    use superblock_client::sync::Carrier;
-    match std::env::var("CARRIER").as_deref() {
-        Ok("stream") => Carrier::Stream,
-        Ok("cookie") => Carrier::Cookie,
-        Ok("padded") => Carrier::Padded,
-        Ok("stripes") => Carrier::Stripes,
-        Ok("padded-stripes") => Carrier::PaddedStripes,
-        _ => Carrier::default(),
-    }
-});
-
 /// What all clients of one load share.
 pub(super) struct LoadContext {
     pub id: RecordId,
@@ -130,7 +118,6 @@ impl GroupContext {
             minimum_work: network.minimum_work,
             reference_difficulty: network.reference_difficulty,
             deadline: self.settings.timeout,
-            carrier: *CARRIER,
             ..Default::default()
         };
         let traffic = Arc::new(SyncTraffic {
