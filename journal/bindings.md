@@ -24,4 +24,6 @@ UniFFI's enums are exhaustive in Kotlin and Swift, so sets that can grow are str
   exception. The package now names its exports and declares the variants.
 - The first kill test took whichever came first of a line count and a random time, so the time hid most lines. They now
   alternate.
+- The first run gave 35 KB for 200 payments, less than their paths need. Only one generated block in 100 has a payment, so the
+  sample was far smaller than 200. The benchmark now asserts the count.
 - The benchmark was to use `netem`, which not every kernel has. It uses a relay, which also counts the bytes.

@@ -88,7 +88,9 @@ async def measure_pending(devnet: Devnet, language: str) -> None:
 def list_payments(devnet: Devnet, heights: Iterable[int], count: int) -> list[str]:
     """Returns the first transactions of the first `count` blocks at `heights` that have any."""
     blocks = (devnet.request_json(f"/v1/blocks/{height}")["transactions"] for height in heights)
-    return list(islice((transactions[0] for transactions in blocks if transactions), count))
+    ids = list(islice((transactions[0] for transactions in blocks if transactions), count))
+    assert len(ids) == count, f"expected {count} payments, found {len(ids)}"
+    return ids
 
 
 async def measure_all(directory: Path, history_directory: str) -> None:
@@ -96,7 +98,7 @@ async def measure_all(directory: Path, history_directory: str) -> None:
         heights = range(devnet.request_json("/v1/status")["tip"]["height"], 0, -1)
         for name, ids in {
             "the newest payments of 20 blocks": list_payments(devnet, heights, 20),
-            "200 payments across the history": list_payments(devnet, random.Random(1).sample(heights, 2000), 200),
+            "200 payments across the history": list_payments(devnet, random.Random(1).sample(heights, len(heights)), 200),
         }.items():
             await asyncio.gather(*(measure_confirm(devnet, language, name, ids) for language in LANGUAGES))
         cases = [(language, is_offline) for language in LANGUAGES for is_offline in (False, True)]
