@@ -6,20 +6,19 @@ from superblock_verifier.consensus import compute_hash
 
 from .block_tree import Block, compute_payload_root
 from .evidence import Evidence, Report
+from .honest_peers import check_honest_peers, list_contacts, update_absent_nodes
 from .node_checks import check_served_tip, list_proof_headers
 from .records import Json, encode_payment, get_key
 
 DEADLINE_MILLISECONDS = 45_000
 SCHEDULING_ALLOWANCE_MILLISECONDS = 1_000
 CLOSE_RACE_RATIO = 0.8
-MINIMUM_SUPPORTER_COUNT = 12
-# A given peer that answers the probes for this long after the start of a call has delivered its claim.
-CLAIM_SECONDS = 2.0
 VALID_STRATEGIES = {"private-fork", "superblock-fork", "suppression", "close-race", "stale"}
 
 
 def check_clients(evidence: Evidence, report: Report, minimum_work: int) -> None:
     wallets: dict[str, list[Json]] = defaultdict(list)
+    absent_nodes: dict[str, set[str]] = defaultdict(set)
     for call in sorted(evidence.records["call"], key=lambda call: call["start"]):
         wallets[call["wallet"]].append(call)
         if call["is_killed"]:
@@ -28,7 +27,8 @@ def check_clients(evidence: Evidence, report: Report, minimum_work: int) -> None
             check_claims(evidence, report, call)
             if call["sync"]["tip"]:
                 report.check_promise("minimum_work", int(call["sync"]["tip"]["work"]) >= minimum_work, call)
-                check_adoption(evidence, report, call)
+                check_adoption(evidence, report, call, absent_nodes[call["wallet"]])
+        update_absent_nodes(evidence, call, absent_nodes[call["wallet"]])
     for calls in wallets.values():
         check_wallet(evidence, report, calls)
     check_payments(evidence, report)
@@ -73,13 +73,9 @@ def check_claims(evidence: Evidence, report: Report, call: Json) -> None:
             check_served_tip(evidence, report, node, peer["tip"], call, is_ready)
 
 
-def check_adoption(evidence: Evidence, report: Report, call: Json) -> None:
-    """Compares the tip with the honest peers that answered, and with those that the probes show were reachable."""
+def check_adoption(evidence: Evidence, report: Report, call: Json, absent_nodes: set[str]) -> None:
     sync, tree = call["sync"], evidence.tree
     peers = list_honest_peers(evidence, call)
-    if call["given_peers"]:
-        reported_nodes = {get_key(peer["peer"]) for peer in sync["peers"]}
-        report.check_promise("given_peers_are_asked", set(call["given_peers"]) <= reported_nodes, call)
     tip = tree.find_block(sync["tip"])
     real_work = int(sync["tip"]["work"])
     if tip is None:
@@ -97,58 +93,10 @@ def check_adoption(evidence: Evidence, report: Report, call: Json) -> None:
     else:
         stable_tip = tree.get_ancestor(tip, max(tip.height - evidence.network.k, 0))
         report.check_promise("stable_tip_is_k_deep", tree.find_block(sync["stable_tip"]) == stable_tip, call)
-    for node in list_asked_nodes(call) & evidence.honest_nodes:
-        check_honest_peer(evidence, report, call, node, real_work)
+    check_honest_peers(evidence, report, call, real_work, absent_nodes)
     for peer in peers.values():
         if peer["outcome"] in ("agreed", "ahead", "behind", "lighter") and (peer_tip := tree.find_block(peer["tip"])):
             check_distance(evidence, report, call, tip, peer_tip)
-
-
-def list_asked_nodes(call: Json) -> set[str]:
-    """The client's report can add to the peers that the recorder gave it, but removes none."""
-    return set(call["given_peers"]) | {get_key(peer["peer"]) for peer in call["sync"]["peers"]}
-
-
-def check_honest_peer(evidence: Evidence, report: Report, call: Json, node: str, real_work: int) -> None:
-    """Checks both promises. The probes decide whether `node` was reachable; its reported outcome is not read."""
-    tree = evidence.tree
-    tip = tree.find_block(call["sync"]["tip"])
-
-    def has_work_of(peer_tip: Json) -> bool:
-        block = tree.find_block(peer_tip)
-        is_near = block and peer_tip["height"] - call["sync"]["tip"]["height"] <= evidence.network.k
-        return real_work >= int(peer_tip["work"]) or bool(block and is_near and tree.contains_block(block, tip))
-
-    if probed_tip := evidence.find_reachable_tip(node, call):
-        example = {"node": node, "tip": probed_tip, **call}
-        report.check_promise("work_of_reachable_peer", has_work_of(probed_tip), example)
-    claim = list_honest_peers(evidence, call).get(node, {}).get("tip")
-    if not claim and node in call["given_peers"]:
-        claim = evidence.find_reachable_tip(node, call | {"end": min(call["end"], call["start"] + CLAIM_SECONDS)})
-    if claim:
-        is_kept = has_work_of(claim) or is_supported(evidence, call)
-        report.check_promise("work_of_answering_peer", is_kept, {"node": node, "tip": claim, **call})
-
-
-def is_supported(evidence: Evidence, call: Json) -> bool:
-    """Returns whether the probes show enough ready peers near the adopted tip to overrule a heavier claim."""
-    sync, tree = call["sync"], evidence.tree
-    stable_tip = tree.find_block(sync["stable_tip"])
-
-    def is_supporting(probe: Json) -> bool:
-        block = tree.find_block(probe["tip"])
-        is_near = abs(probe["tip"]["height"] - sync["tip"]["height"]) <= evidence.network.k
-        return probe["ready"] and is_near and (block is None or tree.contains_block(block, stable_tip))
-
-    refuted_nodes = {get_key(peer["peer"]) for peer in sync["peers"] if peer["outcome"] == "wrong_reply"}
-    supporter_count = sample_size = 0
-    for node in list_asked_nodes(call) - (refuted_nodes - evidence.honest_nodes):
-        probes = [probe for probe in evidence.list_probes(node, call) if probe["tip"]]
-        is_supporter = any(map(is_supporting, probes))
-        has_left = any(not probe["ready"] or int(probe["tip"]["work"]) <= int(sync["tip"]["work"]) for probe in probes)
-        supporter_count += is_supporter
-        sample_size += is_supporter or not has_left
-    return supporter_count >= MINIMUM_SUPPORTER_COUNT and 5 * supporter_count >= 3 * sample_size
 
 
 def check_distance(evidence: Evidence, report: Report, call: Json, tip: Block | None, peer_tip: Block) -> None:
@@ -215,6 +163,8 @@ def check_payments(evidence: Evidence, report: Report) -> None:
             continue
         result, blocks = call["confirmation"], containing_blocks[call["transaction_id"]]
         tip = call["sync"]["tip"] and tree.find_block(call["sync"]["tip"])
+        allowed_statuses = ["confirmed"] if result["block"] else ["unknown", call["sync"]["tip"] and "not_found"]
+        report.check_promise("payment_status", result["payment_status"] in allowed_statuses, call)
         if result["block"]:
             block = tree.find_block(result["block"])
             is_on_chain = tree.contains_block(tip, block) if tip else call["sync"]["tip"] and block
@@ -226,8 +176,9 @@ def check_payments(evidence: Evidence, report: Report) -> None:
             )
             report.counts["confirmations in a block whose payload was not recorded"] += block not in payloads
         if tip and any(tree.contains_block(tip, block) for block in blocks):
-            peers = list_honest_peers(evidence, call).items()
-            if any(peer["outcome"] == "agreed" and evidence.find_reachable_tip(node, call) for node, peer in peers):
+            peers, contacts = list_honest_peers(evidence, call), list_contacts(evidence, call).items()
+            timely_nodes = {node for node, contact in contacts if contact.is_in_time}
+            if any(peers[node]["outcome"] == "agreed" for node in timely_nodes & peers.keys()):
                 report.check_promise("confirmation_not_hidden", result["block"], call)
                 report.counts["confirmations expected in the generated history"] += not blocks[0].payload_root
         elif tip and not result["block"]:

@@ -19,7 +19,7 @@ from superblock_verifier.consensus import Network
 
 from .check import print_report
 from .evidence import Report
-from .loopback import wait_until
+from .loopback import link_chain, wait_until
 from .node_checks import list_proof_headers
 from .records import Json, encode_payment, fetch_bytes, fetch_json
 
@@ -97,14 +97,7 @@ class DerivedFileRun:
                 process.kill()
 
     def _copy_chain(self, source: str, target: str) -> Path:
-        """Links the segments and copies the log, without the derived files."""
-        target_directory = self._directory / target
-        shutil.rmtree(target_directory, ignore_errors=True)
-        target_directory.mkdir()
-        shutil.copy(self._directory / source / "chain.log", target_directory)
-        for path in (self._directory / source).glob("*.segment"):
-            (target_directory / path.name).hardlink_to(path)
-        return target_directory
+        return link_chain(self._directory / source, self._directory / target)
 
     def _mine_branch(self, name: str, interval: str) -> None:
         """Mines full blocks on the history until the node has written an index file and renewed its proof cache."""

@@ -29,8 +29,11 @@ class Evidence:
         self.adopted_proofs = {proof["hash"]: proof["data"] for proof in self.records["adopted_proof"]}
         self.events: dict[str, list[Json]] = defaultdict(list)
         self.tip_events: dict[str, list[Json]] = defaultdict(list)
+        self._faults: dict[str, list[Json]] = defaultdict(list)
         for event in self.records["event"]:
             self.events[event["node"]].append(event)
+            if "hash" not in event:
+                self._faults[event["node"]].append(event)
             if event["message"] in TIP_MESSAGES:
                 self.tip_events[event["node"]].append(event)
         self._probes: dict[tuple[str, str], list[Json]] = defaultdict(list)
@@ -54,18 +57,28 @@ class Evidence:
         first_index = bisect_left(probes, call["start"], key=itemgetter("end")) - 1
         return probes[max(first_index, 0) : bisect_right(probes, call["end"], key=itemgetter("start")) + 1]
 
-    def find_reachable_tip(self, node: str, call: Json) -> Json | None:
-        """Returns the tip that `node` served before `call`, if it answered that machine's probes throughout."""
+    def is_impaired(self, node: str, call: Json) -> bool:
+        """Returns whether a fault was injected into `node` during `call`, or it had unrepaired damage."""
+        is_damaged = False
+        for fault in self._faults[node]:
+            if fault["time"] > call["end"]:
+                break
+            if fault["time"] >= call["start"]:
+                return True
+            is_damaged = {"damage": True, "repaired": False}.get(fault["message"], is_damaged)
+        return is_damaged
+
+    def is_reachable(self, node: str, call: Json) -> bool:
+        """Returns whether `node` answered the probes of the machine of `call` throughout."""
         window = self.list_probes(node, call)
         if not window or window[0]["end"] >= call["start"] or window[-1]["start"] <= call["end"]:
-            return None
+            return False
         states = self.list_states(node, call["start"], call["end"])
-        is_reachable = (
+        return (
             all(probe["tip"] for probe in window)
             and all(newer["end"] - older["end"] <= MAXIMUM_PROBE_GAP_SECONDS for older, newer in pairwise(window))
             and not any(state["message"] == "started" and state["time"] >= window[0]["start"] for state in states)
         )
-        return window[0]["tip"] if is_reachable else None
 
 
 class Report:

@@ -1,4 +1,4 @@
-"""Records and checks a run on one machine, in which nodes are killed, paused and given old or empty disks."""
+"""Records and checks a run on one machine, in which nodes are killed, paused, damaged and given old or empty disks."""
 
 import argparse
 import json
@@ -30,20 +30,44 @@ def wait_until(is_satisfied: Callable[[], object], description: str, timeout: fl
     raise TimeoutError(f"waited {timeout} s for {description}")
 
 
+def link_chain(source: Path, target: Path) -> Path:
+    """Creates `target` with hard links to the segments of `source` and a copy of its log, without derived files."""
+    shutil.rmtree(target, ignore_errors=True)
+    target.mkdir()
+    shutil.copy(source / "chain.log", target)
+    for path in source.glob("*.segment"):
+        (target / path.name).hardlink_to(path)
+    return target
+
+
+def damage_file(path: Path) -> None:
+    """Removes or truncates `path`, or flips one bit of it."""
+    assert path.stat().st_nlink == 1, f"{path} is shared with another directory"
+    offset, damage = random.randrange(path.stat().st_size), random.choice(["remove", "truncate", "flip"])
+    if damage == "remove":
+        path.unlink()
+    elif damage == "truncate":
+        os.truncate(path, offset)
+    else:
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+
+
 class HonestNode:
-    """A devnet node, restarted as a child process with a JSON log."""
+    """A devnet node, restarted as a child process with a JSON log and an event log."""
 
     def __init__(self, description: Json, mining_interval: str) -> None:
         self.description = description
         self.data_directory = Path(description["data_directory"])
         self.log_path = self.data_directory.with_name("audit.log")
+        self.event_path = self.data_directory.with_name("audit.events")
         self._mining_interval = mining_interval
         self._process: subprocess.Popen[bytes] | None = None
 
     def start_process(self, is_mining: bool = True) -> None:
         mining_flags = ["--mine", "--mining-interval", self._mining_interval] if is_mining else []
         with self.log_path.open("a") as log:
-            command = [*self.description["command"], "--json", *mining_flags]
+            command = [*self.description["command"], "--json", f"--event-log={self.event_path}", *mining_flags]
             self._process = subprocess.Popen(command, stdout=log, stderr=log)
 
     def send_signal(self, number: signal.Signals) -> None:
@@ -53,11 +77,34 @@ class HonestNode:
                 self._process.wait()
 
     def mark_fault(self, name: str) -> None:
-        with self.log_path.open("a") as log:
+        with self.event_path.open("a") as log:
             log.write(create_marker(name))
 
     def fetch_status(self) -> Json:
         return fetch_json(self.description["http"] + "/v1/status")
+
+    def list_errors(self) -> list[Json]:
+        errors = [record for record in read_records(self.log_path) if record["type"] == "error"]
+        return [error | {"node": get_key(self.description["peer"])} for error in errors]
+
+    def damage_segment(self) -> None:
+        """Damages a private copy of a segment while the node runs or is stopped, and waits for the repair."""
+        self.send_signal(signal.SIGKILL)
+        self.mark_fault("kill")
+        path = random.choice(list(self.data_directory.glob("*.segment")))
+        shutil.copyfile(path, path.with_suffix(".copy")).replace(path)
+        error_count, is_running = len(self.list_errors()), random.random() < 0.5
+        if is_running:
+            self.start_process()
+            wait_until(lambda: self.fetch_status()["ready"], "readiness")
+        self.mark_fault("damage")
+        damage_file(path)
+        if not is_running:
+            self.start_process()
+        wait_until(lambda: len(self.list_errors()) > error_count, f"a report of the damage to {path}")
+        self.mark_fault("damage_reported")
+        wait_until(lambda: self.fetch_status()["ready"], f"the repair of {path}")
+        self.mark_fault("repaired")
 
 
 class LoopbackRun:
@@ -70,12 +117,13 @@ class LoopbackRun:
         wait_until((directory / "devnet.json").exists, "devnet.json")
         self._descriptions = json.loads((directory / "devnet.json").read_text())["nodes"]
         self.nodes = [HonestNode(node, interval) for node in self._descriptions if node["role"] == "honest"]
+        self._wait_for_agreement()
         for node in self.nodes:
             os.kill(node.description["pid"], signal.SIGKILL)
         wait_until(lambda: not any(map(self._is_listening, self.nodes)), "the devnet's honest nodes to exit")
-        history = directory / "history"
+        history = link_chain(self.nodes[0].data_directory, directory / "reference")
         reference = self._start_command(
-            *("node", "--json", "--network", str(history / "network.toml"), "--data-directory", str(history)),
+            *("node", "--json", "--network", str(directory / "history/network.toml"), "--data-directory", str(history)),
             *("--listen", "127.0.0.1:0", "--http", "127.0.0.1:0"),
         )
         assert reference.stdout is not None
@@ -91,6 +139,14 @@ class LoopbackRun:
         with suppress(*REQUEST_ERRORS):
             return bool(node.fetch_status())
         return False
+
+    def _wait_for_agreement(self) -> None:
+        wait_until(lambda: all(node.fetch_status()["ready"] for node in self.nodes), "readiness")
+        wait_until(lambda: len({node.fetch_status()["tip"]["work"] for node in self.nodes}) == 1, "equal work")
+
+    def start_load(self, rate: int, seconds: float) -> None:
+        """Adds `rate` syncs a second that are not recorded."""
+        self._start_command("load", f"--network={self.network_path}", f"--rate={rate}", f"--duration={seconds:.0f}s")
 
     def _start_command(self, *arguments: str) -> subprocess.Popen[bytes]:
         with (self._directory / f"{arguments[0]}.log").open("w") as log:
@@ -111,13 +167,13 @@ class LoopbackRun:
                 recorder.stop_event.set()
             future.result()
 
-    def inject_random_fault(self) -> None:
+    def inject_random_fault(self, candidates: list[HonestNode]) -> None:
         fault = random.choice(["kill", "kill", "pause", "pause", "old_disk", "empty_disk"])
         # The hostile nodes read the first node's directory.
         if fault.endswith("disk"):
-            nodes = [random.choice(self.nodes[1:])]
+            nodes = [random.choice(candidates[1:])]
         else:
-            nodes = random.sample(self.nodes, random.randint(1, len(self.nodes)))
+            nodes = random.sample(candidates, random.randint(1, len(candidates)))
         for node in nodes:
             node.send_signal(signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
             node.mark_fault(fault)
@@ -127,7 +183,7 @@ class LoopbackRun:
                 shutil.rmtree(node.data_directory)
                 node.mark_fault("disk_replaced")
             if fault == "old_disk":
-                shutil.copytree(self._directory / "history", node.data_directory)
+                link_chain(self._directory / "history", node.data_directory)
             if fault == "pause":
                 node.send_signal(signal.SIGCONT)
             else:
@@ -151,8 +207,7 @@ class LoopbackRun:
         for node in self.nodes:
             node.send_signal(signal.SIGKILL)
             node.start_process(is_mining=False)
-        wait_until(lambda: all(node.fetch_status()["ready"] for node in self.nodes), "readiness")
-        wait_until(lambda: len({node.fetch_status()["tip"]["work"] for node in self.nodes}) == 1, "equal work")
+        self._wait_for_agreement()
         with self.record_path.open("a") as output:
             for node in self.nodes:
                 url, key = node.description["http"], get_key(node.description["peer"])
@@ -161,8 +216,9 @@ class LoopbackRun:
         return self.read_records()
 
     def read_records(self) -> list[Json]:
-        paths = [self.record_path, *(node.log_path for node in self.nodes)]
-        return [record for path in paths for record in read_records(path)]
+        paths = [self.record_path, *(node.event_path for node in self.nodes)]
+        errors = [error for node in self.nodes for error in node.list_errors()]
+        return [record for path in paths for record in read_records(path)] + errors
 
 
 def main() -> None:
@@ -171,17 +227,25 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, required=True, help="a new directory for the nodes and the record")
     parser.add_argument("--duration", type=float, default=120, help="seconds")
     parser.add_argument("--wallets", type=int, default=48)
+    parser.add_argument("--load-rate", type=int, default=100, help="unrecorded syncs a second")
     parser.add_argument("--mining-interval", default="5s", help="of each honest node")
     arguments, flags = parser.parse_known_args()
     with ExitStack() as stack:
         run = LoopbackRun(arguments.executable, arguments.directory, stack, flags, arguments.mining_interval)
-        with run.record_clients(arguments.wallets):
+        run.start_load(arguments.load_rate, arguments.duration)
+        with run.record_clients(arguments.wallets), ThreadPoolExecutor(1) as pool:
             deadline = time.monotonic() + arguments.duration
             wait_until(lambda: all(node.fetch_status()["ready"] for node in run.nodes), "readiness")
-            run.inject_deep_fork(arguments.duration / 4)
-            while time.monotonic() < deadline:
-                time.sleep(random.uniform(0, 6))
-                run.inject_random_fault()
+            run.inject_deep_fork(arguments.duration / 6)
+
+            def repeat_fault(inject_fault: Callable[[], None]) -> None:
+                while time.monotonic() < deadline:
+                    time.sleep(random.uniform(0, 6))
+                    inject_fault()
+
+            damage = pool.submit(repeat_fault, lambda: random.choice(run.nodes[-2:]).damage_segment())
+            repeat_fault(lambda: run.inject_random_fault(run.nodes[:-2]))
+            damage.result()
         report = check_run(run.collect_records(), run.network_path, run.history_url, clock_tolerance=0)
     sys.exit(print_report(report, arguments.directory / "violations.json"))
 

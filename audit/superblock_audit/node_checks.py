@@ -13,7 +13,8 @@ from .records import Json
 
 def check_nodes(evidence: Evidence, report: Report) -> None:
     for error in evidence.records["error"]:
-        report.check_promise("node_recovers_unaided", False, error)
+        is_damaged = any(event["message"] == "damage" for event in evidence.events[error.get("node", "")])
+        report.check_promise("node_recovers_unaided", is_damaged and "history is corrupt" in error["line"], error)
     for event in evidence.mined_blocks:
         report.check_promise("mined_block_is_valid", evidence.tree.find_block(event), event)
     for node in evidence.honest_nodes:
@@ -44,8 +45,12 @@ def check_log(evidence: Evidence, report: Report, node: str) -> None:
     """Replays one log. `disk_replaced` and the names of other faults are lines that the fault's injector appended."""
     tree = evidence.tree
     saved_tip, is_disk_replaced, start_time, catch_up_height = None, False, 0.0, None
+    damage_time, tip_to_recover = None, None
     for event in evidence.events[node]:
         message = event["message"]
+        if message in ("damage_reported", "repaired") and damage_time:
+            report.update_maximum(f"seconds from damage until {message}", round(event["time"] - damage_time, 1))
+        damage_time = {"damage": event["time"], "repaired": None}.get(message, damage_time)
         if "hash" not in event:
             report.counts[f"faults: {message}"] += 1
             is_disk_replaced = is_disk_replaced or message == "disk_replaced"
@@ -57,7 +62,10 @@ def check_log(evidence: Evidence, report: Report, node: str) -> None:
             continue
         if message == "started":
             report.check_promise("starts_not_ready", not event["is_ready"], event)
-            if saved_tip and not is_disk_replaced:
+            if damage_time and tip.height == 0:
+                # The tip's segment was destroyed, so the node must have that work again once it is ready.
+                tip_to_recover = saved_tip
+            elif saved_tip and not is_disk_replaced:
                 # A commit that was flushed and not yet logged gives a heavier tip.
                 report.check_promise("saved_blocks_survive", tip == saved_tip or tip.work > saved_tip.work, event)
                 report.counts["recoveries of an unacknowledged commit"] += tip != saved_tip
@@ -71,6 +79,9 @@ def check_log(evidence: Evidence, report: Report, node: str) -> None:
             report.counts["node reorgs"] += fork_height < saved_tip.height
             report.counts["node reorgs deeper than k"] += saved_tip.height - fork_height > evidence.network.k
             report.update_maximum("depth of a node's reorg", saved_tip.height - fork_height)
+        if event["is_ready"] and tip_to_recover:
+            report.check_promise("saved_blocks_survive", tip.work >= tip_to_recover.work, event)
+            tip_to_recover = None
         if event["is_ready"] and catch_up_height is not None:
             report.check_promise("catches_up_before_ready", tip.height >= catch_up_height - evidence.network.k, event)
             report.update_maximum("seconds from a start to readiness", round(event["time"] - start_time, 1))

@@ -1,6 +1,7 @@
 """Runs wallets, payments and HTTP probes against a network, and records every request and result."""
 
 import argparse
+import asyncio
 import hashlib
 import itertools
 import json
@@ -13,20 +14,28 @@ import threading
 import time
 import uuid
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import AsyncExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import TextIO
 
 from .records import REQUEST_ERRORS, Json, encode_payment, fetch_bytes, fetch_json, get_key
+from .relay import LinkFault, Relay
 
 PROBE_INTERVAL_SECONDS = 0.5
 PROBE_TIMEOUT_SECONDS = 1.0
 PROCESS_TIMEOUT_SECONDS = 120
 METRIC_PREFIXES = ("superblock_proof_builds", "superblock_tip_changes", "superblock_datagrams")
-WALLET_KINDS = ("address_book", "one_honest", "three_honest", "address_book", "one_honest", "no_honest")
+WALLET_KINDS = ("address_book", "one_honest", "three_honest", "address_book", "one_honest", "no_honest", "outnumbered")
+# Each link to an honest node gets one of these with `LINK_FAULT_PROBABILITY`.
+LINK_FAULTS = (
+    *(LinkFault(reply_delay=seconds) for seconds in (0.5, 1.9, 3.3, 6)),
+    *(LinkFault(reply_limit=count) for count in (1, 2, 4)),
+    LinkFault(blocks_udp=True),
+)
+LINK_FAULT_PROBABILITY = {"address_book": 0.03, "one_honest": 0.3, "three_honest": 0.3, "outnumbered": 0.6}
 
 
 @dataclass(frozen=True)
@@ -38,12 +47,21 @@ class Settings:
     wallet_count: int
 
 
+async def run_process(command: list[str], relays: list[Relay], timeout: float) -> subprocess.CompletedProcess[str]:
+    """Runs `command` with `relays` as its peers."""
+    async with AsyncExitStack() as stack:
+        flags = [f"--peer={await relay.start_listening(stack)}" for relay in relays]
+        return await asyncio.to_thread(subprocess.run, command + flags, capture_output=True, text=True, timeout=timeout)
+
+
 class Recorder:
     def __init__(self, settings: Settings, output: TextIO) -> None:
         self.stop_event = threading.Event()
         self._settings = settings
         self._output = output
         self._lock = threading.Lock()
+        self._relay_loop = asyncio.new_event_loop()
+        self._relay_loop.set_default_executor(ThreadPoolExecutor(settings.wallet_count))
         self._id = uuid.uuid4().hex[:8]
         self._honest = [node for node in settings.nodes if node["role"] == "honest"]
         self._hostile = [node for node in settings.nodes if node["role"] == "hostile"]
@@ -61,8 +79,11 @@ class Recorder:
             tasks: list[Callable[[], None]] = [self._send_payments, self._sample_history]
             tasks += [partial(self._probe_node, node) for node in self._settings.nodes]
             tasks += [partial(self._run_wallet, index, Path(directory)) for index in range(self._settings.wallet_count)]
-            with ThreadPoolExecutor(len(tasks)) as pool:
+            with closing(self._relay_loop), ThreadPoolExecutor(len(tasks) + 1) as pool:
+                pool.submit(self._relay_loop.run_forever)
                 futures = [pool.submit(task) for task in tasks]
+                wait(futures)
+                self._relay_loop.call_soon_threadsafe(self._relay_loop.stop)
             for future in futures:
                 future.result()
 
@@ -131,16 +152,23 @@ class Recorder:
         for call_index in itertools.count():
             if self.stop_event.wait(random.uniform(0, 2)):
                 return
-            honest = {"one_honest": home_nodes[:1], "three_honest": home_nodes}.get(kind, [])
-            hostile_count = min(random.randint(0 if honest else 1, 8 - len(honest)), len(self._hostile))
-            peers = [] if kind == "address_book" else honest + random.sample(self._hostile, hostile_count)
+            honest = {"address_book": self._honest, "three_honest": home_nodes, "no_honest": []}.get(
+                kind, home_nodes[:1]
+            )
+            hostile = self._hostile
+            if kind not in ("address_book", "outnumbered"):
+                hostile = random.sample(hostile, min(random.randint(0 if honest else 1, 8 - len(honest)), len(hostile)))
+            relays = [Relay(node["peer"], LinkFault()) for node in hostile]
+            for node in honest:
+                is_faulty = random.random() < LINK_FAULT_PROBABILITY[kind]
+                relays.append(Relay(node["peer"], random.choice(LINK_FAULTS) if is_faulty else LinkFault()))
             origin = random.choices(["stored", "new", "offline"], [6, 2, 2 if self._settings.offline_states else 0])[0]
             wallet = f"{self._id}-{index}" + ("" if origin == "stored" else f"-{call_index}")
             if origin == "offline":
                 shutil.copy(random.choice(self._settings.offline_states), directory / wallet)
-            self._call_client(directory / wallet, [node["peer"] for node in peers], kind, origin)
+            self._call_client(directory / wallet, relays, kind, origin)
 
-    def _call_client(self, state_path: Path, peers: list[str], kind: str, origin: str) -> None:
+    def _call_client(self, state_path: Path, relays: list[Relay], kind: str, origin: str) -> None:
         transaction_id = None
         if self._transaction_ids and random.random() < 0.3:
             choices = [self._transaction_ids[-20:], self._transaction_ids, self._history_ids, []]
@@ -148,12 +176,11 @@ class Recorder:
         command = [str(self._settings.executable)]
         command += ["confirm", "--transaction", transaction_id] if transaction_id else ["sync"]
         command += ["--json", "--network", str(self._settings.network_path), "--state", str(state_path)]
-        command += [f"--peer={peer}" for peer in peers]
         is_killed = random.random() < 0.03
         start = time.time()
         try:
             timeout = random.uniform(0, 0.05) if is_killed else PROCESS_TIMEOUT_SECONDS
-            process = subprocess.run(command, capture_output=True, text=True, timeout=timeout)
+            process = asyncio.run_coroutine_threadsafe(run_process(command, relays, timeout), self._relay_loop).result()
             status, stderr, result = process.returncode, process.stderr, json.loads(process.stdout or "{}")
             is_killed = False
         except subprocess.TimeoutExpired:
@@ -164,7 +191,7 @@ class Recorder:
             wallet=state_path.name,
             kind=kind,
             origin=origin,
-            given_peers=[get_key(peer) for peer in peers],
+            links=[relay.create_record() for relay in relays],
             start=start,
             end=time.time(),
             is_killed=is_killed,
@@ -180,8 +207,8 @@ class Recorder:
 
     def _record_adopted_proof(self, sync: Json) -> None:
         """Records the proof of a tip that only hostile peers claimed, unless they have replaced it since."""
-        claimants = {peer["peer"] for peer in sync.get("peers", []) if peer["outcome"] == "agreed"}
-        nodes = [node for node in self._hostile if node["peer"] in claimants]
+        claimants = {get_key(peer["peer"]) for peer in sync.get("peers", []) if peer["outcome"] == "agreed"}
+        nodes = [node for node in self._hostile if get_key(node["peer"]) in claimants]
         for node in nodes if len(nodes) == len(claimants) else []:
             if sync["tip"]["hash"] not in self._proven_hashes:
                 with suppress(*REQUEST_ERRORS):

@@ -12,7 +12,7 @@ import pytest
 from superblock_audit.check import check_run
 from superblock_audit.evidence import Report
 from superblock_audit.loopback import LoopbackRun, wait_until
-from superblock_audit.records import Json, fetch_json
+from superblock_audit.records import Json, fetch_json, get_key
 
 UNKNOWN_HASH = "ab" * 32
 HISTORY_HEIGHT = 200
@@ -80,7 +80,12 @@ def overrule_claims(recording: Recording, supporter_count: int = 11) -> None:
     call, old_tip = copy.deepcopy(recording.list_verified_calls()[0]), recording.fetch_old_tip()
     claimant = next(peer for peer in call["sync"]["peers"] if peer["tip"]) | {"outcome": "silent"}
     supporters = [f"supporter-{index}" for index in range(supporter_count)]
-    call.update(recorder="planted", wallet="planted", given_peers=[], transaction_id=None, confirmation=None)
+    packets = [(call["start"], "request", 1), (call["start"], "reply", 1)]
+    links = [
+        {"node": node, "is_intact": False, "is_cut": True, "packets": packets}
+        for node in [get_key(claimant["peer"]), *supporters]
+    ]
+    call.update(recorder="planted", wallet="planted", links=links, transaction_id=None, confirmation=None)
     peers = [claimant, *({"peer": node, "outcome": "agreed", "tip": old_tip} for node in supporters)]
     call["sync"].update(tip=old_tip, stable_tip=recording.fetch_old_tip(118), previous_tip=None, peers=peers)
     probe = {"type": "probe", "recorder": "planted", "start": call["start"], "end": call["end"], "ready": True}
@@ -112,7 +117,21 @@ def exceed_header_budget(recording: Recording) -> None:
 
 
 def omit_given_peer(recording: Recording) -> None:
-    recording.list_verified_calls()[0]["given_peers"].append(UNKNOWN_HASH)
+    recording.list_verified_calls()[0]["links"][0]["packets"].clear()
+
+
+def decide_before_any_reply(recording: Recording) -> None:
+    ignore_reachable_peers(recording)
+    recording.records = [record for record in recording.records if record["type"] != "probe"]
+    for call in recording.list_verified_calls():
+        for link in call["links"]:
+            del link["packets"][1:]
+
+
+def deny_payment_without_tip(recording: Recording) -> None:
+    call = recording.list_confirmed_calls()[0]
+    call["confirmation"].update(block=None, payment_status="not_found")
+    call["sync"]["tip"] = None
 
 
 def forge_confirmation(recording: Recording) -> None:
@@ -189,7 +208,9 @@ def test_twelve_supporters_overrule_an_unreachable_claimant(recorded_run: tuple[
         (blame_honest_peer, "honest_peer_not_blamed"),
         (omit_reorg_notice, "reorg_reported"),
         (exceed_header_budget, "header_budget"),
-        (omit_given_peer, "given_peers_are_asked"),
+        (omit_given_peer, "eight_peers_are_asked"),
+        (decide_before_any_reply, "work_of_reachable_peer"),
+        (deny_payment_without_tip, "payment_status"),
         (forge_confirmation, "confirmation_is_real"),
         (miscount_confirmations, "confirmation_is_real"),
         (hide_confirmations, "confirmation_not_hidden"),

@@ -1,0 +1,126 @@
+"""A TCP and UDP relay between one wallet process and one node. It records the traffic's timing, and can spoil it."""
+
+import asyncio
+import socket
+import time
+from contextlib import AsyncExitStack, closing, suppress
+from dataclasses import dataclass
+
+from .records import Json, get_key
+
+MAXIMUM_PACKET_BYTES = 65_536
+
+
+@dataclass(frozen=True)
+class LinkFault:
+    reply_delay: float = 0
+    """Seconds from a request until the reply is forwarded."""
+    reply_limit: float = float("inf")
+    """The number of datagrams and TCP reads from the node after which everything is dropped."""
+    blocks_udp: bool = False
+
+
+def bind_sockets() -> tuple[socket.socket, socket.socket]:
+    """Returns a TCP listener and a UDP socket on the same free loopback port."""
+    while True:
+        listener, datagram_socket = socket.create_server(("127.0.0.1", 0)), socket.socket(type=socket.SOCK_DGRAM)
+        with suppress(OSError):
+            datagram_socket.bind(listener.getsockname())
+            datagram_socket.setblocking(False)
+            return listener, datagram_socket
+        listener.close()
+        datagram_socket.close()
+
+
+class Relay:
+    def __init__(self, peer: str, fault: LinkFault) -> None:
+        self._keys, address = peer.split("@")
+        host, port = address.rsplit(":", 1)
+        self._node_address, self._fault = (host, int(port)), fault
+        self._packets: list[tuple[float, str, int]] = []
+        self._reply_count = 0
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def start_listening(self, stack: AsyncExitStack) -> str:
+        """Returns the peer address to give to the wallet."""
+        listener, datagram_socket = bind_sockets()
+        stack.enter_context(datagram_socket)
+        node_socket = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        node_socket.setblocking(False)
+        stack.push_async_callback(self._cancel_tasks)
+        stack.callback((await asyncio.start_server(self._relay_connection, sock=listener)).close)
+        self._tasks.add(asyncio.create_task(self._relay_datagrams(datagram_socket, node_socket)))
+        return f"{self._keys}@127.0.0.1:{listener.getsockname()[1]}"
+
+    def create_record(self) -> Json:
+        """Each packet is a time, an event (`request`, `reply` or `failure`) and a byte count."""
+        return {
+            "node": get_key(self._keys),
+            "is_intact": self._fault == LinkFault(),
+            "is_cut": self._reply_count > self._fault.reply_limit,
+            "packets": self._packets,
+        }
+
+    async def _cancel_tasks(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _record_packet(self, event: str, data: bytes = b"") -> None:
+        self._packets.append((time.time(), event, len(data)))
+
+    async def _admit_reply(self, data: bytes, request_time: float) -> bool:
+        """Waits for the fault's delay, and returns whether `data` is to be forwarded."""
+        await asyncio.sleep(request_time + self._fault.reply_delay - time.time())
+        self._reply_count += 1
+        if self._reply_count > self._fault.reply_limit:
+            return False
+        self._record_packet("reply", data)
+        return True
+
+    async def _relay_datagrams(self, wallet_socket: socket.socket, node_socket: socket.socket) -> None:
+        loop, wallet_address = asyncio.get_running_loop(), None
+
+        async def send_reply(data: bytes) -> None:
+            if await self._admit_reply(data, time.time()) and wallet_address:
+                wallet_socket.sendto(data, wallet_address)
+
+        async def forward_replies() -> None:
+            while True:
+                data = await loop.sock_recv(node_socket, MAXIMUM_PACKET_BYTES)
+                self._tasks.add(asyncio.create_task(send_reply(data)))
+
+        while True:
+            data, address = await loop.sock_recvfrom(wallet_socket, MAXIMUM_PACKET_BYTES)
+            if wallet_address is None:
+                self._tasks.add(asyncio.create_task(forward_replies()))
+            wallet_address = address
+            self._record_packet("request", data)
+            if not self._fault.blocks_udp:
+                node_socket.sendto(data, self._node_address)
+
+    async def _relay_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._tasks.add(asyncio.create_task(self._forward_stream(reader, writer)))
+
+    async def _forward_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        request_time, is_closed_by_wallet = time.time(), False
+        self._record_packet("request")
+
+        async def forward_requests(node_writer: asyncio.StreamWriter) -> None:
+            nonlocal request_time, is_closed_by_wallet
+            with closing(node_writer), suppress(OSError):
+                while data := await reader.read(MAXIMUM_PACKET_BYTES):
+                    request_time = time.time()
+                    self._record_packet("request", data)
+                    node_writer.write(data)
+            is_closed_by_wallet = True
+
+        with closing(writer), suppress(OSError):
+            node_reader, node_writer = await asyncio.open_connection(*self._node_address)
+            self._tasks.add(asyncio.create_task(forward_requests(node_writer)))
+            while data := await node_reader.read(MAXIMUM_PACKET_BYTES):
+                if await self._admit_reply(data, request_time) and not is_closed_by_wallet:
+                    writer.write(data)
+                    await writer.drain()
+        if not is_closed_by_wallet:
+            self._record_packet("failure")
