@@ -30,7 +30,7 @@ fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
     let total = report.sum_syncs();
     assert_eq!(report.count_violations(), 0, "{report}");
     assert_eq!(report.syncs.len(), Strategy::ALL.len());
-    assert!(total.get_count(Judgement::HonestTip) > 1800, "{report}");
+    assert!(total.get_count(Judgement::HonestTip) > 2000, "{report}");
     assert!(10 * total.get_count(Judgement::ContestedRefusal) < 2560 - total.eclipsed_count, "{report}");
     assert!(total.get_count(Judgement::NeedlessRefusal) <= 5, "{report}");
     assert!(total.maximum_header_count <= HEADER_BUDGET, "{report}");

@@ -43,7 +43,7 @@ fn samples_depend_on_the_seed() {
 fn an_inflated_claim_is_refuted_before_its_proof_is_downloaded_unless_a_third_of_the_peers_share_it() {
     for seed in 0..6 {
         let liar = SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedSuperblocks, Fault::None, seed));
-        for (liar_count, header_limit) in [(2, HONEST.proof().headers().len() + 64), (7, 600)] {
+        for (liar_count, header_limit) in [(2, HONEST.proof().headers().len() + 64), (7, 550)] {
             let record = set_up_new_client([vec![liar.clone(); liar_count], list_peers(&HONEST, 8 - liar_count)].concat()).run_sync();
             assert_adopts(&record, &HONEST);
             assert_eq!(list_outcomes(&record)[..liar_count], vec![PeerOutcome::WrongReply; liar_count]);

@@ -84,7 +84,7 @@ fn three_silent_peers_widen_the_sample_to_32() {
 
 #[test]
 fn seven_silent_peers_cost_one_window() {
-    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 5000), (SimulatedPeer::new_unreachable(), 2500)]
+    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 5000), (SimulatedPeer::new_unreachable(), 1500)]
     {
         let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
         assert_adopts_honest_tip(&record);
