@@ -168,9 +168,11 @@ def check_payments(evidence: Evidence, report: Report) -> None:
         if result["block"]:
             block = tree.find_block(result["block"])
             is_on_chain = tree.contains_block(tip, block) if tip else call["sync"]["tip"] and block
-            is_counted = is_on_chain and result["confirmation_count"] == (
-                call["sync"]["tip"]["height"] - result["block"]["height"] + 1
-            )
+            depth = call["sync"]["tip"]["height"] - result["block"]["height"] + 1 if is_on_chain else 0
+            # The work that a proof shows for a deep payment is statistical, and limits its count.
+            minimum_count = depth if depth <= evidence.network.k else depth // 2
+            is_counted = is_on_chain and minimum_count <= result["confirmation_count"] <= depth
+            report.counts["confirmation counts below the depth"] += result["confirmation_count"] < depth
             report.check_promise(
                 "confirmation_is_real", is_counted and (block in blocks or block not in payloads), call
             )
