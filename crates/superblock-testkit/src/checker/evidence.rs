@@ -102,13 +102,25 @@ impl Evidence {
         faults.any(|fault| fault.action == "step_clock" && fault.nodes.contains(node))
     }
 
+    /// Returns whether `node` has reported the damage of `fault_time_us`, and is ready again at `time_us`.
+    fn is_repaired(&self, node: &PublicKey, fault_time_us: u64, time_us: u64) -> bool {
+        let mut reports =
+            self.problems.iter().filter(|problem| problem.node == *node && problem.code == "corrupt_history");
+        let report = reports.find(|problem| problem.time_us >= fault_time_us);
+        let state =
+            self.nodes.get(node).and_then(|records| records.iter().rfind(|record| record.time_us < time_us));
+        report.zip(state).is_some_and(|(report, state)| state.is_ready && state.time_us > report.time_us)
+    }
+
     /// Returns whether an injected fault can have kept `node` from completing a reply during `period`.
     pub(super) fn is_impaired(&self, node: &PublicKey, (start_us, end_us): (u64, u64)) -> bool {
         let mut is_paused = false;
         for fault in self.faults.iter().filter(|fault| fault.time_us <= end_us && fault.nodes.contains(node))
         {
             match fault.action.as_str() {
-                "corrupt" | FLIP_BIT_ACTION => return true,
+                "corrupt" | FLIP_BIT_ACTION if !self.is_repaired(node, fault.time_us, start_us) => {
+                    return true;
+                }
                 "pause" | "resume" | "kill" | "restart" if fault.time_us >= start_us => return true,
                 action @ ("pause" | "resume" | "kill" | "restart") => is_paused = action == "pause",
                 _ => {}

@@ -78,6 +78,18 @@ fn claim_of_a_stalled_late_closed_or_paused_peer_needs_twelve_supporters() {
 }
 
 #[test]
+fn damaged_peer_is_excused_only_until_its_repair() {
+    for (report_us, expected) in [(2, &[TipNearHonestPeer, NoLighterTip][..]), (SECOND_US, &[])] {
+        let damage_peer = |run: &mut Run| {
+            run.overrule_honest_peer(12);
+            run.add_fault(1, 1, "corrupt");
+            run.add_problem(report_us, 1, "corrupt_history");
+        };
+        assert_violations(damage_peer, expected);
+    }
+}
+
+#[test]
 fn supporters_are_ready_and_three_fifths_of_a_sample_that_includes_silent_peers() {
     let add_others = |run: &mut Run, count: usize, outcome| {
         run.overrule_stalled_peer(12);
