@@ -18,13 +18,19 @@ pub struct Browser {
 
 impl Browser {
     pub fn start() -> Self {
+        // With `--port=0`, ChromeDriver picks a free IPv6 port and exits if IPv4 uses it. A socket that
+        // does not listen reserves an IPv4 port, and lets ChromeDriver bind it too.
+        let reservation = tokio::net::TcpSocket::new_v4().unwrap();
+        reservation.set_reuseaddr(true).and_then(|()| reservation.bind(FREE_ADDRESS)).unwrap();
+        let port = reservation.local_addr().unwrap().port();
         let mut command = Command::new("chromedriver");
-        let mut driver =
-            command.arg("--port=0").stdout(Stdio::piped()).spawn().expect("chromedriver is on the PATH");
+        command.arg(format!("--port={port}")).stdout(Stdio::piped());
+        let mut driver = command.spawn().expect("chromedriver is on the PATH");
         let mut lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let port = lines
-            .find_map(|line| Some(line.split_once("successfully on port ")?.1.replace('.', "")))
-            .unwrap();
+        assert!(
+            lines.any(|line| line.contains("started successfully")),
+            "chromedriver exited on port {port}"
+        );
         let (session_url, download_directory) =
             (format!("http://127.0.0.1:{port}/session"), tempfile::tempdir().unwrap());
         let mut browser = Self { driver, session_url, download_directory };
