@@ -98,7 +98,9 @@ async def measure_all(directory: Path, history_directory: str) -> None:
         heights = range(devnet.request_json("/v1/status")["tip"]["height"], 0, -1)
         for name, ids in {
             "the newest payments of 20 blocks": list_payments(devnet, heights, 20),
-            "200 payments across the history": list_payments(devnet, random.Random(1).sample(heights, len(heights)), 200),
+            "200 payments across the history": list_payments(
+                devnet, random.Random(1).sample(heights, len(heights)), 200
+            ),
         }.items():
             await asyncio.gather(*(measure_confirm(devnet, language, name, ids) for language in LANGUAGES))
         cases = [(language, is_offline) for language in LANGUAGES for is_offline in (False, True)]
