@@ -188,7 +188,7 @@ impl SyncMachine {
             stream_count == 0 && self.clock.has_reached(asked_at + self.timing.get_fallback_delay())
         };
         let is_fallback = is_fallback_due && self.pacer.take_retry();
-        if is_fallback || (stream_count > 0 && !is_paced) {
+        if is_fallback || stream_count > 0 {
             self.open_claim_stream(peer);
         }
         if is_due && (is_fallback || self.pacer.take_retry()) {

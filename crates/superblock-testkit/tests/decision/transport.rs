@@ -148,3 +148,19 @@ fn a_claim_that_crosses_the_fallback_to_noise_leaves_the_first_round_its_timeout
             .for_each(|record| assert_honest_or_blocked_by(record, [0]));
     }
 }
+
+#[test]
+fn pacing_withholds_no_second_connection_within_the_window() {
+    let (honest, reset_time) = (SimulatedPeer::from_prover(&HONEST), to_duration(420));
+    for peer in [
+        SimulatedPeer { replicas: vec![honest.clone()], ..SimulatedPeer::new_silent() },
+        SimulatedPeer { outages: vec![reset_time..reset_time], ..honest },
+    ] {
+        for response_delay in [0, 300, 550, 900].map(to_duration) {
+            let hostile = SimulatedPeer { response_delay, ..SimulatedPeer::from_prover(&LIGHTER) };
+            for setup in set_up_both_clients([vec![peer.clone()], vec![hostile; 7]].concat()) {
+                assert_adopts_honest_tip(&SyncSetup { blocks_udp: true, ..setup }.run_sync());
+            }
+        }
+    }
+}
