@@ -56,7 +56,8 @@ pub struct PeerReport {
     pub outcome: PeerOutcome,
     /// The cause, for [`PeerOutcome::WrongReply`] and [`PeerOutcome::Silent`].
     pub cause: Option<String>,
-    /// Whether supporters overruled a claim that it did not serve.
+    /// Whether supporters overruled a claim that it did not serve. A newer tip that a timely peer mentioned
+    /// after its window does not count.
     pub is_overruled: bool,
     /// Set if its tip differs from the adopted one and their fork point was located.
     pub fork: Option<ForkReport>,
@@ -137,7 +138,12 @@ impl SyncMachine {
             tip: tip.map(|tip| tip.block()),
             outcome,
             cause,
-            is_overruled,
+            is_overruled: is_overruled
+                && evidence
+                    .claims()
+                    .iter()
+                    .find(|heard| heard.peer == peer)
+                    .is_some_and(|first| first.service == Service::Stalled),
             fork: adopted
                 .zip(heard)
                 .zip(common_height)
