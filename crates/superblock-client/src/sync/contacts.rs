@@ -299,23 +299,31 @@ impl SyncMachine {
             Purpose::LinkCheck => self.end_link_check(sent),
             Purpose::Download(_) => {}
         }
-        self.accept_claim(endpoint, claim, details);
+        self.accept_claim(endpoint, claim, details, Some(sent.run_time));
         true
     }
 
-    /// Adds an authenticated claim, and returns its index unless it adds nothing.
+    /// Adds an authenticated claim, and returns its index unless it adds nothing. `requested_at` is the run
+    /// time of the request for it: a peer that the client asks again has a window for that answer too.
     pub(super) fn accept_claim(
         &mut self,
         Endpoint { peer, replica }: Endpoint,
         claim: Claim,
         details: ClaimDetails,
+        requested_at: Option<Duration>,
     ) -> Option<usize> {
+        let window = self.timing.get_window();
+        let is_timely_reply = requested_at.is_some_and(|time| self.clock.get_run_time() < time + window)
+            && self
+                .evidence
+                .find_heaviest_claim(PeerIndex(peer))
+                .is_some_and(|heard| heard.service < Service::Stalled);
         let contact = &mut self.contacts[peer];
         (contact.replica, contact.list_version) = (replica, contact.list_version.max(details.list_version));
         let service = match self.evidence.get_hearing(PeerIndex(peer)) {
             Hearing::Awaited => Service::Prompt,
             Hearing::Overdue => Service::Slow,
-            Hearing::Answered if self.clock.now() < contact.asked_at + self.timing.get_window() => {
+            Hearing::Answered if is_timely_reply || self.clock.now() < contact.asked_at + window => {
                 Service::Slow
             }
             Hearing::Answered | Hearing::Silent | Hearing::Remembered => Service::Stalled,

@@ -187,7 +187,7 @@ impl SyncMachine {
                 {
                     self.pacer.record_clear_path();
                 }
-                let claim = self.accept_claim(id.endpoint, claim, details);
+                let claim = self.accept_claim(id.endpoint, claim, details, Some(opened_at));
                 let mut update = self.streams[index]
                     .pending
                     .iter_mut()
@@ -221,7 +221,7 @@ impl SyncMachine {
                 self.contacts[endpoint.peer].last_error =
                     Some("it does not serve the tip that it claimed".to_owned());
                 self.fail_round(claim, endpoint, false);
-                if let Some(new_claim) = self.accept_claim(endpoint, new_claim, details) {
+                if let Some(new_claim) = self.accept_claim(endpoint, new_claim, details, None) {
                     self.record_substitution(new_claim);
                 }
                 return Ok(());
