@@ -164,3 +164,20 @@ fn pacing_withholds_no_second_connection_within_the_window() {
         }
     }
 }
+
+#[test]
+fn a_timely_answer_to_a_repeated_request_has_its_own_timeout() {
+    // The first datagram is answered with the old tip, and the third, after the first window, with the new one.
+    let peer = SimulatedPeer::from_tip_change(&LIGHTER, to_duration(100), &HONEST)
+        .withhold_datagram_data()
+        .alter_datagrams(|context, _, actions| match context.index {
+            0 => [vec![Action::Delay(to_duration(3000))], actions].concat(),
+            2 => [vec![Action::Delay(to_duration(3700))], actions].concat(),
+            _ => Vec::new(),
+        })
+        .delay_messages(|message, _| {
+            to_duration(if matches!(message, Request::Batch { tip: None, .. }) { 60_000 } else { 1000 })
+        });
+    let peers = [oppose_peer(peer, 7), list_silent_peers(1), list_peers(&LIGHTER, 11)].concat();
+    assert_adopts_honest_tip(&SyncSetup::new(&HONEST, peers).run_sync());
+}
