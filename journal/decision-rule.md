@@ -28,6 +28,7 @@ a peer's `Hearing` and a claim's `Service`.
 | Confirmations are limited by the work that verified headers show. | A payment's path ended at the stable tip. 33 forged blocks with a false history root could place a payment at any depth, and borrow all honest headers after it. | The count starts at the first proof header that commits to the payment. |
 | Only heavier claims can be unserved. | Against a leader with inflated work, the honest claim is the lighter one. If it dies before the fork is located, nothing is audited. | A rival that cannot be compared needs the same supporters. |
 | A claimant's allowance of headers expires into overruling. | A valid chain whose miner ground its levels has a proof above any allowance, so a timely honest peer was overruled. | No allowance overrules. A tip gets 33 headers per peer before it passes its screen, and the budget gives a refusal. |
+| Nobody waits for a remembered peer, and its claim counts as late. | A recovered honest peer's claim was overruled at once, so it could never answer properly again. With one honest peer and 14 on a lighter fork, 152 syncs in a row adopted the fork. | It is awaited for two round trips, and has four for its first round. Then it has the usual timeouts. |
 | Claims carry fork hints. | 20-byte hints at two per doubling are 700 bytes in each of 8 claims, in every sync. Short ones cannot be trusted. | The leader's lead tells where to look: a fork that is no close race is 1 to 5 leads deep. One round of 17 prefixes there suffices, and the 50,000-block fork takes 4 round trips, 0.44 s, instead of 8. |
 
 ## Options for time

@@ -105,6 +105,19 @@ impl SyncMachine {
         }
     }
 
+    /// Returns whether a remembered peer would only now answer if it had recovered.
+    pub(super) fn is_remembered_peer_awaited(&mut self) -> bool {
+        (0..self.contacts.len()).any(|peer| {
+            let delay = self.timing.get_retransmission_delay().mul_f64(if self.can_use_datagrams(peer) {
+                1.0
+            } else {
+                1.25
+            });
+            self.get_hearing(peer) == Hearing::Remembered
+                && !self.clock.has_reached(self.contacts[peer].asked_at + delay)
+        })
+    }
+
     /// Returns whether another machine of some peer may be about to answer.
     pub(super) fn is_replica_awaited(&mut self) -> bool {
         let delay = 2 * self.timing.get_replacement_delay();
@@ -326,6 +339,7 @@ impl SyncMachine {
             Hearing::Answered if is_timely_reply || self.clock.now() < contact.asked_at + window => {
                 Service::Slow
             }
+            Hearing::Remembered if self.clock.now() < contact.asked_at + window => Service::Slow,
             Hearing::Answered | Hearing::Silent | Hearing::Remembered => Service::Stalled,
         };
         let index = self.evidence.claims().len();

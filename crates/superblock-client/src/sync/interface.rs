@@ -14,7 +14,7 @@ pub struct Candidate {
     pub signing_key: Option<SigningKey>,
     /// The number of its machines.
     pub replica_count: usize,
-    /// Whether an earlier sync found it silent or overruled it, so that nobody waits for it.
+    /// Whether an earlier sync found it silent or overruled it, so that it is awaited only briefly.
     pub is_remembered: bool,
 }
 

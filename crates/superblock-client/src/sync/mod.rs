@@ -137,6 +137,7 @@ impl SyncMachine {
             self.expire_rounds();
             let unix_time = self.start_unix_time.saturating_add(self.clock.elapsed().as_secs());
             let needs = match decide(&self.evidence, &self.policy, unix_time) {
+                Decision::Adopt(_) if self.is_remembered_peer_awaited() => Needs::default(),
                 Decision::Adopt(chain) => return self.finish(Ok(*chain)),
                 Decision::Refuse(UndecidedReason::NoReadyPeer) if self.is_replica_awaited() => {
                     Needs::default()

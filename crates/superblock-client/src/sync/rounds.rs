@@ -132,7 +132,11 @@ impl SyncMachine {
                 continue;
             };
             let (hedge_delay, timeout) = (self.timing.get_hedge_delay(), self.timing.get_request_timeout());
-            for (delay, service) in [(hedge_delay, Service::Slow), (timeout, Service::Stalled)] {
+            // A remembered peer regains the whole timeout by answering one round without delay.
+            let has_short_timeout = self.candidates[self.get_endpoint(claim).peer].is_remembered
+                && self.assignments[claim].answered_round_count == 0;
+            let stall_delay = if has_short_timeout { timeout.min(hedge_delay) } else { timeout };
+            for (delay, service) in [(hedge_delay, Service::Slow), (stall_delay, Service::Stalled)] {
                 if self.clock.has_reached(start + delay) {
                     self.list_peer_claims(claim)
                         .into_iter()

@@ -128,3 +128,12 @@ fn a_client_that_gets_no_answer_paces_its_requests() {
     let early_count = record.peers.iter().filter(|peer| peer.asked_time.is_some_and(is_early)).count();
     assert!(early_count <= 12, "{early_count} peers were asked within 2 s");
 }
+
+#[test]
+fn a_remembered_peer_that_has_recovered_prevents_a_lighter_tip() {
+    for (round_trip, hostile_count) in [(100, 7), (100, 19), (150, 7), (150, 19)] {
+        let round_trip = to_duration(round_trip);
+        let peer = SimulatedPeer { is_remembered: true, round_trip, ..SimulatedPeer::from_prover(&HONEST) };
+        run_both_clients(oppose_peer(peer, hostile_count)).iter().for_each(assert_adopts_honest_tip);
+    }
+}
