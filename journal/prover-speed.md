@@ -67,7 +67,7 @@ with a load average of 60. The nodes completed about 1,350 syncs per CPU second.
 The first two rows alone exceed the goal's 500 µs. Reaching it needs fewer key exchanges per sync, not faster node code.
 
 **Overload.** Admission holds at 1.7 times the peak, but not reliably at twice the peak
-([figures](../docs/performance.md#overload-of-one-core)). Without an emulated round trip, all three runs fell to 145 to 213
+([figures](performance-0.2.md#overload-of-one-core)). Without an emulated round trip, all three runs fell to 145 to 213
 syncs/s in the fourth phase, with the core busy. Every collapsed run also reached the generator's descriptor limit, and we did not
 establish which caused which.
 

@@ -50,7 +50,7 @@ Started a quarter of a round trip later, it gained nothing (281 against 275 ms) 
 
 ## The node
 
-Each row changes one thing, at 11,000 syncs/s. Two runs of the base differed by up to 15 ms, so only the first two changes are clear.
+Each row changes one thing, at 11,000 syncs/s. Two runs of the base differed by up to 15 ms, so only the first three changes may matter.
 
 | variant | p99 ms | node µs per sync | provers busy |
 |---|---|---|---|
@@ -93,4 +93,9 @@ blocked, one reset then silenced the only honest peer. A review by a model found
 
 **The checker in a collapse.** At 40,000/s it reported 160 violations of `no_lighter_tip` in 899,734 syncs. In the three that we traced, the
 honest peer's timely claim was the adopted tip. Its second claim, seconds later and after a reorg, got no allowance and was overruled by 12
-supporters. With later claims of overruled peers removed, that generator's 5 violations became 0.
+supporters. With later claims of overruled peers removed, that generator's 5 violations became 0. Such a claim now has a window of its own.
+
+That did not end the reports: behind links of 10 Mbit/s, 392 remained in 40,906 syncs, and 1,656 in 143,691 came from a collapse with hostile
+nodes before the fix, which we did not trace. The link's record ends a wait at the first byte of a response, so a response that stalls halfway
+looks timely. An experimental generator also recorded how long each request stayed incomplete. With those waits, the burst's violations fell to 0
+on all 43 generators that we read, of 44. The record is unchanged.

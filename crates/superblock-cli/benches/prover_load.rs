@@ -138,6 +138,17 @@ fn start_devnet(arguments: &Arguments, directory: &Path) -> Result<Devnet> {
     Ok(devnet)
 }
 
+/// Waits for the end of the first scrub, in which each node reads its whole history.
+fn wait_until_idle(urls: &[String]) -> Result<()> {
+    loop {
+        let start = read_metrics(urls)?;
+        thread::sleep(WARM_UP_DURATION);
+        if read_metrics(urls)?.cpu_seconds - start.cpu_seconds < 0.02 * urls.len() as f64 {
+            return Ok(());
+        }
+    }
+}
+
 /// Runs the phases and returns the readings at their boundaries.
 fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Result<Vec<Reading>> {
     let options = LoadOptions {
@@ -153,12 +164,13 @@ fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Resu
     };
     let (recorder, runtime) = (Recorder::create(history_path)?, tokio::runtime::Runtime::new()?);
     let load = Load::start(options, &recorder, runtime.handle())?;
+    let urls: Vec<_> = devnet.nodes[..arguments.node_count].iter().map(|node| node.get_http_url()).collect();
+    wait_until_idle(&urls)?;
     if arguments.cold {
         for entry in fs::read_dir(devnet.history_directory())? {
             fadvise(File::open(entry?.path())?, 0, None, Advice::DontNeed)?;
         }
     }
-    let urls: Vec<_> = devnet.nodes[..arguments.node_count].iter().map(|node| node.get_http_url()).collect();
     if !arguments.cold {
         load.set_rate(0, arguments.rates[0] / 4.0);
         thread::sleep(WARM_UP_DURATION);
