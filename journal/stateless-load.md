@@ -99,3 +99,7 @@ That did not end the reports: behind links of 10 Mbit/s, 392 remained in 40,906 
 nodes before the fix, which we did not trace. The link's record ends a wait at the first byte of a response, so a response that stalls halfway
 looks timely. An experimental generator also recorded how long each request stayed incomplete. With those waits, the burst's violations fell to 0
 on all 43 generators that we read, of 44. The record is unchanged.
+
+**What pacing costs.** After late answers, dead peers are given up only after a probe at 4 or 10 s. In one run each on a busy machine, the p99 of
+`restarts.toml` rose from 3.6 to 11 s, with 5.7 s against a bound of 5 in `crashed_and_silent`. That of `hostile-third.toml` rose from 14.7 to 18.7 s,
+with one refusal in 519. A returning phone on a network that newly blocks UDP needs 1.3 s once.
