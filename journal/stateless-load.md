@@ -103,3 +103,9 @@ on all 43 generators that we read, of 44. The record is unchanged.
 **What pacing costs.** After late answers, dead peers are given up only after a probe at 4 or 10 s. In one run each on a busy machine, the p99 of
 `restarts.toml` rose from 3.6 to 11 s, with 5.7 s against a bound of 5 in `crashed_and_silent`. That of `hostile-third.toml` rose from 14.7 to 18.7 s,
 with one refusal in 519. A returning phone on a network that newly blocks UDP needs 1.3 s once.
+
+## Earlier probes
+
+The stricter pacing did not prevent the collapse, and it slowed every sync that met several dead peers and one late answer. In the simulated
+million, needless refusals rose from 88 to 446. `restarts.toml` missed its p99 of 5 s (5.7 s), and `hostile-third.toml` refused 1 of 519 syncs. The
+first probe now comes after 1 s instead of 4 s, or after 2 s instead of 10 s when several answers were late. The overload rows were not measured again.

@@ -17,11 +17,13 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
 const SILENT_BACKOFF_COUNT: u32 = 4;
 /// The repeated requests that an answer pays for under congestion. Nodes have begun to answer this session.
 const CONGESTED_ANSWER_ALLOWANCE: usize = 3;
-/// The time from the first answer until the peers that have answered are probed. They are probed
-/// again after twice this time.
-const PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// Pacing that begins later than this is no sign of an overload.
+const EARLY_PACING_TIME: Duration = Duration::from_secs(4);
+/// The time from the first answer until the peers that have answered are probed, and between later probes.
+const FIRST_PROBE_DELAY: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_secs(8);
 /// The time until the first probe if several answers were late, so that dead peers are the unlikely cause.
-const CONGESTED_PROBE_DELAY: Duration = Duration::from_secs(10);
+const CONGESTED_PROBE_DELAY: Duration = Duration::from_secs(2);
 /// This many answers in a row from one peer show a clear path.
 pub(super) const PROBE_COUNT: u32 = 6;
 
@@ -107,7 +109,7 @@ impl Pacer {
     ) {
         let has_answer = self.first_answer_at.is_some();
         if silent_count >= SILENT_PEER_COUNT {
-            self.has_begun_early |= clock.now() < PROBE_INTERVAL;
+            self.has_begun_early |= clock.now() < EARLY_PACING_TIME;
             self.backoff.get_or_insert((clock.now() + first_backoff * u32::from(has_answer), first_backoff));
         }
         while let Some((_, length)) =
@@ -131,8 +133,8 @@ impl Pacer {
     /// Returns whether a round of probes is due.
     pub(super) fn take_probe_round(&mut self, clock: &mut LinkClock) -> bool {
         let Some(first_answer_at) = self.first_answer_at.filter(|_| self.is_active()) else { return false };
-        let delay = if self.late_answer_count > 1 { CONGESTED_PROBE_DELAY } else { PROBE_INTERVAL };
-        let repetition_time = self.last_probe_at.map(|time| time + 2 * PROBE_INTERVAL);
+        let delay = if self.late_answer_count > 1 { CONGESTED_PROBE_DELAY } else { FIRST_PROBE_DELAY };
+        let repetition_time = self.last_probe_at.map(|time| time + PROBE_INTERVAL);
         let is_due = clock.has_reached((first_answer_at + delay).max(repetition_time.unwrap_or_default()));
         self.last_probe_at = if is_due { Some(clock.now()) } else { self.last_probe_at };
         is_due
