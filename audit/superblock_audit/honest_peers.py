@@ -74,7 +74,8 @@ def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work
         example = {"node": node, **call}
         is_probed = contact.is_intact and evidence.is_reachable(node, call) and not evidence.is_impaired(node, call)
         if (contact.is_in_time or is_probed) and node in absent_nodes:
-            report.counts["lighter tips while a timely honest peer was remembered as absent"] += not is_kept
+            is_missed = not is_kept and evidence.is_reachable(node, call)
+            report.counts["lighter tips while a running honest peer was remembered as absent"] += is_missed
         elif contact.is_in_time or is_probed:
             report.check_promise("work_of_reachable_peer", is_kept, example)
         if contact.has_answered or claims.get(node):
