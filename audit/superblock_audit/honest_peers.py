@@ -6,9 +6,10 @@ from .evidence import Evidence, Report
 from .records import Json, get_key
 
 MINIMUM_SUPPORTER_COUNT = 12
-# The window of 4 s and the timeout of 5 s, less the time that a packet can wait for the relay.
-WINDOW_SECONDS = 3.75
-ROUND_SECONDS = 4.75
+# The time that a packet can wait for the relay or the wallet.
+TOLERANCE_SECONDS = 0.25
+WINDOW_SECONDS = 4 - TOLERANCE_SECONDS
+ROUND_SECONDS = 5 - TOLERANCE_SECONDS
 
 
 @dataclass(frozen=True)
@@ -17,27 +18,30 @@ class Contact:
 
     is_intact: bool
     """No fault was injected into the link."""
-    has_answered: bool
-    """A reply reached the wallet before its decision."""
+    has_answered_in_window: bool
+    has_answered_before_decision: bool
     is_in_time: bool
     """The node exceeded no timeout. That includes one for which the wallet stopped waiting early."""
 
 
 def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
     contacts = {}
-    # The process starts after `start`, so the decision is no earlier than this.
-    decision_time = call["start"] + call["sync"]["elapsed_ms"] / 1000 if call["sync"] else call["end"]
+    # The decision is no earlier than this. The duration of `confirm` includes the query that follows it.
+    decision_time = call["start"] + (0 if call["transaction_id"] else call["sync"].get("elapsed_ms", 0) / 1000)
     for link in call["links"]:
         if not (packets := link["packets"]):
             continue
         answer_time = next((time for time, event, _ in packets if event == "reply"), call["end"])
         is_in_time, request_time = answer_time - packets[0][0] < WINDOW_SECONDS, None
+        has_answered_in_window = is_in_time and answer_time < call["end"]
         for time, event, _ in [*packets, (call["end"], "end", 0)]:
             is_in_time = is_in_time and event != "failure" and time - (request_time or time) < ROUND_SECONDS
             request_time = (request_time or time) if event == "request" else None
         # A node that is stopped or damaged in the middle of a reply can look timely to the relay.
         is_in_time = is_in_time and not link["is_cut"] and not evidence.is_impaired(link["node"], call)
-        contacts[link["node"]] = Contact(link["is_intact"], answer_time < decision_time, is_in_time)
+        contacts[link["node"]] = Contact(
+            link["is_intact"], has_answered_in_window, answer_time + TOLERANCE_SECONDS < decision_time, is_in_time
+        )
     return contacts
 
 
@@ -78,7 +82,8 @@ def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work
             report.counts["lighter tips while a running honest peer was remembered as absent"] += is_missed
         elif contact.is_in_time or is_probed:
             report.check_promise("work_of_reachable_peer", is_kept, example)
-        if contact.has_answered or claims.get(node):
+        has_answered = contact.has_answered_in_window and node not in absent_nodes
+        if has_answered or contact.has_answered_before_decision or claims.get(node):
             report.check_promise("work_of_answering_peer", is_kept or is_supported(evidence, call), example)
             report.counts["honest claims overruled"] += not is_kept
 

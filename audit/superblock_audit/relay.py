@@ -87,8 +87,10 @@ class Relay:
 
         async def forward_replies() -> None:
             while True:
-                data = await loop.sock_recv(node_socket, MAXIMUM_PACKET_BYTES)
-                self._tasks.add(asyncio.create_task(send_reply(data)))
+                data, source = await loop.sock_recvfrom(node_socket, MAXIMUM_PACKET_BYTES)
+                # Another node can answer an earlier relay that had the same local port.
+                if source[1] == self._node_address[1]:
+                    self._tasks.add(asyncio.create_task(send_reply(data)))
 
         while True:
             data, address = await loop.sock_recvfrom(wallet_socket, MAXIMUM_PACKET_BYTES)
