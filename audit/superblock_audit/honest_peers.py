@@ -10,6 +10,8 @@ MINIMUM_SUPPORTER_COUNT = 12
 TOLERANCE_SECONDS = 0.25
 WINDOW_SECONDS = 4 - TOLERANCE_SECONDS
 ROUND_SECONDS = 5 - TOLERANCE_SECONDS
+# Half of the shortest wait for a peer that the wallet remembers as absent.
+PROMPT_SECONDS = 0.1
 
 
 @dataclass(frozen=True)
@@ -22,6 +24,7 @@ class Contact:
     has_answered_before_decision: bool
     is_in_time: bool
     """The node exceeded no timeout. That includes one for which the wallet stopped waiting early."""
+    longest_wait: float
 
 
 def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
@@ -34,13 +37,19 @@ def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
         answer_time = next((time for time, event, _ in packets if event == "reply"), call["end"])
         is_in_time, request_time = answer_time - packets[0][0] < WINDOW_SECONDS, None
         has_answered_in_window = is_in_time and answer_time < call["end"]
+        longest_wait = 0.0
         for time, event, _ in [*packets, (call["end"], "end", 0)]:
-            is_in_time = is_in_time and event != "failure" and time - (request_time or time) < ROUND_SECONDS
+            longest_wait = max(longest_wait, time - (request_time or time))
+            is_in_time = is_in_time and event != "failure" and longest_wait < ROUND_SECONDS
             request_time = (request_time or time) if event == "request" else None
         # A node that is stopped or damaged in the middle of a reply can look timely to the relay.
         is_in_time = is_in_time and not link["is_cut"] and not evidence.is_impaired(link["node"], call)
         contacts[link["node"]] = Contact(
-            link["is_intact"], has_answered_in_window, answer_time + TOLERANCE_SECONDS < decision_time, is_in_time
+            link["is_intact"],
+            has_answered_in_window,
+            answer_time + TOLERANCE_SECONDS < decision_time,
+            is_in_time,
+            longest_wait,
         )
     return contacts
 
@@ -77,9 +86,11 @@ def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work
         is_kept = any(map(has_work_of, states)) and (not claims.get(node) or has_work_of(claims[node]))
         example = {"node": node, **call}
         is_probed = contact.is_intact and evidence.is_reachable(node, call) and not evidence.is_impaired(node, call)
-        if (contact.is_in_time or is_probed) and node in absent_nodes:
+        if node in absent_nodes and contact.is_in_time and contact.longest_wait < PROMPT_SECONDS:
+            report.check_promise("work_of_recovered_peer", is_kept, example)
+        elif (contact.is_in_time or is_probed) and node in absent_nodes:
             is_missed = not is_kept and evidence.is_reachable(node, call)
-            report.counts["lighter tips while a running honest peer was remembered as absent"] += is_missed
+            report.counts["lighter tips while a slow honest peer was remembered as absent"] += is_missed
         elif contact.is_in_time or is_probed:
             report.check_promise("work_of_reachable_peer", is_kept, example)
         has_answered = contact.has_answered_in_window and node not in absent_nodes
