@@ -168,7 +168,7 @@ transactions of the generated history.
 **Run 3 confirmed a fault found by reading:** a node built its proof again after writing an index file, with no new tip. Five
 nodes exceeded the check's limit, from their second file on. 9782832 keeps the proof. The limit was not changed.
 
-Run 4 had the machines of run 2 and a shorter schedule; [reliability.md](../docs/reliability.md#independent-check) has its figures.
+Run 4 had the machines of run 2 and a shorter schedule. It lost no acknowledged block in 159 recoveries.
 The clock offsets were measured before and after it, and interpolated before the check: -9 to 21 ms, with an allowance of 20 ms.
 One wallet with an honest peer adopted a hostile tip, while a partition cut it off from that peer. So did one on loopback, whose
 peer was paused.
@@ -190,3 +190,91 @@ although five nodes were on its side. It vouched for nothing meanwhile. `superbl
 | `blocked_udp_falls_back_to_tcp_after_a_bounded_delay` | It accepts a real slowdown of 100 and 50 ms and one more connection. Its limits equal the simulated times, so they have no slack. |
 | the wallet's `admission` tests | They had lost the check of each peer's requests, and did not require the last round to be explicit. Both are asserted now, and a client without that round fails. The refusal's lower bound rose from 15 to 21 s. That bound of 21 s then failed 4% of runs, because the last round ends with its replies. The test now has the exact range, 19.5 to 26 s. |
 | `a_stream_has_the_claim_timeout_after_the_first_contact`, removed | It still passes, and `hostile_peers_cannot_shorten_a_handshake_by_delaying_their_claims` contains its case. |
+
+## The check of 0.3.0
+
+A third model, which wrote none of the product, repeated the check on loopback at 4 million blocks. The promises in the first table
+still apply, with the two promises of [security.md](../docs/security.md) in place of its first row.
+
+### What changed in the method
+
+The checker had still taken the asked peers and the arrival of their claims from the client's report. Now each wallet process reaches
+each node through a relay that records the time and size of every packet.
+
+| added promise | check |
+|---|---|
+| Promise 1: an honest node whose relay saw no timeout, or that answered the probes over an intact link | `work_of_reachable_peer`, with the tip from that node's event log |
+| Promise 2: any honest node whose reply the relay delivered | `work_of_answering_peer`; the probes count the supporters |
+| A sync asks 8 peers | `eight_peers_are_asked` |
+| An undecided `confirm` is `unknown`, never `not_found` | `payment_status` |
+| A removed, truncated or altered segment is reported and repaired, in a running or a stopped node | The run fails without both; `saved_blocks_survive`, `disk_is_valid` |
+
+Between 3% and 60% of the links to honest nodes, by kind of wallet, delay each reply by 0.5 to 6 s, drop everything after 1, 2 or 4
+replies, or block UDP. `superblock load` adds 100 unrecorded syncs a second.
+
+Not covered: power loss, which only 0.2.0's runs had; replicas, signed lists, `send`, `check_blocks`, follow mode and proxies, which only
+tests cover; and the two costs, which `measure-forgeries` searches.
+
+### Runs
+
+*Mixed* has 20 honest and 10 hostile nodes of 10 strategies. *Fork* has 10 honest nodes and 14 that share one lighter fork, which is enough
+to overrule a claim.
+
+| code | network | syncs | violations |
+|---|---|---|---|
+| a build before 821a25a; 821a25a | mixed | 433; 323 | 0, but the recorder was starved: one event loop per call made Python scan all tasks |
+| 821a25a | mixed | 898 | **1**: a payment 1,271,125 deep had 1,153,433 confirmations |
+| 821a25a | fork, whose false ancestors refute it | 2,632 | 0, with a 50-block reorg |
+| 7614a24 | fork | 3,028 | **3** of `work_of_answering_peer` |
+| 8ca8119 | mixed; fork, whose hostile nodes were in a close race with each other | 1,180; 2,698 | 0; 0 |
+| **8cc1578, final** | mixed; fork | 1,050; 2,514 | 0; **1** of `one_proof_build_per_tip` |
+
+The last violation stands, and its limit is unchanged. That node's count of builds rose by one with each repair, and a read
+during a change of tip added another. The four earlier ones were the audit's errors. The same model corrected them, and nobody has reviewed that.
+
+- The count of a deep payment is limited by shown work, as documented. The check now requires the exact depth up to k, and at least half of it beyond.
+- One relay forwarded another node's replies to an earlier user of its port, while its own node was paused. It now checks the source.
+- Twice a remembered peer's reply was forwarded within milliseconds of a `confirm`'s decision, whose time the record lacks. A remembered peer has now
+  answered only if the client reports its claim, or its reply preceded a `sync`'s decision by 0.25 s.
+
+### Findings
+
+**A wrong tip, found by reading, and fixed in a45c078.** The tuning for overload stopped repeating a failed or hanging connection while requests
+were paced, but its window still closed. With UDP blocked, an honest peer with a dead replica or one reset was never heard. A grid of 6,272
+simulated syncs adopted the lighter fork 340 times, and never after the fix. Every test had passed, and no recorded run reached that path.
+
+**A remembered honest peer did not recover; 8cc1578 fixes that for a prompt one.** After one verified sync in which it was silent or overruled, its
+claim counted as late. Twelve supporters then overruled it at once, and the wallet stayed on the lighter fork although the peer was healthy: 152 times
+in 100 s. If its reply was merely the last to arrive, no supporters were needed. `work_of_recovered_peer` now applies promise 1 to such a peer if
+it never made its relay wait 0.1 s, and passed 1,030 times. In 14 syncs a remembered peer was slower than that, and a lighter tip was adopted.
+security.md allows that; the requirement, read literally, does not.
+
+**Refusals are frequent under faults.** In the final mixed run, 46 of 350 syncs with the whole list were refused, 7 of them for `header_budget`.
+Wallets with one honest peer among at most 8 decided 100 of 291.
+
+**Scenarios.** No run had a violation, and `demo` passed on the last two commits. The machine's load average was 40 to 125.
+
+| code | missed bounds |
+|---|---|
+| 821a25a, before the tuning for overload | none |
+| 8ca8119 | `restarts`: p99 5.7 s for 5 s, with crashed and silent nodes. `hostile-third`: 1 refusal in 519. |
+| 8cc1578 | `restarts`: 5.4 s |
+
+From the first to the last, p99 rose from 3.6 to 11.6 s in `restarts`, from 14.7 to 18.5 s in `hostile-third`, and from 7.1 to 18.6 s on the slow link of
+`superblock-fork`. The run between them agrees. The tuning is the likely cause, but the machine was also busier, and the versions were not timed alternately.
+
+### Tests that changed with the product
+
+| test | finding |
+|---|---|
+| `random_syncs_*` | 2,000 honest tips had become 1,800. Restored: it measures 2,097. |
+| `an_inflated_claim_is_refuted_before_*` | 550 headers had become 600. Restored: it measures 522. |
+| `seven_silent_peers_cost_one_window` | **Looser.** 4.4 s became 5 s, for a measured 4.89 s (4.52 s over TCP, which had 4 s): the price of a 4 s window and of pacing. Closed ports had 0.7 s and got 2.5 s; the retries of 1 s need 1.32 s, so it is now 1.5 s. |
+| `the_only_honest_peer_is_heard_on_a_slow_link_that_others_fill` | **Looser.** Seven flooding peers now cause a refusal in all 4 seeds, because an unauthenticated frame no longer refutes them. |
+| `faulty_forks` | **Looser.** Silent claimants of inflated superblocks may cause a refusal, since their score now counts. |
+| `lost_datagram_is_repeated_without_a_stream` | **Looser.** If all 8 first datagrams are lost, the client opens 8 connections, as if UDP were blocked. The test has at most 7. |
+| `dead_address_costs_one_delay_*` | **Looser.** Two connects replace three, which congested 16 kbit/s links. |
+| the scenario checker | It excused a damaged node from promise 1 for the rest of a run; now only until its repair. A node whose clock was ever stepped may still remove blocks at any later time. The exemptions for a flipped bit and a destroyed tip segment are sound. |
+| `a_claim_that_another_key_signed_is_not_heard`, returning phones' round trips, both replaced tests of confirmations | As strict. |
+| fuzz target `sync` | The promises now allow an ancestor at most k deep. It also spoils the honest peer's datagrams. |
+| `each_quota_closes_the_connection_*` | It waits for the release of the snapshot, which the node now retains by hash. Sound. |
