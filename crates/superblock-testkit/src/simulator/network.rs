@@ -242,8 +242,10 @@ impl<'a> Network<'a> {
         };
         let record = &mut self.records[endpoint.peer];
         record.byte_count += bytes.len();
-        if let DatagramRequest::Claim { nonce, .. } = &record.datagrams[request_index].1
-            && let Some(DatagramReply::Claim { signed, .. }) = DatagramReply::decode(&bytes)
+        // A reply whose tag the path has corrupted is addressed to no request, and so is lost.
+        if let DatagramRequest::Claim { nonce, tag, .. } = &record.datagrams[request_index].1
+            && let Some(DatagramReply::Claim { signed, tag: reply_tag, .. }) = DatagramReply::decode(&bytes)
+            && reply_tag == *tag
             && let (genesis, key_pair) = (self.setup.consensus.genesis().hash, get_key_pair(endpoint.peer))
             && let Some((claim, details)) =
                 signed.verify(&genesis, &key_pair.public_key(), &key_pair.signing_key(), nonce)
