@@ -65,7 +65,11 @@ impl NodeActivity {
                             && fault.nodes.contains(node)
                             && (runs[index - 1][0].time_us..time_us).contains(&fault.time_us)
                     };
-                    let is_tip_destroyed = run[0].tip.height == 0 && evidence.faults.iter().any(is_damaged);
+                    // A node that has added a block has its tip in the log, which the harness does not damage.
+                    let has_added_block =
+                        runs[index - 1].iter().any(|record| record.tip != runs[index - 1][0].tip);
+                    let is_tip_destroyed =
+                        run[0].tip.height == 0 && !has_added_block && evidence.faults.iter().any(is_damaged);
                     let recovered = first_ready.filter(|_| is_tip_destroyed).unwrap_or(&run[0]);
                     check_recovery(evidence, node, time_us, &recovered.tip, "restarted with", results);
                 }
