@@ -59,3 +59,12 @@ the screen, and a prefetched proof has no veto until its tip has answered a samp
 5. Now only the time of useless bytes is refunded, and only on a link that has shown 400 kbit/s.
 
 [security-holes.md](security-holes.md) lists the other counterexamples.
+
+## The simulated million
+
+| run | result |
+|---|---|
+| after the review's fixes | One wrong tip: a cancelled round was repeated only to a dead replica. Each round now starts at the machine that last answered. |
+| with the stricter pacing | No violation, but 446 needless refusals instead of 88. |
+| with earlier probes | Two reports against promise 2. In both, the path had flipped a bit of a reply's tag, and the judge counted that claim as arrived. It now counts such a reply as lost; a second model checked that change. |
+| final | No violation, and 198 needless refusals. |
