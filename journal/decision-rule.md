@@ -17,7 +17,7 @@ a peer's `Hearing` and a claim's `Service`.
   only asks for a draw, and the evidence keeps each point until it is answered.
 - **All claims stand.** The first plan let a peer's heavier claim replace its earlier one. A claim that comes after the window is
   stalled from the start, so an honest peer that mined a block during a long sync would have lost its timely claim.
-- **Size.** The aim was 900 lines for the verifier and 1,300 for the scheduler. With comments they have about 2,000 and 2,300. Only the
+- **Size.** The aim was 900 lines for the verifier and 1,300 for the scheduler. With comments they have about 2,000 and 2,600. Only the
   verifier and three duties of the scheduler are trusted, but the review below found most of its holes in those three duties.
 
 ## Holes in the design, and departures from it
