@@ -256,7 +256,7 @@ impl SyncMachine {
             let (tip, is_proof_round) =
                 (self.evidence.claims()[claim].tip, self.assignments[claim].is_proof_round);
             let query = needs.queries.get(&tip);
-            // The proof of a tip that must first pass a screen, or is over its allowance, costs too many headers.
+            // A proof that the rule no longer asks for, as before a screen, costs too many headers.
             let is_withdrawn = is_proof_round
                 && query.is_some_and(|query| query.proof.is_none())
                 && self.evidence.get_tip(tip).proof().is_none();
