@@ -57,17 +57,18 @@ impl PeerConnection {
         self.queued_requests.push(request);
     }
 
-    /// Sends the queued requests and returns the next message, of at most `read_limit` bytes. After
-    /// an error the connection must be dropped.
+    /// Sends the queued requests and returns the next message, of at most `read_limit` bytes, or `None`
+    /// when the connect completes. After an error the connection must be dropped.
     pub(super) fn poll_message(
         &mut self,
         context: &mut Context<'_>,
         read_limit: usize,
-    ) -> Poll<Result<Vec<u8>, TransportError>> {
+    ) -> Poll<Result<Option<Vec<u8>>, TransportError>> {
         loop {
             match &mut self.phase {
                 Phase::Dialing(stream) => {
-                    self.phase = Phase::Connected(Some(ready!(stream.poll_unpin(context))?))
+                    self.phase = Phase::Connected(Some(ready!(stream.poll_unpin(context))?));
+                    return Poll::Ready(Ok(None));
                 }
                 Phase::Connected(stream) => {
                     let Some(stream) = stream.take_if(|_| !self.queued_requests.is_empty()) else {
@@ -82,7 +83,7 @@ impl PeerConnection {
                 Phase::Handshaking(handshake) => {
                     let (Connection { reader, writer }, response) = ready!(handshake.poll_unpin(context))?;
                     self.phase = Phase::Established { reader, writer: Some(writer), write: None };
-                    return Poll::Ready(Ok(response));
+                    return Poll::Ready(Ok(Some(response)));
                 }
                 Phase::Established { reader, writer, write } => {
                     if let Some(mut writer) = writer.take_if(|_| !self.queued_requests.is_empty()) {
@@ -95,7 +96,7 @@ impl PeerConnection {
                     match write.as_mut().map(|write| write.poll_unpin(context)) {
                         Some(Poll::Ready(result)) => (*writer, *write) = (Some(result?), None),
                         // `read_message` is cancel safe, and the socket keeps the waker after the future is dropped.
-                        _ => return pin!(reader.read_message(read_limit)).poll(context),
+                        _ => return pin!(reader.read_message(read_limit)).poll(context).map_ok(Some),
                     }
                 }
             }

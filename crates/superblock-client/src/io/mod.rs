@@ -257,7 +257,8 @@ impl Session {
         self.reported_byte_count += byte_count;
         self.events.extend((byte_count > 0).then_some(Event::Other(Input::Bytes(byte_count as usize))));
         match message {
-            Some((id, Ok(message))) => self.events.push_back(Event::Message(id, message)),
+            Some((id, Ok(None))) => self.events.push_back(Event::Other(Input::Connected(id))),
+            Some((id, Ok(Some(message)))) => self.events.push_back(Event::Message(id, message)),
             Some((id, Err(error))) => {
                 self.failures.record_error(&error);
                 let is_unreachable = matches!(&error, TransportError::Io(error) if is_unreachable(error));

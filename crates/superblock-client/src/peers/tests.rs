@@ -28,6 +28,7 @@ fn build_candidate(key_byte: u8) -> Candidate {
 
 fn build_report(outcome: PeerOutcome, is_overruled: bool) -> PeerReport {
     PeerReport {
+        fault: None,
         peer: 0,
         replica: 0,
         tip: None,

@@ -58,6 +58,8 @@ pub enum Input<'a> {
     Datagram(&'a [u8]),
     /// A datagram could not be sent, or its port is closed.
     DatagramError(Endpoint),
+    /// The TCP or proxy connect has completed. Nothing has been authenticated yet.
+    Connected(ConnectionId),
     /// A message that Noise has authenticated.
     Message(ConnectionId, &'a [u8]),
     /// `connection` has ended for `cause`. `is_unreachable` if its connect was refused or had no route.

@@ -26,7 +26,7 @@ pub use clock::{CLOCK_POLL_INTERVAL, LinkClock};
 pub use interface::{Action, Candidate, ConnectionId, Endpoint, Input, StateMachine};
 pub use options::{SyncOptions, Transport};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-pub use report::{ForkReport, PeerOutcome, PeerReport, SyncOutcome};
+pub use report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
 use superblock_chain::Consensus;
 use superblock_verifier::{Decision, Evidence, Needs, PeerIndex, Policy, decide};
 pub use superblock_verifier::{

@@ -30,6 +30,21 @@ pub enum PeerOutcome {
     Undecided,
 }
 
+/// Why later syncs may skip a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerFault {
+    /// It did not answer within its window, in a sync that verified a tip.
+    Silence,
+    /// It gave a reply that no honest node gives.
+    WrongReply,
+    /// It did not serve its claim within the timeout.
+    Stall,
+    /// It sent many bytes that answered no request.
+    Flood,
+    /// It met its timeouts, but held up the sync for seconds, or until the deadline.
+    Delay,
+}
+
 /// How a peer's chain compares with the adopted one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct ForkReport {
@@ -59,6 +74,8 @@ pub struct PeerReport {
     /// Whether supporters overruled a claim that it did not serve. A newer tip that a timely peer mentioned
     /// after its window does not count.
     pub is_overruled: bool,
+    /// Set if it is to be remembered.
+    pub fault: Option<PeerFault>,
     /// Set if its tip differs from the adopted one and their fork point was located.
     pub fork: Option<ForkReport>,
     /// The audit samples drawn for its tip.
@@ -84,6 +101,8 @@ pub struct SyncOutcome {
     pub round_trip_count: usize,
     /// Whether any claim came in a datagram.
     pub has_datagram_answer: bool,
+    /// After a refusal that a later sync can overcome, the randomized time to wait before that sync.
+    pub retry_after: Option<std::time::Duration>,
 }
 
 impl SyncMachine {
@@ -96,6 +115,7 @@ impl SyncMachine {
             header_count: self.evidence.count_headers(),
             round_trip_count: self.round_trip_count,
             has_datagram_answer: self.has_datagram_answer,
+            retry_after: None,
         }
     }
 
@@ -138,6 +158,12 @@ impl SyncMachine {
             tip: tip.map(|tip| tip.block()),
             outcome,
             cause,
+            fault: match outcome {
+                PeerOutcome::WrongReply => Some(PeerFault::WrongReply),
+                PeerOutcome::Silent if heard.is_some() => Some(PeerFault::Stall),
+                PeerOutcome::Silent => adopted.map(|_| PeerFault::Silence),
+                _ => None,
+            },
             is_overruled: is_overruled
                 && evidence
                     .claims()
