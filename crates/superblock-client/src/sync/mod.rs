@@ -221,7 +221,7 @@ impl StateMachine for SyncMachine {
                 return self.link_check.unconfirmed_duration += busy_duration;
             }
             Input::ReplicaCount { peer, count } => self.candidates[peer].replica_count = count,
-            Input::Timeout => {}
+            Input::Connected(_) | Input::Timeout => {}
         }
         self.advance();
     }
