@@ -2,6 +2,7 @@
 //!
 //! [`Evidence`] holds every record but the syncs, which [`check_history`] streams from the files.
 
+pub mod adoption;
 mod block_tree;
 mod causes;
 mod disks;

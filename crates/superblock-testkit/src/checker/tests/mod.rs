@@ -1,5 +1,6 @@
 //! Plants one fault at a time in a correct history, and expects exactly the promises that it breaks.
 
+mod adoption;
 mod health;
 mod reachability;
 
