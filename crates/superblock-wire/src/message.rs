@@ -21,6 +21,8 @@ pub const SEGMENT_HEADER_LIMIT: usize = 48;
 pub const UPDATE_HEADER_LIMIT: usize = 240;
 /// The most requests in a [`Request::Batch`].
 pub const MAXIMUM_BATCH_LENGTH: usize = 64;
+/// The most ids with which a [`Request::Pending`] fits one request, also as the only one of a batch.
+pub const MAXIMUM_PENDING_IDS: usize = 63;
 
 /// A client's message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +82,11 @@ pub enum Request {
     /// The next message is a transaction. Answered by [`Response::Receipt`]. It has a side effect, so it
     /// is invalid as a first request, which can be replayed, and in a batch.
     OfferTransaction,
+    /// Answered by [`Response::Pending`].
+    Pending {
+        /// At most [`MAXIMUM_PENDING_IDS`] transaction ids.
+        ids: Vec<Hash>,
+    },
 }
 
 /// A node's message.
@@ -118,6 +125,8 @@ pub enum Response {
     },
     /// The id of a transaction that is now in the node's pool or chain, or why it is in neither.
     Receipt(Result<Hash, SendRefusal>),
+    /// For each id, whether the node's pool has that transaction now. Nothing proves it.
+    Pending(Vec<bool>),
 }
 
 /// Why a node refused a transaction.

@@ -110,6 +110,7 @@ pub fn build_responses(
         | Request::Details
         | Request::OfferPeerList
         | Request::OfferTransaction
+        | Request::Pending { .. }
         | Request::JoinPeerNetwork
         | Request::Batch { .. } => {
             return Err(RespondError::NotAClientRequest);
@@ -184,6 +185,9 @@ impl StreamResponder {
         let (prover, is_ready) = self.get_selection(source);
         match request {
             Request::PeerList => Ok(vec![Response::PeerList(source.get_peer_list())]),
+            Request::Pending { ids } => {
+                Ok(vec![Response::Pending(ids.iter().map(|id| source.is_pending(id)).collect())])
+            }
             Request::Details => {
                 let details = build_details(prover, source.get_list_version());
                 Ok(vec![Response::Details { details, signing_key }])

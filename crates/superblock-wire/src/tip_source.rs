@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use superblock_chain::ReadError;
+use superblock_chain::{Hash, ReadError};
 use superblock_proof::{Prover, Update};
 
 use crate::{
@@ -33,6 +33,11 @@ pub trait TipSource {
     /// Returns the newest signed list of peers.
     fn get_peer_list(&self) -> Option<Vec<u8>> {
         None
+    }
+
+    /// Returns whether the node's pool has the transaction with this id.
+    fn is_pending(&self, _id: &Hash) -> bool {
+        false
     }
 
     /// Returns the claim for the node's tip.

@@ -72,6 +72,7 @@ fn get_request_label(request: &Request) -> &'static str {
         Request::PeerList => "peer_list",
         Request::OfferPeerList => "offer_peer_list",
         Request::OfferTransaction => "offer_transaction",
+        Request::Pending { .. } => "pending",
         Request::Details => "details",
         Request::JoinPeerNetwork => "join_peer_network",
         Request::Batch { .. } => "batch",

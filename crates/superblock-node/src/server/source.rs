@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Instant};
 
-use superblock_chain::{ChainView, ReadError};
+use superblock_chain::{ChainView, Hash, ReadError};
 use superblock_proof::{Prover, Update};
 use superblock_wire::{
     TipSource, encode_update,
@@ -117,6 +117,10 @@ impl TipSource for NodeSource {
 
     fn get_peer_list(&self) -> Option<Vec<u8>> {
         self.server.node.peer_list().get_bytes()
+    }
+
+    fn is_pending(&self, id: &Hash) -> bool {
+        self.server.node.pool().contains(id)
     }
 
     fn find_update(&self, tip: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {

@@ -26,6 +26,17 @@ async fn a_new_repeated_or_mined_transaction_is_accepted_and_queued_at_most_once
 }
 
 #[tokio::test]
+async fn only_a_pooled_transaction_is_pending() {
+    let fixture = Fixture::start(create_limits());
+    let pooled_id = offer_transaction(&fixture, vec![1]).await.unwrap();
+    let ids = vec![Hash::ZERO, pooled_id, create_transaction(0, 5).compute_id()];
+    let mut connection = fixture.connect_with_claim().await;
+    connection.writer.write_messages(&[encode(&Request::Pending { ids })]).await.unwrap();
+    let response = decode(&read_messages(&mut connection, 1).await.unwrap()[0]);
+    assert_eq!(response, Ok(Response::Pending(vec![false, true, false])));
+}
+
+#[tokio::test]
 async fn the_size_and_the_rate_have_their_own_refusals() {
     let fixture = Fixture::start(ServerLimits { transaction_byte_count: 255, ..create_limits() });
     for length in [0, MAXIMUM_TRANSACTION_BYTES + 1, 60_000] {

@@ -1,7 +1,9 @@
+use superblock_chain::Hash;
 use superblock_wire::{
     Request, build_claim, build_details, decode, encode,
     message::{
-        MAXIMUM_BATCH_LENGTH, MAXIMUM_REQUEST_BYTES, encode_batch, list_named_ancestors, shorten_hash,
+        MAXIMUM_BATCH_LENGTH, MAXIMUM_PENDING_IDS, MAXIMUM_REQUEST_BYTES, encode_batch, list_named_ancestors,
+        shorten_hash,
     },
 };
 
@@ -23,6 +25,14 @@ fn batches_keep_the_order_of_requests_within_both_limits() {
         assert_eq!(Vec::from_iter(batches.iter().map(Vec::len)), expected_counts);
         assert_eq!(batches.concat(), requests);
     }
+}
+
+#[test]
+fn the_limit_on_pending_ids_is_the_most_that_fit_a_request() {
+    let encode_request = |id_count| encode(&Request::Pending { ids: vec![Hash::ZERO; id_count] });
+    let batch = encode_batch(Some([7; 20]), &mut vec![encode_request(MAXIMUM_PENDING_IDS)]);
+    assert!(batch.len() <= MAXIMUM_REQUEST_BYTES);
+    assert!(encode_request(MAXIMUM_PENDING_IDS + 1).len() > MAXIMUM_REQUEST_BYTES);
 }
 
 #[test]
