@@ -158,7 +158,7 @@ impl Queries<'_> {
     fn add_shipped_sources(&mut self, list: &PeerList) -> Vec<Source> {
         let shipped: Vec<PeerAddress> =
             self.client.network.peers.iter().filter(|peer| !list.peers.contains(peer)).cloned().collect();
-        let drawn = draw_peers(&shipped, |_| false, &mut create_generator());
+        let drawn = draw_peers(&shipped, &mut create_generator());
         let drawn = drawn.iter().take(self.client.options.sync.peer_count);
         drawn.map(|address| (self.session.add_address(address), list.version + 1)).collect()
     }

@@ -11,7 +11,9 @@ use super::{
 };
 use crate::{
     ClientError, Refusal, SendReport,
+    environment::create_generator,
     io::Session,
+    peers::draw_peers,
     query::{QueryHandler, Step, Suspended},
     state::{FileContents, State},
     sync::Endpoint,
@@ -66,7 +68,7 @@ impl Client {
         offer.transaction.check_size().map_err(ClientError::Transaction)?;
         let start = self.get_time();
         let state = self.read_state(timeout).await?;
-        let drawn = self.draw_peers(&self.select_list(&state).peers, &state);
+        let drawn = draw_peers(&self.select_list(&state).peers, &mut create_generator());
         let (mut deadline, mut restart_count) = (start.saturating_add(timeout), 0);
         let (mut asked_peer_count, mut byte_count) = (0, 0);
         let session = loop {

@@ -43,7 +43,7 @@ impl Client {
     ) -> (Session, SyncOutcome) {
         let environment = &self.options.environment;
         let unix_time = environment.clock.get_unix_time();
-        let drawn = self.draw_peers(list, state);
+        let drawn = draw_peers(list, &mut create_generator());
         let mut session = Session::new(&self.network.consensus, &drawn, environment.clone());
         let mut candidates = session.list_candidates();
         state.peer_memory.annotate_candidates(&mut candidates, unix_time);
@@ -75,24 +75,11 @@ impl Client {
         if has_reply || (session.has_sent_datagram() && outcome.result.is_ok()) {
             state.is_udp_blocked = !has_reply;
         }
-        for report in &outcome.peers {
-            state.peer_memory.record_report(
-                &candidates[report.peer],
-                report,
-                outcome.result.is_ok(),
-                unix_time,
-            );
-        }
+        state.peer_memory.record_outcome(&candidates, &outcome, unix_time);
         state
             .peer_memory
             .prune_records(|key| list.iter().chain(&self.network.peers).any(|peer| peer.key == *key));
         (session, outcome)
-    }
-
-    /// Returns `list` in a new random order, with the peers that gave wrong replies last.
-    pub(super) fn draw_peers(&self, list: &[PeerAddress], state: &State) -> Vec<PeerAddress> {
-        let unix_time = self.options.environment.clock.get_unix_time();
-        draw_peers(list, |key| state.peer_memory.has_wrong_reply(key, unix_time), &mut create_generator())
     }
 
     fn build_sync_options(&self, deadline: Duration) -> SyncOptions {

@@ -1,127 +1,131 @@
-//! What earlier syncs found out about each peer.
+//! What earlier calls found out about each peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use superblock_wire::{PublicKey, SigningKey};
 
-use crate::sync::{Candidate, PeerOutcome, PeerReport};
+use crate::sync::{Candidate, PeerFault, SyncOutcome};
 
 const DAY_SECONDS: u64 = 24 * 60 * 60;
-const WRONG_REPLY_EXPIRY_SECONDS: u64 = 7 * DAY_SECONDS;
-const LIST_FAILURE_EXPIRY_SECONDS: u64 = DAY_SECONDS;
-/// The backoff doubles with each repeated fault, up to the maximum.
-const FIRST_BACKOFF_SECONDS: u64 = 7 * DAY_SECONDS;
-const MAXIMUM_BACKOFF_SECONDS: u64 = 28 * DAY_SECONDS;
+/// A fault lasts one day, and twice as long with each repetition up to this limit.
+const MAXIMUM_FAULT_DAYS: u8 = 7;
 
-/// A peer was silent or overruled in a verified sync. Times are Unix seconds.
+/// One fault of a peer. Only time clears it: a peer that could clear it by answering would alternate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Fault {
-    is_overruled: bool,
-    time: u64,
-    backoff_seconds: u64,
+pub(crate) struct FaultRecord {
+    /// Whether the peer only failed to answer, as an honest one can.
+    pub(crate) is_silence: bool,
+    pub(crate) unix_time: u64,
+    pub(crate) day_count: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct PeerRecord {
+pub(crate) struct PeerRecord {
     /// Learned over Noise, because the list lacks it or has a wrong one.
-    signing_key: Option<SigningKey>,
-    wrong_reply_time: Option<u64>,
+    pub(crate) signing_key: Option<SigningKey>,
     /// When the peer named a newer list and did not deliver it.
-    list_failure_time: Option<u64>,
-    fault: Option<Fault>,
+    pub(crate) list_failure_time: Option<u64>,
+    pub(crate) sync_fault: Option<FaultRecord>,
+    /// The peer did not answer a request about a payment. This has no effect on syncs.
+    payment_fault: Option<FaultRecord>,
 }
 
-/// The records of the peers about which anything is known.
+/// The records of the peers about which anything is known. It never changes the order of a draw.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PeerMemory(BTreeMap<PublicKey, PeerRecord>);
+pub struct PeerMemory(BTreeMap<PublicKey, PeerRecord>);
 
 /// A time far in the future has expired too: the clock was wrong when it was recorded.
-fn is_recent(time: Option<u64>, unix_time: u64, expiry_seconds: u64) -> bool {
-    time.is_some_and(|time| time.abs_diff(unix_time) < expiry_seconds)
+fn is_within_days(recorded_time: u64, unix_time: u64, day_count: u8) -> bool {
+    recorded_time.abs_diff(unix_time) < u64::from(day_count) * DAY_SECONDS
 }
 
-impl Fault {
+impl FaultRecord {
     fn is_current(&self, unix_time: u64) -> bool {
-        is_recent(Some(self.time), unix_time, self.backoff_seconds)
+        is_within_days(self.unix_time, unix_time, self.day_count)
     }
+}
+
+/// A current fault is not extended. A fault is a repetition until a week after the last one expired.
+fn update_fault(record: &mut Option<FaultRecord>, is_silence: bool, unix_time: u64) {
+    if let Some(current) = record.as_mut().filter(|fault| fault.is_current(unix_time)) {
+        return current.is_silence &= is_silence;
+    }
+    let previous = record.filter(|fault| {
+        is_within_days(fault.unix_time, unix_time, fault.day_count.saturating_add(MAXIMUM_FAULT_DAYS))
+    });
+    let day_count = previous.map_or(1, |fault| fault.day_count.saturating_mul(2).min(MAXIMUM_FAULT_DAYS));
+    *record = Some(FaultRecord { is_silence, unix_time, day_count });
 }
 
 impl PeerMemory {
-    pub(crate) fn has_wrong_reply(&self, key: &PublicKey, unix_time: u64) -> bool {
-        is_recent(
-            self.0.get(key).and_then(|record| record.wrong_reply_time),
-            unix_time,
-            WRONG_REPLY_EXPIRY_SECONDS,
-        )
-    }
-
-    pub(crate) fn has_list_failure(&self, key: &PublicKey, unix_time: u64) -> bool {
-        let time = self.0.get(key).and_then(|record| record.list_failure_time);
-        is_recent(time, unix_time, LIST_FAILURE_EXPIRY_SECONDS)
-    }
-
-    /// Adds the learned signing keys to `candidates`, which are the whole list, and marks those that
-    /// nobody waits for: at most two fifths of the list, and at most a quarter for silence. The oldest
-    /// faults count first, so that new ones cannot displace them.
-    pub(crate) fn annotate_candidates(&self, candidates: &mut [Candidate], unix_time: u64) {
-        let (mut free_count, mut free_silent_count) = (candidates.len() * 2 / 5, candidates.len() / 4);
-        let mut faulty = Vec::new();
-        for candidate in candidates {
-            let Some(record) = self.0.get(&candidate.key) else { continue };
-            candidate.signing_key = record.signing_key.or(candidate.signing_key);
-            faulty.extend(
-                record.fault.filter(|fault| fault.is_current(unix_time)).map(|fault| (fault, candidate)),
-            );
+    /// Adds the learned signing keys to `candidates`, which must be the whole list, and sets
+    /// [`Candidate::is_remembered`] for those that a sync may skip.
+    pub fn annotate_candidates(&self, candidates: &mut [Candidate], unix_time: u64) {
+        let remembered = self.select_faulty_peers(candidates, unix_time, |record| [record.sync_fault]);
+        for (index, candidate) in candidates.iter_mut().enumerate() {
+            let learned_key = self.0.get(&candidate.key).and_then(|record| record.signing_key);
+            candidate.signing_key = learned_key.or(candidate.signing_key);
+            candidate.is_remembered = remembered.contains(&index);
         }
-        faulty.sort_by_key(|(fault, candidate)| (!fault.is_overruled, fault.time, candidate.key));
-        for (fault, candidate) in faulty {
-            candidate.is_remembered = free_count > 0 && (fault.is_overruled || free_silent_count > 0);
-            if candidate.is_remembered {
-                free_count -= 1;
-                free_silent_count -= usize::from(!fault.is_overruled);
+    }
+
+    /// Records the faults and signing keys in the `outcome` of a sync of `candidates`.
+    pub fn record_outcome(&mut self, candidates: &[Candidate], outcome: &SyncOutcome, unix_time: u64) {
+        for report in &outcome.peers {
+            let Candidate { key, signing_key, .. } = candidates[report.peer];
+            if report.signing_key.is_some() && report.signing_key != signing_key {
+                self.get_record(key).signing_key = report.signing_key;
+            }
+            if let Some(fault) = report.fault {
+                self.record_sync_fault(key, fault, unix_time);
             }
         }
     }
 
-    /// Records the part of `candidate` in a sync. Unless that `is_verified`, silence may be the fault of
-    /// the phone's own network, and a claim may yet be true.
-    pub(crate) fn record_report(
-        &mut self,
-        candidate: &Candidate,
-        report: &PeerReport,
-        is_verified: bool,
-        unix_time: u64,
-    ) {
-        if report.outcome == PeerOutcome::WrongReply {
-            self.record_wrong_reply(candidate.key, unix_time);
-        }
-        let record = self.0.entry(candidate.key).or_default();
-        if report.signing_key.is_some() && report.signing_key != candidate.signing_key {
-            record.signing_key = report.signing_key;
-        }
-        let is_faulty =
-            report.is_overruled || (report.outcome == PeerOutcome::Silent && report.tip.is_none());
-        if !is_verified {
-            return;
-        }
-        if !is_faulty {
-            record.fault = None;
-        } else if record.fault.is_none_or(|fault| !fault.is_current(unix_time)) {
-            let backoff_seconds = (record.fault).map_or(FIRST_BACKOFF_SECONDS, |fault| {
-                (2 * fault.backoff_seconds).min(MAXIMUM_BACKOFF_SECONDS)
-            });
-            record.fault =
-                Some(Fault { is_overruled: report.is_overruled, time: unix_time, backoff_seconds });
-        }
+    /// Returns the indexes of the `candidates` that recently failed in a sync or in a call about payments.
+    #[cfg_attr(not(test), expect(dead_code, reason = "no call records payment faults yet"))]
+    pub(crate) fn list_unreliable_peers(&self, candidates: &[Candidate], unix_time: u64) -> BTreeSet<usize> {
+        self.select_faulty_peers(candidates, unix_time, |record| [record.sync_fault, record.payment_fault])
     }
 
-    pub(crate) fn record_wrong_reply(&mut self, key: PublicKey, unix_time: u64) {
-        self.0.entry(key).or_default().wrong_reply_time = Some(unix_time);
+    /// Returns the indexes of at most two fifths of `candidates`. Silence counts last, and otherwise the
+    /// oldest faults count first, so that new ones cannot displace them.
+    fn select_faulty_peers<const N: usize>(
+        &self,
+        candidates: &[Candidate],
+        unix_time: u64,
+        list_faults: impl Fn(&PeerRecord) -> [Option<FaultRecord>; N],
+    ) -> BTreeSet<usize> {
+        let rank_candidate = |(index, candidate): (usize, &Candidate)| {
+            let mut faults = list_faults(self.0.get(&candidate.key)?).into_iter().flatten();
+            let fault = faults.find(|fault| fault.is_current(unix_time))?;
+            Some((fault.is_silence, fault.unix_time, candidate.key, index))
+        };
+        let ranked: BTreeSet<_> = candidates.iter().enumerate().filter_map(rank_candidate).collect();
+        ranked.into_iter().take(candidates.len() * 2 / 5).map(|(.., index)| index).collect()
+    }
+
+    pub(crate) fn get_record(&mut self, key: PublicKey) -> &mut PeerRecord {
+        self.0.entry(key).or_default()
+    }
+
+    pub(crate) fn record_sync_fault(&mut self, key: PublicKey, fault: PeerFault, unix_time: u64) {
+        update_fault(&mut self.get_record(key).sync_fault, fault == PeerFault::Silence, unix_time);
+    }
+
+    #[cfg_attr(not(test), expect(dead_code, reason = "no call records payment faults yet"))]
+    pub(crate) fn record_payment_fault(&mut self, key: PublicKey, unix_time: u64) {
+        update_fault(&mut self.get_record(key).payment_fault, true, unix_time);
+    }
+
+    pub(crate) fn has_list_failure(&self, key: &PublicKey, unix_time: u64) -> bool {
+        let time = self.0.get(key).and_then(|record| record.list_failure_time);
+        time.is_some_and(|time| is_within_days(time, unix_time, 1))
     }
 
     pub(crate) fn record_list_failure(&mut self, key: PublicKey, unix_time: u64) {
-        self.0.entry(key).or_default().list_failure_time = Some(unix_time);
+        self.get_record(key).list_failure_time = Some(unix_time);
     }
 
     /// Drops the empty records, and those of keys that are no longer listed.

@@ -1,10 +1,11 @@
-//! The order in which a sync asks the list's peers, and what earlier syncs found out about them.
+//! The order in which a call asks the list's peers, and what earlier calls found out about them.
 
 mod draw;
 mod memory;
 
-pub(crate) use draw::draw_peers;
-pub(crate) use memory::PeerMemory;
+pub use draw::draw_peers;
+pub(crate) use memory::FaultRecord;
+pub use memory::PeerMemory;
 
 #[cfg(test)]
 mod tests;

@@ -8,16 +8,19 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use superblock_chain::{BlockReference, Consensus, Hash, Work};
 use superblock_proof::Proof;
-use superblock_wire::{PublicKey, decode, encode};
+use superblock_wire::{decode, encode};
 
-use super::{SignedList, State};
+use super::{
+    SignedList, State,
+    migration::{convert_version_1, convert_version_2},
+};
 use crate::{
     peers::PeerMemory,
     sync::{RememberedAudit, StoredChain},
 };
 
 const MAGIC: &[u8] = b"SBWS";
-pub(super) const FORMAT_VERSION: u8 = 2;
+pub(super) const FORMAT_VERSION: u8 = 3;
 
 pub(super) enum FormatError {
     Corrupt(String),
@@ -41,8 +44,9 @@ struct Body {
     is_udp_blocked: bool,
 }
 
+/// Version 2 has the same layout.
 #[derive(Serialize, Deserialize)]
-struct ChainFields {
+pub(super) struct ChainFields {
     proof_file: Vec<u8>,
     shown_work: Work,
     reference_difficulty: Work,
@@ -50,16 +54,15 @@ struct ChainFields {
     audit: Option<(BlockReference, Work)>,
 }
 
-#[derive(Deserialize)]
-struct Version1Body {
-    genesis_hash: Hash,
-    /// The shown work and the proof file.
-    chain: Option<(Work, Vec<u8>)>,
-    /// No publisher signed these, so they are dropped.
-    _learned_peers: Vec<String>,
-    /// The key and the Unix time of each wrong reply.
-    wrong_replies: Vec<(PublicKey, u64)>,
-    _discovery_time: u64,
+impl ChainFields {
+    pub(super) fn verify_chain(self, consensus: &Consensus) -> Result<StoredChain, FormatError> {
+        Ok(StoredChain {
+            proof: Proof::verify_file(consensus, &self.proof_file)?,
+            shown_work: self.shown_work,
+            reference_difficulty: self.reference_difficulty,
+            audit: self.audit.map(|(anchor, work)| RememberedAudit { anchor, work }),
+        })
+    }
 }
 
 pub(super) fn encode_state(state: &State, consensus: &Consensus) -> Vec<u8> {
@@ -86,40 +89,19 @@ pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<State,
     match content.and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first()) {
         None => Err(FormatError::Corrupt(format!("its {} bytes have no valid checksum", bytes.len()))),
         Some((1, body)) => convert_version_1(decode(body)?, consensus),
+        Some((2, body)) => convert_version_2(decode(body)?, consensus),
         Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus),
         Some((&version, _)) => Err(FormatError::Version(version)),
     }
 }
 
-fn check_network(genesis_hash: Hash, consensus: &Consensus) -> Result<(), FormatError> {
+pub(super) fn check_network(genesis_hash: Hash, consensus: &Consensus) -> Result<(), FormatError> {
     if genesis_hash == consensus.genesis().hash { Ok(()) } else { Err(FormatError::Network(genesis_hash)) }
 }
 
 fn convert_body(body: Body, consensus: &Consensus) -> Result<State, FormatError> {
     let Body { genesis_hash, chain, peer_memory, peer_list, is_udp_blocked } = body;
     check_network(genesis_hash, consensus)?;
-    let chain = chain.map(|ChainFields { proof_file, shown_work, reference_difficulty, audit }| {
-        let audit = audit.map(|(anchor, work)| RememberedAudit { anchor, work });
-        Proof::verify_file(consensus, &proof_file).map(|proof| StoredChain {
-            proof,
-            shown_work,
-            reference_difficulty,
-            audit,
-        })
-    });
-    Ok(State { chain: chain.transpose()?, peer_memory, peer_list, is_udp_blocked })
-}
-
-/// Version 1 could count forged blocks as shown work, so that is derived from the proof again.
-fn convert_version_1(body: Version1Body, consensus: &Consensus) -> Result<State, FormatError> {
-    check_network(body.genesis_hash, consensus)?;
-    let mut state = State::default();
-    if let Some((shown_work, proof_file)) = body.chain {
-        let chain = StoredChain::new(consensus, Proof::verify_file(consensus, &proof_file)?);
-        state.chain = Some(StoredChain { shown_work: chain.shown_work.min(shown_work), ..chain });
-    }
-    for (key, unix_time) in body.wrong_replies {
-        state.peer_memory.record_wrong_reply(key, unix_time);
-    }
-    Ok(state)
+    let chain = chain.map(|fields| fields.verify_chain(consensus)).transpose()?;
+    Ok(State { chain, peer_memory, peer_list, is_udp_blocked })
 }

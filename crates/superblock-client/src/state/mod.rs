@@ -2,6 +2,7 @@
 
 mod file;
 mod format;
+mod migration;
 
 use std::path::Path;
 

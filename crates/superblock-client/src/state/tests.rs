@@ -7,11 +7,34 @@ use crate::sync::RememberedAudit;
 const RELEASED_STATE: &[u8] = include_bytes!("../../tests/fixtures/release-0.2.0.state");
 const RELEASED_NETWORK: &str = include_str!("../../tests/fixtures/release-0.2.0.toml");
 
+/// Written by release 0.3.0 after a sync of 8 peers with a signed list. The first was listed without its
+/// signing key, and the last was down. Never regenerate it.
+const STATE_WITH_PEERS: &[u8] = include_bytes!("../../tests/fixtures/release-0.3.0.state");
+const NETWORK_WITH_PEERS: &str = include_str!("../../tests/fixtures/release-0.3.0.toml");
+
+fn open_state(network_text: &str, bytes: &[u8]) -> (NetworkFile, State) {
+    let network = NetworkFile::parse(&TextFile::new(Path::new("network.toml"), network_text.to_owned()));
+    let network = network.unwrap();
+    let state = decode_state(bytes, &network.consensus).ok().unwrap();
+    (network, state)
+}
+
 fn open_released_state() -> (Consensus, State) {
-    let network = NetworkFile::parse(&TextFile::new(Path::new("network.toml"), RELEASED_NETWORK.to_owned()));
-    let consensus = network.unwrap().consensus;
-    let state = decode_state(RELEASED_STATE, &consensus).ok().unwrap();
-    (consensus, state)
+    let (network, state) = open_state(RELEASED_NETWORK, RELEASED_STATE);
+    (network.consensus, state)
+}
+
+#[test]
+fn version_2_keeps_its_chain_list_signing_key_and_fault() {
+    let (network, mut state) = open_state(NETWORK_WITH_PEERS, STATE_WITH_PEERS);
+    let saved_bytes = encode_state(&state, &network.consensus);
+    assert_eq!((STATE_WITH_PEERS[4], saved_bytes[4]), (2, 3));
+    assert_eq!(open_state(NETWORK_WITH_PEERS, &saved_bytes).1, state);
+    assert_eq!(state.chain.unwrap().proof.tip().header.height, 1500);
+    assert_eq!(state.peer_list.unwrap().version, 1_799_416_703_246);
+    assert!(state.peer_memory.get_record(network.peers[0].key).signing_key.is_some());
+    let fault = state.peer_memory.get_record(network.peers[7].key).sync_fault.unwrap();
+    assert_eq!((fault.is_silence, fault.unix_time / 10, fault.day_count), (true, 179_941_670, 1));
 }
 
 #[test]

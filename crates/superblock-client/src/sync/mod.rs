@@ -39,6 +39,7 @@ use self::{
     contacts::Contact, datagrams::SentDatagram, download::Download, link_check::LinkCheck, pacing::Pacer,
     rounds::Assignment, streams::Stream, timing::Timing,
 };
+pub use crate::peers::{PeerMemory, draw_peers};
 
 /// Duplicated replies stay far below this many unrequested bytes.
 const FLOOD_BYTE_COUNT: usize = 1 << 17;

@@ -1,13 +1,14 @@
 //! Replicas, and the memory of silent, overruled and wrong peers.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use superblock_client::{PeerOutcome, SyncReport};
-use superblock_wire::{Request, Response};
+use superblock_wire::Request;
 
 use crate::support::*;
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
+const DAY_SECONDS: i64 = 86_400;
 
 /// Opens the state file anew for each sync.
 async fn sync_repeatedly(network: &TestNetwork, sync_count: usize) -> Vec<SyncReport> {
@@ -68,16 +69,14 @@ async fn payment_request_moves_to_another_replica() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn dead_peer_is_waited_for_once_and_again_after_it_has_answered() {
-    let network = TestNetwork::new(12);
+async fn dead_peer_is_waited_for_once_and_again_when_its_fault_has_expired() {
+    let network = TestNetwork::new(13);
     network.set_round_trip(ROUND_TRIP);
-    for _ in 0..2 {
-        network.peers[0].set_behavior(|_| Reaction::Ignore);
-        assert_eq!(count_slow_syncs(&sync_repeatedly(&network, 30).await), 1);
-        network.peers[0].set_behavior(|_| Reaction::Answer);
-        *network.peers[0].round_trip.lock().unwrap() = ROUND_TRIP / 2;
-        assert_eq!(count_slow_syncs(&sync_repeatedly(&network, 30).await), 0);
-    }
+    network.peers[0].set_behavior(|_| Reaction::Ignore);
+    network.clock.offset_seconds.store(-DAY_SECONDS / 2, Ordering::Relaxed);
+    assert_eq!(count_slow_syncs(&sync_repeatedly(&network, 30).await), 1);
+    network.clock.offset_seconds.store(DAY_SECONDS / 2, Ordering::Relaxed);
+    assert_eq!(count_slow_syncs(&sync_repeatedly(&network, 30).await), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -105,13 +104,4 @@ async fn refusal_names_the_stallers_and_remembers_nobody() {
         assert!(json["message"].as_str().unwrap().ends_with("; stalled: 127.0.0.1:3"), "{json}");
         assert!(json["elapsed_ms"].as_f64().unwrap() >= 5000.0);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn peer_with_a_wrong_reply_is_avoided_after_a_restart() {
-    let network = TestNetwork::new(9);
-    network.peers[0].set_behavior(|_| Reaction::Replace(Response::Inclusion(None).into()));
-    let reports = sync_repeatedly(&network, 20).await;
-    let peers = reports.iter().flat_map(|report| &report.peers).filter(|peer| peer.peer.port == 1);
-    assert_eq!(peers.map(|peer| peer.outcome).collect::<Vec<_>>(), [PeerOutcome::WrongReply]);
 }

@@ -21,20 +21,19 @@ async fn version_1_opens() {
     network.network_file.peers.truncate(3);
     fs::write(network.get_state_path(), VERSION_1).unwrap();
     let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    // The learned peer is dropped.
     assert_eq!((report.state_recovery, report.peers.len()), (None, 3));
-    // The learned peer is dropped, and the one with the wrong reply is contacted last.
-    assert_eq!(report.peers[2].peer, network.network_file.peers[0]);
     assert_eq!(report.result.unwrap().previous_tip, Some(build_main_prover(TIP_HEIGHT).tip()));
     network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
     expect_verified(&network.open_client()).await;
-    assert_eq!(fs::read(network.get_state_path()).unwrap()[..5], *b"SBWS\x02");
+    assert_eq!(fs::read(network.get_state_path()).unwrap()[..5], *b"SBWS\x03");
 }
 
 #[tokio::test(start_paused = true)]
 async fn newer_version_and_other_network_are_refused_and_kept() {
     let network = TestNetwork::new(8);
     let client = network.open_client();
-    let content = b"SBWS\x03any later layout";
+    let content = b"SBWS\x04any later layout";
     let newer_file = [&content[..], &Sha256::digest(content)].concat();
     fs::write(network.get_state_path(), &newer_file).unwrap();
     for error in [try_open(&network, network.network_file.clone()).err(), client.sync(TIMEOUT).await.err()] {
@@ -42,7 +41,7 @@ async fn newer_version_and_other_network_are_refused_and_kept() {
             error
                 .unwrap()
                 .to_string()
-                .ends_with("has format version 3, but this release reads only versions up to 2")
+                .ends_with("has format version 4, but this release reads only versions up to 3")
         );
     }
     assert_eq!(fs::read(network.get_state_path()).unwrap(), newer_file);

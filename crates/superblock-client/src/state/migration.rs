@@ -1,0 +1,90 @@
+//! The layouts of released state files. They must never change.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use superblock_chain::{Consensus, Hash, Work};
+use superblock_proof::Proof;
+use superblock_wire::{PublicKey, SigningKey};
+
+use super::{
+    SignedList, State,
+    format::{ChainFields, FormatError, check_network},
+};
+use crate::{
+    peers::FaultRecord,
+    sync::{PeerFault, StoredChain},
+};
+
+/// The first backoff of version 2. Each multiple of it becomes one day.
+const WEEK_SECONDS: u64 = 7 * 24 * 60 * 60;
+
+#[derive(Deserialize)]
+pub(super) struct Version1Body {
+    genesis_hash: Hash,
+    /// The shown work and the proof file.
+    chain: Option<(Work, Vec<u8>)>,
+    /// No publisher signed these, so they are dropped.
+    _learned_peers: Vec<String>,
+    /// The key and the Unix time of each wrong reply.
+    wrong_replies: Vec<(PublicKey, u64)>,
+    _discovery_time: u64,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Version2Body {
+    genesis_hash: Hash,
+    chain: Option<ChainFields>,
+    peer_records: BTreeMap<PublicKey, Version2PeerRecord>,
+    /// The version and the bytes.
+    peer_list: Option<(u64, Vec<u8>)>,
+    is_udp_blocked: bool,
+}
+
+#[derive(Deserialize)]
+struct Version2PeerRecord {
+    signing_key: Option<SigningKey>,
+    wrong_reply_time: Option<u64>,
+    list_failure_time: Option<u64>,
+    /// Whether the peer was overruled, the Unix time, and the backoff in seconds.
+    fault: Option<(bool, u64, u64)>,
+}
+
+/// Version 1 could count forged blocks as shown work, so that is derived from the proof again.
+pub(super) fn convert_version_1(body: Version1Body, consensus: &Consensus) -> Result<State, FormatError> {
+    check_network(body.genesis_hash, consensus)?;
+    let mut state = State::default();
+    if let Some((shown_work, proof_file)) = body.chain {
+        let chain = StoredChain::new(consensus, Proof::verify_file(consensus, &proof_file)?);
+        state.chain = Some(StoredChain { shown_work: chain.shown_work.min(shown_work), ..chain });
+    }
+    for (key, unix_time) in body.wrong_replies {
+        state.peer_memory.record_sync_fault(key, PeerFault::WrongReply, unix_time);
+    }
+    Ok(state)
+}
+
+pub(super) fn convert_version_2(body: Version2Body, consensus: &Consensus) -> Result<State, FormatError> {
+    check_network(body.genesis_hash, consensus)?;
+    let mut state = State {
+        chain: body.chain.map(|fields| fields.verify_chain(consensus)).transpose()?,
+        peer_list: body.peer_list.map(|(version, bytes)| SignedList { version, bytes }),
+        is_udp_blocked: body.is_udp_blocked,
+        ..State::default()
+    };
+    for (key, old_record) in body.peer_records {
+        let record = state.peer_memory.get_record(key);
+        (record.signing_key, record.list_failure_time) =
+            (old_record.signing_key, old_record.list_failure_time);
+        record.sync_fault = old_record.fault.map(|(is_overruled, unix_time, backoff_seconds)| FaultRecord {
+            is_silence: !is_overruled,
+            unix_time,
+            day_count: (backoff_seconds / WEEK_SECONDS).clamp(1, 4) as u8,
+        });
+        let is_newer = |time: &u64| record.sync_fault.is_none_or(|fault| *time >= fault.unix_time);
+        if let Some(unix_time) = old_record.wrong_reply_time.filter(is_newer) {
+            state.peer_memory.record_sync_fault(key, PeerFault::WrongReply, unix_time);
+        }
+    }
+    Ok(state)
+}
