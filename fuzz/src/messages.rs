@@ -68,13 +68,13 @@ pub(crate) fn respond_to_datagram(source: &dyn TipSource, datagram: &[u8]) -> Ve
 /// Sends `bytes` to a node as a request, and to a client as a reply.
 pub fn check_datagram(bytes: &[u8]) {
     let (request, replies) = (DatagramRequest::decode(bytes), respond_to_datagram(&*HONEST, bytes));
-    assert_eq!(request.and_then(|request| DatagramRequest::decode(&request.encode())), request);
+    assert_eq!(request.as_ref().and_then(|request| DatagramRequest::decode(&request.encode())), request);
     assert_eq!(replies.is_empty(), request.is_none());
     for reply in &replies {
         assert!(reply.len() <= MAXIMUM_DATAGRAM_SIZE && DatagramRequest::decode(reply).is_none());
         assert_eq!(DatagramReply::decode(reply).unwrap().encode(), *reply);
     }
-    if !matches!(request, Some(DatagramRequest::Data { cookie: Some(_), .. })) {
+    if request.and_then(|request| request.get_cookie()).is_none() {
         assert!(replies.concat().len() <= AMPLIFICATION_LIMIT * bytes.len());
     }
     if let Some(DatagramReply::Claim { signed, .. }) = DatagramReply::decode(bytes) {

@@ -76,15 +76,17 @@ fn add_datagram_seeds(add_seed: AddSeed) {
     let mut requests = vec![
         DatagramRequest::Claim { tag, nonce: NONCE, stripe: None },
         DatagramRequest::Claim { tag, nonce: NONCE, stripe: Some(range) },
-        DatagramRequest::Data { tag, tip: None, range, cookie: None },
-        DatagramRequest::Data { tag, tip: Some([0; 20]), range, cookie: None },
+        DatagramRequest::Data { tag, tip: [0; 20], range, cookie: Default::default() },
     ];
     while let Some(request) = requests.pop() {
         add_seed("datagram", &request.encode());
         for reply in respond_to_datagram(&*HONEST, &request.encode()) {
             add_seed("datagram", &reply);
             if let Some(DatagramReply::Claim { cookie, .. }) = DatagramReply::decode(&reply) {
-                requests.push(DatagramRequest::Data { tag, tip: None, range, cookie: Some(cookie) });
+                let tip = superblock_wire::message::shorten_hash(&HONEST.tip().hash);
+                let request = Request::Ancestry { stored_height: 20 };
+                requests.push(DatagramRequest::Data { tag, tip, range, cookie });
+                requests.push(DatagramRequest::Query { tag, tip, cookie, offset: 1, length: 2000, request });
             }
         }
     }

@@ -6,7 +6,9 @@ use superblock_chain::{Hash, ReadError};
 use superblock_proof::{Prover, Update};
 
 use crate::{
-    Claim, ClaimDetails, build_claim, build_details, encode,
+    Claim, ClaimDetails, Request, build_claim, build_details,
+    datagram::encode_query_body,
+    encode,
     message::{ShortHash, shorten_hash},
 };
 
@@ -50,6 +52,11 @@ pub trait TipSource {
     /// client's input.
     fn find_update(&self, tip: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {
         encode_update(&*self.find_prover(tip)?, rounded_height).ok()
+    }
+
+    /// Returns [`encode_query_body`] for `tip`, if the node serves that tip and `request` has a body.
+    fn find_query_body(&self, tip: &ShortHash, request: &Request) -> Option<Vec<u8>> {
+        encode_query_body(&*self.find_prover(tip)?, request).ok()?
     }
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rand::Rng;
-use superblock_wire::datagram::{ByteRange, CHUNK_LENGTH, DatagramReply, DatagramRequest, Tag};
+use superblock_wire::datagram::{
+    ByteRange, CHUNK_LENGTH, DatagramReply, DatagramRequest, MAXIMUM_UPDATE_LENGTH, Tag,
+};
 
 use super::{Action, Endpoint, SyncMachine};
 
@@ -94,9 +96,11 @@ impl SyncMachine {
         };
         self.round_trip_count = round_trip_count;
 
-        if let Some(chunk) =
-            chunk.filter(|chunk| sent.range.is_some() && chunk.bytes.len() <= sent.remaining_length)
-        {
+        if let Some(chunk) = chunk.filter(|chunk| {
+            sent.range.is_some()
+                && chunk.body_length <= MAXIMUM_UPDATE_LENGTH
+                && chunk.bytes.len() <= sent.remaining_length
+        }) {
             self.sent_datagrams[index].remaining_length -= chunk.bytes.len();
             self.accept_chunk(&sent, chunk);
         }

@@ -52,7 +52,7 @@ impl Download {
 
     /// Returns the ranges that are missing and not among `excluded`. The first chunk tells the update's length.
     fn list_gaps(&self, excluded: &[Range<u32>]) -> Vec<Range<u32>> {
-        let length = self.chunks.first().map_or(MAXIMUM_UPDATE_LENGTH, |(_, chunk)| chunk.update_length);
+        let length = self.chunks.first().map_or(MAXIMUM_UPDATE_LENGTH, |(_, chunk)| chunk.body_length);
         let mut ranges: Vec<_> = self
             .chunks
             .iter()
@@ -70,7 +70,7 @@ impl Download {
     }
 
     fn decode_update(&self) -> Option<Update> {
-        let mut bytes = vec![0; self.chunks.first()?.1.update_length as usize];
+        let mut bytes = vec![0; self.chunks.first()?.1.body_length as usize];
         for (_, chunk) in &self.chunks {
             bytes
                 .get_mut(chunk.offset as usize..)?
@@ -285,7 +285,7 @@ impl SyncMachine {
         download.requested.extend_from_slice(&gaps);
         let factor = if self.pacer.is_congested() { 1 << attempt_index } else { 1 + attempt_index / 3 };
         download.next_attempt_at = self.clock.now() + self.timing.get_retransmission_delay() * factor;
-        let (tip, cookie) = (Some(shorten_hash(&self.evidence.get_tip(tip).block().hash)), Some(cookie));
+        let tip = shorten_hash(&self.evidence.get_tip(tip).block().hash);
         for gap in gaps.into_iter().take(self.options.peer_count) {
             let range = ByteRange { rounded_height, offset: gap.start, length: gap.end - gap.start };
             self.send_datagram(endpoint, Purpose::Download(index), Some(range), |tag| {

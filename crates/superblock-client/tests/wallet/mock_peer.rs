@@ -125,10 +125,11 @@ impl MockPeer {
     pub async fn answer_datagram(&self, datagram: &[u8]) -> Vec<Vec<u8>> {
         let (behavior, request) =
             (self.behavior.lock().unwrap().clone(), DatagramRequest::decode(datagram).unwrap());
-        self.datagrams.lock().unwrap().push(request);
+        self.datagrams.lock().unwrap().push(request.clone());
         match behavior(&match request {
             DatagramRequest::Claim { .. } => Request::Claim,
             DatagramRequest::Data { range, .. } => Request::Update { stored_height: range.rounded_height },
+            DatagramRequest::Query { ref request, .. } => request.clone(),
         }) {
             Reaction::Answer => {}
             Reaction::AnswerAfter(delay) => sleep(delay).await,

@@ -169,7 +169,7 @@ async fn no_nonce_repeats() {
     }
     let nonces = network.list_datagrams().into_iter().filter_map(|datagram| match datagram {
         DatagramRequest::Claim { nonce, .. } => Some(nonce),
-        DatagramRequest::Data { .. } => None,
+        _ => None,
     });
     assert_eq!(nonces.collect::<BTreeSet<_>>().len(), 24);
 }

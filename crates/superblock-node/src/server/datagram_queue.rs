@@ -52,7 +52,7 @@ impl Default for DatagramQueue {
 impl DatagramQueue {
     /// Returns false if an older request was dropped for it.
     pub(super) fn push_request(&mut self, request: QueuedRequest, has_valid_cookie: bool) -> bool {
-        let (DatagramRequest::Claim { tag, .. } | DatagramRequest::Data { tag, .. }) = request.request;
+        let tag = request.request.get_tag();
         let (queue, limit) = match has_valid_cookie {
             true => (&mut self.cookie_requests, LENGTH_LIMIT),
             false => (&mut self.ranks[tag.session as usize % RANK_COUNT], LENGTH_LIMIT / RANK_COUNT),

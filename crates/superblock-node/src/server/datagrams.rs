@@ -67,8 +67,9 @@ impl DatagramService {
     }
 
     fn has_valid_cookie(&self, request: &DatagramRequest, path: ReplyPath, now: Instant) -> bool {
-        matches!(request, DatagramRequest::Data { cookie: Some(cookie), .. }
-            if self.responder.verify_cookie(*cookie, path.client, now - self.start_time))
+        request
+            .get_cookie()
+            .is_some_and(|cookie| self.responder.verify_cookie(cookie, path.client, now - self.start_time))
     }
 
     fn queue_datagram(&self, datagram: &[u8], path: ReplyPath, received_at: Instant) {
@@ -81,19 +82,14 @@ impl DatagramService {
         }
     }
 
-    /// Returns the update that `queued` has paid for and that is not cached.
+    /// Returns the update that `queued` needs and that is not cached.
     fn find_missing_update(&self, source: &NodeSource, queued: &QueuedRequest) -> Option<UpdateKey> {
         let (tip, range) = match queued.request {
-            DatagramRequest::Claim { stripe, .. } => (None, stripe?),
-            DatagramRequest::Data { cookie: Some(_), .. }
-                if !self.has_valid_cookie(&queued.request, queued.path, queued.received_at) =>
-            {
-                return None;
-            }
+            DatagramRequest::Claim { stripe, .. } => (source.get_current_tip(), stripe?),
             DatagramRequest::Data { tip, range, .. } => (tip, range),
+            DatagramRequest::Query { .. } => return None,
         };
-        let key =
-            source.create_update_key(tip.unwrap_or_else(|| source.get_current_tip()), range.rounded_height);
+        let key = source.create_update_key(tip, range.rounded_height);
         source.find_cached_update(&key).is_none().then_some(key)
     }
 
@@ -102,8 +98,14 @@ impl DatagramService {
         let source = NodeSource::load(&self.server);
         let (mut immediate_requests, mut waiting_requests, mut keys) = (Vec::new(), Vec::new(), Vec::new());
         for queued in requests {
-            let is_optional =
-                has_backlog && !matches!(queued.request, DatagramRequest::Data { cookie: Some(_), .. });
+            let is_query = matches!(queued.request, DatagramRequest::Query { .. });
+            if self.has_valid_cookie(&queued.request, queued.path, queued.received_at)
+                && (is_query || self.find_missing_update(&source, &queued).is_some())
+            {
+                tokio::spawn(self.clone().build_and_answer(source.clone(), queued));
+                continue;
+            }
+            let is_optional = has_backlog || queued.request.get_cookie().is_some();
             match self.find_missing_update(&source, &queued).filter(|_| !is_optional) {
                 Some(key) if source.get_update_tier(&key) == Tier::Archive => {
                     waiting_requests.push(queued);
@@ -128,9 +130,26 @@ impl DatagramService {
         self.send_replies(&source, &immediate_requests);
     }
 
+    /// Drops `queued` if no read thread becomes free in time.
+    async fn build_and_answer(self: Arc<Self>, source: NodeSource, queued: QueuedRequest) {
+        let (server, service) = (self.server.clone(), Arc::downgrade(&self));
+        let read_pool = &server.get_resources(Tier::Archive).read_pool;
+        let Ok(reservation) = timeout(server.limits.datagram_queue_timeout, read_pool.reserve_thread()).await
+        else {
+            return server.metrics.record_datagram(DatagramOutcome::Dropped);
+        };
+        let job = move || {
+            let Some(service) = service.upgrade() else { return };
+            build_updates(&service.server, &source, service.find_missing_update(&source, &queued));
+            service.send_replies(&source, &[queued]);
+        };
+        read_pool.run_job(reservation, job).await
+    }
+
     fn send_replies(&self, source: &NodeSource, queued: &[QueuedRequest]) {
         let metrics = &self.server.metrics;
-        let requests: Vec<_> = queued.iter().map(|queued| (queued.path.client, queued.request)).collect();
+        let requests: Vec<_> =
+            queued.iter().map(|queued| (queued.path.client, queued.request.clone())).collect();
         let mut replies = vec![Vec::new(); requests.len()];
         let mut has_claim = false;
         self.responder.respond(source, self.start_time.elapsed(), &requests, |index, reply| {

@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Instant};
 use superblock_chain::{ChainView, Hash, ReadError};
 use superblock_proof::{Prover, Update};
 use superblock_wire::{
-    TipSource, encode_update,
+    Request, RespondError, TipSource,
+    datagram::encode_query_body,
+    encode_update,
     message::{ShortHash, shorten_hash},
 };
 
@@ -33,7 +35,7 @@ impl Tier {
     }
 }
 
-/// The [`TipSource`] methods read only memory. The `load` methods fill the caches from the disk.
+/// The [`TipSource`] methods read only memory, except for a query's body. The `load` methods fill the caches from the disk.
 #[derive(Clone)]
 pub(super) struct NodeSource {
     server: Arc<Server>,
@@ -121,6 +123,16 @@ impl TipSource for NodeSource {
 
     fn is_pending(&self, id: &Hash) -> bool {
         self.server.node.pool().contains(id)
+    }
+
+    fn find_query_body(&self, tip: &ShortHash, request: &Request) -> Option<Vec<u8>> {
+        let encode_body =
+            || self.load_prover(tip)?.map_or(Ok(None), |prover| encode_query_body(&prover, request));
+        let body = encode_body();
+        if let Err(RespondError::Read(error)) = &body {
+            self.server.node.report_read_error(error);
+        }
+        body.ok()?
     }
 
     fn find_update(&self, tip: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {

@@ -11,9 +11,9 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_node::server::{ServerLimits, ServerSockets};
 use superblock_proof::Prover;
 use superblock_wire::{
-    Claim, build_claim, build_details,
+    Claim, Request, build_claim, build_details, build_responses,
     datagram::*,
-    encode_update,
+    encode, encode_update,
     message::{ShortHash, shorten_hash},
 };
 use tokio::{net::UdpSocket, time::timeout};
@@ -71,14 +71,17 @@ impl<'a> Client<'a> {
     /// Returns the whole update, or `None` if it is unavailable.
     async fn request_update(&self, tip: ShortHash, rounded_height: u64, cookie: Cookie) -> Option<Vec<u8>> {
         let range = ByteRange { rounded_height, offset: 0, length: u32::MAX };
-        let request = DatagramRequest::Data { tag: TAG, tip: Some(tip), range, cookie: Some(cookie) };
+        self.request_body(DatagramRequest::Data { tag: TAG, tip, range, cookie }).await
+    }
+
+    async fn request_body(&self, request: DatagramRequest) -> Option<Vec<u8>> {
         self.socket.send(&request.encode()).await.unwrap();
-        let mut update = Vec::new();
+        let mut body = Vec::new();
         while let DatagramReply::Data { tag: TAG, chunk } = self.receive_reply().await {
-            assert_eq!(chunk.offset as usize, update.len());
-            update.extend(chunk.bytes);
-            if update.len() == chunk.update_length as usize {
-                return Some(update);
+            assert_eq!(chunk.offset as usize, body.len());
+            body.extend(chunk.bytes);
+            if body.len() == chunk.body_length as usize {
+                return Some(body);
             }
         }
         None
@@ -161,6 +164,25 @@ async fn a_cookie_fetches_the_updates_of_claimed_tips_and_of_the_last_2k_blocks(
 }
 
 #[tokio::test]
+async fn a_cookie_fetches_the_responses_to_a_query_about_any_served_tip() {
+    let fixture = Fixture::start(create_limits());
+    let client = Client::connect(&fixture).await;
+    let cookie = client.request_claim(None).await.1;
+    for (depth, request, is_answered) in [
+        (0, FULL_PROOF_REQUEST, true),
+        (3, Request::Ancestry { stored_height: RETURNING_HEIGHT }, true),
+        (2 * fixture.consensus.suffix_length() + 1, FULL_PROOF_REQUEST, false),
+        (0, Request::Argument { after_height: 0 }, false),
+    ] {
+        let prover = fixture.build_ancestor_prover(depth);
+        let expected = is_answered.then(|| encode(&build_responses(&prover, true, &request).unwrap()));
+        let tip = get_short_tip(&prover);
+        let query = DatagramRequest::Query { tag: TAG, tip, cookie, offset: 0, length: u32::MAX, request };
+        assert_eq!(client.request_body(query).await, expected);
+    }
+}
+
+#[tokio::test]
 async fn heights_above_the_tip_and_unrounded_heights_build_no_further_update() {
     let fixture = Fixture::start(create_limits());
     let client = Client::connect(&fixture).await;
@@ -210,12 +232,10 @@ fn create_hostile_datagram(random: &mut StdRng, request: u32, tip: ShortHash) ->
         offset: random.random::<u32>() >> random.random_range(16..32),
         length: random.random::<u32>() >> random.random_range(0..32),
     };
-    let tip = [None, Some(tip), Some(random.random())][random.random_range(0..3)];
+    let tip = [tip, tip, random.random()][random.random_range(0..3)];
     let request = match random.random() {
         true => DatagramRequest::Claim { tag, nonce: random.random(), stripe: Some(range) },
-        false => {
-            DatagramRequest::Data { tag, tip, range, cookie: random.random_bool(0.3).then(Cookie::default) }
-        }
+        false => DatagramRequest::Data { tag, tip, range, cookie: Cookie::default() },
     };
     let mut datagram = request.encode();
     let index = random.random_range(9..datagram.len());

@@ -82,8 +82,8 @@ impl DatagramFault {
         let length = chunk.bytes.len();
         match self {
             Self::CorruptData if length > 0 => chunk.bytes[random.random_range(0..length)] ^= 1,
-            Self::FalseLength if random.random() => chunk.update_length = chunk.offset + length as u32,
-            Self::FalseLength => chunk.update_length = MAXIMUM_UPDATE_LENGTH,
+            Self::FalseLength if random.random() => chunk.body_length = chunk.offset + length as u32,
+            Self::FalseLength => chunk.body_length = MAXIMUM_UPDATE_LENGTH,
             _ => {}
         }
     }

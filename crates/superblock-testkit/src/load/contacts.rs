@@ -70,14 +70,13 @@ impl ObservedSocket {
     fn observe_reply(&self, source: SocketAddr, datagram: &[u8]) -> Option<()> {
         let reply = DatagramReply::decode(datagram)?;
         let (DatagramReply::Claim { tag, .. } | DatagramReply::Data { tag, .. }) = reply else { return None };
-        let (peer, request) = self.requests.iter().rfind(|(peer, request)| {
-            let (DatagramRequest::Claim { tag: request_tag, .. }
-            | DatagramRequest::Data { tag: request_tag, .. }) = request;
-            *request_tag == tag && peer.to_socket_address() == Some(source)
-        })?;
+        let (peer, request) = self
+            .requests
+            .iter()
+            .rfind(|(peer, request)| request.get_tag() == tag && peer.to_socket_address() == Some(source))?;
         let SyncTraffic { indexes, observer, contacts, replies } = &*self.traffic;
         let index = indexes[&peer.key];
-        match (*request, reply) {
+        match (request.clone(), reply) {
             (
                 DatagramRequest::Claim { nonce, stripe: range, .. },
                 DatagramReply::Claim { signed, stripe, .. },
@@ -91,7 +90,7 @@ impl ObservedSocket {
                     .for_each(|(range, chunk)| replies.add_chunk(index, Some(tip), range, chunk));
             }
             (DatagramRequest::Data { tip, range, .. }, DatagramReply::Data { chunk, .. }) => {
-                replies.lock().add_chunk(index, tip, range, chunk);
+                replies.lock().add_chunk(index, Some(tip), range, chunk);
             }
             _ => return None,
         }

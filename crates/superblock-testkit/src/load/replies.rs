@@ -31,7 +31,7 @@ pub(super) struct SyncReplies {
 
 /// Returns the bytes of an update, if its `chunks`, which are sorted by offset, leave no gap.
 fn join_chunks(chunks: &[ReceivedChunk]) -> Option<Vec<u8>> {
-    let length = chunks.first()?.chunk.update_length as usize;
+    let length = chunks.first()?.chunk.body_length as usize;
     let mut bytes = Vec::with_capacity(length);
     for ReceivedChunk { chunk, .. } in chunks {
         let overlap = bytes.len().checked_sub(chunk.offset as usize)?;
@@ -84,7 +84,7 @@ impl SyncReplies {
         let identify_update = |received: &ReceivedChunk| {
             let claims = || claimed_tips.iter().filter(|(peer, _)| *peer == received.peer);
             let tip = received.tip.or_else(|| claims().next().map(|(_, tip)| shorten_hash(&tip.hash)));
-            (tip, received.rounded_height, received.chunk.update_length)
+            (tip, received.rounded_height, received.chunk.body_length)
         };
         chunks.sort_by_cached_key(|received| (identify_update(received), received.chunk.offset));
         for chunks in chunks.chunk_by(|left, right| identify_update(left) == identify_update(right)) {
@@ -120,9 +120,9 @@ mod tests {
         let tip = replies.add_claim(&observer, 9, &build_claim(&prover, true));
         let half_length = bytes.len().div_ceil(2);
         for (index, (peer, half)) in senders.iter().zip(bytes.chunks(half_length)).enumerate().rev() {
-            let (update_length, offset) = (bytes.len() as u32, (index * half_length) as u32);
-            let range = ByteRange { rounded_height: 0, offset, length: update_length };
-            replies.add_chunk(*peer, Some(tip), range, Chunk { update_length, offset, bytes: half.to_vec() });
+            let (body_length, offset) = (bytes.len() as u32, (index * half_length) as u32);
+            let range = ByteRange { rounded_height: 0, offset, length: body_length };
+            replies.add_chunk(*peer, Some(tip), range, Chunk { body_length, offset, bytes: half.to_vec() });
         }
         replies
             .finish_replies(&observer)

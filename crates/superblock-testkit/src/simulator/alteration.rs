@@ -118,7 +118,7 @@ impl SimulatedPeer {
         let peer = self.alter_datagrams(move |context, request, actions| match request {
             _ if context.now < start => actions,
             DatagramRequest::Claim { .. } => remove_datagram_data(actions),
-            DatagramRequest::Data { .. } => Vec::new(),
+            DatagramRequest::Data { .. } | DatagramRequest::Query { .. } => Vec::new(),
         });
         peer.alter_responses(move |context, request, actions| match request {
             _ if context.now < start => actions,

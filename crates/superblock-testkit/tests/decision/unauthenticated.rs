@@ -49,7 +49,7 @@ fn substitute_update(other: Arc<Prover>) -> SimulatedPeer {
         let update = encode_update(&other, rounded_height).unwrap();
         let start = update.len().min(chunk.offset as usize);
         let bytes = update[start..update.len().min(start + chunk.bytes.len())].to_vec();
-        *chunk = Chunk { update_length: update.len() as u32, offset: start as u32, bytes };
+        *chunk = Chunk { body_length: update.len() as u32, offset: start as u32, bytes };
     })
 }
 
@@ -90,10 +90,10 @@ fn a_changed_bit_anywhere_in_the_data_is_harmless() {
 
 #[test]
 fn a_false_length_is_harmless() {
-    assert_harmless(&forge_chunks(|chunk, _| chunk.update_length = MAXIMUM_UPDATE_LENGTH));
-    assert_harmless(&forge_chunks(|chunk, _| chunk.update_length = chunk.offset + chunk.bytes.len() as u32));
+    assert_harmless(&forge_chunks(|chunk, _| chunk.body_length = MAXIMUM_UPDATE_LENGTH));
+    assert_harmless(&forge_chunks(|chunk, _| chunk.body_length = chunk.offset + chunk.bytes.len() as u32));
     assert_harmless(&forge_chunks(|chunk, _| {
-        *chunk = Chunk { update_length: 0, offset: 0, bytes: Vec::new() }
+        *chunk = Chunk { body_length: 0, offset: 0, bytes: Vec::new() }
     }));
 }
 
@@ -109,7 +109,7 @@ fn the_data_of_another_tip_is_harmless() {
 #[test]
 fn forged_refusals_and_repeated_replies_are_harmless() {
     assert_harmless(&forge_replies(|request, reply| {
-        let (DatagramRequest::Claim { tag, .. } | DatagramRequest::Data { tag, .. }) = *request;
+        let tag = request.get_tag();
         vec![DatagramReply::Unavailable { tag }, reply]
     }));
     assert_harmless(&forge_replies(|_, reply| vec![reply; 30]));
@@ -187,7 +187,7 @@ fn chunks_of_one_byte_do_not_stop_the_timeouts() {
         stop_after_claim(&build_fork(0, lead)).alter_datagrams(|_, request, actions| {
             let DatagramRequest::Data { tag, range, .. } = *request else { return actions };
             let build_steps = |offset| {
-                let chunk = Chunk { update_length: MAXIMUM_UPDATE_LENGTH, offset, bytes: vec![0] };
+                let chunk = Chunk { body_length: MAXIMUM_UPDATE_LENGTH, offset, bytes: vec![0] };
                 [Action::Delay(to_duration(1) / 3), Action::Send(DatagramReply::Data { tag, chunk }.encode())]
             };
             (range.offset..range.offset + range.length).flat_map(build_steps).collect()

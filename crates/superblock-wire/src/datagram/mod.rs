@@ -1,4 +1,4 @@
-//! Claims and proof data over UDP, with no state on the node.
+//! Claims, proof data and audits over UDP, with no state on the node.
 //!
 //! A datagram is a type byte, a [`Tag`] and the postcard encoding of its other fields. A request
 //! may end in zeros that pay for its reply. Only the [`SignedClaim`] is authenticated; proof data
@@ -11,11 +11,11 @@ mod signed_claim;
 use serde::{Deserialize, Serialize};
 
 pub use cookie::{COOKIE_EPOCH, Cookie};
-pub use responder::DatagramResponder;
+pub use responder::{DatagramResponder, encode_query_body, split_body};
 pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, Nonce, SignedClaim};
 pub use superblock_proof::MAXIMUM_UPDATE_LENGTH;
 
-use crate::message::ShortHash;
+use crate::message::{Request, ShortHash};
 
 /// The size limit of a datagram, which fits any IPv6 path.
 pub const MAXIMUM_DATAGRAM_SIZE: usize = 1200;
@@ -24,7 +24,7 @@ pub const AMPLIFICATION_LIMIT: usize = 3;
 
 /// The type byte and the tag.
 const HEADER_SIZE: usize = 9;
-/// A chunk's update length, offset and byte count. The first two have a fixed size, so that all full
+/// A chunk's body length, offset and byte count. The first two have a fixed size, so that all full
 /// data replies have one size, which segmentation offload needs.
 const CHUNK_OVERHEAD: usize = 4 + 4 + 2;
 const DATA_REPLY_OVERHEAD: usize = HEADER_SIZE + CHUNK_OVERHEAD;
@@ -33,14 +33,15 @@ const CLAIM_REPLY_SIZE: usize = HEADER_SIZE + SignedClaim::MAXIMUM_SIZE + size_o
 
 /// The most bytes of an update that fit beside the largest claim.
 pub const STRIPE_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - CLAIM_REPLY_SIZE - CHUNK_OVERHEAD) as u32;
-/// The most bytes of an update in one [`DatagramReply::Data`].
+/// The most bytes of a body in one [`DatagramReply::Data`].
 pub const CHUNK_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - DATA_REPLY_OVERHEAD) as u32;
-/// The most bytes of an update that one [`DatagramRequest::Data`] without a cookie gets.
-pub const PADDED_RANGE_LENGTH: u32 = AMPLIFICATION_LIMIT as u32 * CHUNK_LENGTH;
+/// The size limit of a body: an encoded update, or the encoded responses to a [`DatagramRequest::Query`].
+pub const MAXIMUM_BODY_LENGTH: u32 = 32 * CHUNK_LENGTH;
 
 // No reply is a valid request, so two nodes cannot answer each other.
 const CLAIM_REQUEST: u8 = 0x11;
 const DATA_REQUEST: u8 = 0x12;
+const QUERY_REQUEST: u8 = 0x13;
 const CLAIM_REPLY: u8 = 0x91;
 const DATA_REPLY: u8 = 0x92;
 const UNAVAILABLE_REPLY: u8 = 0x93;
@@ -65,13 +66,13 @@ pub struct ByteRange {
     pub length: u32,
 }
 
-/// Bytes of an encoded update. Past the update's end, it is empty and `offset` is `update_length`.
+/// Bytes of a body. Past the body's end, it is empty and `offset` is `body_length`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
-    /// The length of the whole update.
+    /// The length of the whole body.
     #[serde(with = "postcard::fixint::be")]
-    pub update_length: u32,
-    /// The offset of `bytes` in the update.
+    pub body_length: u32,
+    /// The offset of `bytes` in the body.
     #[serde(with = "postcard::fixint::be")]
     pub offset: u32,
     /// The bytes.
@@ -81,13 +82,13 @@ pub struct Chunk {
 
 impl Chunk {
     fn is_valid(&self) -> bool {
-        self.update_length <= MAXIMUM_UPDATE_LENGTH
-            && u64::from(self.offset) + self.bytes.len() as u64 <= self.update_length.into()
+        self.body_length <= MAXIMUM_BODY_LENGTH
+            && u64::from(self.offset) + self.bytes.len() as u64 <= self.body_length.into()
     }
 }
 
 /// A client's datagram.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DatagramRequest {
     /// Answered by [`DatagramReply::Claim`].
     Claim {
@@ -102,12 +103,28 @@ pub enum DatagramRequest {
     Data {
         /// Echoed in the replies.
         tag: Tag,
-        /// `None` is the node's current tip.
-        tip: Option<ShortHash>,
-        /// Without a cookie, up to [`PADDED_RANGE_LENGTH`] bytes.
+        /// The tip whose update is requested.
+        tip: ShortHash,
+        /// The part of the update.
         range: ByteRange,
         /// From a recent claim of the same machine to the same address.
-        cookie: Option<Cookie>,
+        cookie: Cookie,
+    },
+    /// Answered like [`Self::Data`], with the body of [`encode_query_body`]. The encoded query must fit
+    /// in [`MAXIMUM_DATAGRAM_SIZE`].
+    Query {
+        /// Echoed in the replies.
+        tag: Tag,
+        /// The tip that `request` is about.
+        tip: ShortHash,
+        /// From a recent claim of the same machine to the same address.
+        cookie: Cookie,
+        /// The first byte of the body.
+        offset: u32,
+        /// The most bytes of the body.
+        length: u32,
+        /// [`Request::Opening`], [`Request::Proof`] or [`Request::Ancestry`].
+        request: Request,
     },
 }
 
@@ -121,7 +138,7 @@ pub enum DatagramReply {
         tag: Tag,
         /// The claim.
         signed: SignedClaim,
-        /// Pays for later [`DatagramRequest::Data`].
+        /// Pays for later [`DatagramRequest::Data`] and [`DatagramRequest::Query`].
         cookie: Cookie,
         /// `None` if it was not requested or is unavailable.
         stripe: Option<Chunk>,
@@ -133,7 +150,8 @@ pub enum DatagramReply {
         /// The part.
         chunk: Chunk,
     },
-    /// The tip is unknown, the cookie is wrong or expired, or the update is not in memory.
+    /// The tip is unknown, the cookie is wrong or expired, the request has no response, or the body
+    /// exceeds [`MAXIMUM_BODY_LENGTH`]. An overloaded node sends nothing instead.
     Unavailable {
         /// The request's tag.
         tag: Tag,
@@ -161,6 +179,20 @@ pub fn read_session(datagram: &[u8]) -> Option<u32> {
 }
 
 impl DatagramRequest {
+    /// Returns the tag that the replies echo.
+    pub fn get_tag(&self) -> Tag {
+        let (Self::Claim { tag, .. } | Self::Data { tag, .. } | Self::Query { tag, .. }) = self;
+        *tag
+    }
+
+    /// Returns `None` for a claim request.
+    pub fn get_cookie(&self) -> Option<Cookie> {
+        match self {
+            Self::Claim { .. } => None,
+            Self::Data { cookie, .. } | Self::Query { cookie, .. } => Some(*cookie),
+        }
+    }
+
     /// Returns the size below which the replies could exceed [`AMPLIFICATION_LIMIT`].
     fn get_minimum_size(&self) -> usize {
         let reply_size = match self {
@@ -168,11 +200,7 @@ impl DatagramRequest {
                 CLAIM_REPLY_SIZE
                     + stripe.map_or(0, |range| CHUNK_OVERHEAD + range.length.min(STRIPE_LENGTH) as usize)
             }
-            Self::Data { cookie: Some(_), .. } => HEADER_SIZE,
-            Self::Data { range, cookie: None, .. } => {
-                let length = range.length.min(PADDED_RANGE_LENGTH);
-                length as usize + length.div_ceil(CHUNK_LENGTH).max(1) as usize * DATA_REPLY_OVERHEAD
-            }
+            Self::Data { .. } | Self::Query { .. } => HEADER_SIZE,
         };
         reply_size.div_ceil(AMPLIFICATION_LIMIT)
     }
@@ -182,7 +210,10 @@ impl DatagramRequest {
         let mut datagram = match *self {
             Self::Claim { tag, nonce, stripe } => encode_datagram(CLAIM_REQUEST, tag, &(nonce, stripe)),
             Self::Data { tag, tip, range, cookie } => {
-                encode_datagram(DATA_REQUEST, tag, &(tip, range, cookie))
+                encode_datagram(DATA_REQUEST, tag, &(Some(tip), range, Some(cookie)))
+            }
+            Self::Query { tag, tip, cookie, offset, length, ref request } => {
+                encode_datagram(QUERY_REQUEST, tag, &(tip, cookie, offset, length, request))
             }
         };
         datagram.resize(datagram.len().max(self.get_minimum_size()), 0);
@@ -197,8 +228,12 @@ impl DatagramRequest {
                 Self::Claim { tag, nonce, stripe }
             }
             (DATA_REQUEST, tag, fields) => {
-                let (tip, range, cookie) = postcard::from_bytes(fields).ok()?;
-                Self::Data { tag, tip, range, cookie }
+                let (tip, range, cookie): (Option<_>, _, Option<_>) = postcard::from_bytes(fields).ok()?;
+                Self::Data { tag, tip: tip?, range, cookie: cookie? }
+            }
+            (QUERY_REQUEST, tag, fields) => {
+                let (tip, cookie, offset, length, request) = postcard::from_bytes(fields).ok()?;
+                Self::Query { tag, tip, cookie, offset, length, request }
             }
             _ => return None,
         };
@@ -218,8 +253,8 @@ impl DatagramReply {
         }
     }
 
-    /// Returns `None` if `datagram` is not a reply. A returned chunk lies within its update, whose
-    /// length is at most [`MAXIMUM_UPDATE_LENGTH`].
+    /// Returns `None` if `datagram` is not a reply. A returned chunk lies within its body, whose
+    /// length is at most [`MAXIMUM_BODY_LENGTH`].
     pub fn decode(datagram: &[u8]) -> Option<Self> {
         match split_header(datagram)? {
             (CLAIM_REPLY, tag, fields) => {

@@ -3,12 +3,13 @@
 use std::{net::SocketAddr, time::Duration};
 
 use superblock_chain::Hash;
+use superblock_proof::Prover;
 
 use super::{
-    ByteRange, CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, MAXIMUM_UPDATE_LENGTH,
-    PADDED_RANGE_LENGTH, STRIPE_LENGTH, SignedClaim,
+    CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, MAXIMUM_BODY_LENGTH, STRIPE_LENGTH,
+    SignedClaim, Tag,
 };
-use crate::{KeyPair, TipSource, message::shorten_hash};
+use crate::{KeyPair, Request, RespondError, TipSource, build_responses, encode, message::shorten_hash};
 
 /// Answers batches of datagrams. It keeps nothing about a client.
 #[derive(Clone)]
@@ -18,15 +19,31 @@ pub struct DatagramResponder {
     cookie_secret: [u8; 16],
 }
 
-/// Returns up to `length_limit` bytes of `range` in one or more chunks.
-fn split_update(update: &[u8], range: ByteRange, length_limit: u32) -> impl Iterator<Item = Chunk> {
-    let update_length = update.len() as u32;
-    let start = range.offset.min(update_length);
-    let end = (start + range.length.min(length_limit)).min(update_length);
+/// Returns up to `length` bytes of `body` from `offset`, in one or more chunks.
+fn split_into_chunks(body: &[u8], offset: u32, length: u32) -> impl Iterator<Item = Chunk> {
+    let body_length = body.len() as u32;
+    let start = offset.min(body_length);
+    let end = start.saturating_add(length).min(body_length);
     (start..end.max(start + 1)).step_by(CHUNK_LENGTH as usize).map(move |offset| {
-        let bytes = update[offset as usize..end.min(offset + CHUNK_LENGTH) as usize].to_vec();
-        Chunk { update_length, offset, bytes }
+        let bytes = body[offset as usize..end.min(offset + CHUNK_LENGTH) as usize].to_vec();
+        Chunk { body_length, offset, bytes }
     })
+}
+
+/// Returns the one or more [`DatagramReply::Data`] that carry up to `length` bytes of `body` from `offset`.
+pub fn split_body(tag: Tag, body: &[u8], offset: u32, length: u32) -> impl Iterator<Item = DatagramReply> {
+    split_into_chunks(body, offset, length).map(move |chunk| DatagramReply::Data { tag, chunk })
+}
+
+/// Returns the body for a [`DatagramRequest::Query`]: the encoded `Vec<Response>` of [`build_responses`].
+/// It is `None` if a query may not carry `request`, or if it would exceed [`MAXIMUM_BODY_LENGTH`].
+pub fn encode_query_body(prover: &Prover, request: &Request) -> Result<Option<Vec<u8>>, RespondError> {
+    if !matches!(request, Request::Opening(_) | Request::Proof { .. } | Request::Ancestry { .. }) {
+        return Ok(None);
+    }
+    // None of these responses states the node's readiness.
+    let body = encode(&build_responses(prover, false, request)?);
+    Ok((body.len() <= MAXIMUM_BODY_LENGTH as usize).then_some(body))
 }
 
 impl DatagramResponder {
@@ -54,31 +71,40 @@ impl DatagramResponder {
         let current_tip = shorten_hash(&claim.tip.compute_hash());
         let nonces = requests.iter().filter_map(|(_, request)| match request {
             DatagramRequest::Claim { nonce, .. } => Some(*nonce),
-            DatagramRequest::Data { .. } => None,
+            _ => None,
         });
         let nonces: Vec<_> = nonces.collect();
         let mut signed_claims =
             SignedClaim::sign_batch(&self.genesis, &self.key_pair, claim, details, &nonces).into_iter();
-        for (index, &(address, request)) in requests.iter().enumerate() {
-            match request {
-                DatagramRequest::Claim { tag, stripe, .. } => {
+        for (index, &(address, ref request)) in requests.iter().enumerate() {
+            let tag = request.get_tag();
+            let mut send_body = |body: Option<&[u8]>, offset, length| match body {
+                Some(body) => {
+                    split_body(tag, body, offset, length).for_each(|reply| send_reply(index, reply))
+                }
+                None => send_reply(index, DatagramReply::Unavailable { tag }),
+            };
+            match *request {
+                DatagramRequest::Claim { stripe, .. } => {
                     let signed = signed_claims.next().expect("each nonce was signed");
                     let stripe = stripe.and_then(|range| {
                         let update = source.find_update(&current_tip, range.rounded_height)?;
-                        split_update(&update, range, STRIPE_LENGTH).next()
+                        split_into_chunks(&update, range.offset, range.length.min(STRIPE_LENGTH)).next()
                     });
                     let cookie = Cookie::create(&self.cookie_secret, address, now);
                     send_reply(index, DatagramReply::Claim { tag, signed, cookie, stripe });
                 }
-                DatagramRequest::Data { tag, tip, range, cookie } => {
-                    let is_paid = cookie.is_none_or(|cookie| self.verify_cookie(cookie, address, now));
-                    let length_limit = cookie.map_or(PADDED_RANGE_LENGTH, |_| MAXIMUM_UPDATE_LENGTH);
-                    let tip = Some(tip.unwrap_or(current_tip)).filter(|_| is_paid);
-                    match tip.and_then(|tip| source.find_update(&tip, range.rounded_height)) {
-                        Some(update) => split_update(&update, range, length_limit)
-                            .for_each(|chunk| send_reply(index, DatagramReply::Data { tag, chunk })),
-                        None => send_reply(index, DatagramReply::Unavailable { tag }),
-                    }
+                DatagramRequest::Data { cookie, .. } | DatagramRequest::Query { cookie, .. }
+                    if !self.verify_cookie(cookie, address, now) =>
+                {
+                    send_reply(index, DatagramReply::Unavailable { tag });
+                }
+                DatagramRequest::Data { tip, range, .. } => {
+                    let update = source.find_update(&tip, range.rounded_height);
+                    send_body(update.as_deref(), range.offset, range.length);
+                }
+                DatagramRequest::Query { tip, offset, length, ref request, .. } => {
+                    send_body(source.find_query_body(&tip, request).as_deref(), offset, length);
                 }
             }
         }

@@ -3,13 +3,21 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use superblock_chain::{Hash, Header};
 use superblock_proof::Prover;
 use superblock_wire::{
-    Claim, ClaimDetails, SigningKey, TipSource, datagram::*, decode, encode, encode_update,
+    Claim, ClaimDetails, Request, SigningKey, TipSource, build_responses,
+    datagram::*,
+    decode, encode, encode_update,
+    message::{ShortHash, shorten_hash},
 };
 
 use crate::fixture::{PROVER, create_key_pair, get_genesis_hash};
 
 const TAG: Tag = Tag { session: 0x0102_0304, request: 5 };
 const WHOLE_PROOF: ByteRange = ByteRange { rounded_height: 0, offset: 0, length: u32::MAX };
+const PROOF_REQUEST: Request = Request::Proof { after_height: 0, before_height: u64::MAX, header_limit: 200 };
+
+fn get_tip() -> ShortHash {
+    shorten_hash(&PROVER.tip().hash)
+}
 
 fn create_address(port: u16) -> SocketAddr {
     ([127, 0, 0, 1], port).into()
@@ -112,72 +120,125 @@ impl TipSource for LargestSource {
 }
 
 #[test]
-fn no_request_without_a_cookie_is_amplified_and_the_largest_replies_fill_a_datagram() {
+fn no_request_without_a_valid_cookie_is_amplified_and_the_largest_claim_fills_a_datagram() {
     let mut requests = vec![DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: None }];
-    for length in (0..=PADDED_RANGE_LENGTH + 1).chain([u32::MAX]) {
-        let range = ByteRange { length, ..WHOLE_PROOF };
-        requests.push(DatagramRequest::Data { tag: TAG, tip: None, range, cookie: None });
-        if !(STRIPE_LENGTH + 2..u32::MAX).contains(&length) {
-            requests.push(DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: Some(range) });
-        }
+    for length in (0..=STRIPE_LENGTH + 1).chain([u32::MAX]) {
+        let (range, tip, cookie) = (ByteRange { length, ..WHOLE_PROOF }, get_tip(), Cookie::default());
+        requests.push(DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: Some(range) });
+        requests.push(DatagramRequest::Data { tag: TAG, tip, range, cookie });
+        requests.push(DatagramRequest::Query {
+            tag: TAG,
+            tip,
+            cookie,
+            offset: 0,
+            length,
+            request: PROOF_REQUEST,
+        });
     }
-    let mut largest_sizes = [0; 2];
+    let mut largest_size = 0;
     for request in requests {
         let datagram = request.encode();
         assert_eq!(
             (DatagramRequest::decode(&datagram), read_session(&datagram)),
-            (Some(request), Some(TAG.session))
+            (Some(request.clone()), Some(TAG.session))
         );
         assert_eq!(DatagramRequest::decode(&datagram[..datagram.len() - 1]), None);
-        let (batch, mut sizes) = ([(create_address(1), request); MAXIMUM_SIGNED_BATCH_LENGTH], Vec::new());
+        let (batch, mut sizes) =
+            (vec![(create_address(1), request.clone()); MAXIMUM_SIGNED_BATCH_LENGTH], Vec::new());
         create_responder(0).respond(&LargestSource, Duration::ZERO, &batch, |index, reply| {
             let bytes = reply.encode();
             assert_eq!((DatagramReply::decode(&bytes), DatagramRequest::decode(&bytes)), (Some(reply), None));
             sizes.extend((index == 0).then_some(bytes.len()));
         });
         assert!(sizes.iter().sum::<usize>() <= AMPLIFICATION_LIMIT * datagram.len(), "{request:?}");
-        let largest_size = &mut largest_sizes[usize::from(matches!(request, DatagramRequest::Data { .. }))];
-        *largest_size = sizes[0].max(*largest_size);
+        largest_size = sizes[0].max(largest_size);
     }
-    assert_eq!(largest_sizes, [MAXIMUM_DATAGRAM_SIZE; 2]);
+    assert_eq!(largest_size, MAXIMUM_DATAGRAM_SIZE);
 }
 
 #[test]
-fn a_range_is_clipped_to_its_update() {
-    let (responder, update) = (create_responder(0), encode_update(&PROVER, 0).unwrap());
-    let (cookie, update_length) = (Some(request_cookie(&responder, Duration::ZERO)), update.len() as u32);
+fn a_range_is_clipped_to_its_body() {
+    let (responder, tip) = (create_responder(0), get_tip());
+    let cookie = request_cookie(&responder, Duration::ZERO);
+    assert_ranges_are_clipped(&encode_update(&PROVER, 0).unwrap(), |offset, length| DatagramRequest::Data {
+        tag: TAG,
+        tip,
+        range: ByteRange { offset, length, ..WHOLE_PROOF },
+        cookie,
+    });
+    let body = encode(&build_responses(&PROVER, true, &PROOF_REQUEST).unwrap());
+    assert_ranges_are_clipped(&body, |offset, length| DatagramRequest::Query {
+        tag: TAG,
+        tip,
+        cookie,
+        offset,
+        length,
+        request: PROOF_REQUEST,
+    });
+}
+
+fn respond_to_request(request: &DatagramRequest) -> Vec<Vec<u8>> {
+    create_responder(0).respond_to_datagram(&*PROVER, Duration::ZERO, create_address(1), &request.encode())
+}
+
+fn assert_ranges_are_clipped(body: &[u8], create_request: impl Fn(u32, u32) -> DatagramRequest) {
+    let body_length = body.len() as u32;
     for (offset, length) in
-        [(0, u32::MAX), (5, CHUNK_LENGTH), (7, 0), (update_length - 1, 9), (u32::MAX, u32::MAX)]
+        [(0, u32::MAX), (5, CHUNK_LENGTH), (7, 0), (body_length - 1, 9), (u32::MAX, u32::MAX)]
     {
-        let range = ByteRange { offset, length, ..WHOLE_PROOF };
-        let request = DatagramRequest::Data { tag: TAG, tip: None, range, cookie }.encode();
-        let mut next_offset = offset.min(update_length);
-        let replies = responder.respond_to_datagram(&*PROVER, Duration::ZERO, create_address(1), &request);
+        let mut next_offset = offset.min(body_length);
+        let replies = respond_to_request(&create_request(offset, length));
         assert!(replies[..replies.len() - 1].iter().all(|reply| reply.len() == MAXIMUM_DATAGRAM_SIZE));
         for reply in replies {
             let Some(DatagramReply::Data { tag: TAG, chunk }) = DatagramReply::decode(&reply) else {
                 panic!("expected data")
             };
-            assert_eq!((chunk.offset, chunk.update_length), (next_offset, update_length));
-            assert!(update[next_offset as usize..].starts_with(&chunk.bytes));
+            assert_eq!((chunk.offset, chunk.body_length), (next_offset, body_length));
+            assert!(body[next_offset as usize..].starts_with(&chunk.bytes));
             next_offset += chunk.bytes.len() as u32;
         }
-        assert_eq!(next_offset, offset.saturating_add(length).min(update_length));
+        assert_eq!(next_offset, offset.saturating_add(length).min(body_length));
     }
 }
 
 #[test]
-fn a_chunk_outside_its_update_does_not_decode() {
-    for (update_length, offset) in [(10, 9), (10, u32::MAX), (MAXIMUM_UPDATE_LENGTH + 1, 0)] {
-        let chunk = Chunk { update_length, offset, bytes: vec![0; 2] };
+fn a_query_of_another_kind_or_about_an_unknown_tip_is_unavailable() {
+    let cookie = request_cookie(&create_responder(0), Duration::ZERO);
+    for (tip, request) in [
+        ([0; 20], PROOF_REQUEST),
+        (get_tip(), Request::Claim),
+        (get_tip(), Request::Argument { after_height: 0 }),
+        (get_tip(), Request::Inclusion { id: Hash::ZERO, stable_height: 0 }),
+    ] {
+        let query = DatagramRequest::Query { tag: TAG, tip, cookie, offset: 0, length: 1, request };
+        assert_eq!(respond_to_request(&query), [DatagramReply::Unavailable { tag: TAG }.encode()]);
+    }
+}
+
+#[test]
+fn a_data_request_decodes_only_with_a_tip_and_a_cookie() {
+    for (tip, cookie) in
+        [(None, None), (Some([1_u8; 20]), None), (None, Some([2_u8; 8])), (Some([1; 20]), Some([2; 8]))]
+    {
+        let datagram = encode(&(0x12_u8, [0_u8; 8], tip, WHOLE_PROOF, cookie));
+        let expected = tip.and(cookie).map(|_| datagram.clone());
+        let padded_datagram = [datagram, vec![0; 1100]].concat();
+        assert_eq!(DatagramRequest::decode(&padded_datagram).map(|request| request.encode()), expected);
+    }
+}
+
+#[test]
+fn a_chunk_outside_its_body_does_not_decode() {
+    for (body_length, offset) in [(10, 9), (10, u32::MAX), (MAXIMUM_BODY_LENGTH + 1, 0)] {
+        let chunk = Chunk { body_length, offset, bytes: vec![0; 2] };
         assert_eq!(DatagramReply::decode(&DatagramReply::Data { tag: TAG, chunk }.encode()), None);
     }
 }
 
 #[test]
 fn a_cookie_binds_the_address_and_the_machine_and_expires() {
-    let cookie = Some(request_cookie(&create_responder(0), COOKIE_EPOCH * 3 / 2));
-    let request = DatagramRequest::Data { tag: TAG, tip: None, range: WHOLE_PROOF, cookie }.encode();
+    let cookie = request_cookie(&create_responder(0), COOKIE_EPOCH * 3 / 2);
+    let request = DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie }.encode();
     for (secret_byte, address, now, is_valid) in [
         (0, create_address(1), COOKIE_EPOCH * 3 - Duration::from_secs(1), true),
         (0, create_address(1), COOKIE_EPOCH * 3, false),

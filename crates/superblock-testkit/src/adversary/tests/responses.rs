@@ -140,16 +140,20 @@ fn late_responses_meet_the_clients_timeouts() {
 fn every_datagram_fault_changes_the_impostors_replies_or_its_streams() {
     let (key_pair, genesis) = (create_key_pair(), HONEST.view().consensus().genesis().hash);
     let range = ByteRange { rounded_height: 1024, offset: 0, length: STRIPE_LENGTH };
-    let tip = Some(shorten_hash(&HONEST.tip().hash));
-    let requests = [
-        DatagramRequest::Claim { tag: Tag::default(), nonce: NONCE, stripe: Some(range) }.encode(),
-        DatagramRequest::Data { tag: Tag::default(), tip, range, cookie: None }.encode(),
-    ];
     let responder = DatagramResponder::new(genesis, key_pair.clone(), [0; 16]);
+    let respond_honestly = |request: &[u8]| {
+        responder.respond_to_datagram(&*HONEST, Duration::ZERO, "127.0.0.1:0".parse().unwrap(), request)
+    };
+    let (tag, tip) = (Tag::default(), shorten_hash(&HONEST.tip().hash));
+    let claim_request = DatagramRequest::Claim { tag, nonce: NONCE, stripe: Some(range) }.encode();
+    let Some(DatagramReply::Claim { cookie, .. }) =
+        DatagramReply::decode(&respond_honestly(&claim_request)[0])
+    else {
+        panic!("expected a claim")
+    };
+    let requests = [claim_request, DatagramRequest::Data { tag, tip, range, cookie }.encode()];
     let honest_replies = requests.each_ref().map(|request| {
-        let replies =
-            responder.respond_to_datagram(&*HONEST, Duration::ZERO, "127.0.0.1:0".parse().unwrap(), request);
-        Vec::from_iter(replies.into_iter().map(|reply| (Duration::ZERO, reply)))
+        Vec::from_iter(respond_honestly(request).into_iter().map(|reply| (Duration::ZERO, reply)))
     });
     let batch = build_batch(Some(HONEST.tip()), &[Request::Claim]);
     let honest_actions = [Action::Send(encode(&Response::Claim(build_claim(&HONEST, true))))];
