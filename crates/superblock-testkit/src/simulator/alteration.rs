@@ -17,7 +17,7 @@ pub(super) fn unpack_requests(message: &Request) -> Vec<Request> {
     requests.iter().map(|request| decode(request).expect("the client encodes valid requests")).collect()
 }
 
-fn is_unknown_tip(action: &Action) -> bool {
+pub(super) fn is_unknown_tip(action: &Action) -> bool {
     action.get_message().is_some_and(|message| matches!(decode(message), Ok(Response::UnknownTip { .. })))
 }
 

@@ -1,6 +1,6 @@
 //! The event loop of one simulated sync. It moves bytes and time, and holds no policy of the client.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, iter, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -14,9 +14,8 @@ use superblock_wire::{
 use tracing::trace;
 
 use super::{
-    DatagramService, DeliveredClaim, PeerContext, PeerRecord, SimulatedPeer, SyncRecord, SyncSetup,
+    DatagramService, DeliveredClaim, Exchange, PeerContext, PeerRecord, SimulatedPeer, SyncRecord, SyncSetup,
     alteration::unpack_requests,
-    peer::get_key_pair,
     setup::skip_ranges,
     stream::{Content, Loss, Stream},
 };
@@ -26,12 +25,12 @@ use crate::adversary::Action;
 const EVENT_LIMIT: usize = 1_000_000;
 
 /// A datagram on its way to the client.
+#[derive(Clone)]
 struct Reply {
     endpoint: Endpoint,
     /// The index in [`PeerRecord::datagrams`] of the request that caused it.
     request_index: usize,
-    /// `None` for the error of a closed port.
-    bytes: Option<Vec<u8>>,
+    bytes: Vec<u8>,
 }
 
 struct Connection<'a> {
@@ -39,6 +38,10 @@ struct Connection<'a> {
     stream: Stream<'a>,
     /// The details that precede the next claim.
     details: Option<ClaimDetails>,
+    /// The time of the connect, until the first message.
+    start_time: Option<Duration>,
+    /// The indexes in [`PeerRecord::exchanges`] of its messages.
+    exchange_indexes: Vec<usize>,
 }
 
 /// What the client's link delivers next.
@@ -58,6 +61,8 @@ struct Network<'a> {
     /// By the time at which each reaches the client's link, and then by the order of creation.
     replies: BTreeMap<(Duration, usize), Reply>,
     reply_count: usize,
+    /// The replies that have reached [`SyncSetup::reply_filter`].
+    filtered_count: usize,
     /// The open connections, by serial.
     connections: BTreeMap<u32, Connection<'a>>,
     records: Vec<PeerRecord>,
@@ -82,6 +87,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         uplink_free_time: Duration::ZERO,
         replies: BTreeMap::new(),
         reply_count: 0,
+        filtered_count: 0,
         connections: BTreeMap::new(),
         records: vec![PeerRecord::default(); setup.peers.len()],
     };
@@ -90,6 +96,9 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
             network.perform_action(action);
         }
         if let Some(outcome) = network.machine.poll_outcome() {
+            while let Some(&serial) = network.connections.keys().next() {
+                network.close_connection(serial);
+            }
             return SyncRecord { outcome, elapsed: network.now, peers: network.records };
         }
         network.deliver_event();
@@ -103,7 +112,10 @@ impl<'a> Network<'a> {
             sync::Action::SendDatagram { endpoint, datagram } => self.send_datagram(endpoint, &datagram),
             sync::Action::Connect { connection } => self.open_connection(connection),
             sync::Action::Send { connection, request } => self.send_message(connection, &request),
-            sync::Action::Close { connection } => drop(self.connections.remove(&connection.serial)),
+            sync::Action::Close { connection } => {
+                trace!(now = ?self.now, ?connection, "closed");
+                self.close_connection(connection.serial);
+            }
         }
     }
 
@@ -127,8 +139,13 @@ impl<'a> Network<'a> {
             index,
             restart_count,
             seed: self.random.random(),
-            key_pair: get_key_pair(endpoint.peer),
+            key_pair: self.setup.peers[endpoint.peer].get_key_pair(endpoint.peer),
         }
+    }
+
+    /// Draws no random number for a `probability` of 0.
+    fn draw_event(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.random.random_bool(probability)
     }
 
     fn is_datagram_lost(&mut self) -> bool {
@@ -143,14 +160,8 @@ impl<'a> Network<'a> {
         trace!(now = ?self.now, ?endpoint, ?request, "datagram sent");
         self.records[endpoint.peer].datagrams.push((self.now, request));
         let arrival_time = self.occupy_uplink(datagram.len()) + peer.round_trip / 2;
-        if self.is_datagram_lost() || peer.datagrams == DatagramService::Dropped {
-            return;
-        }
-        let reply = |bytes| Reply { endpoint, request_index, bytes };
-        if peer.datagrams == DatagramService::Refused || peer.is_down(arrival_time) {
-            if self.setup.reports_closed_ports {
-                self.queue_reply(arrival_time + peer.round_trip / 2, reply(None));
-            }
+        let is_reachable = !peer.is_down(arrival_time) && !peer.is_partitioned(arrival_time);
+        if self.is_datagram_lost() || peer.datagrams != DatagramService::Answered || !is_reachable {
             return;
         }
         let mut time = peer.draw_service_time(arrival_time, &mut self.random);
@@ -158,7 +169,7 @@ impl<'a> Network<'a> {
             match action {
                 Action::Delay(delay) => time += delay,
                 Action::Send(bytes) | Action::SendRaw(bytes) => {
-                    self.queue_reply(time + peer.round_trip / 2, reply(Some(bytes)));
+                    self.queue_reply(time + peer.round_trip / 2, Reply { endpoint, request_index, bytes });
                 }
                 _ => break,
             }
@@ -166,7 +177,8 @@ impl<'a> Network<'a> {
     }
 
     fn queue_reply(&mut self, time: Duration, reply: Reply) {
-        if !self.is_datagram_lost() {
+        let copy_count = 1 + usize::from(self.draw_event(self.setup.duplicate_probability));
+        for reply in iter::repeat_n(reply, if self.is_datagram_lost() { 0 } else { copy_count }) {
             self.replies.insert((time, self.reply_count), reply);
             self.reply_count += 1;
         }
@@ -177,9 +189,30 @@ impl<'a> Network<'a> {
         let context = self.draw_context(id.endpoint, self.now, self.records[index].connection_count);
         let record = &mut self.records[index];
         record.connection_count += 1;
-        let stream = Stream::connect(peer, context, Loss::new(self.setup, &mut self.random, record));
-        let replaced = self.connections.insert(id.serial, Connection { id, stream, details: None });
+        let mut stream = Stream::connect(peer, context, Loss::new(self.setup, &mut self.random, record));
+        if self.draw_event(self.setup.reset_probability) {
+            stream.schedule_link_reset(peer.round_trip.mul_f64(self.random.random_range(0.0..1.5)));
+        }
+        trace!(now = ?self.now, connection = ?id, "connect started");
+        let connection = Connection {
+            id,
+            stream,
+            details: None,
+            start_time: Some(self.now),
+            exchange_indexes: Vec::new(),
+        };
+        let replaced = self.connections.insert(id.serial, connection);
         assert!(replaced.is_none(), "the client reused the connection serial {}", id.serial);
+    }
+
+    fn close_connection(&mut self, serial: u32) {
+        let Some(connection) = self.connections.remove(&serial) else { return };
+        for index in connection.exchange_indexes {
+            let exchange = &mut self.records[connection.id.endpoint.peer].exchanges[index];
+            if !exchange.is_answered {
+                exchange.end_time = self.now;
+            }
+        }
     }
 
     fn send_message(&mut self, id: ConnectionId, message: &[u8]) {
@@ -193,7 +226,21 @@ impl<'a> Network<'a> {
         let connection =
             self.connections.get_mut(&id.serial).expect("the client sends only on open connections");
         let record = &mut self.records[id.endpoint.peer];
-        connection.stream.send_request(time, &request, Loss::new(self.setup, &mut self.random, record));
+        let exchange_index = record.exchanges.len();
+        connection.exchange_indexes.push(exchange_index);
+        record.exchanges.push(Exchange {
+            replica: id.endpoint.replica,
+            is_round: matches!(request, Request::Batch { tip: Some(_), .. }),
+            start_time: connection.start_time.take().unwrap_or(self.now),
+            end_time: self.now,
+            is_answered: false,
+        });
+        connection.stream.send_request(
+            time,
+            &request,
+            exchange_index,
+            Loss::new(self.setup, &mut self.random, record),
+        );
         trace!(now = ?self.now, connection = ?id, requests = ?unpack_requests(&request), "message sent");
         record.message_count += 1;
         record.requests.extend(unpack_requests(&request));
@@ -202,7 +249,8 @@ impl<'a> Network<'a> {
     /// Returns the packet that has waited longest for the client's link, with the time of its last byte.
     fn find_next_packet(&self) -> Option<(Duration, Source)> {
         let datagram = self.replies.first_key_value().map(|((ready_time, _), reply)| {
-            ((*ready_time, reply.bytes.as_ref().map_or(0, Vec::len)), Source::Datagram)
+            let is_passed = self.setup.reply_filter.is_passed(self.filtered_count);
+            ((*ready_time, if is_passed { reply.bytes.len() } else { 0 }), Source::Datagram)
         });
         let segments = self.connections.iter().filter_map(|(&serial, connection)| {
             Some((connection.stream.peek_packet()?, Source::Stream { serial }))
@@ -236,21 +284,32 @@ impl<'a> Network<'a> {
     fn deliver_datagram(&mut self) {
         let (_, Reply { endpoint, request_index, bytes }) =
             self.replies.pop_first().expect("a reply is queued");
-        trace!(now = ?self.now, ?endpoint, length = bytes.as_ref().map(Vec::len), "datagram received");
-        let Some(bytes) = bytes else {
-            return self.machine.handle_input(self.now, Input::DatagramError(endpoint));
-        };
+        self.filtered_count += 1;
+        if !self.setup.reply_filter.is_passed(self.filtered_count - 1) {
+            return;
+        }
+        trace!(now = ?self.now, ?endpoint, kind = bytes.first(), length = bytes.len(), "datagram received");
         let record = &mut self.records[endpoint.peer];
         record.byte_count += bytes.len();
         // A reply whose tag the path has corrupted is addressed to no request, and so is lost.
         if let DatagramRequest::Claim { nonce, tag, .. } = &record.datagrams[request_index].1
             && let Some(DatagramReply::Claim { signed, tag: reply_tag, .. }) = DatagramReply::decode(&bytes)
             && reply_tag == *tag
-            && let (genesis, key_pair) = (self.setup.consensus.genesis().hash, get_key_pair(endpoint.peer))
+            && let genesis = self.setup.consensus.genesis().hash
+            && let key_pair = self.setup.peers[endpoint.peer].get_key_pair(endpoint.peer)
             && let Some((claim, details)) =
                 signed.verify(&genesis, &key_pair.public_key(), &key_pair.signing_key(), nonce)
         {
-            record.claims.push(DeliveredClaim { time: self.now, claim, details: Some(details) });
+            let first_request = record.datagrams.iter().find(
+                |(_, request)| matches!(request, DatagramRequest::Claim { nonce: other, .. } if other == nonce),
+            );
+            record.claims.push(DeliveredClaim {
+                time: self.now,
+                request_time: first_request.expect("the answered request has this nonce").0,
+                replica: endpoint.replica,
+                claim,
+                details: Some(details),
+            });
         }
         self.machine.handle_input(self.now, Input::Datagram(&bytes));
     }
@@ -270,29 +329,40 @@ impl<'a> Network<'a> {
         let (is_unreachable, cause) = match packet.content {
             _ if is_oversized => (false, "the message exceeds the read limit"),
             Some(Content::Refusal) => (true, "the connection was refused"),
-            Some(Content::Failure) => (false, "the connection failed"),
-            Some(Content::Message(message)) => {
+            Some(Content::Failure) => {
+                record.link_reset_count += u32::from(connection.stream.is_reset_by_link());
+                (false, "the connection failed")
+            }
+            Some(Content::Connected) => {
+                trace!(?now, connection = ?id, "connected");
+                return self.machine.handle_input(now, Input::Connected(id));
+            }
+            Some(Content::Message { bytes: message, exchange_index, is_last }) => {
                 trace!(?now, connection = ?id, kind = message.first(), length = message.len(), "message received");
-                match decode(&message) {
-                    Ok(Response::Details { details, .. }) => connection.details = Some(details),
-                    Ok(Response::Claim(claim)) => {
-                        record.claims.push(DeliveredClaim {
-                            time: now,
-                            claim,
-                            details: connection.details.take(),
-                        });
+                let exchange = &mut record.exchanges[exchange_index];
+                (exchange.end_time, exchange.is_answered) = (now, is_last);
+                let claimed = match decode(&message) {
+                    Ok(Response::Details { details, .. }) => {
+                        connection.details = Some(details);
+                        None
                     }
-                    Ok(Response::UnknownTip { claim, details }) => {
-                        record.claims.push(DeliveredClaim { time: now, claim, details: Some(details) });
-                    }
-                    _ => {}
-                }
+                    Ok(Response::Claim(claim)) => Some((claim, connection.details.take())),
+                    Ok(Response::UnknownTip { claim, details }) => Some((claim, Some(details))),
+                    _ => None,
+                };
+                record.claims.extend(claimed.map(|(claim, details)| DeliveredClaim {
+                    time: now,
+                    request_time: exchange.start_time,
+                    replica: id.endpoint.replica,
+                    claim,
+                    details,
+                }));
                 return self.machine.handle_input(now, Input::Message(id, &message));
             }
             None => return,
         };
         trace!(?now, connection = ?id, cause, "disconnected");
-        self.connections.remove(&serial);
+        self.close_connection(serial);
         self.machine
             .handle_input(now, Input::Disconnect { connection: id, is_unreachable, cause: cause.to_owned() });
     }

@@ -43,7 +43,7 @@ pub struct PeerContext {
 pub enum DatagramService {
     /// They reach it.
     Answered,
-    /// The UDP port is closed.
+    /// The UDP port is closed. The client does not learn that, because its socket is not connected.
     Refused,
     /// A firewall drops them.
     Dropped,
@@ -60,6 +60,8 @@ pub struct SimulatedPeer {
     pub datagrams: DatagramService,
     /// Whether its TCP port is open; true by default.
     pub accepts_streams: bool,
+    /// Whether no connect ever completes or fails, as behind a firewall.
+    pub drops_connects: bool,
     /// The round-trip time to the client; 100 ms by default.
     pub round_trip: Duration,
     /// An extra delay for each datagram and message.
@@ -71,9 +73,13 @@ pub struct SimulatedPeer {
     pub outages: Vec<Range<Duration>>,
     /// The times, in order, at which its process does not run. Requests wait in its sockets.
     pub pauses: Vec<Range<Duration>>,
+    /// The times, in order, at which no packet reaches or leaves it. Datagrams are lost, and TCP retransmits.
+    pub partitions: Vec<Range<Duration>>,
+    /// Selects its keys. By default, its index in the list does.
+    pub key_index: Option<usize>,
     /// Whether the client knows its signing key; true by default. If not, it claims over Noise.
     pub is_signing_key_known: bool,
-    /// Whether the client remembers it as silent.
+    /// Whether the client remembers a fault of it, so that the draw may skip it.
     pub is_remembered: bool,
     /// Further machines with the same key.
     pub replicas: Vec<SimulatedPeer>,
@@ -96,11 +102,14 @@ impl SimulatedPeer {
             answer_datagram: Arc::new(answer_datagram),
             datagrams: DatagramService::Answered,
             accepts_streams: true,
+            drops_connects: false,
             round_trip: Duration::from_millis(100),
             response_delay: Duration::ZERO,
             jitter: Duration::ZERO,
             outages: Vec::new(),
             pauses: Vec::new(),
+            partitions: Vec::new(),
+            key_index: None,
             is_signing_key_known: true,
             is_remembered: false,
             replicas: Vec::new(),
@@ -134,12 +143,13 @@ impl SimulatedPeer {
 
     /// Returns a peer that never sends, like a machine that is off.
     pub fn new_silent() -> Self {
-        Self::new(|_| Box::new(|_, _| vec![Action::StaySilent]), |_, _| Vec::new())
+        let peer = Self::new(|_| Box::new(|_, _| vec![Action::StaySilent]), |_, _| Vec::new());
+        Self { drops_connects: true, ..peer }
     }
 
     /// Returns a peer whose ports are closed.
     pub fn new_unreachable() -> Self {
-        Self::new_silent().add_outage(Duration::ZERO..FOREVER)
+        Self { drops_connects: false, ..Self::new_silent() }.add_outage(Duration::ZERO..FOREVER)
     }
 
     /// Returns this peer with one more element of [`Self::outages`].
@@ -154,8 +164,19 @@ impl SimulatedPeer {
         self
     }
 
+    /// Returns this peer with one more element of [`Self::partitions`].
+    pub fn add_partition(mut self, partition: Range<Duration>) -> Self {
+        self.partitions.push(partition);
+        self
+    }
+
+    /// Returns its keys when it has `index` in the list.
+    pub(super) fn get_key_pair(&self, index: usize) -> &'static KeyPair {
+        get_key_pair(self.key_index.unwrap_or(index))
+    }
+
     pub(super) fn build_candidate(&self, index: usize) -> Candidate {
-        let key_pair = get_key_pair(index);
+        let key_pair = self.get_key_pair(index);
         Candidate {
             key: key_pair.public_key(),
             signing_key: self.is_signing_key_known.then(|| key_pair.signing_key()),
@@ -172,12 +193,17 @@ impl SimulatedPeer {
         self.outages.iter().any(|outage| outage.contains(&time))
     }
 
+    pub(super) fn is_partitioned(&self, time: Duration) -> bool {
+        self.partitions.iter().any(|partition| partition.contains(&time))
+    }
+
     pub(super) fn count_restarts(&self, time: Duration) -> usize {
         self.outages.iter().filter(|outage| !outage.is_empty() && outage.start <= time).count()
     }
 
     /// Returns the time at which it answers a request that arrives at `arrival_time`.
     pub(super) fn draw_service_time(&self, arrival_time: Duration, random: &mut impl Rng) -> Duration {
-        skip_ranges(&self.pauses, arrival_time) + self.response_delay + self.jitter.mul_f64(random.random())
+        let start_time = skip_ranges(&self.pauses, skip_ranges(&self.partitions, arrival_time));
+        start_time + self.response_delay + self.jitter.mul_f64(random.random())
     }
 }

@@ -10,10 +10,29 @@ use superblock_wire::{Claim, ClaimDetails, Request, datagram::DatagramRequest};
 pub struct DeliveredClaim {
     /// The time of the delivery.
     pub time: Duration,
+    /// When its nonce, or its request over Noise, first left the client.
+    pub request_time: Duration,
+    /// The machine that sent it.
+    pub replica: usize,
     /// The claim.
     pub claim: Claim,
     /// Its details, unless a stream sent the claim without them.
     pub details: Option<ClaimDetails>,
+}
+
+/// One message that the client sent on a stream, until its answer or the end of that stream or of the sync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exchange {
+    /// The machine to which it was sent.
+    pub replica: usize,
+    /// Whether it names a tip, as a round of requests does and a request for a claim does not.
+    pub is_round: bool,
+    /// When the client sent it. For the first message of a stream, when the client started the connect.
+    pub start_time: Duration,
+    /// When it ended.
+    pub end_time: Duration,
+    /// Whether a whole answer other than "unknown tip" reached the client.
+    pub is_answered: bool,
 }
 
 /// What passed between the client and one candidate, over all its replicas.
@@ -29,12 +48,17 @@ pub struct PeerRecord {
     pub datagrams: Vec<(Duration, DatagramRequest)>,
     /// The messages that the client sent on streams.
     pub message_count: usize,
-    /// The requests in those messages, with batches unpacked.
+    /// One element for each of those messages.
+    pub exchanges: Vec<Exchange>,
+    /// The requests in those messages, with batches unpacked, and those in queries. A repeated query is
+    /// listed once.
     pub requests: Vec<Request>,
     /// The bytes that the client read, framing included.
     pub byte_count: usize,
     /// The time that TCP retransmissions have cost this peer.
     pub retransmission_delay: Duration,
+    /// The connections that the client's link has reset.
+    pub link_reset_count: u32,
 }
 
 /// The result of one simulated sync.

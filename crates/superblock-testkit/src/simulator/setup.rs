@@ -8,6 +8,27 @@ use superblock_proof::Prover;
 
 use super::{SimulatedPeer, SyncRecord, network::run_network};
 
+/// Which of the datagrams that reach the client's network are passed on to the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplyFilter {
+    /// All of them.
+    All,
+    /// This many at the start of the sync, and no later one.
+    First(usize),
+    /// The first of every so many.
+    OneIn(usize),
+}
+
+impl ReplyFilter {
+    pub(super) fn is_passed(self, reply_index: usize) -> bool {
+        match self {
+            Self::All => true,
+            Self::First(count) => reply_index < count,
+            Self::OneIn(count) => reply_index.is_multiple_of(count),
+        }
+    }
+}
+
 /// Describes one sync. Change its fields with struct update syntax.
 #[derive(Clone)]
 pub struct SyncSetup {
@@ -29,8 +50,12 @@ pub struct SyncSetup {
     pub loss_probability: f64,
     /// Whether the client's network drops every datagram.
     pub blocks_udp: bool,
-    /// Whether the client learns that a datagram reached a closed port; true by default.
-    pub reports_closed_ports: bool,
+    /// Which datagrams the client's network passes to it; all by default.
+    pub reply_filter: ReplyFilter,
+    /// The probability that the client receives a datagram twice.
+    pub duplicate_probability: f64,
+    /// The probability that the client's link resets a connection within 1.5 round trips of its connect.
+    pub reset_probability: f64,
     /// The times, in order, at which the client's process does not run. Its sockets still receive.
     pub suspensions: Vec<Range<Duration>>,
     /// Determines the client's samples, the delays and the peers' seeds.
@@ -50,7 +75,9 @@ impl SyncSetup {
             link_bits_per_second: 20_000_000,
             loss_probability: 0.0,
             blocks_udp: false,
-            reports_closed_ports: true,
+            reply_filter: ReplyFilter::All,
+            duplicate_probability: 0.0,
+            reset_probability: 0.0,
             suspensions: Vec::new(),
             seed: 0,
         }

@@ -8,7 +8,9 @@ use superblock_wire::{
     transport::{HANDSHAKE_OVERHEAD, MESSAGE_OVERHEAD},
 };
 
-use super::{PeerContext, PeerRecord, Responder, SimulatedPeer, SyncSetup};
+use super::{
+    FOREVER, PeerContext, PeerRecord, Responder, SimulatedPeer, SyncSetup, alteration::is_unknown_tip,
+};
 use crate::adversary::Action;
 
 /// The payload of one full TCP segment.
@@ -22,7 +24,15 @@ const MAXIMUM_RETRANSMISSION_DELAY: Duration = Duration::from_secs(120);
 /// What the last byte of a frame delivers.
 #[derive(Clone)]
 pub(super) enum Content {
-    Message(Vec<u8>),
+    /// The TCP handshake has completed.
+    Connected,
+    Message {
+        bytes: Vec<u8>,
+        /// The index in [`PeerRecord::exchanges`] of the request.
+        exchange_index: usize,
+        /// Whether it completes the answer to that request.
+        is_last: bool,
+    },
     /// The end of the stream, or bytes that fail authentication.
     Failure,
     /// The port is closed.
@@ -86,9 +96,13 @@ pub(super) struct Stream<'a> {
     handshake_time: Option<Duration>,
     /// The time at which the output of the current step reaches the client's link.
     script_time: Duration,
-    /// The time at which an outage's reset reaches the client.
+    /// The time at which a reset reaches the client.
     reset_time: Option<Duration>,
     is_refused: bool,
+    /// Whether the client's link causes the reset at `reset_time`.
+    is_reset_by_link: bool,
+    /// The time at which the connect completes, until the client has learned that.
+    connect_time: Option<Duration>,
     /// The time at which the link last served this connection.
     read_time: Duration,
     frame_overhead: usize,
@@ -100,6 +114,11 @@ impl<'a> Stream<'a> {
     pub fn connect(peer: &'a SimulatedPeer, mut context: PeerContext, mut loss: Loss<impl Rng>) -> Self {
         let read_time = context.now;
         context.now += loss.draw_delay(2, CONNECT_RETRANSMISSION_DELAY) + peer.round_trip / 2;
+        let mut timeout = CONNECT_RETRANSMISSION_DELAY;
+        while (peer.drops_connects || peer.is_partitioned(context.now)) && context.now < FOREVER {
+            context.now += timeout;
+            timeout *= 2;
+        }
         context.restart_count = peer.count_restarts(context.now);
         let is_refused = !peer.accepts_streams || peer.is_down(context.now);
         let outage_starts =
@@ -114,10 +133,24 @@ impl<'a> Stream<'a> {
             script_time: Duration::ZERO,
             reset_time: failure_time.map(|time| time + peer.round_trip / 2),
             is_refused,
+            is_reset_by_link: false,
+            connect_time: (!is_refused).then_some(context.now + peer.round_trip / 2),
             read_time,
             frame_overhead: HANDSHAKE_OVERHEAD,
             has_ended: false,
         }
+    }
+
+    /// Lets the client's link reset this stream `delay` after its connect, unless it fails earlier.
+    pub fn schedule_link_reset(&mut self, delay: Duration) {
+        let time = self.connect_time.map(|time| time + delay);
+        if time.is_some() && (self.reset_time.is_none() || time < self.reset_time) {
+            (self.reset_time, self.is_reset_by_link) = (time, true);
+        }
+    }
+
+    pub fn is_reset_by_link(&self) -> bool {
+        self.is_reset_by_link
     }
 
     fn draw_loss_delay(&self, loss: &mut Loss<impl Rng>) -> Duration {
@@ -125,7 +158,13 @@ impl<'a> Stream<'a> {
     }
 
     /// Queues the answer to a request that leaves the client's link at `now`.
-    pub fn send_request(&mut self, now: Duration, request: &Request, mut loss: Loss<impl Rng>) {
+    pub fn send_request(
+        &mut self,
+        now: Duration,
+        request: &Request,
+        exchange_index: usize,
+        mut loss: Loss<impl Rng>,
+    ) {
         if self.has_ended {
             return;
         }
@@ -134,26 +173,30 @@ impl<'a> Stream<'a> {
         let arrival_time = send_time + self.draw_loss_delay(&mut loss) + one_way;
         let now = self.peer.draw_service_time(arrival_time, loss.random);
         self.script_time = self.script_time.max(now + one_way);
-        for action in (self.responder)(PeerContext { now, ..self.context }, request) {
+        let actions = (self.responder)(PeerContext { now, ..self.context }, request);
+        let is_whole_answer = !actions.iter().any(|action| action.is_final() || is_unknown_tip(action));
+        let last_index = actions.iter().rposition(|action| action.get_message().is_some());
+        for (index, action) in actions.into_iter().enumerate() {
             if !self.has_ended {
                 self.has_ended = action.is_final();
-                self.queue_action(action);
+                self.queue_action(action, exchange_index, is_whole_answer && Some(index) == last_index);
             }
         }
         self.handshake_time
             .get_or_insert(self.frames.front().map_or(self.script_time, |frame| frame.ready_time));
     }
 
-    fn queue_action(&mut self, action: Action) {
+    fn queue_action(&mut self, action: Action, exchange_index: usize, is_last: bool) {
         let is_repeated = matches!(action, Action::Flood(_));
         let (packet_bytes, packet_interval) = match action {
             Action::Drip { chunk_length, interval, .. } => (chunk_length.max(1), interval),
             _ => (PACKET_BYTES, Duration::ZERO),
         };
         let (remaining_bytes, content) = match action {
-            Action::Send(message) | Action::Flood(message) | Action::Drip { message, .. } => {
-                (message.len() + self.frame_overhead, Content::Message(message))
-            }
+            Action::Send(message) | Action::Flood(message) | Action::Drip { message, .. } => (
+                message.len() + self.frame_overhead,
+                Content::Message { bytes: message, exchange_index, is_last },
+            ),
             Action::SendRaw(bytes) => (bytes.len(), Content::Failure),
             Action::Close => (0, Content::Failure),
             Action::Delay(delay) => return self.script_time += delay,
@@ -180,6 +223,9 @@ impl<'a> Stream<'a> {
     /// Returns the time from which the next packet waits for the link, and its size. Serving the
     /// lowest time first shares the link equally.
     pub fn peek_packet(&self) -> Option<(Duration, usize)> {
+        if let Some(time) = self.connect_time {
+            return Some((time, 0));
+        }
         let packet = self
             .get_next_frame()
             .map(|frame| (frame.ready_time, frame.remaining_bytes.min(frame.packet_bytes)));
@@ -189,6 +235,9 @@ impl<'a> Stream<'a> {
 
     /// Removes the packet that [`Self::peek_packet`] described.
     pub fn read_packet(&mut self, now: Duration, mut loss: Loss<impl Rng>) -> Packet {
+        if self.connect_time.take().is_some() {
+            return Packet { byte_count: 0, announced_length: None, content: Some(Content::Connected) };
+        }
         self.read_time = now + self.draw_loss_delay(&mut loss);
         if self.get_next_frame().is_none() {
             let content = if self.is_refused { Content::Refusal } else { Content::Failure };
@@ -199,7 +248,7 @@ impl<'a> Stream<'a> {
         }
         let frame = &mut self.frames[0];
         let announced_length = match &frame.content {
-            Content::Message(message) if !frame.is_started => Some(message.len()),
+            Content::Message { bytes, .. } if !frame.is_started => Some(bytes.len()),
             _ => None,
         };
         let byte_count = frame.remaining_bytes.min(frame.packet_bytes);

@@ -162,7 +162,6 @@ impl Trial {
             },
             loss_probability: if is_slow_link { 0.02 } else { random.random_range(0.0..0.005) },
             blocks_udp: random.random_bool(0.05),
-            reports_closed_ports: random.random(),
             suspensions: Vec::from_iter(random.random_bool(0.05).then_some(suspension)),
             seed: random.random(),
             ..SyncSetup::new(&self.honest.prover, peers)

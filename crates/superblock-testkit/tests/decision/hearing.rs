@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_client::sync::{PeerOutcome, UndecidedReason};
-use superblock_testkit::simulator::{SimulatedPeer, SyncSetup};
+use superblock_testkit::simulator::SimulatedPeer;
 
 use super::setup::*;
 use crate::fixture::*;
@@ -38,20 +38,15 @@ fn a_replacement_has_a_whole_window_of_its_own() {
 
 #[test]
 fn a_closed_port_is_retried_for_one_second() {
-    for reports_closed_ports in [false, true] {
-        for outage in [100, 400, 950].map(to_duration) {
-            let peers =
-                oppose_peer(SimulatedPeer::from_prover(&HONEST).add_outage(Duration::ZERO..outage), 39);
-            assert_adopts_honest_tip(
-                &SyncSetup { reports_closed_ports, ..set_up_new_client(peers) }.run_sync(),
-            );
-        }
+    for outage in [100, 400, 950].map(to_duration) {
+        let peers = oppose_peer(SimulatedPeer::from_prover(&HONEST).add_outage(Duration::ZERO..outage), 39);
+        assert_adopts_honest_tip(&set_up_new_client(peers).run_sync());
     }
 }
 
 #[test]
 fn one_or_two_silent_peers_are_replaced_within_their_window() {
-    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 4400), (SimulatedPeer::new_unreachable(), 2000)]
+    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 4400), (SimulatedPeer::new_unreachable(), 4400)]
     {
         for silent_count in [1, 2] {
             let peers = [vec![peer.clone(); silent_count], list_peers(&HONEST, 38)].concat();
@@ -84,7 +79,7 @@ fn three_silent_peers_widen_the_sample_to_32() {
 
 #[test]
 fn seven_silent_peers_cost_one_window() {
-    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 5000), (SimulatedPeer::new_unreachable(), 1500)]
+    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 5000), (SimulatedPeer::new_unreachable(), 5000)]
     {
         let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
         assert_adopts_honest_tip(&record);
