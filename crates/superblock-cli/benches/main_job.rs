@@ -93,6 +93,9 @@ fn main() -> Result<()> {
         for strategy in [Strategy::PrivateFork, Strategy::SuperblockFork, Strategy::InflatedWork] {
             let devnet =
                 start_devnet(&strategy.to_string(), 1, AdversaryOptions::list_for_nodes(strategy, seed, 7))?;
+            if strategy.has_adoptable_fork() {
+                devnet.check_unopposed_fork()?;
+            }
             measure_syncs(&mut samples, &format!("7 of 8 {strategy}"), &devnet)?;
         }
     }

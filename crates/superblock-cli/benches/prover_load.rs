@@ -135,6 +135,9 @@ fn start_devnet(arguments: &Arguments, directory: &Path) -> Result<Devnet> {
         node.arguments.push("--json".into());
     }
     devnet.start_nodes(&Interrupt::default())?;
+    if arguments.hostile_count > 0 && arguments.strategy.has_adoptable_fork() {
+        devnet.check_unopposed_fork()?;
+    }
     Ok(devnet)
 }
 

@@ -33,7 +33,8 @@ const HOSTILE_COUNT: usize = 7;
 /// Generate a history, start 20 nodes of which 7 are hostile, and sync phones against them.
 ///
 /// All files go to a directory in TMPDIR, about 200 bytes a block, which is removed at the end. The
-/// exit status is 0 only if every phone adopts the honest tip.
+/// exit status is 0 only if every phone with an honest peer adopts the honest tip, and a phone without
+/// one adopts a valid fork.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  superblock demo\n  superblock demo --blocks 200000 --strategy inflated-work"
@@ -85,39 +86,46 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         devnet.nodes.len()
     ))?;
 
-    let mut syncs = Vec::new();
-    let mut run_phone = |name: &str, title: &str, state_path: Option<&Path>, peers: &[PeerAddress]| {
+    let mut syncs = BTreeMap::new();
+    let run_phone = |title: &str, state_path: Option<&Path>, peers: &[PeerAddress]| {
         interrupt.check()?;
         output.print_text(title)?;
         let report = sync_phone(&devnet, state_path, peers)?;
         output.print_text(format_args!("{}\n", SyncExplanation(&report).to_string().trim_end()))?;
-        syncs.push((name.to_owned(), report));
-        anyhow::Ok(())
+        anyhow::Ok(report)
     };
     let all_peers = &devnet.network.peers;
-    run_phone("new", "3. A new phone asks 8 random nodes", None, all_peers)?;
+    syncs.insert("new", run_phone("3. A new phone asks 8 random nodes", None, all_peers)?);
 
     let state_path = directory.path().join("phone.state");
     devnet.write_client_state(offline_block_count, &state_path)?;
     let title =
         format!("4. A phone that missed {} blocks asks 8 random nodes", HumanCount(offline_block_count));
-    run_phone("returning", &title, Some(&state_path), all_peers)?;
+    syncs.insert("returning", run_phone(&title, Some(&state_path), all_peers)?);
 
     let title =
         format!("5. The worst case: a new phone asks 1 honest node and all {HOSTILE_COUNT} hostile ones");
-    run_phone("one_honest_peer", &title, None, &all_peers[HONEST_COUNT - 1..])?;
+    syncs.insert("one_honest_peer", run_phone(&title, None, &all_peers[HONEST_COUNT - 1..])?);
+
+    let run_control = || {
+        output.print_text("6. The control: without that honest node, a new phone adopts the fork")?;
+        let fork_tip = devnet.check_unopposed_fork()?;
+        output.print_text(format_args!("It adopted {}, with work {}.\n", fork_tip.hash, fork_tip.work))?;
+        anyhow::Ok(fork_tip)
+    };
+    let control_tip = strategy.has_adoptable_fork().then(run_control).transpose()?;
 
     let node_count = devnet.nodes.len();
     drop(devnet);
     directory.close().context("cannot remove the demo's directory")?;
     let adopted_tips =
-        || syncs.iter().map(|(_, report)| report.result.as_ref().ok().map(|verified| verified.tip));
+        || syncs.values().map(|report| report.result.as_ref().ok().map(|verified| verified.tip));
     let (exit_status, status, summary) = if adopted_tips().flatten().any(|tip| tip != honest_tip) {
         (ExitStatus::Failure, "wrong_tip", "A phone adopted a tip other than the honest one.")
     } else if adopted_tips().any(|tip| tip.is_none()) {
         (ExitStatus::Undecided, "undecided", "A phone could not decide. None adopted a wrong tip.")
     } else {
-        (ExitStatus::Success, "verified", "Every phone adopted the honest tip.")
+        (ExitStatus::Success, "verified", "Every phone with an honest peer adopted the honest tip.")
     };
     let to_milliseconds = |duration: Duration| duration.as_secs_f64() * 1e3;
     let report = json!({
@@ -130,7 +138,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         "generation_ms": to_milliseconds(generation_time),
         "startup_ms": to_milliseconds(startup_time),
         "elapsed_ms": to_milliseconds(start.elapsed()),
-        "syncs": syncs.into_iter().collect::<BTreeMap<_, _>>(),
+        "syncs": syncs,
+        "control_tip": control_tip,
     });
     let text =
         format!("{summary} Stopped the nodes and removed their files; {:.1?} in all.", start.elapsed());

@@ -54,16 +54,22 @@ pub struct Arguments {
     /// What happens to datagrams and the streams that follow them [default: chosen by the seed, or none with --fault].
     #[arg(long, value_name = "NAME")]
     datagram_fault: Option<DatagramFault>,
+    /// Whether claims name honest blocks as their ancestors, which the node's own proof refutes [default:
+    /// false for a valid chain, and otherwise chosen by the seed].
+    #[arg(long = "forged-ancestors", value_name = "BOOLEAN")]
+    has_forged_ancestors: Option<bool>,
 }
 
 pub fn run(arguments: Arguments, _: Output) -> anyhow::Result<ExitStatus> {
     let Arguments { strategy, seed, fork_depth, hash_share, fault, datagram_fault, .. } = arguments;
+    let has_valid_chain = strategy.resolve(seed as u32 as usize).has_valid_chain();
     let options = HostileNodeOptions {
         adversary: AdversaryOptions {
             fork_depth,
             hash_share,
             fault,
             datagram_fault,
+            has_forged_ancestors: arguments.has_forged_ancestors.or(has_valid_chain.then_some(false)),
             ..AdversaryOptions::new(strategy, seed)
         },
         consensus: NetworkFile::load(&arguments.network)?.consensus,

@@ -38,6 +38,10 @@ fn one_honest_node_defeats_seven_hostile_ones() {
         let report =
             workspace.run_json(&format!("{SYNC_COMMAND} --state phone.state --peer {hostile_peer}"), 3);
         assert_eq!(report["tip"], Value::Null);
+        if strategy != "inflated-work" {
+            let control = workspace.run_json(&format!("{SYNC_COMMAND} --peer {hostile_peer}"), 0);
+            assert_eq!(control["tip"], fetch_tip(hostile[0]).unwrap(), "{strategy}");
+        }
     }
 }
 

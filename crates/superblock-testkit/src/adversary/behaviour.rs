@@ -38,11 +38,12 @@ impl Behaviour {
             "datagram_fault",
             forced_datagram_fault.as_ref().map_or(strategy.list_datagram_faults(), std::slice::from_ref),
         );
-        let ancestor_choices: &[bool] = match (strategy, role) {
-            (_, Some(role)) => &[role == 1],
-            (Strategy::Impostor | Strategy::Stale, _) => &[false],
-            _ => &[false, true],
-        };
+        let ancestor_choices: &[bool] =
+            match (strategy, context.options.has_forged_ancestors.or(role.map(|role| role == 1))) {
+                (_, Some(is_forged)) => &[is_forged],
+                (Strategy::Impostor | Strategy::Stale, _) => &[false],
+                _ => &[false, true],
+            };
         Self {
             trigger: context.choose_variant("trigger", list_triggers(strategy, fault)),
             fault,

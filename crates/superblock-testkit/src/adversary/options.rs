@@ -33,6 +33,9 @@ pub struct AdversaryOptions {
     pub fault: Option<Fault>,
     /// Replaces the datagram fault that the seed selects. The seed selects none if `fault` is set.
     pub datagram_fault: Option<DatagramFault>,
+    /// Replaces the seed's choice of whether claims name honest blocks as their ancestors. The fork's own
+    /// proof refutes such a claim, so no client adopts it, with or without an honest peer.
+    pub has_forged_ancestors: Option<bool>,
 }
 
 impl AdversaryOptions {
@@ -48,6 +51,7 @@ impl AdversaryOptions {
             client_timeout: SyncOptions::default().request_timeout,
             fault: None,
             datagram_fault: None,
+            has_forged_ancestors: None,
         }
     }
 
@@ -78,7 +82,8 @@ impl AdversaryOptions {
         ];
         let fault = self.fault.map(|fault| ("--fault", fault.to_string()));
         let datagram_fault = self.datagram_fault.map(|fault| ("--datagram-fault", fault.to_string()));
-        let values = values.into_iter().chain(fault).chain(datagram_fault);
+        let ancestors = self.has_forged_ancestors.map(|value| ("--forged-ancestors", value.to_string()));
+        let values = values.into_iter().chain(fault).chain(datagram_fault).chain(ancestors);
         values.flat_map(|(flag, value)| [flag.to_owned(), value]).collect()
     }
 }

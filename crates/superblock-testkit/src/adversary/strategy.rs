@@ -90,11 +90,17 @@ impl Strategy {
     ];
 
     /// Returns whether every variant's chain is a valid one with less work than the honest chain.
-    pub(super) fn has_valid_chain(self) -> bool {
+    pub fn has_valid_chain(self) -> bool {
         matches!(
             self,
             Self::PrivateFork | Self::SuperblockFork | Self::Suppression | Self::CloseRace | Self::Stale
         )
+    }
+
+    /// Returns whether the chain is a valid, recent and lighter fork, which a new client adopts unless it
+    /// reaches an honest peer.
+    pub fn has_adoptable_fork(self) -> bool {
+        self.has_valid_chain() && self != Self::Stale
     }
 
     /// Returns whether the strategy describes a behaviour, and not only a chain.

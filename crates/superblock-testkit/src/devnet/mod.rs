@@ -4,6 +4,7 @@
 //! change each node's [`peers`](DevnetNode::peers) and [`arguments`](DevnetNode::arguments) before
 //! [`Devnet::start_nodes`]. Every call blocks. No process outlives the [`Devnet`].
 
+mod control;
 mod faults;
 mod history;
 mod log_pipe;

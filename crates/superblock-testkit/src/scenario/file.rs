@@ -109,6 +109,8 @@ pub struct HostileSettings {
     pub fork_depth: Option<u64>,
     /// Replaces the fault that the seed selects.
     pub fault: Option<Fault>,
+    /// Whether their claims name honest blocks as ancestors. By default, those of a valid chain do not.
+    pub forged_ancestors: Option<bool>,
     /// Whether each node mines its own fork. Under `mixed` they always do.
     #[serde(default)]
     pub distinct_forks: bool,
@@ -230,6 +232,7 @@ impl Scenario {
                 hash_share: hostile.hash_share.unwrap_or(DEFAULT_HASH_SHARE),
                 fork_depth: hostile.fork_depth.unwrap_or(DEFAULT_FORK_DEPTH),
                 fault: hostile.fault,
+                has_forged_ancestors: hostile.forged_ancestors,
                 ..AdversaryOptions::new(hostile.strategy, first_seed.wrapping_add(index * seed_step))
             }));
         }
