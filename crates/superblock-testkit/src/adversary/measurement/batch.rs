@@ -17,7 +17,7 @@ use super::{
     trial::{Condition, HostileSet, Trial, TrialResult},
 };
 use crate::{
-    adversary::{Responsiveness, Strategy},
+    adversary::{Fault, Responsiveness, Strategy},
     client_state::OFFLINE_BLOCK_COUNT,
     devnet::{Devnet, DevnetOptions},
     interrupt::Interrupt,
@@ -71,6 +71,10 @@ fn list_hostile_sets(devnet: &Devnet, options: &DevnetOptions) -> anyhow::Result
         let status: HostileStatus = serde_json::from_slice(&nodes[0].fetch_body("/v1/status")?)?;
         sets.push(Arc::new(HostileSet {
             peers: nodes.iter().map(|node| node.peer_address().clone()).collect(),
+            fork_count: 1,
+            is_adoptable: status.strategy.has_adoptable_fork()
+                && (adversary.has_forged_ancestors, adversary.fault, adversary.datagram_fault)
+                    == (Some(false), Some(Fault::None), None),
             responsiveness: status.responsiveness,
             has_close_race,
             description: format!("{} with seed {} ({})", status.strategy, adversary.seed, status.variant),
@@ -80,6 +84,8 @@ fn list_hostile_sets(devnet: &Devnet, options: &DevnetOptions) -> anyhow::Result
     sets.extend((0..HOSTILE_COUNT).map(|index| {
         Arc::new(HostileSet {
             peers: forks.iter().map(|nodes| nodes[index].peer_address().clone()).collect(),
+            fork_count: HOSTILE_COUNT,
+            is_adoptable: false,
             responsiveness,
             has_close_race,
             description: format!("{HOSTILE_COUNT} forks from seed {}", options.adversaries[0].seed),

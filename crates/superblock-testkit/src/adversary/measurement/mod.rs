@@ -74,11 +74,13 @@ fn choose_fork(strategy: Strategy, seed: u64, batch_index: u64) -> AdversaryOpti
 /// Returns an adversary whose fault is in the latency class of `default_fault`. Consecutive seeds
 /// take the strategy's faults of that class in turn.
 fn choose_fault(strategy: Strategy, seed: u64, default_fault: Fault) -> AdversaryOptions {
-    let faults = strategy.resolve(seed as u32 as usize).list_faults().iter().copied();
+    let resolved = strategy.resolve(seed as u32 as usize);
+    let has_forged_ancestors = resolved.has_adoptable_fork().then_some(seed.is_multiple_of(2));
+    let faults = resolved.list_faults().iter().copied();
     let faults: Vec<_> =
         faults.filter(|fault| fault.get_responsiveness() == default_fault.get_responsiveness()).collect();
     let fault = seed.checked_rem(faults.len() as u64).map_or(default_fault, |index| faults[index as usize]);
-    AdversaryOptions { fault: Some(fault), ..AdversaryOptions::new(strategy, seed) }
+    AdversaryOptions { fault: Some(fault), has_forged_ancestors, ..AdversaryOptions::new(strategy, seed) }
 }
 
 /// Runs every batch, with its files in the empty `directory`.
@@ -140,7 +142,10 @@ pub fn measure_adversaries(
             describe_devnet(devnet_directory.path(), adversary.list_for_shared_fork(HOSTILE_COUNT));
         let summaries = repeated_syncs::measure_repeated_syncs(devnet_options, interrupt)?;
         if summaries.iter().any(|summary| summary.honest_tip_count < summary.sync_count) {
-            report.misses.push(format!("{strategy}: a repeated sync did not give the honest tip"));
+            report.add_miss(
+                report::Target::Result,
+                format!("{strategy}: a repeated sync did not give the honest tip"),
+            );
         }
         report.repeated_syncs.insert(strategy, summaries);
     }

@@ -89,6 +89,9 @@ impl Condition {
 /// The hostile peers of one client.
 pub(super) struct HostileSet {
     pub peers: Vec<PeerAddress>,
+    pub fork_count: usize,
+    /// Whether they serve one valid fork without any fault. A new client with no honest peer must adopt it.
+    pub is_adoptable: bool,
     /// That of the slowest peer.
     pub responsiveness: Responsiveness,
     pub has_close_race: bool,
