@@ -1,6 +1,8 @@
 //! The steps with which a hostile peer answers on a stream.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
+
+use superblock_wire::{Response, decode};
 
 /// One step of a connection's script. Steps run in order, and requests are answered in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +31,21 @@ pub enum Action {
 }
 
 impl Action {
+    /// Returns the steps that send each of `datagrams` at its delay after the first step.
+    pub(crate) fn schedule_datagrams(datagrams: impl IntoIterator<Item = (Duration, Vec<u8>)>) -> Vec<Self> {
+        let mut elapsed = Duration::ZERO;
+        let build_steps = |(delay, datagram): (Duration, _)| {
+            let wait = delay.saturating_sub(mem::replace(&mut elapsed, delay));
+            (!wait.is_zero()).then_some(Self::Delay(wait)).into_iter().chain([Self::Send(datagram)])
+        };
+        datagrams.into_iter().flat_map(build_steps).collect()
+    }
+
+    /// Returns whether this step sends [`Response::UnknownTip`].
+    pub(crate) fn is_unknown_tip(&self) -> bool {
+        self.get_message().is_some_and(|message| matches!(decode(message), Ok(Response::UnknownTip { .. })))
+    }
+
     /// Returns the message that this step encrypts.
     pub fn get_message(&self) -> Option<&[u8]> {
         match self {

@@ -12,9 +12,12 @@ use superblock_client::sync::SyncOptions;
 use superblock_wire::{
     KeyPair,
     datagram::{Chunk, DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_UPDATE_LENGTH},
+    encode,
 };
 
-use super::{Adversary, Fault, Responsiveness, behaviour::Trigger, source::HostileSource};
+use super::{
+    Adversary, Fault, Responsiveness, Session, behaviour::Trigger, convert_script, source::HostileSource,
+};
 
 /// The copies of a repeated datagram.
 const REPEAT_COUNT: usize = 16;
@@ -130,8 +133,8 @@ impl Adversary {
 }
 
 impl HostileSource {
-    /// Returns the datagram fault. Without one, a peer omits each reply that its stream fault would
-    /// spoil, which makes the client open a stream.
+    /// Returns the datagram fault. Without one, a peer omits each claim or update that its stream fault
+    /// would spoil.
     fn choose_datagram_fault(&self) -> DatagramFault {
         let behaviour = self.adversary().behaviour;
         match (behaviour.datagram_fault, behaviour.fault, behaviour.trigger) {
@@ -145,6 +148,15 @@ impl HostileSource {
         }
     }
 
+    /// Returns the datagram fault for a query. A peer whose fault is in its streams makes the client open one.
+    fn choose_query_fault(&self) -> DatagramFault {
+        use DatagramFault::*;
+        match self.adversary().datagram_fault() {
+            RefuseStream | ResetStream | SilentStream | LateStream => Unavailable,
+            fault => fault,
+        }
+    }
+
     pub fn respond_to_datagram(
         mut self,
         key_pair: &KeyPair,
@@ -153,6 +165,18 @@ impl HostileSource {
     ) -> Vec<(Duration, Vec<u8>)> {
         let Some(mut request) = DatagramRequest::decode(datagram) else { return Vec::new() };
         let (fault, mut random) = (self.choose_datagram_fault(), Pcg64Mcg::seed_from_u64(seed));
+        if let DatagramRequest::Query { tag, tip, offset, length, request, .. } = &request {
+            // A repeated query gets the same script.
+            let mix_byte = |seed: u64, byte| seed.wrapping_mul(257).wrapping_add(u64::from(byte));
+            let query_seed = encode(request).into_iter().fold(tag.session.into(), mix_byte);
+            let fault = self.choose_query_fault();
+            let session = Session::from_source(self, key_pair.signing_key(), query_seed);
+            let replies = convert_script(&session.respond_to_query(*tip, request), *tag, *offset, *length);
+            let encode_reply = |(delay, reply)| {
+                fault.encode_reply(reply, &mut random).into_iter().map(move |datagram| (delay, datagram))
+            };
+            return replies.into_iter().flat_map(encode_reply).collect();
+        }
         let (mut key_pair, mut delays) = (key_pair.clone(), vec![Duration::ZERO]);
         if let DatagramRequest::Claim { nonce, .. } = &mut request {
             let late_delay = SyncOptions::default().claim_timeout.mul_f64(CLAIM_DELAY_SHARE);

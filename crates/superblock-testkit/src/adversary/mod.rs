@@ -21,6 +21,7 @@ mod miner;
 mod node;
 mod options;
 mod padded_forks;
+mod query;
 mod session;
 mod sewn_forks;
 mod sewn_view;
@@ -36,7 +37,6 @@ use std::sync::Arc;
 use superblock_chain::{BlockReference, ChainView, ReadError};
 use superblock_proof::Prover;
 
-pub(crate) use self::options::check_hash_share;
 pub use self::{
     action::Action,
     cheap_forks::build_cheap_tip,
@@ -55,6 +55,7 @@ use self::{
     context::{BuildContext, Fork},
     hostile_tip::HostileTip,
 };
+pub(crate) use self::{options::check_hash_share, query::convert_script};
 
 /// The number of tips of a peer that makes one claim after another.
 const RISING_TIP_COUNT: usize = 8;

@@ -7,6 +7,7 @@ use rand_pcg::Pcg64Mcg;
 use superblock_client::sync::SyncOptions;
 use superblock_wire::{
     Request, RespondError, Response, SigningKey, StreamResponder, build_unknown_tip, encode,
+    message::ShortHash,
 };
 
 use super::{
@@ -88,6 +89,16 @@ impl Session {
             self.has_ended = true;
         }
         actions
+    }
+
+    /// Returns the script for one query, of which the node keeps no state. Where a stream's fault begins at a
+    /// random response, the query takes a random position in that stream.
+    pub(super) fn respond_to_query(mut self, tip: ShortHash, request: &Request) -> Vec<Action> {
+        if let Trigger::FromRandomResponse(last_index) = self.source.adversary().behaviour.trigger {
+            self.response_count = self.random.random_range(0..last_index / 2);
+        }
+        let batch = Request::Batch { tip: Some(tip), requests: vec![encode(request)] };
+        self.build_actions(batch).unwrap_or_else(|_| vec![Action::Close])
     }
 
     fn compute_delay(&self, is_claim: bool) -> Duration {

@@ -9,7 +9,7 @@ use superblock_wire::{
     ClaimDetails, Request, Response,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
     decode,
-    message::MAXIMUM_REQUEST_BYTES,
+    message::{MAXIMUM_REQUEST_BYTES, ShortHash},
 };
 use tracing::trace;
 
@@ -31,6 +31,15 @@ struct Reply {
     /// The index in [`PeerRecord::datagrams`] of the request that caused it.
     request_index: usize,
     bytes: Vec<u8>,
+}
+
+/// The first transmission of a query.
+#[derive(Clone)]
+struct Query {
+    tip: ShortHash,
+    request: Request,
+    time: Duration,
+    round_index: usize,
 }
 
 struct Connection<'a> {
@@ -66,6 +75,8 @@ struct Network<'a> {
     /// The open connections, by serial.
     connections: BTreeMap<u32, Connection<'a>>,
     records: Vec<PeerRecord>,
+    /// By peer.
+    queries: Vec<Vec<Query>>,
 }
 
 pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
@@ -89,6 +100,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         reply_count: 0,
         filtered_count: 0,
         connections: BTreeMap::new(),
+        queries: vec![Vec::new(); setup.peers.len()],
         records: vec![PeerRecord::default(); setup.peers.len()],
     };
     for _ in 0..EVENT_LIMIT {
@@ -137,6 +149,7 @@ impl<'a> Network<'a> {
         PeerContext {
             now,
             index,
+            query_round_index: 0,
             restart_count,
             seed: self.random.random(),
             key_pair: self.setup.peers[endpoint.peer].get_key_pair(endpoint.peer),
@@ -158,6 +171,7 @@ impl<'a> Network<'a> {
         let peer = self.contact_endpoint(endpoint);
         let request_index = self.records[endpoint.peer].datagrams.len();
         trace!(now = ?self.now, ?endpoint, ?request, "datagram sent");
+        let query_round_index = self.record_query(endpoint.peer, &request);
         self.records[endpoint.peer].datagrams.push((self.now, request));
         let arrival_time = self.occupy_uplink(datagram.len()) + peer.round_trip / 2;
         let is_reachable = !peer.is_down(arrival_time) && !peer.is_partitioned(arrival_time);
@@ -165,7 +179,8 @@ impl<'a> Network<'a> {
             return;
         }
         let mut time = peer.draw_service_time(arrival_time, &mut self.random);
-        for action in (peer.answer_datagram)(self.draw_context(endpoint, time, request_index), datagram) {
+        let context = PeerContext { query_round_index, ..self.draw_context(endpoint, time, request_index) };
+        for action in (peer.answer_datagram)(context, datagram) {
             match action {
                 Action::Delay(delay) => time += delay,
                 Action::Send(bytes) | Action::SendRaw(bytes) => {
@@ -174,6 +189,20 @@ impl<'a> Network<'a> {
                 _ => break,
             }
         }
+    }
+
+    /// Records `datagram` if it is a new query, and returns its [`PeerContext::query_round_index`].
+    fn record_query(&mut self, peer: usize, datagram: &DatagramRequest) -> usize {
+        let DatagramRequest::Query { tip, request, .. } = datagram else { return 0 };
+        let queries = &mut self.queries[peer];
+        if let Some(query) = queries.iter().find(|query| query.tip == *tip && query.request == *request) {
+            return query.round_index;
+        }
+        let round_index =
+            queries.last().map_or(0, |last| last.round_index + usize::from(last.time < self.now));
+        queries.push(Query { tip: *tip, request: request.clone(), time: self.now, round_index });
+        self.records[peer].requests.push(request.clone());
+        round_index
     }
 
     fn queue_reply(&mut self, time: Duration, reply: Reply) {

@@ -1,7 +1,6 @@
 //! The behaviour and the network path of one simulated peer.
 
 use std::{
-    mem,
     ops::Range,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -30,6 +29,8 @@ pub struct PeerContext {
     pub now: Duration,
     /// The number of earlier connections to this peer, or of earlier datagrams.
     pub index: usize,
+    /// The number of earlier rounds of queries to this peer. A round is the queries that were first sent at one time.
+    pub query_round_index: usize,
     /// The number of this machine's restarts before the connection or datagram.
     pub restart_count: usize,
     /// Differs between connections and between datagrams.
@@ -128,14 +129,7 @@ impl SimulatedPeer {
             move |context, datagram| {
                 let replies =
                     datagram_adversary.respond_to_datagram(context.key_pair, datagram, context.seed);
-                let mut elapsed = Duration::ZERO;
-                let build_steps = |(delay, reply): (Duration, _)| {
-                    [
-                        Action::Delay(delay.saturating_sub(mem::replace(&mut elapsed, delay))),
-                        Action::Send(reply),
-                    ]
-                };
-                replies.into_iter().flat_map(build_steps).collect()
+                Action::schedule_datagrams(replies)
             },
         );
         Self { accepts_streams: adversary.accepts_streams(), ..peer }

@@ -8,9 +8,7 @@ use superblock_wire::{
     transport::{HANDSHAKE_OVERHEAD, MESSAGE_OVERHEAD},
 };
 
-use super::{
-    FOREVER, PeerContext, PeerRecord, Responder, SimulatedPeer, SyncSetup, alteration::is_unknown_tip,
-};
+use super::{FOREVER, PeerContext, PeerRecord, Responder, SimulatedPeer, SyncSetup};
 use crate::adversary::Action;
 
 /// The payload of one full TCP segment.
@@ -174,7 +172,7 @@ impl<'a> Stream<'a> {
         let now = self.peer.draw_service_time(arrival_time, loss.random);
         self.script_time = self.script_time.max(now + one_way);
         let actions = (self.responder)(PeerContext { now, ..self.context }, request);
-        let is_whole_answer = !actions.iter().any(|action| action.is_final() || is_unknown_tip(action));
+        let is_whole_answer = !actions.iter().any(|action| action.is_final() || action.is_unknown_tip());
         let last_index = actions.iter().rposition(|action| action.get_message().is_some());
         for (index, action) in actions.into_iter().enumerate() {
             if !self.has_ended {

@@ -176,3 +176,35 @@ fn every_datagram_fault_changes_the_impostors_replies_or_its_streams() {
         assert_eq!(actions != honest_actions, is_stream_fault || fault == OtherTip, "{fault}");
     }
 }
+
+#[test]
+fn every_fault_changes_the_impostors_replies_to_queries() {
+    let key_pair = create_key_pair();
+    let list_replies = |fault| {
+        let adversary = build_adversary(Strategy::Impostor, fault, DatagramFault::None);
+        let claim_request = DatagramRequest::Claim { tag: Tag::default(), nonce: NONCE, stripe: None };
+        let claim = adversary.respond_to_datagram(&key_pair, &claim_request.encode(), 1);
+        let Some(DatagramReply::Claim { cookie, .. }) = DatagramReply::decode(&claim[0].1) else {
+            panic!("{fault} sent no claim")
+        };
+        let requests = [
+            Request::Proof { after_height: 0, before_height: u64::MAX, header_limit: 100 },
+            Request::Ancestry { stored_height: 100 },
+        ];
+        let queries = (0..16).zip(requests.into_iter().cycle()).map(|(session, request)| {
+            let (tag, tip) = (Tag { session, request: 0 }, shorten_hash(&HONEST.tip().hash));
+            DatagramRequest::Query { tag, tip, cookie, offset: 0, length: u32::MAX, request }.encode()
+        });
+        Vec::from_iter(queries.map(|query| (adversary.respond_to_datagram(&key_pair, &query, 1), query)))
+    };
+    let responder =
+        DatagramResponder::new(HONEST.view().consensus().genesis().hash, key_pair.clone(), [0; 16]);
+    for &fault in Fault::value_variants() {
+        let is_honest = list_replies(fault).into_iter().all(|(replies, query)| {
+            let address = "127.0.0.1:0".parse().unwrap();
+            let expected = responder.respond_to_datagram(&*HONEST, Duration::ZERO, address, &query);
+            replies.into_iter().eq(expected.into_iter().map(|reply| (Duration::ZERO, reply)))
+        });
+        assert_eq!(is_honest, fault == Fault::None, "{fault}");
+    }
+}
