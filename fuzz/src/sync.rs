@@ -126,7 +126,7 @@ pub fn check_sync(bytes: &[u8]) {
                 Input::Disconnect { connection, is_unreachable: false, cause: String::new() }
             }
             Some(connection) => {
-                machine.handle_input(now, Input::Bytes(delivery.bytes.len()));
+                machine.handle_input(now, Input::Bytes { connection: Some(connection), byte_count: delivery.bytes.len() });
                 Input::Message(connection, &delivery.bytes)
             }
         };

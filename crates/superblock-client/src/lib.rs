@@ -24,6 +24,8 @@ pub mod io;
 mod peers;
 mod query;
 mod report;
+#[allow(dead_code)]
+mod requests;
 mod state;
 pub mod sync;
 

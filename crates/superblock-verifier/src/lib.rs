@@ -18,6 +18,7 @@
 
 mod audit;
 mod chain;
+mod clock;
 mod dispute;
 mod evidence;
 mod fork;
@@ -27,12 +28,15 @@ mod needs;
 mod policy;
 mod reason;
 mod rule;
+mod timeouts;
 mod tip;
 
 pub use chain::{RememberedAudit, StoredChain, StoredTipRelation, VerifiedChain};
+pub use clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD};
 pub use evidence::{Claim, Evidence, HeardClaim, Hearing, PeerIndex, Service, TipIndex};
 pub use needs::{Blocker, Decision, Needs, ProofExtent, Query};
 pub use policy::{HEADER_BUDGET, MAXIMUM_ASKED_PEERS, Policy};
 pub use reason::{UndecidedReason, WrongReply};
 pub use rule::decide;
+pub use timeouts::{ATTEMPT_DATAGRAM_COUNT, Endpoint, RequestId, TimeLimit, Timeouts};
 pub use tip::Tip;

@@ -247,15 +247,20 @@ impl Session {
         context: &mut Context<'_>,
         get_read_limit: impl Fn(ConnectionId) -> usize,
     ) {
+        let mut report_bytes = |connection| {
+            let total_count = self.stream_counter.received_byte_count();
+            let byte_count =
+                (total_count - std::mem::replace(&mut self.reported_byte_count, total_count)) as usize;
+            self.events
+                .extend((byte_count > 0).then_some(Event::Other(Input::Bytes { connection, byte_count })));
+        };
+        report_bytes(None);
         let message = self.connections.iter_mut().find_map(|(id, connection)| {
-            let Poll::Ready(result) = connection.poll_message(context, get_read_limit(*id)) else {
-                return None;
-            };
+            let poll = connection.poll_message(context, get_read_limit(*id));
+            report_bytes(Some(*id));
+            let Poll::Ready(result) = poll else { return None };
             Some((*id, result))
         });
-        let byte_count = self.stream_counter.received_byte_count() - self.reported_byte_count;
-        self.reported_byte_count += byte_count;
-        self.events.extend((byte_count > 0).then_some(Event::Other(Input::Bytes(byte_count as usize))));
         match message {
             Some((id, Ok(None))) => self.events.push_back(Event::Other(Input::Connected(id))),
             Some((id, Ok(Some(message)))) => self.events.push_back(Event::Message(id, message)),

@@ -220,7 +220,7 @@ impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
         self.is_suspended |= !self.clock.advance_to(now);
         match input {
-            Input::Bytes(byte_count) => self.clock.record_read(byte_count),
+            Input::Bytes { byte_count, .. } => self.clock.record_read(byte_count),
             Input::Message(connection, message) => {
                 if let Some(exchange) = self.take_exchange(connection) {
                     self.handle_message(exchange, message);

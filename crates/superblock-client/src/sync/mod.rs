@@ -9,7 +9,7 @@ mod clock;
 mod contacts;
 mod datagrams;
 mod download;
-mod interface;
+
 mod link_check;
 mod options;
 mod pacing;
@@ -21,13 +21,14 @@ mod timing;
 
 use std::{collections::VecDeque, time::Duration};
 
+pub use crate::requests::{Action, Candidate, ConnectionId, Input, StateMachine};
 pub(crate) use clock::SUSPENSION_THRESHOLD;
 pub use clock::{CLOCK_POLL_INTERVAL, LinkClock};
-pub use interface::{Action, Candidate, ConnectionId, Endpoint, Input, StateMachine};
 pub use options::{SyncOptions, Transport};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 pub use report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
 use superblock_chain::Consensus;
+pub use superblock_verifier::Endpoint;
 use superblock_verifier::{Decision, Evidence, Needs, PeerIndex, Policy, decide};
 pub use superblock_verifier::{
     HEADER_BUDGET, MAXIMUM_ASKED_PEERS, RememberedAudit, StoredChain, StoredTipRelation, UndecidedReason,
@@ -217,7 +218,7 @@ impl StateMachine for SyncMachine {
             Input::Disconnect { connection, is_unreachable, cause } => {
                 self.receive_disconnect(connection, is_unreachable, cause)
             }
-            Input::Bytes(byte_count) => {
+            Input::Bytes { byte_count, .. } => {
                 let busy_duration = self.record_read(byte_count);
                 return self.link_check.unconfirmed_duration += busy_duration;
             }

@@ -353,7 +353,8 @@ impl<'a> Network<'a> {
         let is_oversized =
             packet.announced_length.is_some_and(|length| length > self.machine.get_read_limit(id));
         if packet.byte_count > 0 {
-            self.machine.handle_input(now, Input::Bytes(packet.byte_count));
+            self.machine
+                .handle_input(now, Input::Bytes { connection: Some(id), byte_count: packet.byte_count });
         }
         let (is_unreachable, cause) = match packet.content {
             _ if is_oversized => (false, "the message exceeds the read limit"),

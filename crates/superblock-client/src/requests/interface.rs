@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use superblock_verifier::Endpoint;
 use superblock_wire::{PublicKey, SigningKey};
 
 /// One peer of the list.
@@ -16,15 +17,6 @@ pub struct Candidate {
     pub replica_count: usize,
     /// Whether an earlier sync found it silent or overruled it, so that it is awaited only briefly.
     pub is_remembered: bool,
-}
-
-/// One machine of one peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Endpoint {
-    /// The index among the candidates.
-    pub peer: usize,
-    /// The index among that peer's machines.
-    pub replica: usize,
 }
 
 /// One Noise connection.
@@ -64,8 +56,9 @@ pub enum Input<'a> {
     Message(ConnectionId, &'a [u8]),
     /// `connection` has ended for `cause`. `is_unreachable` if its connect was refused or had no route.
     Disconnect { connection: ConnectionId, is_unreachable: bool, cause: String },
-    /// This many bytes arrived on a connection, as part of a message or not.
-    Bytes(usize),
+    /// `byte_count` bytes arrived on `connection`, as part of a message or not. `None` stands for a
+    /// connection of another state machine on the same link.
+    Bytes { connection: Option<ConnectionId>, byte_count: usize },
     /// The names of `peer` have resolved to `count` machines.
     ReplicaCount { peer: usize, count: usize },
     /// The time of [`StateMachine::poll_timeout`] has come.

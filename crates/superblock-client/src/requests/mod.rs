@@ -1,0 +1,254 @@
+//! The table of open requests, for claims, data, audits, payments, polls and lists.
+//!
+//! The table carries requests by datagram and over Noise, and matches the replies. It never decides
+//! when to send: [`RequestTable::send`] is the only function that transmits, and it reports each
+//! transmission to the [`Timeouts`]. A request has a connection to itself, so none waits behind another.
+
+mod body;
+mod datagrams;
+mod interface;
+mod round_trip;
+mod streams;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+pub use interface::{Action, Candidate, ConnectionId, Input, StateMachine};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use superblock_verifier::{Endpoint, RequestId, Timeouts};
+use superblock_wire::{
+    Request,
+    datagram::{Cookie, Nonce, SignedClaim},
+    message::ShortHash,
+};
+
+use self::{body::Body, datagrams::SentDatagram, round_trip::RoundTripEstimate, streams::Connection};
+
+/// The content of the requests in a table. It ends a request with [`Timeouts::record_answer`] or
+/// [`Timeouts::cancel_request`].
+pub(crate) trait Protocol {
+    /// Returns the timers of all its requests.
+    fn timeouts_mut(&mut self) -> &mut Timeouts;
+
+    /// Starts `id` again on a connection, and returns the messages to send. The first message of a new
+    /// connection is the payload of its handshake, which has no forward secrecy.
+    fn start_attempt(&mut self, id: RequestId, is_new_connection: bool) -> Vec<Vec<u8>>;
+
+    /// Returns the size limit of the next response of that attempt, or 0 if it has had all of them.
+    fn get_read_limit(&self, id: RequestId) -> usize;
+
+    /// Takes the next response of that attempt, which Noise has authenticated.
+    fn accept_message(&mut self, id: RequestId, message: &[u8]);
+
+    /// Takes a claim for the nonce of `id`, which may have ended. Returns whether it is valid.
+    fn accept_claim(&mut self, _id: RequestId, _signed: &SignedClaim) -> bool {
+        false
+    }
+
+    /// Takes the unauthenticated answer to `part` of `id`. Returns whether it is valid.
+    fn accept_body(&mut self, _id: RequestId, _part: &Part, _body: &[u8]) -> bool {
+        false
+    }
+}
+
+/// Data about a tip that one datagram can ask for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Part {
+    Update { rounded_height: u64 },
+    Query(Request),
+}
+
+/// How a request travels by datagram.
+#[derive(Clone, Debug)]
+pub(crate) struct DatagramForm {
+    /// For a claim: the request itself, or the way to the cookie that `data` needs.
+    pub(crate) nonce: Nonce,
+    pub(crate) data: Option<(ShortHash, Vec<Part>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Carrier {
+    Datagram,
+    Stream,
+}
+
+/// One open request. All times are link times.
+#[derive(Debug)]
+pub(crate) struct Entry {
+    pub(crate) endpoint: Endpoint,
+    pub(crate) pending_since: Duration,
+    /// The number of transmissions by datagram, and the time of the last.
+    pub(crate) flight_count: u32,
+    pub(crate) flight_at: Duration,
+    /// The time of the last reply to that flight that left the request open.
+    pub(crate) progress_at: Option<Duration>,
+    /// Whether a further flight can help.
+    pub(crate) uses_datagrams: bool,
+    /// Whether a datagram could not be sent, or brought invalid bytes.
+    pub(crate) has_datagram_failure: bool,
+    /// The attempts over Noise that have ended without an answer.
+    pub(crate) failed_attempt_count: u32,
+    nonce: Nonce,
+    tip: Option<ShortHash>,
+    /// The unanswered parts, by their index in the [`DatagramForm`].
+    bodies: BTreeMap<usize, (Part, Body)>,
+    connection: Option<Connection>,
+}
+
+impl Entry {
+    pub(crate) fn has_connection(&self) -> bool {
+        self.connection.is_some()
+    }
+
+    pub(crate) fn is_data_request(&self) -> bool {
+        self.tip.is_some()
+    }
+}
+
+/// The open requests of one state machine, with their connections and cookies.
+#[derive(Debug)]
+pub(crate) struct RequestTable {
+    entries: BTreeMap<RequestId, Entry>,
+    sent_datagrams: Vec<SentDatagram>,
+    cookies: BTreeMap<Endpoint, Cookie>,
+    idle_connections: Vec<ConnectionId>,
+    connection_count: u32,
+    session: u32,
+    /// Draws the tags.
+    generator: StdRng,
+    round_trip: RoundTripEstimate,
+    /// The length of the longest sequence of dependent round trips.
+    round_trip_count: usize,
+    actions: VecDeque<Action>,
+}
+
+impl RequestTable {
+    pub(crate) fn new(seed: [u8; 32]) -> Self {
+        let mut generator = StdRng::from_seed(seed);
+        Self {
+            entries: BTreeMap::new(),
+            sent_datagrams: Vec::new(),
+            cookies: BTreeMap::new(),
+            idle_connections: Vec::new(),
+            connection_count: 0,
+            session: generator.random(),
+            generator,
+            round_trip: RoundTripEstimate::default(),
+            round_trip_count: 0,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn entries(&self) -> &BTreeMap<RequestId, Entry> {
+        &self.entries
+    }
+
+    pub(crate) fn round_trip_count(&self) -> usize {
+        self.round_trip_count
+    }
+
+    /// Returns the wait for a reply before a datagram counts as lost.
+    pub(crate) fn get_retransmission_timeout(&self) -> Duration {
+        self.round_trip.get_retransmission_timeout()
+    }
+
+    /// Returns the machines that have answered by datagram.
+    pub(crate) fn list_datagram_sources(&self) -> impl Iterator<Item = Endpoint> + Clone {
+        self.cookies.keys().copied()
+    }
+
+    pub(crate) fn has_cookie(&self, endpoint: Endpoint) -> bool {
+        self.cookies.contains_key(&endpoint)
+    }
+
+    pub(crate) fn has_idle_connection(&self, endpoint: Endpoint) -> bool {
+        self.idle_connections.iter().any(|connection| connection.endpoint == endpoint)
+    }
+
+    pub(crate) fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Adds the request `id`, which `timeouts` has opened. Without a `form`, it travels only over Noise.
+    pub(crate) fn insert(
+        &mut self,
+        timeouts: &Timeouts,
+        id: RequestId,
+        endpoint: Endpoint,
+        form: Option<DatagramForm>,
+    ) {
+        let (uses_datagrams, now) = (form.is_some(), timeouts.clock().now());
+        let DatagramForm { nonce, data } =
+            form.unwrap_or(DatagramForm { nonce: Nonce::default(), data: None });
+        let (tip, parts) = data.unzip();
+        let entry = Entry {
+            endpoint,
+            pending_since: now,
+            flight_count: 0,
+            flight_at: now,
+            progress_at: None,
+            uses_datagrams,
+            has_datagram_failure: false,
+            failed_attempt_count: 0,
+            nonce,
+            tip,
+            bodies: parts.into_iter().flatten().map(|part| (part, Body::default())).enumerate().collect(),
+            connection: None,
+        };
+        self.entries.insert(id, entry);
+    }
+
+    /// Transmits what is unanswered of `id`, unless it has a connection already or cannot use `carrier`.
+    pub(crate) fn send(&mut self, protocol: &mut impl Protocol, id: RequestId, carrier: Carrier) {
+        match (self.entries.get(&id), carrier) {
+            (Some(entry), Carrier::Datagram) if entry.uses_datagrams => {
+                self.send_flight(protocol.timeouts_mut(), id);
+                protocol.timeouts_mut().record_datagram(id);
+            }
+            (Some(entry), Carrier::Stream) if !entry.has_connection() => {
+                self.send_attempt(protocol, id);
+                protocol.timeouts_mut().record_attempt(id);
+            }
+            _ => {}
+        }
+    }
+
+    /// Ends `id` without an answer.
+    pub(crate) fn cancel(&mut self, protocol: &mut impl Protocol, id: RequestId) {
+        protocol.timeouts_mut().cancel_request(id);
+        self.remove_ended_requests(protocol.timeouts_mut());
+    }
+
+    /// A connection that such a request still has owes responses, so it cannot carry another.
+    fn remove_ended_requests(&mut self, timeouts: &Timeouts) {
+        let ended = self.entries.extract_if(.., |id, _| !timeouts.is_open(*id));
+        let connections = ended.filter_map(|(_, entry)| entry.connection);
+        self.actions.extend(connections.map(|connection| Action::Close { connection: connection.id }));
+    }
+
+    /// Advances the clock to the driver's time `now`, and passes the reply in `input` to `protocol`.
+    pub(crate) fn handle_input(&mut self, protocol: &mut impl Protocol, now: Duration, input: &Input<'_>) {
+        protocol.timeouts_mut().clock_mut().advance_to(now);
+        match *input {
+            Input::Datagram(datagram) => self.receive_datagram(protocol, datagram),
+            Input::DatagramError(endpoint) => self.record_send_error(protocol.timeouts_mut(), endpoint),
+            Input::Bytes { connection, byte_count } => {
+                self.receive_bytes(protocol.timeouts_mut(), connection, byte_count)
+            }
+            Input::Connected(connection) => self.record_connect(protocol.timeouts_mut(), connection),
+            Input::Message(connection, message) => self.receive_message(protocol, connection, message),
+            Input::Disconnect { connection, is_unreachable, .. } => {
+                self.record_disconnect(protocol.timeouts_mut(), connection, is_unreachable)
+            }
+            Input::ReplicaCount { .. } | Input::Timeout => {}
+        }
+        self.remove_ended_requests(protocol.timeouts_mut());
+    }
+
+    fn record_round_trip(&mut self, timeouts: &mut Timeouts, round_trip: Duration) {
+        self.round_trip.record_sample(round_trip);
+        timeouts.record_round_trip(round_trip);
+    }
+}

@@ -1,0 +1,28 @@
+//! The retransmission timeout.
+
+use std::time::Duration;
+
+const FIRST_TIMEOUT: Duration = Duration::from_millis(300);
+const SHORTEST_TIMEOUT: Duration = Duration::from_millis(200);
+/// The most that slow peers add to the timeout.
+const LONGEST_SPREAD_ALLOWANCE: Duration = Duration::from_millis(300);
+
+/// The lowest and the highest round-trip time that any peer has shown.
+#[derive(Debug, Default)]
+pub(super) struct RoundTripEstimate(Option<(Duration, Duration)>);
+
+impl RoundTripEstimate {
+    pub(super) fn record_sample(&mut self, sample: Duration) {
+        self.0 = Some(
+            self.0.map_or((sample, sample), |(lowest, highest)| (lowest.min(sample), highest.max(sample))),
+        );
+    }
+
+    /// It grows with the spread of the samples, because repeating what only waits in a busy node's queue
+    /// doubles that node's load.
+    pub(super) fn get_retransmission_timeout(&self) -> Duration {
+        self.0.map_or(FIRST_TIMEOUT, |(lowest, highest)| {
+            (2 * lowest).max(SHORTEST_TIMEOUT) + (4 * (highest - lowest)).min(LONGEST_SPREAD_ALLOWANCE)
+        })
+    }
+}

@@ -1,0 +1,111 @@
+//! Requests over Noise.
+
+use std::time::Duration;
+
+use superblock_verifier::{RequestId, Timeouts};
+
+use super::{Action, ConnectionId, Entry, Protocol, RequestTable};
+
+/// The connection of one request.
+#[derive(Debug)]
+pub(super) struct Connection {
+    pub(super) id: ConnectionId,
+    /// The run time of its connect, until its first message.
+    opened_at: Option<Duration>,
+    /// The number of round trips that its next message completes.
+    round_trip_count: usize,
+    /// The bytes since its last message.
+    unconfirmed_byte_count: u32,
+}
+
+impl RequestTable {
+    /// Uses an idle connection to the request's machine, or opens one.
+    pub(super) fn send_attempt(&mut self, protocol: &mut impl Protocol, id: RequestId) {
+        let entry = self.entries.get_mut(&id).expect("the caller has found the entry");
+        let idle = self.idle_connections.extract_if(.., |idle| idle.endpoint == entry.endpoint).next();
+        let connection = idle.unwrap_or_else(|| {
+            self.connection_count += 1;
+            let connection = ConnectionId { endpoint: entry.endpoint, serial: self.connection_count };
+            self.actions.push_back(Action::Connect { connection });
+            connection
+        });
+        let messages = protocol.start_attempt(id, idle.is_none());
+        self.actions.extend(messages.into_iter().map(|request| Action::Send { connection, request }));
+        entry.connection = Some(Connection {
+            id: connection,
+            opened_at: idle.is_none().then(|| protocol.timeouts_mut().clock().run_time()),
+            round_trip_count: self.round_trip_count + 1 + usize::from(idle.is_none()),
+            unconfirmed_byte_count: 0,
+        });
+    }
+
+    fn find_entry(&mut self, connection: ConnectionId) -> Option<(RequestId, &mut Entry)> {
+        let mut entries = self.entries.iter_mut().map(|(id, entry)| (*id, entry));
+        entries.find(|(_, entry)| entry.connection.as_ref().is_some_and(|own| own.id == connection))
+    }
+
+    fn find_connection(&mut self, connection: ConnectionId) -> Option<(RequestId, &mut Connection)> {
+        self.find_entry(connection).and_then(|(id, entry)| Some((id, entry.connection.as_mut()?)))
+    }
+
+    pub(super) fn receive_bytes(
+        &mut self,
+        timeouts: &mut Timeouts,
+        connection: Option<ConnectionId>,
+        byte_count: usize,
+    ) {
+        timeouts.clock_mut().record_read(byte_count);
+        if let Some((_, connection)) = connection.and_then(|connection| self.find_connection(connection)) {
+            connection.unconfirmed_byte_count =
+                connection.unconfirmed_byte_count.saturating_add(byte_count as u32);
+        }
+    }
+
+    pub(super) fn record_connect(&mut self, timeouts: &mut Timeouts, connection: ConnectionId) {
+        if let Some((id, _)) = self.find_entry(connection) {
+            timeouts.record_connect(id);
+        }
+    }
+
+    pub(super) fn receive_message(
+        &mut self,
+        protocol: &mut impl Protocol,
+        connection: ConnectionId,
+        message: &[u8],
+    ) {
+        let Some((id, state)) = self.find_connection(connection) else {
+            let unrequested = self.idle_connections.extract_if(.., |idle| *idle == connection);
+            return self.actions.extend(unrequested.map(|connection| Action::Close { connection }));
+        };
+        state.unconfirmed_byte_count = 0;
+        let (opened_at, round_trip_count) = (state.opened_at.take(), state.round_trip_count);
+        self.round_trip_count = self.round_trip_count.max(round_trip_count);
+        if let Some(opened_at) = opened_at {
+            let timeouts = protocol.timeouts_mut();
+            self.record_round_trip(timeouts, (timeouts.clock().run_time() - opened_at) / 2);
+        }
+        protocol.accept_message(id, message);
+        if protocol.get_read_limit(id) == 0 {
+            self.idle_connections.push(connection);
+            self.end_attempt(connection);
+        }
+    }
+
+    pub(super) fn record_disconnect(
+        &mut self,
+        timeouts: &mut Timeouts,
+        connection: ConnectionId,
+        is_unreachable: bool,
+    ) {
+        self.idle_connections.retain(|idle| *idle != connection);
+        if let Some((id, state)) = self.end_attempt(connection) {
+            timeouts.record_failure(id, is_unreachable, state.unconfirmed_byte_count);
+        }
+    }
+
+    fn end_attempt(&mut self, connection: ConnectionId) -> Option<(RequestId, Connection)> {
+        let (id, entry) = self.find_entry(connection)?;
+        entry.failed_attempt_count += 1;
+        Some((id, entry.connection.take()?))
+    }
+}

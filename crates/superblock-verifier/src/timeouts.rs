@@ -1,0 +1,263 @@
+//! The only judge of whether a request has timed out.
+//!
+//! Time counts against a machine only during a *full attempt*: three datagrams have been sent, where UDP
+//! applies, and the request is pending on a connection. A caller that delays or omits an attempt thus
+//! delays the timeout, and never causes one.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::LinkClock;
+
+/// The datagrams of a full attempt.
+pub const ATTEMPT_DATAGRAM_COUNT: u32 = 3;
+/// Timeouts grow in proportion to a round-trip time above this.
+const NOMINAL_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// An answer within this time, or within two round trips, shows that the link has no long queue.
+const PROMPT_ANSWER_DURATION: Duration = Duration::from_millis(200);
+/// The time after a failed connection that still counts, and within which the caller should retry.
+const RESET_RETRY_DELAY: Duration = Duration::from_millis(100);
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Added to that time for each byte that a machine's failed connections have wasted, which bounds a flood.
+const WASTED_BYTE_RETRY_DELAY: Duration = Duration::from_micros(100);
+
+/// One machine of one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Endpoint {
+    /// The index among the candidates.
+    pub peer: usize,
+    /// The index among that peer's machines.
+    pub replica: usize,
+}
+
+/// Identifies a request. Later requests have higher ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(usize);
+
+/// The time that one request gets.
+#[derive(Clone, Copy, Debug)]
+pub struct TimeLimit {
+    /// From its first transmission.
+    pub window: Duration,
+    /// The part of that time in which the attempt is full.
+    pub attempt_duration: Duration,
+}
+
+#[derive(Debug)]
+struct Timer {
+    endpoint: Endpoint,
+    limit: TimeLimit,
+    /// The run time of its creation.
+    created_at: Duration,
+    first_sent_at: Option<Duration>,
+    missing_datagram_count: u32,
+    /// The time until which a connection attempt counts: `Duration::MAX` while one is pending.
+    attempt_end: Duration,
+    /// The time that has counted, up to `updated_at`.
+    counted_duration: Duration,
+    updated_at: Duration,
+    has_connected: bool,
+    has_expired: bool,
+}
+
+impl Timer {
+    fn update_count(&mut self, now: Duration) {
+        if self.missing_datagram_count == 0 {
+            self.counted_duration += now.min(self.attempt_end).saturating_sub(self.updated_at);
+        }
+        self.updated_at = self.updated_at.max(now);
+    }
+
+    /// Returns the time at which it expires, unless the attempt is not full or ends before that.
+    fn find_expiry_time(&self, scale: f64) -> Option<Duration> {
+        let [window, attempt_duration] = [self.limit.window, self.limit.attempt_duration]
+            .map(|duration| Duration::try_from_secs_f64(duration.as_secs_f64() * scale).ok());
+        let attempt_end =
+            self.updated_at.checked_add(attempt_duration?.saturating_sub(self.counted_duration))?;
+        let time = attempt_end.max(self.first_sent_at?.checked_add(window?)?);
+        (self.missing_datagram_count == 0 && time <= self.attempt_end && !self.has_expired).then_some(time)
+    }
+}
+
+#[derive(Debug, Default)]
+struct MachineRecord {
+    wasted_byte_count: u32,
+    /// The counted time that completed connects have restarted.
+    restarted_duration: Duration,
+}
+
+/// The timers of the open requests. All times are link times. An event for a closed request has no effect.
+#[derive(Debug, Default)]
+pub struct Timeouts {
+    clock: LinkClock,
+    timers: BTreeMap<RequestId, Timer>,
+    machines: BTreeMap<Endpoint, MachineRecord>,
+    next_id: RequestId,
+    /// The lowest that any peer has shown, so that slow peers cannot lengthen their own timeouts.
+    round_trip: Option<Duration>,
+}
+
+impl Timeouts {
+    /// Returns the clock.
+    pub fn clock(&self) -> &LinkClock {
+        &self.clock
+    }
+
+    /// Returns the clock, to advance it.
+    pub fn clock_mut(&mut self) -> &mut LinkClock {
+        &mut self.clock
+    }
+
+    /// Returns the id of the next request.
+    pub fn next_id(&self) -> RequestId {
+        self.next_id
+    }
+
+    /// Returns the lowest recorded round-trip time.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
+    /// Records a round-trip time. No value makes a timeout shorter than its [`TimeLimit`].
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(round_trip, |known| known.min(round_trip)));
+    }
+
+    /// Creates the timer of a request that has not been sent yet.
+    pub fn open_request(&mut self, endpoint: Endpoint, limit: TimeLimit, uses_datagrams: bool) -> RequestId {
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        let timer = Timer {
+            endpoint,
+            limit,
+            created_at: self.clock.run_time(),
+            first_sent_at: None,
+            missing_datagram_count: if uses_datagrams { ATTEMPT_DATAGRAM_COUNT } else { 0 },
+            attempt_end: Duration::ZERO,
+            counted_duration: Duration::ZERO,
+            updated_at: self.clock.now(),
+            has_connected: false,
+            has_expired: false,
+        };
+        self.timers.insert(id, timer);
+        id
+    }
+
+    /// Returns whether `id` is neither answered nor cancelled. An expired request stays open.
+    pub fn is_open(&self, id: RequestId) -> bool {
+        self.timers.contains_key(&id)
+    }
+
+    /// Returns whether `id` is open, and [`Self::expire_requests`] has returned it.
+    pub fn has_expired(&self, id: RequestId) -> bool {
+        self.timers.get(&id).is_some_and(|timer| timer.has_expired)
+    }
+
+    fn update_timer(&mut self, id: RequestId, update: impl FnOnce(&mut Timer, &mut MachineRecord)) {
+        let Some(timer) = self.timers.get_mut(&id) else { return };
+        let now = self.clock.now();
+        let is_counting = |timer: &Timer| timer.missing_datagram_count == 0 && now <= timer.attempt_end;
+        timer.update_count(now);
+        let was_counting = is_counting(timer) && timer.first_sent_at.is_some();
+        timer.first_sent_at.get_or_insert(now);
+        update(timer, self.machines.entry(timer.endpoint).or_default());
+        if is_counting(timer) && !was_counting {
+            // Time from before this attempt must not be refunded into it.
+            self.clock.refund_time(Duration::ZERO);
+        }
+    }
+
+    /// Records that `id` has been sent by datagram.
+    pub fn record_datagram(&mut self, id: RequestId) {
+        self.update_timer(id, |timer, _| {
+            timer.missing_datagram_count = timer.missing_datagram_count.saturating_sub(1)
+        });
+    }
+
+    /// Records that UDP does not apply to `id`: its datagram could not be sent, or the reply was unusable.
+    pub fn record_datagram_failure(&mut self, id: RequestId) {
+        self.update_timer(id, |timer, _| timer.missing_datagram_count = 0);
+    }
+
+    /// Records that `id` has been queued on a connection that carries no other request.
+    pub fn record_attempt(&mut self, id: RequestId) {
+        self.update_timer(id, |timer, _| timer.attempt_end = Duration::MAX);
+    }
+
+    /// Records that the connect for `id` has completed. The first restarts its timer, but all restarts
+    /// together give one machine at most one further timeout.
+    pub fn record_connect(&mut self, id: RequestId) {
+        self.update_timer(id, |timer, machine| {
+            if !std::mem::replace(&mut timer.has_connected, true) {
+                let allowance = timer.limit.attempt_duration.saturating_sub(machine.restarted_duration);
+                let duration = timer.counted_duration.min(allowance);
+                timer.counted_duration -= duration;
+                machine.restarted_duration += duration;
+            }
+        });
+    }
+
+    /// Records that the connection of `id` has failed, after `wasted_byte_count` bytes that formed no message.
+    pub fn record_failure(&mut self, id: RequestId, is_unreachable: bool, wasted_byte_count: u32) {
+        self.update_timer(id, |timer, machine| {
+            machine.wasted_byte_count = machine.wasted_byte_count.saturating_add(wasted_byte_count);
+            let delay = if is_unreachable { REFUSAL_RETRY_DELAY } else { RESET_RETRY_DELAY }
+                + WASTED_BYTE_RETRY_DELAY * machine.wasted_byte_count;
+            timer.attempt_end = timer.attempt_end.min(timer.updated_at + delay.min(timer.limit.window / 2));
+        });
+    }
+
+    /// Records that the machine has answered `id` with "unknown tip". It is asked once more before it times out.
+    pub fn record_unknown_tip(&mut self, id: RequestId) {
+        self.update_timer(id, |timer, _| timer.attempt_end = timer.updated_at + timer.limit.window / 2);
+    }
+
+    /// Returns the time at which `id` needs its next connection attempt, so that its timer keeps running.
+    pub fn get_retry_time(&self, id: RequestId) -> Duration {
+        self.timers.get(&id).map_or(Duration::MAX, |timer| timer.attempt_end)
+    }
+
+    /// Returns the bytes that failed connections to `endpoint` have wasted.
+    pub fn get_wasted_byte_count(&self, endpoint: Endpoint) -> u32 {
+        self.machines.get(&endpoint).map_or(0, |machine| machine.wasted_byte_count)
+    }
+
+    /// Closes `id`, which has been answered.
+    ///
+    /// Received bytes stop the clock for as long as a slow link would need for them, so on a fast link a
+    /// modest flood could stop it for good. A prompt answer shows that the flood has built no queue.
+    pub fn record_answer(&mut self, id: RequestId) {
+        let limit = PROMPT_ANSWER_DURATION.max(2 * self.round_trip.unwrap_or_default());
+        if self.timers.remove(&id).is_some_and(|timer| self.clock.run_time() - timer.created_at <= limit) {
+            self.clock.refund_time(limit);
+        }
+    }
+
+    /// Closes `id` without an answer. Its time counts against nobody.
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.timers.remove(&id);
+    }
+
+    /// Before any answer, the link is assumed to be slow.
+    fn compute_scale(&self) -> f64 {
+        self.round_trip.map_or(2.0, |round_trip| round_trip.div_duration_f64(NOMINAL_ROUND_TRIP).max(1.0))
+    }
+
+    /// Returns the earliest time at which a request expires if nothing else happens.
+    pub fn find_next_expiry(&self) -> Option<Duration> {
+        let scale = self.compute_scale();
+        self.timers.values().filter_map(|timer| timer.find_expiry_time(scale)).min()
+    }
+
+    /// Returns the requests that have timed out since the last call.
+    pub fn expire_requests(&mut self) -> Vec<RequestId> {
+        let (scale, now) = (self.compute_scale(), self.clock.now());
+        let mut expired_ids = Vec::new();
+        for (id, timer) in &mut self.timers {
+            if timer.find_expiry_time(scale).is_some_and(|time| time <= now) {
+                timer.has_expired = true;
+                expired_ids.push(*id);
+            }
+        }
+        expired_ids
+    }
+}
