@@ -50,7 +50,6 @@ pub(crate) struct ChainService {
 /// because the task that waits for them is cancelled when its peer disconnects.
 pub(crate) struct StagedBranch {
     branch: Branch,
-    has_transactions: bool,
     service: Arc<ChainService>,
 }
 
@@ -64,7 +63,6 @@ impl StagedBranch {
     }
 
     pub fn append_block(&mut self, block: Block) -> Result<(), StoreError> {
-        self.has_transactions |= !block.transactions.is_empty();
         self.branch.append_block(block).inspect_err(|error| self.service.report_error(error))
     }
 
@@ -100,9 +98,10 @@ impl StagedBranch {
                 new_tip,
             });
         }
-        if self.has_transactions {
-            handle.pool().remove_confirmed(&*view).unwrap_or_else(|error| handle.report_read_error(&error));
-        }
+        handle
+            .pool()
+            .remove_mined(&*view, fork_height)
+            .unwrap_or_else(|error| handle.report_read_error(&error));
         requeue_transactions(handle, &old_view, fork_height)
             .unwrap_or_else(|error| handle.report_read_error(&error));
         Ok(true)
@@ -131,7 +130,7 @@ fn requeue_transactions(
 ) -> Result<(), ReadError> {
     for height in fork_height + 1..=old_view.tip_height() {
         for transaction in old_view.read_transactions(height)? {
-            match handle.queue_transaction(transaction, Origin::OrphanedBlock) {
+            match handle.queue_transaction(transaction, Origin::Recovered) {
                 Ok(_) | Err(SubmitError::Invalid(_)) => {}
                 Err(SubmitError::Read(error)) => return Err(error),
                 Err(SubmitError::PoolFull { byte_limit }) => {
@@ -190,9 +189,7 @@ impl ChainService {
     /// Returns an empty branch on the block with `hash` at `height`.
     pub fn begin_branch(self: &Arc<Self>, height: u64, hash: Hash) -> Result<StagedBranch, StoreError> {
         match self.store.begin_branch(height) {
-            Ok(branch) if branch.fork().hash == hash => {
-                Ok(StagedBranch { branch, has_transactions: false, service: self.clone() })
-            }
+            Ok(branch) if branch.fork().hash == hash => Ok(StagedBranch { branch, service: self.clone() }),
             Ok(_) | Err(StoreError::Read(ReadError::AboveTip { .. })) => {
                 Err(StoreError::StaleBranch { height, hash })
             }
@@ -215,8 +212,16 @@ impl ChainService {
 
     /// Publishes the stored chain again, after its files changed.
     pub fn republish_chain(&self) {
-        let _guard = self.commit_lock.lock();
+        let guard = self.commit_lock.lock();
         self.publish_view(self.store.view(), None, true);
+        drop(guard);
+        self.remove_confirmed_transactions();
+    }
+
+    /// Removes the mined transactions that entered the pool while the chain could not be searched.
+    pub fn remove_confirmed_transactions(&self) {
+        let result = self.handle.pool().remove_confirmed(&*self.store.view());
+        result.unwrap_or_else(|error| self.handle.report_read_error(&error));
     }
 
     /// Serves the published proof from the stored chain's files, after a merge or a new index.

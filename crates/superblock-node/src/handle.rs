@@ -16,7 +16,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use crate::{
     Clock, NodeMetrics, PeerListStore, Problem, ProblemSet, Snapshot, SubmitError,
     peer::{Peer, PeerError, protocol::SyncStatus},
-    pool::{Origin, TransactionPool},
+    pool::{Origin, RankClass, TransactionPool},
     readiness::{ChainProgress, SeedReports},
 };
 
@@ -103,7 +103,7 @@ impl NodeHandle {
         let state = SharedState {
             snapshot: ArcSwap::from_pointee(snapshot),
             snapshot_changes: watch::Sender::new(()),
-            pool: TransactionPool::new(metrics.pool_transaction_count.clone()),
+            pool: TransactionPool::new(&metrics, rand::random()),
             peer_list: PeerListStore::default(),
             peers: Mutex::default(),
             reorgs: Mutex::default(),
@@ -162,7 +162,7 @@ impl NodeHandle {
         transaction: Transaction,
         origin: Origin,
     ) -> Result<Hash, SubmitError> {
-        self.0.pool.insert(transaction, origin, || self.load_snapshot().view().clone())
+        self.0.pool.insert(transaction, origin, RankClass::default(), || self.load_snapshot().view().clone())
     }
 
     /// Passes a connection whose handshake is complete to the peer network, or closes it if

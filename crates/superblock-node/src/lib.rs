@@ -17,7 +17,6 @@ mod node;
 pub mod peer;
 mod peer_list;
 mod pool;
-mod pool_file;
 mod proof_cache;
 mod readiness;
 pub mod server;

@@ -12,9 +12,9 @@ use crate::{
     chain_service::{ChainService, run_blocking},
     http,
     miner::run_miner,
-    peer::{PeerNetwork, run_surveys},
+    peer::{PeerNetwork, announce_transactions, run_surveys},
     peer_list::exchange_lists,
-    pool_file::PoolFile,
+    pool::PoolFile,
     proof_cache::ProofCache,
     readiness::run_watchdog,
     server::{self, ServerMetrics, ServerSockets},
@@ -75,10 +75,12 @@ impl Node {
         chain.handle.clock().set_offset(config.clock_offset_seconds);
         chain.handle.set_draining(config.is_draining);
         let pool_file = PoolFile::new(&config.data_directory);
-        pool_file.restore_pool(&chain.handle, &*chain.store.view());
+        pool_file.restore_pool(chain.handle.pool());
+        chain.remove_confirmed_transactions();
         let context = Arc::new(SyncContext::new(chain.clone(), &config));
         let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
         tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));
+        tasks.spawn(announce_transactions(handle.clone()));
         tasks.spawn(run_surveys(handle.clone(), config.peers.source_ip));
         tasks.spawn(run_watchdog(chain.clone()));
         tasks.spawn(maintain_store(context, inbox.corrupt_heights));
@@ -126,7 +128,7 @@ impl Node {
         while self.failures.recv().await.is_some() {}
         let (pool_file, handle) = (self.pool_file, self.handle);
         let pool_result =
-            run_blocking(move || pool_file.save_pool(&handle)).await.map_err(NodeError::SavePool);
+            run_blocking(move || pool_file.save_pool(handle.pool())).await.map_err(NodeError::SavePool);
         failure.or(late_failure).map_or(pool_result, |error| Err(NodeError::Save(error)))
     }
 

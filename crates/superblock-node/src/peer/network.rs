@@ -20,7 +20,7 @@ use super::{
     address_book::AddressBook,
     link::Link,
     protocol::{Announcement, GossipAddress, Hello, PeerRequest, PeerResponse, SyncStatus},
-    relay::pull_transactions,
+    relay::TransactionRelay,
     responder::respond_from_node,
     selection::PeerSelector,
     survey::sample_clock,
@@ -67,6 +67,7 @@ pub(crate) struct PeerNetwork {
     selector: PeerSelector,
     seeds: watch::Receiver<Vec<PeerAddress>>,
     monitor: ReadinessMonitor,
+    relay: Arc<TransactionRelay>,
     announcement: watch::Sender<Announcement>,
     tasks: JoinSet<ConnectionEvent>,
     inbound_openings: VecDeque<AbortHandle>,
@@ -87,6 +88,7 @@ impl PeerNetwork {
             seeds: context.chain.handle.subscribe_seeds(),
             monitor: ReadinessMonitor::new(context.clone(), config),
             announcement: watch::Sender::new(Announcement::from_genesis(&node_config.network.consensus)),
+            relay: Arc::default(),
             tasks: JoinSet::new(),
             inbound_openings: VecDeque::new(),
             next_peer_id: 0,
@@ -273,7 +275,7 @@ impl PeerNetwork {
         let (peer, driver) =
             Peer::new(self.next_peer_id, socket_address, address, hello.announcement, latency);
         hello.advertised_address.map(|gossip| peer.advertised_key.set(gossip.key));
-        let (context, timeout) = (self.context.clone(), self.config.timeout);
+        let (context, relay, timeout) = (self.context.clone(), self.relay.clone(), self.config.timeout);
         let tip_work = context.chain.handle.load_snapshot().tip().work;
         if let Some(evicted) = self.selector.select_eviction(&self.list_peers(), &peer, tip_work) {
             context.chain.handle.remove_peer(evicted.id);
@@ -298,7 +300,7 @@ impl PeerNetwork {
                 error = driver.run(link, feeds, timeout, respond) => Err(error),
                 result = follow_peer(&context, &peer) => result,
                 result = sample_clock(handle, &peer) => result,
-                result = pull_transactions(handle, &peer) => result,
+                result = relay.pull_transactions(handle, &peer) => result,
             };
             ConnectionEvent::Closed { peer_id: peer.id, endpoint, error, duration: start_time.elapsed() }
         });

@@ -1,61 +1,148 @@
-//! Copies the transactions in a peer's pool that the local pool lacks.
+//! Announces the local pool's next transactions to peers, and copies theirs.
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
-use tokio::time::sleep;
+use superblock_chain::{Hash, Transaction};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, sleep_until},
+};
 
 use super::{
     Peer, PeerError, Violation,
     protocol::{PeerRequest, PeerResponse},
 };
-use crate::{NodeHandle, SubmitError, pool::Origin};
+use crate::{
+    NodeHandle, SubmitError,
+    chain_service::run_blocking,
+    pool::{Origin, RankClass},
+};
 
 /// The pause between two id lists, which batches transactions and limits a peer's rate.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
-/// The pause before the same ids are requested again, after the pool had no room.
+const LIST_INTERVAL: Duration = Duration::from_millis(50);
+/// The pause before the same ids are requested again, after the chain could not be searched.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The time from the start of one job to the start of the next, per unit of the job's CPU time.
+const PERIOD_RATIO: u32 = 8;
 
-pub(super) async fn pull_transactions(handle: &NodeHandle, peer: &Peer) -> Result<Infallible, PeerError> {
-    let mut pool_sequence = peer.pool_sequence.subscribe();
-    let mut copied_sequence = 0;
-    loop {
-        let announced_sequence = *pool_sequence
-            .wait_for(|sequence| *sequence > copied_sequence)
-            .await
-            .expect("peer holds the sender");
-        match copy_transactions(handle, peer, copied_sequence).await {
-            Ok(last_sequence) => copied_sequence = last_sequence.unwrap_or(announced_sequence),
-            Err(SubmitError::Invalid(error)) => return Err(Violation::from(error).into()),
-            Err(SubmitError::PoolFull { .. } | SubmitError::Read(_)) => sleep(RETRY_INTERVAL).await,
+/// Runs blocking jobs in first-in, first-out order on at most `1 / PERIOD_RATIO` of a core.
+#[derive(Default)]
+struct ThrottledWorker {
+    next_start_time: Arc<Mutex<Option<Instant>>>,
+}
+
+impl ThrottledWorker {
+    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let mut next_start_time = self.next_start_time.clone().lock_owned().await;
+        if let Some(time) = next_start_time.filter(|time| *time > Instant::now()) {
+            sleep_until(time).await;
         }
-        sleep(REQUEST_INTERVAL).await;
+        // The job owns the lock, so a peer cannot avoid the pause by disconnecting.
+        run_blocking(move || {
+            let (start_time, cpu_time) = (Instant::now(), cpu_time::ThreadTime::now());
+            let output = job();
+            *next_start_time = Some(start_time + cpu_time.elapsed() * PERIOD_RATIO);
+            output
+        })
+        .await
     }
 }
 
-/// Copies one list of ids above `after_sequence`, and returns its last sequence number.
-async fn copy_transactions(
-    handle: &NodeHandle,
-    peer: &Peer,
-    after_sequence: u64,
-) -> Result<Option<u64>, SubmitError> {
-    let PeerResponse::TransactionIds(entries) =
-        peer.send_request(PeerRequest::TransactionIds(after_sequence)).await
-    else {
-        return Ok(None);
-    };
-    let mut ids: Vec<_> = entries.iter().map(|(_, id)| *id).collect();
+/// Keeps the pool's announced ids current.
+pub(crate) async fn announce_transactions(handle: NodeHandle) {
+    let worker = ThrottledWorker::default();
     loop {
-        ids.retain(|id| !handle.pool().contains(id));
-        if !ids.is_empty()
-            && let PeerResponse::Transactions { id_count, transactions } =
-                peer.send_request(PeerRequest::Transactions(ids.clone())).await
-        {
-            ids.drain(..id_count);
-            for transaction in transactions {
-                handle.queue_transaction(transaction, Origin::Peer)?;
+        handle.pool().wait_for_change().await;
+        let handle = handle.clone();
+        worker.run_job(move || handle.pool().update_announced_ids()).await;
+        sleep(LIST_INTERVAL).await;
+    }
+}
+
+/// The workers that add peers' transactions. Inbound peers cost nothing, so they cannot delay outbound ones.
+#[derive(Default)]
+pub(super) struct TransactionRelay {
+    inbound_worker: ThrottledWorker,
+    outbound_worker: ThrottledWorker,
+}
+
+impl TransactionRelay {
+    pub async fn pull_transactions(&self, handle: &NodeHandle, peer: &Peer) -> Result<Infallible, PeerError> {
+        let mut pool_sequence = peer.pool_sequence.subscribe();
+        let mut copied_sequence = 0;
+        loop {
+            let announced_sequence = *pool_sequence
+                .wait_for(|sequence| *sequence > copied_sequence)
+                .await
+                .expect("peer holds the sender");
+            match self.copy_transactions(handle, peer, copied_sequence).await {
+                Ok(last_sequence) => copied_sequence = last_sequence.unwrap_or(announced_sequence),
+                Err(SubmitError::Invalid(error)) => return Err(Violation::from(error).into()),
+                Err(_) => sleep(RETRY_INTERVAL).await,
             }
-        } else {
-            return Ok(entries.last().map(|(sequence, _)| *sequence));
+            sleep(LIST_INTERVAL).await;
         }
     }
+
+    /// Copies one list of ids above `after_sequence`, and returns its last sequence number. What exceeds
+    /// the peer's share is skipped: the peer announces it again after the next block.
+    async fn copy_transactions(
+        &self,
+        handle: &NodeHandle,
+        peer: &Peer,
+        after_sequence: u64,
+    ) -> Result<Option<u64>, SubmitError> {
+        let PeerResponse::TransactionIds(mut entries) =
+            peer.send_request(PeerRequest::TransactionIds(after_sequence)).await
+        else {
+            return Ok(None);
+        };
+        let (worker, origin) = match peer.get_key() {
+            Some(key) => (&self.outbound_worker, Origin::OutboundPeer(peer.socket_address.ip(), key)),
+            None => (&self.inbound_worker, Origin::InboundPeer(peer.socket_address.ip())),
+        };
+        let (last_sequence, mut transactions) = (entries.last().map(|(sequence, _)| *sequence), Vec::new());
+        let mut answered_count = 0;
+        while !entries.is_empty() {
+            let handle = handle.clone();
+            let add_response = move || {
+                let sequences: HashMap<Hash, u64> =
+                    entries.drain(..answered_count).map(|(sequence, id)| (id, sequence)).collect();
+                insert_transactions(&handle, origin, transactions, &sequences)?;
+                entries.retain(|(sequence, id)| {
+                    !handle.pool().add_offer(id, origin, RankClass::from_sequence(*sequence))
+                });
+                Ok::<_, SubmitError>(entries)
+            };
+            entries = worker.run_job(add_response).await?;
+            if entries.is_empty() {
+                break;
+            }
+            let request = PeerRequest::Transactions(entries.iter().map(|(_, id)| *id).collect());
+            (answered_count, transactions) = match peer.send_request(request).await {
+                PeerResponse::Transactions { id_count, transactions } => (id_count, transactions),
+                _ => break,
+            };
+        }
+        Ok(last_sequence)
+    }
+}
+
+/// Queues those of `transactions` that were requested, which are the ones in `sequences`.
+fn insert_transactions(
+    handle: &NodeHandle,
+    origin: Origin,
+    transactions: Vec<Transaction>,
+    sequences: &HashMap<Hash, u64>,
+) -> Result<(), SubmitError> {
+    for transaction in transactions {
+        transaction.check_size()?;
+        let Some(&sequence) = sequences.get(&transaction.compute_id()) else { continue };
+        let load_view = || handle.load_snapshot().view().clone() as _;
+        match handle.pool().insert(transaction, origin, RankClass::from_sequence(sequence), load_view) {
+            Ok(_) | Err(SubmitError::PoolFull { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }

@@ -188,14 +188,11 @@ impl Session<'_> {
         source: IpAddr,
     ) -> Result<Result<Hash, SendRefusal>, CloseReason> {
         let size_refusal = SendRefusal::Size { maximum_byte_count: MAXIMUM_TRANSACTION_BYTES as u32 };
-        let admission = (transaction.check_size().map_err(|_| size_refusal))
-            .and_then(|()| self.server.send_quota.charge_source(source, transaction.0.len(), Instant::now()));
-        if let Err(refusal) = admission {
-            return Ok(Err(refusal));
-        }
-        // A wallet is no more trusted than a peer, so it cannot fill the room of local transactions.
         let node = self.server.node.clone();
-        match self.run_job(Tier::Archive, move || node.queue_transaction(transaction, Origin::Peer)).await? {
+        match self
+            .run_job(Tier::Archive, move || node.queue_transaction(transaction, Origin::Wallet(source)))
+            .await?
+        {
             Ok(id) => Ok(Ok(id)),
             Err(SubmitError::Invalid(_)) => Ok(Err(size_refusal)),
             Err(SubmitError::PoolFull { .. }) => Ok(Err(SendRefusal::PoolFull)),

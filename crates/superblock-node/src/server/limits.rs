@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use superblock_chain::payload::MAXIMUM_PAYLOAD_BYTES;
-
 /// Descriptors kept for the store, the peer network and the HTTP API.
 const RESERVED_DESCRIPTOR_COUNT: usize = 1024;
 
@@ -37,8 +35,6 @@ pub struct ServerLimits {
     pub request_count: usize,
     /// Response bytes per connection, after which no further request is answered.
     pub response_byte_count: usize,
-    /// Transaction bytes per minute from one IPv4 address or IPv6 /64. A transaction counts as at least 256.
-    pub transaction_byte_count: usize,
 }
 
 impl Default for ServerLimits {
@@ -56,7 +52,6 @@ impl Default for ServerLimits {
             connection_lifetime: Duration::from_secs(300),
             request_count: 512,
             response_byte_count: 2 << 20,
-            transaction_byte_count: MAXIMUM_PAYLOAD_BYTES / 4,
         }
     }
 }

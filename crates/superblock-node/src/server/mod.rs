@@ -18,7 +18,6 @@ mod limits;
 pub(crate) mod listener;
 mod metrics;
 mod read_pool;
-mod send_quota;
 mod source;
 mod tip_cache;
 mod update_cache;
@@ -34,8 +33,8 @@ use tokio::time::sleep;
 
 pub(crate) use self::metrics::RequestCounts;
 use self::{
-    connection_table::ConnectionTable, handshake_queue::HandshakeQueue, read_pool::ReadPool,
-    send_quota::SendQuota, source::Tier, tip_cache::TipCache, update_cache::UpdateCache,
+    connection_table::ConnectionTable, handshake_queue::HandshakeQueue, read_pool::ReadPool, source::Tier,
+    tip_cache::TipCache, update_cache::UpdateCache,
 };
 pub use self::{
     limits::ServerLimits,
@@ -60,7 +59,6 @@ struct Server {
     metrics: ServerMetrics,
     limits: ServerLimits,
     handshake_queue: HandshakeQueue,
-    send_quota: SendQuota,
     tips: TipCache,
     /// In the order of the variants of [`Tier`].
     tiers: [TierResources; 2],
@@ -93,7 +91,6 @@ pub async fn run(
         metrics,
         limits,
         handshake_queue: HandshakeQueue::new(thread_count),
-        send_quota: SendQuota::new(limits.transaction_byte_count, Instant::now()),
         tips: TipCache::new(limits.tip_retention),
         tiers: [
             // The budget holds the updates of one tip for a month of stored heights.

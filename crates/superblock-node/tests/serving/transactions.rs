@@ -1,7 +1,6 @@
 //! Transactions that wallets offer.
 
 use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
-use superblock_node::server::ServerLimits;
 use superblock_wire::{Request, Response, SendRefusal, decode, encode};
 
 use crate::fixture::*;
@@ -37,24 +36,25 @@ async fn only_a_pooled_transaction_is_pending() {
 }
 
 #[tokio::test]
-async fn the_size_and_the_rate_have_their_own_refusals() {
-    let fixture = Fixture::start(ServerLimits { transaction_byte_count: 255, ..create_limits() });
+async fn a_wrong_size_has_its_own_refusal() {
+    let fixture = Fixture::start(create_limits());
     for length in [0, MAXIMUM_TRANSACTION_BYTES + 1, 60_000] {
         let expected = Err(SendRefusal::Size { maximum_byte_count: 16_384 });
         assert_eq!(offer_transaction(&fixture, vec![1; length]).await, expected);
     }
-    let receipt = offer_transaction(&fixture, vec![1]).await;
-    assert!(matches!(receipt, Err(SendRefusal::RateLimited { retry_seconds: 1..=60 })), "{receipt:?}");
     assert_eq!(fixture.read_metric("superblock_pool_transactions").await, 0.0);
 }
 
 #[tokio::test]
-async fn a_full_pool_refuses_wallets() {
+async fn only_a_full_pool_refuses_an_address_and_it_still_accepts_a_repeat() {
     let fixture = Fixture::start(create_limits());
-    for index in 0..400_u64 {
-        fixture.node.submit_transaction(Transaction(index.to_le_bytes().repeat(2048))).unwrap();
+    let offer = async |index: u64| offer_transaction(&fixture, index.to_le_bytes().repeat(2048)).await;
+    let first_receipt = offer(0).await;
+    for index in 1..501 {
+        offer(index).await.unwrap();
     }
-    assert_eq!(offer_transaction(&fixture, vec![1]).await, Err(SendRefusal::PoolFull));
+    assert_eq!(offer(501).await, Err(SendRefusal::PoolFull));
+    assert_eq!(offer(0).await, Ok(first_receipt.unwrap()));
 }
 
 /// Anyone who has recorded a first request can replay it.

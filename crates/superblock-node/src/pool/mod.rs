@@ -1,0 +1,221 @@
+//! The bounded pool of unconfirmed transactions. Its space, each block and the relay to peers are
+//! shared equally between sources. `journal/fair-pool.md` compares the alternatives.
+
+mod file;
+mod queues;
+mod ranking;
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use superblock_chain::{
+    ChainView, Hash, ReadError, Transaction, ValidationError,
+    payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
+};
+use tokio::sync::{Notify, watch};
+
+pub(crate) use self::{file::PoolFile, ranking::RankClass, source::Origin};
+use self::{queues::SourceQueues, ranking::rank_entries};
+use crate::NodeMetrics;
+
+/// Peers hear only of the transactions of so many blocks, so a flood spreads no faster than it is mined.
+const ANNOUNCED_BLOCK_COUNT: usize = 2;
+
+/// A transaction was not queued.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    /// The transaction is empty or too large.
+    #[error(transparent)]
+    Invalid(#[from] ValidationError),
+    /// The sender has used its whole share of a full pool.
+    #[error("the transaction pool has reached its limit of {byte_limit} bytes; retry after the next block")]
+    PoolFull {
+        /// The space for transactions of this origin.
+        byte_limit: usize,
+    },
+    /// The chain could not be searched for the transaction.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}
+
+#[derive(Default)]
+struct State {
+    queues: SourceQueues,
+    /// The ids that peers can list, by sequence number.
+    announced_ids: BTreeMap<u64, Hash>,
+    /// The secret seed of the ranking. Each tip change increments it.
+    epoch: u64,
+}
+
+pub(crate) struct TransactionPool {
+    state: Mutex<State>,
+    changes: Notify,
+    last_sequence: watch::Sender<u64>,
+    transaction_gauge: Gauge,
+    byte_gauge: Gauge,
+}
+
+impl TransactionPool {
+    pub fn new(metrics: &NodeMetrics, seed: u64) -> Self {
+        Self {
+            state: Mutex::new(State { epoch: seed, ..State::default() }),
+            changes: Notify::new(),
+            last_sequence: watch::Sender::new(0),
+            transaction_gauge: metrics.pool_transaction_count.clone(),
+            byte_gauge: metrics.pool_byte_count.clone(),
+        }
+    }
+
+    fn change_state<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let output = change(&mut state);
+        self.transaction_gauge.set(state.queues.count_transactions() as i64);
+        self.byte_gauge.set(state.queues.count_bytes() as i64);
+        self.changes.notify_one();
+        output
+    }
+
+    /// Queues `transaction` unless the chain from `load_view` holds it. `class` is what a peer stated.
+    pub fn insert(
+        &self,
+        transaction: Transaction,
+        origin: Origin,
+        class: RankClass,
+        load_view: impl Fn() -> Arc<dyn ChainView>,
+    ) -> Result<Hash, SubmitError> {
+        transaction.check_size()?;
+        let id = transaction.compute_id();
+        loop {
+            let epoch = self.state.lock().epoch;
+            if self.add_offer(&id, origin, class) || load_view().find_transaction(&id)?.is_some() {
+                return Ok(id);
+            }
+            // The search ran without the lock, and missed any block that has arrived since.
+            let result = self.change_state(|state| {
+                (state.epoch == epoch)
+                    .then(|| state.queues.insert(id, transaction.clone(), origin.into(), class))
+            });
+            if let Some(result) = result {
+                return result.map(|()| id);
+            }
+        }
+    }
+
+    /// Returns whether the pool has the transaction with `id`, which can then use the share of `origin` too.
+    pub fn add_offer(&self, id: &Hash, origin: Origin, class: RankClass) -> bool {
+        self.change_state(|state| state.queues.add_offer(id, origin.into(), class))
+    }
+
+    /// Removes the transactions of the blocks above `fork_height` in `view`, which is already published.
+    pub fn remove_mined(&self, view: &dyn ChainView, fork_height: u64) -> Result<(), ReadError> {
+        self.begin_epoch();
+        for height in fork_height + 1..=view.tip_height() {
+            if self.state.lock().queues.count_transactions() == 0 {
+                break;
+            }
+            self.remove_ids(view.read_transactions(height)?.iter().map(Transaction::compute_id).collect());
+        }
+        // Every rank has changed, and peers may now have space for what they refused.
+        self.change_state(|state| state.announced_ids.clear());
+        Ok(())
+    }
+
+    /// Removes the transactions of all blocks in `view`, at the cost of one search per pooled transaction.
+    pub fn remove_confirmed(&self, view: &dyn ChainView) -> Result<(), ReadError> {
+        self.begin_epoch();
+        let ids = self.state.lock().queues.list_ids();
+        for id in ids {
+            if view.find_transaction(&id)?.is_some() {
+                self.remove_ids(vec![id]);
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_epoch(&self) {
+        let mut state = self.state.lock();
+        state.epoch = state.epoch.wrapping_add(1);
+    }
+
+    fn remove_ids(&self, ids: Vec<Hash>) {
+        self.change_state(|state| ids.iter().for_each(|id| state.queues.remove(id)));
+    }
+
+    /// Returns the transactions of lowest rank that fit one block and that `view` does not hold.
+    pub fn select_payload(&self, view: &dyn ChainView) -> Result<Vec<Transaction>, ReadError> {
+        let ranked_ids: Vec<_> = {
+            let state = self.state.lock();
+            let entries = rank_entries(&state.queues, ANNOUNCED_BLOCK_COUNT, state.epoch);
+            entries.iter().map(|(_, entry)| entry.id).collect()
+        };
+        let mut ids = Vec::new();
+        for id in ranked_ids {
+            if ids.len() < MAXIMUM_TRANSACTION_COUNT && view.find_transaction(&id)?.is_none() {
+                ids.push(id);
+            }
+        }
+        Ok(self.read_transactions(&ids).1)
+    }
+
+    /// Returns once the pool may have changed since the last call.
+    pub async fn wait_for_change(&self) {
+        self.changes.notified().await;
+    }
+
+    /// Makes the transactions of lowest rank the ones that [`Self::list_ids`] returns. One that it
+    /// did not return before gets a new sequence number, which states its [`RankClass`].
+    pub fn update_announced_ids(&self) {
+        let State { queues, announced_ids, epoch } = &mut *self.state.lock();
+        let sequences: HashMap<_, _> =
+            std::mem::take(announced_ids).into_iter().map(|(sequence, id)| (id, sequence)).collect();
+        let mut last_sequence = *self.last_sequence.borrow();
+        for (rank, entry) in rank_entries(queues, ANNOUNCED_BLOCK_COUNT, *epoch) {
+            let sequence = sequences.get(&entry.id).copied().unwrap_or_else(|| {
+                last_sequence = RankClass::from_rank(rank).to_sequence(last_sequence);
+                last_sequence
+            });
+            announced_ids.insert(sequence, entry.id);
+        }
+        self.last_sequence.send_if_modified(|old| std::mem::replace(old, last_sequence) != last_sequence);
+    }
+
+    /// Returns up to `limit` announced ids with their sequence numbers, which are above `after_sequence`.
+    pub fn list_ids(&self, after_sequence: u64, limit: usize) -> Vec<(u64, Hash)> {
+        let state = self.state.lock();
+        let later_ids = state.announced_ids.range(after_sequence.saturating_add(1)..);
+        later_ids.take(limit).map(|(sequence, id)| (*sequence, *id)).collect()
+    }
+
+    /// Returns the length of the longest prefix of `ids` whose transactions fit one block, and
+    /// those of its transactions that the pool holds.
+    pub fn read_transactions(&self, ids: &[Hash]) -> (usize, Vec<Transaction>) {
+        let state = self.state.lock();
+        let (mut transactions, mut byte_count) = (Vec::new(), 0);
+        for (index, id) in ids.iter().enumerate() {
+            if let Some(transaction) = state.queues.find_transaction(id) {
+                byte_count += transaction.0.len();
+                if byte_count > MAXIMUM_PAYLOAD_BYTES {
+                    return (index, transactions);
+                }
+                transactions.push(transaction.clone());
+            }
+        }
+        (ids.len(), transactions)
+    }
+
+    pub fn contains(&self, id: &Hash) -> bool {
+        self.state.lock().queues.find_transaction(id).is_some()
+    }
+
+    /// Returns a receiver of the newest sequence number.
+    pub fn subscribe(&self) -> watch::Receiver<u64> {
+        self.last_sequence.subscribe()
+    }
+}

@@ -1,0 +1,236 @@
+//! The pool's transactions, one queue per source, and eviction from the longest queue.
+//!
+//! A transaction is in the queue of every source that offered it, and stays until its last offer is
+//! evicted. No source can therefore delay or evict a transaction by offering it too.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use superblock_chain::{Hash, Transaction};
+
+use super::{
+    SubmitError,
+    ranking::RankClass,
+    source::{Group, SHARED_BYTE_LIMIT, Source},
+};
+
+/// The memory that is charged for a transaction besides its bytes, for an offer, and for a queue.
+const ENTRY_OVERHEAD: usize = 256;
+const OFFER_OVERHEAD: usize = 96;
+const QUEUE_OVERHEAD: usize = 512;
+
+/// Identifies an entry. Keys ascend in order of arrival.
+pub(super) type EntryKey = u64;
+
+pub(super) struct Entry {
+    pub id: Hash,
+    pub transaction: Transaction,
+    /// Sorted by source.
+    offers: Vec<(Source, RankClass)>,
+}
+
+impl Entry {
+    fn count_bytes(&self) -> usize {
+        self.transaction.0.len() + ENTRY_OVERHEAD
+    }
+
+    fn find_offer(&self, source: Source) -> Result<usize, usize> {
+        self.offers.binary_search_by_key(&source, |(source, _)| *source)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// In the order of the class that the source stated, and then of arrival.
+    pub offers: BTreeSet<(RankClass, EntryKey)>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct SourceQueues {
+    entries: HashMap<EntryKey, Entry>,
+    keys: HashMap<Hash, EntryKey>,
+    next_key: EntryKey,
+    /// No queue is empty.
+    queues: BTreeMap<Source, Queue>,
+    /// Each queue's group, byte count and member.
+    queue_sizes: BTreeSet<(Group, usize, u64)>,
+    group_sizes: BTreeMap<Group, usize>,
+    /// [`Self::compute_load`] of each group without reserved space.
+    group_loads: BTreeSet<(usize, Group)>,
+    /// The memory of all entries, offers and queues.
+    byte_count: usize,
+}
+
+impl SourceQueues {
+    pub fn count_transactions(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn get_entry(&self, key: EntryKey) -> &Entry {
+        &self.entries[&key]
+    }
+
+    pub fn find_transaction(&self, id: &Hash) -> Option<&Transaction> {
+        self.keys.get(id).map(|key| &self.entries[key].transaction)
+    }
+
+    pub fn list_ids(&self) -> Vec<Hash> {
+        self.keys.keys().copied().collect()
+    }
+
+    /// The queues of one group are adjacent.
+    pub fn iter_queues(&self) -> impl Iterator<Item = (&Source, &Queue)> {
+        self.queues.iter()
+    }
+
+    /// Adds `transaction` unless it is present, and then acts as [`Self::add_offer`].
+    pub fn insert(
+        &mut self,
+        id: Hash,
+        mut transaction: Transaction,
+        source: Source,
+        class: RankClass,
+    ) -> Result<(), SubmitError> {
+        if !self.keys.contains_key(&id) {
+            transaction.0.shrink_to_fit();
+            let entry = Entry { id, transaction, offers: Vec::with_capacity(1) };
+            if let Some(byte_limit) = self.find_exceeded_reservation(source, &entry) {
+                return Err(SubmitError::PoolFull { byte_limit });
+            }
+            self.next_key += 1;
+            self.byte_count += entry.count_bytes();
+            self.keys.insert(id, self.next_key);
+            self.entries.insert(self.next_key, entry);
+        }
+        match self.add_offer(&id, source, class) {
+            true => Ok(()),
+            false => Err(SubmitError::PoolFull { byte_limit: SHARED_BYTE_LIMIT }),
+        }
+    }
+
+    /// Puts the transaction with `id` in the queue of `source` too, and evicts what exceeds the shared
+    /// space. Returns whether the transaction is present afterwards.
+    pub fn add_offer(&mut self, id: &Hash, source: Source, class: RankClass) -> bool {
+        let Some(&key) = self.keys.get(id) else { return false };
+        if self.find_exceeded_reservation(source, &self.entries[&key]).is_some() {
+            return true;
+        }
+        let entry = self.entries.get_mut(&key).expect("each key has an entry");
+        match entry.find_offer(source) {
+            Ok(index) => {
+                let offers = &mut self.queues.get_mut(&source).expect("each offer has a queue").offers;
+                offers.remove(&(std::mem::replace(&mut entry.offers[index].1, class), key));
+                offers.insert((class, key));
+            }
+            Err(index) => {
+                entry.offers.insert(index, (source, class));
+                let byte_count = entry.count_bytes();
+                self.byte_count += OFFER_OVERHEAD;
+                self.change_queue(source, |queue| {
+                    queue.offers.insert((class, key));
+                    queue.byte_count += byte_count;
+                });
+                self.evict_excess(source);
+            }
+        }
+        self.keys.contains_key(id)
+    }
+
+    pub fn remove(&mut self, id: &Hash) {
+        let Some(&key) = self.keys.get(id) else { return };
+        while let Some(&(source, _)) = self.entries.get(&key).and_then(|entry| entry.offers.last()) {
+            self.remove_offer(key, source);
+        }
+    }
+
+    fn find_exceeded_reservation(&self, source: Source, entry: &Entry) -> Option<usize> {
+        let byte_limit = source.group.get_reserved_bytes()?;
+        (self.count_group_bytes(source.group) + entry.count_bytes() > byte_limit).then_some(byte_limit)
+    }
+
+    fn count_group_bytes(&self, group: Group) -> usize {
+        self.group_sizes.get(&group).copied().unwrap_or(0)
+    }
+
+    fn count_shared_bytes(&self) -> usize {
+        let reserved_queues = [Group::Local, Group::Recovered]
+            .into_iter()
+            .filter_map(|group| self.queues.get(&Source { group, member: 0 }));
+        let count_bytes =
+            |queue: &Queue| queue.byte_count + queue.offers.len() * OFFER_OVERHEAD + QUEUE_OVERHEAD;
+        self.byte_count.saturating_sub(reserved_queues.map(count_bytes).sum())
+    }
+
+    /// Evicts the last offers of the longest queue in the most loaded group. `newcomer` loses a tie,
+    /// so that equal sources do not keep replacing each other's transactions.
+    fn evict_excess(&mut self, newcomer: Source) {
+        while self.count_shared_bytes() > SHARED_BYTE_LIMIT {
+            let (_, group) = *self.group_loads.last().expect("some group uses the shared space");
+            let longest = Source { group, member: self.find_longest_queue(group).1 };
+            let (source, queue) = [longest, newcomer]
+                .into_iter()
+                .filter(|source| source.group.get_reserved_bytes().is_none())
+                .filter_map(|source| Some((source, self.queues.get(&source)?)))
+                .max_by_key(|(source, queue)| (self.compute_load(source.group), queue.byte_count))
+                .expect("the longest queue exists");
+            self.remove_offer(queue.offers.last().expect("no queue is empty").1, source);
+        }
+    }
+
+    fn remove_offer(&mut self, key: EntryKey, source: Source) {
+        let entry = self.entries.get_mut(&key).expect("each offer has an entry");
+        let (_, class) = entry.offers.remove(entry.find_offer(source).expect("the entry lists its offers"));
+        entry.offers.shrink_to(2 * entry.offers.len());
+        let byte_count = entry.count_bytes();
+        if entry.offers.is_empty() {
+            self.keys.remove(&entry.id);
+            self.entries.remove(&key);
+            self.byte_count -= byte_count;
+        }
+        self.byte_count -= OFFER_OVERHEAD;
+        self.change_queue(source, |queue| {
+            queue.offers.remove(&(class, key));
+            queue.byte_count -= byte_count;
+        });
+    }
+
+    /// Returns the byte count and the member of the longest queue in `group`, or zeros.
+    fn find_longest_queue(&self, group: Group) -> (usize, u64) {
+        let longest = self.queue_sizes.range((group, 0, 0)..=(group, usize::MAX, 0)).next_back();
+        longest.map_or((0, 0), |&(_, byte_count, member)| (byte_count, member))
+    }
+
+    /// Returns the bytes that `group` has queued per share.
+    fn compute_load(&self, group: Group) -> usize {
+        self.find_longest_queue(group).0.max(self.count_group_bytes(group) / group.get_share_count())
+    }
+
+    /// Applies `change` to the queue of `source`, and updates the indexes by size.
+    fn change_queue(&mut self, source: Source, change: impl FnOnce(&mut Queue)) {
+        let Source { group, member } = source;
+        self.group_loads.remove(&(self.compute_load(group), group));
+        self.byte_count -= self.queues.len() * QUEUE_OVERHEAD;
+        let mut queue = self.queues.remove(&source).unwrap_or_default();
+        self.queue_sizes.remove(&(group, queue.byte_count, member));
+        let other_byte_count = self.group_sizes.remove(&group).unwrap_or(0) - queue.byte_count;
+
+        change(&mut queue);
+
+        let group_byte_count = other_byte_count + queue.byte_count;
+        if !queue.offers.is_empty() {
+            self.queue_sizes.insert((group, queue.byte_count, member));
+            self.queues.insert(source, queue);
+        }
+        self.byte_count += self.queues.len() * QUEUE_OVERHEAD;
+        if group_byte_count > 0 {
+            self.group_sizes.insert(group, group_byte_count);
+            if group.get_reserved_bytes().is_none() {
+                self.group_loads.insert((self.compute_load(group), group));
+            }
+        }
+    }
+}

@@ -1,0 +1,274 @@
+use std::{collections::HashSet, net::IpAddr, ops::Range};
+
+use superblock_chain::{Consensus, MemoryChain, Parameters, payload::MAXIMUM_TRANSACTION_BYTES};
+use superblock_wire::PublicKey;
+
+use super::{source::SHARED_BYTE_LIMIT, *};
+
+const FLOOD: Origin = create_wallet([20, 0, 0, 1]);
+const HONEST: Origin = create_wallet([21, 0, 0, 1]);
+
+const fn create_wallet(octets: [u8; 4]) -> Origin {
+    Origin::Wallet(IpAddr::V4(std::net::Ipv4Addr::from_octets(octets)))
+}
+
+fn create_transaction(index: u64, byte_count: usize) -> Transaction {
+    Transaction(index.to_le_bytes().repeat(byte_count / size_of::<u64>()))
+}
+
+struct Fixture {
+    pool: TransactionPool,
+    chain: Arc<MemoryChain>,
+    next_index: u64,
+}
+
+impl Fixture {
+    fn new(seed: u64) -> Self {
+        let chain = Arc::new(MemoryChain::new(Consensus::new(Parameters::default()).unwrap()));
+        Self {
+            pool: TransactionPool::new(&NodeMetrics::default(), seed << 32),
+            chain,
+            next_index: seed << 32,
+        }
+    }
+
+    fn insert(
+        &self,
+        transaction: Transaction,
+        origin: Origin,
+        class: RankClass,
+    ) -> Result<Hash, SubmitError> {
+        self.pool.insert(transaction, origin, class, || self.chain.clone())
+    }
+
+    fn send(&mut self, origin: Origin, byte_count: usize) -> Result<Hash, SubmitError> {
+        self.next_index += 1;
+        self.insert(create_transaction(self.next_index, byte_count), origin, RankClass::default())
+    }
+
+    /// Returns the accepted ids and the first refusal.
+    fn send_until_refused(&mut self, origin: Origin, byte_count: usize) -> (Vec<Hash>, SubmitError) {
+        let mut ids = Vec::new();
+        let error = (0..200_000).find_map(|_| self.send(origin, byte_count).map(|id| ids.push(id)).err());
+        (ids, error.expect("the pool is bounded"))
+    }
+
+    fn mine_block(&mut self) -> HashSet<Hash> {
+        let transactions = self.pool.select_payload(&*self.chain).unwrap();
+        let ids = transactions.iter().map(Transaction::compute_id).collect();
+        Arc::make_mut(&mut self.chain).mine_block(0, transactions);
+        self.pool.remove_mined(&*self.chain, self.chain.tip_height() - 1).unwrap();
+        ids
+    }
+
+    fn list_announced(&self) -> Vec<(u64, Hash)> {
+        self.pool.update_announced_ids();
+        self.pool.list_ids(0, usize::MAX)
+    }
+
+    fn copy_from(&self, peer: &Self, peer_index: u8) {
+        let origin = Origin::OutboundPeer([30, 0, 0, peer_index].into(), PublicKey([peer_index; 32]));
+        for (sequence, id) in peer.list_announced() {
+            let transaction = peer.pool.read_transactions(&[id]).1.remove(0);
+            self.insert(transaction, origin, RankClass::from_sequence(sequence)).ok();
+        }
+    }
+}
+
+#[test]
+fn a_flood_displaces_only_its_own_transactions() {
+    for origin in [FLOOD, Origin::InboundPeer([20, 0, 0, 1].into())] {
+        for byte_count in [8, MAXIMUM_TRANSACTION_BYTES] {
+            let mut fixture = Fixture::new(1);
+            let mut honest_ids = vec![fixture.send(HONEST, 2048).unwrap()];
+            let (flood_ids, error) = fixture.send_until_refused(origin, byte_count);
+            assert_eq!(error, SubmitError::PoolFull { byte_limit: SHARED_BYTE_LIMIT });
+            honest_ids.extend((0..50).map(|_| fixture.send(HONEST, 2048).unwrap()));
+            fixture.send_until_refused(origin, byte_count);
+            assert!(fixture.pool.byte_gauge.get() <= SHARED_BYTE_LIMIT as i64);
+            assert!(!fixture.pool.contains(flood_ids.last().unwrap()));
+            let block = fixture.mine_block();
+            assert!(honest_ids.iter().chain(&flood_ids[..8]).all(|id| block.contains(id)));
+        }
+    }
+}
+
+#[test]
+fn one_address_can_use_the_whole_pool_and_whole_blocks_without_contention() {
+    let mut fixture = Fixture::new(1);
+    let (ids, _) = fixture.send_until_refused(HONEST, 256);
+    assert!(ids.len() > 13_000, "{}", ids.len());
+    for expected in ids.chunks(MAXIMUM_TRANSACTION_COUNT) {
+        assert_eq!(fixture.mine_block(), HashSet::from_iter(expected.iter().copied()));
+    }
+    assert_eq!((fixture.pool.transaction_gauge.get(), fixture.pool.byte_gauge.get()), (0, 0));
+}
+
+#[test]
+fn the_addresses_of_one_prefix_get_four_shares() {
+    let create_addresses: [fn(u16) -> IpAddr; 2] = [
+        |index| [20, 0, (index >> 8) as u8, index as u8].into(),
+        |index| [0x2001, 0xdb8, index, index, 0, 0, 0, 1].into(),
+    ];
+    for create_address in create_addresses {
+        let mut fixture = Fixture::new(1);
+        let send_flood = |fixture: &mut Fixture, indexes: Range<u16>| {
+            indexes.filter(|index| fixture.send(Origin::Wallet(create_address(*index)), 8).is_err()).count()
+        };
+        assert!(send_flood(&mut fixture, 0..10_000) > 0);
+        let ids = Vec::from_iter((0..300).map(|_| fixture.send(HONEST, 256).unwrap()));
+        assert!(send_flood(&mut fixture, 10_000..20_000) >= 9_999);
+        assert!(ids.iter().all(|id| fixture.pool.contains(id)));
+        let block = fixture.mine_block();
+        let mined_count = ids.iter().filter(|id| block.contains(id)).count();
+        assert!(mined_count.abs_diff(MAXIMUM_TRANSACTION_COUNT / 5) <= 2, "{mined_count}");
+    }
+}
+
+#[test]
+fn an_address_is_not_starved_by_a_flood_from_its_own_prefix() {
+    let mut fixture = Fixture::new(1);
+    fixture.send_until_refused(FLOOD, 256);
+    let id = fixture.send(create_wallet([20, 0, 0, 2]), 256).unwrap();
+    assert!(fixture.mine_block().contains(&id));
+}
+
+#[test]
+fn a_transaction_above_its_share_of_a_block_is_still_mined() {
+    let mut fixture = Fixture::new(1);
+    let id = fixture.send(HONEST, MAXIMUM_TRANSACTION_BYTES).unwrap();
+    // 32 other sources leave a share of half of the transaction in each block.
+    let is_mined = (0..8).any(|_| {
+        (0..32 * 64).for_each(|index| drop(fixture.send(create_wallet([40, index as u8 % 32, 0, 1]), 256)));
+        fixture.mine_block().contains(&id)
+    });
+    assert!(is_mined);
+}
+
+#[test]
+fn reserved_spaces_neither_shrink_nor_evict() {
+    let mut fixture = Fixture::new(1);
+    let mut ids = Vec::new();
+    for (origin, mebibyte_count) in [(FLOOD, 8), (Origin::Local, 8), (Origin::Recovered, 16)] {
+        let (new_ids, error) = fixture.send_until_refused(origin, MAXIMUM_TRANSACTION_BYTES);
+        assert_eq!(error, SubmitError::PoolFull { byte_limit: mebibyte_count << 20 });
+        assert!(new_ids.len() >= mebibyte_count * 62, "{}", new_ids.len());
+        ids.extend(new_ids);
+    }
+    assert!(ids.iter().all(|id| fixture.pool.contains(id)));
+
+    let directory = tempfile::tempdir().unwrap();
+    let (file, restored) = (PoolFile::new(directory.path()), Fixture::new(2));
+    file.save_pool(&fixture.pool).unwrap();
+    file.restore_pool(&restored.pool);
+    assert!(ids.iter().all(|id| restored.pool.contains(id)));
+}
+
+#[test]
+fn a_restored_flood_delays_neither_saved_nor_new_transactions() {
+    let (mut fixture, mut restored, directory) =
+        (Fixture::new(1), Fixture::new(2), tempfile::tempdir().unwrap());
+    fixture.send_until_refused(FLOOD, 256);
+    let saved_id = fixture.send(HONEST, 256).unwrap();
+    let file = PoolFile::new(directory.path());
+    file.save_pool(&fixture.pool).unwrap();
+    file.restore_pool(&restored.pool);
+    assert_eq!(restored.pool.transaction_gauge.get(), fixture.pool.transaction_gauge.get());
+    let new_id = restored.send(HONEST, 256).unwrap();
+    assert!(restored.mine_block().is_superset(&[saved_id, new_id].into()));
+}
+
+/// The release queued `payment 0` to `payment 99` through its HTTP API, and received SIGTERM.
+#[test]
+fn the_pool_file_of_release_0_3_0_opens_whole_and_in_order() {
+    let (fixture, directory) = (Fixture::new(1), tempfile::tempdir().unwrap());
+    let bytes = include_bytes!("../../tests/fixtures/release-0.3.0.transactions");
+    std::fs::write(directory.path().join("pool.transactions"), bytes).unwrap();
+    PoolFile::new(directory.path()).restore_pool(&fixture.pool);
+    let expected = Vec::from_iter((0..100).map(|index| Transaction(format!("payment {index}").into())));
+    assert_eq!(fixture.pool.select_payload(&*fixture.chain), Ok(expected));
+}
+
+#[test]
+fn resending_a_pooled_or_mined_transaction_is_free_in_a_full_pool() {
+    let mut fixture = Fixture::new(1);
+    let [mined, pooled] = [0, 1].map(|index| create_transaction(index, 4096));
+    fixture.insert(mined.clone(), FLOOD, RankClass::default()).unwrap();
+    fixture.mine_block();
+    fixture.insert(pooled.clone(), FLOOD, RankClass::default()).unwrap();
+    fixture.send_until_refused(FLOOD, 4096);
+    let byte_count = fixture.pool.byte_gauge.get();
+    for transaction in [mined, pooled] {
+        let id = transaction.compute_id();
+        assert_eq!(fixture.insert(transaction, FLOOD, RankClass::default()), Ok(id));
+        assert_eq!(fixture.pool.byte_gauge.get(), byte_count);
+    }
+}
+
+#[test]
+fn a_flood_that_also_offers_a_transaction_cannot_evict_or_delay_it() {
+    for origins in [[FLOOD, HONEST], [HONEST, FLOOD]] {
+        let (mut fixture, transaction) = (Fixture::new(1), create_transaction(0, 256));
+        for origin in origins {
+            let is_flood = source::Source::from(origin) == FLOOD.into();
+            let class = RankClass::from_rank(if is_flood { usize::MAX } else { 0 });
+            fixture.insert(transaction.clone(), origin, class).unwrap();
+        }
+        fixture.send_until_refused(FLOOD, 4096);
+        assert!(fixture.mine_block().contains(&transaction.compute_id()));
+    }
+}
+
+#[test]
+fn a_block_during_the_search_of_the_chain_keeps_its_transaction_out_of_the_pool() {
+    let (fixture, transaction) = (Fixture::new(1), create_transaction(0, 8));
+    let mut new_chain = (*fixture.chain).clone();
+    new_chain.mine_block(0, vec![transaction.clone()]);
+    let old_chain = std::cell::Cell::new(Some(fixture.chain.clone()));
+    let load_view = || {
+        let old_chain = old_chain.take().inspect(|_| fixture.pool.remove_mined(&new_chain, 0).unwrap());
+        old_chain.unwrap_or_else(|| Arc::new(new_chain.clone())) as _
+    };
+    let id = fixture.pool.insert(transaction, HONEST, RankClass::default(), load_view).unwrap();
+    assert!(!fixture.pool.contains(&id));
+}
+
+#[test]
+fn a_payment_overtakes_a_flood_that_entered_at_every_node_over_two_hops() {
+    let mut nodes = Vec::from_iter((0..13).map(Fixture::new));
+    let copy_toward_miner = |nodes: &[Fixture]| {
+        (1..13).rev().for_each(|index| nodes[(index - 1) / 3].copy_from(&nodes[index], index as u8));
+    };
+    for node in &mut nodes {
+        (0..3000).for_each(|_| assert!(node.send(FLOOD, 256).is_ok()));
+    }
+    copy_toward_miner(&nodes);
+    let id = nodes[12].send(HONEST, 2048).unwrap();
+    copy_toward_miner(&nodes);
+    assert!(nodes[0].mine_block().contains(&id));
+}
+
+#[test]
+fn two_blocks_are_announced_once_per_tip() {
+    let mut fixture = Fixture::new(1);
+    let (ids, _) = fixture.send_until_refused(FLOOD, MAXIMUM_TRANSACTION_BYTES);
+    let (old_sequences, announced_ids): (Vec<_>, Vec<_>) = fixture.list_announced().into_iter().unzip();
+    assert_eq!(announced_ids, ids[..32]);
+    assert_eq!(fixture.list_announced()[31].0, old_sequences[31]);
+    fixture.mine_block();
+    let (sequences, announced_ids): (Vec<_>, Vec<_>) = fixture.list_announced().into_iter().unzip();
+    assert_eq!(announced_ids, ids[16..48]);
+    assert!(sequences[0] > old_sequences[31]);
+    assert_eq!(*fixture.pool.subscribe().borrow(), sequences[31]);
+}
+
+#[test]
+fn a_sequence_number_states_its_class_and_that_of_an_older_release_the_first() {
+    let mut previous = 0;
+    for class in [usize::MAX, 0, 0, 256, 1 << 19, 255].map(RankClass::from_rank) {
+        let sequence = class.to_sequence(previous);
+        assert!(sequence > std::mem::replace(&mut previous, sequence));
+        assert_eq!(RankClass::from_sequence(sequence), class);
+    }
+    assert!((1..100).all(|sequence| RankClass::from_sequence(sequence) == RankClass::default()));
+}
