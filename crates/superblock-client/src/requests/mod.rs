@@ -4,6 +4,7 @@
 //! when to send: [`RequestTable::send`] is the only function that transmits, and it reports each
 //! transmission to the [`Timeouts`]. A request has a connection to itself, so none waits behind another.
 
+mod attempt;
 mod body;
 mod datagrams;
 mod interface;
@@ -88,6 +89,8 @@ pub(crate) struct Entry {
     pub(crate) uses_datagrams: bool,
     /// Whether a datagram could not be sent, or brought invalid bytes.
     pub(crate) has_datagram_failure: bool,
+    /// The time of the first attempt over Noise.
+    pub(crate) first_attempt_at: Option<Duration>,
     /// The attempts over Noise that have ended without an answer.
     pub(crate) failed_attempt_count: u32,
     nonce: Nonce,
@@ -191,6 +194,7 @@ impl RequestTable {
             progress_at: None,
             uses_datagrams,
             has_datagram_failure: false,
+            first_attempt_at: None,
             failed_attempt_count: 0,
             nonce,
             tip,

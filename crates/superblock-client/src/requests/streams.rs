@@ -29,6 +29,7 @@ impl RequestTable {
             self.actions.push_back(Action::Connect { connection });
             connection
         });
+        entry.first_attempt_at.get_or_insert(protocol.timeouts_mut().clock().now());
         let messages = protocol.start_attempt(id, idle.is_none());
         self.actions.extend(messages.into_iter().map(|request| Action::Send { connection, request }));
         entry.connection = Some(Connection {

@@ -1,0 +1,74 @@
+//! The schedule of a full attempt: three flights of datagrams, and then connections until the timeout.
+
+use std::time::Duration;
+
+use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, RequestId, Timeouts};
+use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
+
+use super::{Carrier, Protocol, RequestTable};
+
+/// The further wait between connections for a request that has timed out.
+const EXPIRED_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+impl RequestTable {
+    /// Returns the time at which the last flight of `id` counts as lost.
+    pub(crate) fn compute_loss_time(&self, timeouts: &Timeouts, id: RequestId) -> Duration {
+        let (entry, timeout) = (&self.entries[&id], self.get_retransmission_timeout());
+        // The clock learns that the link was busy only when a packet is complete.
+        let packet_time = timeouts.clock().compute_transfer_time(MAXIMUM_DATAGRAM_SIZE)
+            * u32::from(entry.is_data_request());
+        match entry.progress_at {
+            // The chunks of a reply arrive together.
+            Some(time) => time + timeout / 8 + 2 * packet_time,
+            None if entry.flight_count < 2 => entry.flight_at + timeout + packet_time,
+            None => entry.flight_at + timeout * 3 / 2 + packet_time,
+        }
+    }
+
+    /// Returns the time of the next transmission of `id` by `carrier` in a full attempt.
+    pub(crate) fn find_due_time(
+        &self,
+        timeouts: &Timeouts,
+        id: RequestId,
+        carrier: Carrier,
+    ) -> Option<Duration> {
+        let entry = self.entries.get(&id)?;
+        match carrier {
+            Carrier::Datagram if !entry.uses_datagrams => None,
+            Carrier::Datagram if entry.flight_count == 0 => Some(
+                entry
+                    .first_attempt_at
+                    .map_or(Duration::ZERO, |time| time + 2 * self.get_retransmission_timeout()),
+            ),
+            Carrier::Datagram => (entry.flight_count < ATTEMPT_DATAGRAM_COUNT || entry.progress_at.is_some())
+                .then(|| self.compute_loss_time(timeouts, id)),
+            Carrier::Stream => {
+                let needs_stream = !entry.uses_datagrams
+                    || entry.has_datagram_failure
+                    || entry.flight_count >= ATTEMPT_DATAGRAM_COUNT
+                    || entry.first_attempt_at.is_some()
+                    || self.has_idle_connection(entry.endpoint);
+                let delay = EXPIRED_RETRY_DELAY * u32::from(timeouts.has_expired(id));
+                (needs_stream && !entry.has_connection())
+                    .then(|| timeouts.get_retry_time(id).saturating_add(delay))
+            }
+        }
+    }
+
+    /// Sends what is due of the full attempt at `id`. Returns the time at which more is due.
+    pub(crate) fn send_full_attempt(&mut self, protocol: &mut impl Protocol, id: RequestId) -> Duration {
+        let carriers = [Carrier::Stream, Carrier::Datagram, Carrier::Stream];
+        for carrier in carriers {
+            let timeouts = protocol.timeouts_mut();
+            if self.find_due_time(timeouts, id, carrier).is_some_and(|time| time <= timeouts.clock().now()) {
+                self.send(protocol, id, carrier);
+            }
+        }
+        let timeouts = protocol.timeouts_mut();
+        carriers
+            .iter()
+            .filter_map(|carrier| self.find_due_time(timeouts, id, *carrier))
+            .min()
+            .unwrap_or(Duration::MAX)
+    }
+}
