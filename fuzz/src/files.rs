@@ -9,7 +9,9 @@ use superblock_testkit::{
     checker::{Evidence, check_history},
     scenario::Scenario,
 };
-use superblock_wire::{KeyPair, NetworkFile, PeerAddress, PeerList, PublicKey, TextFile};
+use superblock_wire::{
+    KeyPair, KeyRotation, NetworkFile, PeerAddress, PeerList, PublicKey, SignedPeerList, TextFile,
+};
 
 use crate::{
     fixture::{CONSENSUS, RIVALS, write_file},
@@ -46,11 +48,22 @@ pub(crate) fn create_peer_list() -> PeerList {
     PeerList { version: 7, peers: peers.iter().map(|peer| peer.parse().unwrap()).collect() }
 }
 
+/// Returns that list unnamed, named, and signed by the publisher's successor.
+pub(crate) fn sign_peer_lists() -> [SignedPeerList; 3] {
+    let (genesis_hash, successor) = (CONSENSUS.genesis().hash, KeyPair::from_private_key([99; 32]));
+    let named = create_peer_list().sign(genesis_hash, &KEY_PAIR).unwrap();
+    let rotations = vec![KeyRotation::sign(&genesis_hash, &KEY_PAIR, &successor.signing_key())];
+    let rotated = create_peer_list().sign_with_rotations(genesis_hash, &successor, rotations, &KEY_PAIR);
+    [named.to_unnamed(), named, rotated.unwrap()]
+}
+
 /// Only the signed values verify, and a node passes on exactly what the publisher wrote.
 pub fn check_peer_list(bytes: &[u8]) {
-    if let Ok(list) = PeerList::verify(bytes, &KEY_PAIR.signing_key()) {
+    let Ok(signed) = SignedPeerList::parse(bytes) else { return };
+    let normalized_bytes = signed.to_toml();
+    if let Ok(list) = signed.verify_any_format(&CONSENSUS.genesis().hash, &KEY_PAIR.signing_key()) {
         assert_eq!(list, create_peer_list());
-        assert_eq!(PeerList::normalize(bytes), Ok(list.sign(&KEY_PAIR)));
+        assert!(sign_peer_lists().iter().any(|expected| expected.to_toml() == normalized_bytes));
     }
 }
 

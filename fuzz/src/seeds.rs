@@ -16,7 +16,7 @@ use superblock_wire::{
 };
 
 use crate::{
-    files::{create_peer_list, save_wallet_state},
+    files::{create_peer_list, save_wallet_state, sign_peer_lists},
     fixture::{CONSENSUS, DIRECTORY, HONEST, RIVALS, TIP_HEIGHT},
     messages::{KEY_PAIR, NONCE, respond_to_datagram},
     store::{FIXTURE_PATH, SEGMENT_NAME, split_frames},
@@ -145,13 +145,14 @@ fn add_proof_seeds(add_seed: AddSeed) {
 
 fn add_file_seeds(add_seed: AddSeed) {
     let list = create_peer_list();
-    add_seed("peer_list", &list.sign(&KEY_PAIR));
+    sign_peer_lists().iter().for_each(|signed| add_seed("peer_list", &signed.to_toml()));
     add_seed("peer_address", KEY_PAIR.public_key().to_string().as_bytes());
     list.peers.iter().for_each(|peer| add_seed("peer_address", peer.to_string().as_bytes()));
     let (publisher, reference_difficulty) = (Some(KEY_PAIR.signing_key()), Some(4));
     let network = NetworkFile {
         peers: list.peers,
         publisher,
+        minimum_list_version: list.version,
         reference_difficulty,
         ..NetworkFile::new(CONSENSUS.clone())
     };

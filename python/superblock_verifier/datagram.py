@@ -1,14 +1,13 @@
-"""The sections "Keys", "Signed claims" and "Signed lists"."""
+"""The sections "Keys" and "Signed claims"."""
 
 import hashlib
-import tomllib
 from dataclasses import dataclass
 
 from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
 
 from .consensus import Header, InvalidProofError, compute_hash
-from .encoding import Reader, encode_varint
+from .encoding import Reader
 
 CLAIM_REPLY = 0x91
 MAXIMUM_PATH_LENGTH = 5
@@ -60,13 +59,3 @@ def verify_claim_reply(genesis_hash: bytes, key: bytes, signing_key: bytes, nonc
         node = compute_hash(0x11, *((sibling, node) if index >> depth & 1 else (node, sibling)))[:SHORT_HASH_BYTES]
     check_signature(signing_key, b"superblock claim\0\x01" + genesis_hash + key + node + claim_bytes, signature)
     return claim
-
-
-def verify_peer_list(publisher: bytes, text: str) -> tuple[int, list[str]]:
-    """Returns the version and the peers of a list whose peers are in canonical form."""
-    fields = tomllib.loads(text)
-    version, peers = fields["version"], fields["peers"]
-    strings = b"".join(encode_varint(len(peer)) + peer.encode() for peer in peers)
-    message = b"superblock peer list\0" + encode_varint(version) + encode_varint(len(peers)) + strings
-    check_signature(publisher, message, bytes.fromhex(fields["signature"]))
-    return version, peers

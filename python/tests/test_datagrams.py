@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from superblock_verifier.consensus import ZERO, InvalidProofError
-from superblock_verifier.datagram import derive_signing_key, verify_claim_reply, verify_peer_list
+from superblock_verifier.datagram import derive_signing_key, verify_claim_reply
 
 VECTORS = json.loads((Path(__file__).parents[2] / "crates/superblock-wire/tests/vectors.json").read_text())
 GENESIS_HASH, KEY, SIGNING_KEY = (bytes.fromhex(VECTORS[name]) for name in ("genesis_hash", "key", "signing_key"))
@@ -34,10 +34,3 @@ def test_every_changed_byte_between_the_tag_and_the_cookie_is_rejected() -> None
         changed = reply[:index] + bytes([reply[index] ^ 1]) + reply[index + 1 :]
         with pytest.raises(InvalidProofError, match=r"signature|encoding"):
             verify_claim_reply(GENESIS_HASH, KEY, SIGNING_KEY, nonce, changed)
-
-
-def test_peer_list() -> None:
-    expected_peers = [f"{KEY.hex()}{SIGNING_KEY.hex()}@127.0.0.1:7400"]
-    assert verify_peer_list(SIGNING_KEY, VECTORS["peer_list"]) == (1_800_000_000_000, expected_peers)
-    with pytest.raises(InvalidProofError, match="signature"):
-        verify_peer_list(SIGNING_KEY, VECTORS["peer_list"].replace(":7400", ":7401"))

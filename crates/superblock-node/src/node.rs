@@ -87,10 +87,8 @@ impl Node {
         if let Some(miner_config) = config.miner {
             tasks.spawn(run_miner(chain, miner_config));
         }
-        if let Some(publisher) = config.network.publisher {
-            handle.peer_list().open(publisher, &config.data_directory);
-            tasks.spawn(exchange_lists(handle.clone(), config.peers.source_ip));
-        }
+        handle.peer_list().set_publisher(&config.network, &config.data_directory);
+        tasks.spawn(exchange_lists(handle.clone(), config.peers.source_ip));
         if let Some(listener) = http_listener {
             tasks.spawn(http::run(listener, handle.clone(), metrics.clone()));
         }

@@ -23,8 +23,10 @@ pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
 pub use message::{Claim, ClaimDetails, Request, Response, SendRefusal, decode, encode};
 pub use network_file::NetworkFile;
 pub use network_group::NetworkGroup;
-pub use peer_address::{Host, ParsePeerError, PeerAddress};
-pub use peer_list::{MAXIMUM_PEER_LIST_BYTES, PeerList, PeerListError};
+pub use peer_address::{Host, ParsePeerError, PeerAddress, count_peers};
+pub use peer_list::{
+    KeyRotation, MAXIMUM_LIST_VERSION, MAXIMUM_PEER_LIST_BYTES, PeerList, PeerListError, SignedPeerList,
+};
 pub use responder::{
     RespondError, StreamResponder, build_claim, build_details, build_responses, build_unknown_tip,
     encode_responses, respond,

@@ -64,7 +64,7 @@ pub enum Request {
         /// The height of the block k deep in the client's adopted chain.
         stable_height: u64,
     },
-    /// Answered by [`Response::PeerList`].
+    /// Answered by [`Response::PeerList`] with the unnamed form of the list, which release 0.3.0 reads.
     PeerList,
     /// As a first request, hands the connection to the node's peer network.
     JoinPeerNetwork,
@@ -82,6 +82,8 @@ pub enum Request {
     /// The next message is a transaction. Answered by [`Response::Receipt`]. It has a side effect, so it
     /// is invalid as a first request, which can be replayed, and in a batch.
     OfferTransaction,
+    /// Answered by [`Response::PeerList`] with a list that names its network.
+    NamedPeerList,
     /// Answered by [`Response::Pending`].
     Pending {
         /// At most [`MAXIMUM_PENDING_IDS`] transaction ids.
@@ -107,7 +109,7 @@ pub enum Response {
     Opening(Opening),
     /// `None` if the node's chain lacks the transaction.
     Inclusion(Option<InclusionProof>),
-    /// The newest signed list that the node has, for [`PeerList::verify`](crate::PeerList::verify).
+    /// The newest signed list that the node has, a [`SignedPeerList`](crate::SignedPeerList).
     PeerList(Option<Vec<u8>>),
     /// What a signed claim has beyond a [`Claim`].
     Details {

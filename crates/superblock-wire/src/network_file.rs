@@ -7,7 +7,9 @@ use serde_with::{DisplayFromStr, serde_as};
 use superblock_chain::{ChainView, Consensus, Hash, Parameters, ReadError, Work};
 use toml::Spanned;
 
-use crate::{FileAccess, FileError, PeerAddress, SigningKey, TextFile, write_atomically};
+use crate::{
+    FileAccess, FileError, MAXIMUM_LIST_VERSION, PeerAddress, SigningKey, TextFile, write_atomically,
+};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -23,6 +25,8 @@ pub struct NetworkFile {
     pub reference_difficulty: Option<Work>,
     /// The key that signs newer lists of peers.
     pub publisher: Option<SigningKey>,
+    /// A wallet prefers `peers` to every signed list with a lower version, also to one that it has stored.
+    pub minimum_list_version: u64,
     /// The address book.
     pub peers: Vec<PeerAddress>,
 }
@@ -45,6 +49,7 @@ struct Fields {
     #[serde(default)]
     reference_difficulty: Option<NonZeroU128>,
     publisher: Option<SigningKey>,
+    minimum_list_version: Option<Spanned<u64>>,
     #[serde(default)]
     peers: Vec<PeerAddress>,
     parameters: Spanned<Parameters>,
@@ -53,7 +58,14 @@ struct Fields {
 impl NetworkFile {
     /// Returns a network with no peers and no minimum work.
     pub fn new(consensus: Consensus) -> Self {
-        Self { consensus, minimum_work: 0, reference_difficulty: None, publisher: None, peers: Vec::new() }
+        Self {
+            consensus,
+            minimum_work: 0,
+            reference_difficulty: None,
+            publisher: None,
+            minimum_list_version: 0,
+            peers: Vec::new(),
+        }
     }
 
     /// Returns the hash of the genesis block, which identifies the network.
@@ -87,8 +99,16 @@ impl NetworkFile {
             );
             return Err(file.create_error(format_version.span(), cause));
         }
-        let Fields { genesis_hash, minimum_work, reference_difficulty, publisher, peers, parameters, .. } =
-            file.parse_toml()?;
+        let Fields {
+            genesis_hash,
+            minimum_work,
+            reference_difficulty,
+            publisher,
+            minimum_list_version,
+            peers,
+            parameters,
+            ..
+        } = file.parse_toml()?;
         let parameters_span = parameters.span();
         let consensus = Consensus::new(parameters.into_inner())
             .map_err(|cause| file.create_error(parameters_span, cause))?;
@@ -101,7 +121,14 @@ impl NetworkFile {
             return Err(file.create_error(genesis_hash.span(), cause));
         }
         let reference_difficulty = reference_difficulty.map(NonZeroU128::get);
-        Ok(Self { consensus, minimum_work, reference_difficulty, publisher, peers })
+        let minimum_list_version = match minimum_list_version {
+            Some(version) if *version.get_ref() > MAXIMUM_LIST_VERSION => {
+                let cause = format!("minimum_list_version exceeds the limit of {MAXIMUM_LIST_VERSION}");
+                return Err(file.create_error(version.span(), cause));
+            }
+            version => version.map_or(0, Spanned::into_inner),
+        };
+        Ok(Self { consensus, minimum_work, reference_difficulty, publisher, minimum_list_version, peers })
     }
 
     /// Returns the text of the file.
@@ -112,6 +139,9 @@ impl NetworkFile {
             minimum_work: self.minimum_work,
             reference_difficulty: self.reference_difficulty.and_then(NonZeroU128::new),
             publisher: self.publisher,
+            // Release 0.3.0 refuses a file with this key.
+            minimum_list_version: (self.minimum_list_version > 0)
+                .then(|| Spanned::new(0..0, self.minimum_list_version)),
             peers: self.peers.clone(),
             parameters: Spanned::new(0..0, self.consensus.parameters().clone()),
         };

@@ -1,6 +1,7 @@
 //! The `key@host:port` form of a peer.
 
 use std::{
+    collections::BTreeSet,
     fmt, io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::NonZeroU16,
@@ -83,6 +84,11 @@ impl PeerAddress {
         let addresses = dial::resolve_host(&dial::get_system_resolver(), &self.host, self.port).await?;
         dial::connect_first(&addresses, |_| Ok(())).await
     }
+}
+
+/// Returns the number of distinct keys in `addresses`: the replicas of a key are one peer.
+pub fn count_peers(addresses: &[PeerAddress]) -> usize {
+    addresses.iter().map(|address| address.key).collect::<BTreeSet<_>>().len()
 }
 
 /// A numeric last label is refused, because resolvers read names such as `10.1` as IPv4 addresses.

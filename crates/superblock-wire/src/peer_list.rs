@@ -1,15 +1,27 @@
 //! The list of peers that a network's publisher signs.
+//!
+//! A *named* list (format 2) is an *unnamed* one (format 1) with a `[network]` table, whose signature covers
+//! the genesis hash and every other value. Release 0.3.0 reads only unnamed lists.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use superblock_chain::Hash;
 
 use crate::{KeyPair, PeerAddress, SigningKey, encode};
 
 /// The size limit of a signed list: about 300 peers.
 pub const MAXIMUM_PEER_LIST_BYTES: usize = 50_000;
-const SIGNATURE_DOMAIN: &[u8] = b"superblock peer list\0";
+/// The largest integer of TOML.
+pub const MAXIMUM_LIST_VERSION: u64 = i64::MAX as u64;
+/// Bounds the signature checks for one list.
+const MAXIMUM_ROTATION_COUNT: usize = 32;
+const UNNAMED_LIST_DOMAIN: &[u8] = b"superblock peer list\0";
+const NAMED_LIST_DOMAIN: &[u8] = b"superblock named peer list\0";
+const ROTATION_DOMAIN: &[u8] = b"superblock publisher rotation\0";
 
 /// The peers that replace those of the network file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerList {
     /// A list replaces those with a lower version. Version 0 stands for no list.
     pub version: u64,
@@ -17,7 +29,7 @@ pub struct PeerList {
     pub peers: Vec<PeerAddress>,
 }
 
-/// The bytes are not a list of this publisher.
+/// The bytes are not a list of this publisher and network.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 #[expect(missing_docs, reason = "each message documents its variant and fields")]
@@ -28,58 +40,209 @@ pub enum PeerListError {
     Malformed(String),
     #[error("the peer list has no peer")]
     Empty,
+    #[error("the peer list has version {0}, expected 1 to {MAXIMUM_LIST_VERSION}")]
+    VersionRange(u64),
     #[error("the peer list is not signed by the publisher {0}")]
     WrongSignature(SigningKey),
+    #[error("the peer list names no network; sign it again with `superblock peer-list sign --network`")]
+    Unnamed,
+    #[error(
+        "the peer list is for the network with the genesis hash {genesis_hash}, expected {expected_hash}"
+    )]
+    WrongNetwork { genesis_hash: Hash, expected_hash: Hash },
+    #[error("the peer list has {0} key rotations, but the limit is {MAXIMUM_ROTATION_COUNT}")]
+    TooManyRotations(usize),
+    #[error("the publisher key {0} was retired by a rotation, and cannot be used again")]
+    RetiredKey(SigningKey),
 }
 
-#[derive(Serialize, Deserialize)]
+/// A retired key's signature on the key that follows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Fields {
-    version: u64,
-    peers: Vec<PeerAddress>,
+pub struct KeyRotation {
+    previous_publisher: SigningKey,
     #[serde(with = "hex")]
     signature: [u8; 64],
 }
 
-impl Fields {
-    fn parse(bytes: &[u8]) -> Result<Self, PeerListError> {
-        if bytes.len() > MAXIMUM_PEER_LIST_BYTES {
-            return Err(PeerListError::TooLarge(bytes.len()));
-        }
-        toml::from_slice(bytes).map_err(|cause| PeerListError::Malformed(cause.message().to_owned()))
-    }
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NetworkTable {
+    genesis_hash: Hash,
+    publisher: SigningKey,
+    #[serde(with = "hex")]
+    signature: [u8; 64],
+    /// The oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rotations: Vec<KeyRotation>,
+}
 
-    fn to_toml(&self) -> Vec<u8> {
-        toml::to_string_pretty(self).expect("strings and an integer always serialize").into_bytes()
+/// A well-formed list with its signatures, which only [`Self::verify`] checks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedPeerList {
+    version: u64,
+    peers: Vec<PeerAddress>,
+    /// The signature of the unnamed list.
+    #[serde(with = "hex")]
+    signature: [u8; 64],
+    network: Option<NetworkTable>,
+}
+
+fn encode_rotation_message(genesis_hash: &Hash, previous_key: &SigningKey, next_key: &SigningKey) -> Vec<u8> {
+    [ROTATION_DOMAIN, &encode(&(genesis_hash, previous_key, next_key))].concat()
+}
+
+fn encode_unnamed_message(version: u64, peers: &[PeerAddress]) -> Vec<u8> {
+    [UNNAMED_LIST_DOMAIN, &encode(&(version, peers))].concat()
+}
+
+fn check_signature(key: &SigningKey, message: &[u8], signature: &[u8; 64]) -> Result<(), PeerListError> {
+    key.verify_signature(message, signature).then_some(()).ok_or(PeerListError::WrongSignature(*key))
+}
+
+impl KeyRotation {
+    /// Makes `next_key` the successor of `previous_key_pair` on the network with `genesis_hash`.
+    pub fn sign(genesis_hash: &Hash, previous_key_pair: &KeyPair, next_key: &SigningKey) -> Self {
+        let previous_publisher = previous_key_pair.signing_key();
+        let message = encode_rotation_message(genesis_hash, &previous_publisher, next_key);
+        Self { previous_publisher, signature: previous_key_pair.sign_message(&message) }
     }
 }
 
 impl PeerList {
-    fn encode_signed_message(&self) -> Vec<u8> {
-        [SIGNATURE_DOMAIN, &encode(self)].concat()
+    /// Returns the named list of a publisher whose key has no predecessor.
+    pub fn sign(self, genesis_hash: Hash, key_pair: &KeyPair) -> Result<SignedPeerList, PeerListError> {
+        self.sign_with_rotations(genesis_hash, key_pair, Vec::new(), key_pair)
     }
 
-    /// Returns the signed list as TOML. The signature covers the values, not their formatting.
-    pub fn sign(&self, key_pair: &KeyPair) -> Vec<u8> {
-        let signature = key_pair.sign_message(&self.encode_signed_message());
-        Fields { version: self.version, peers: self.peers.clone(), signature }.to_toml()
+    /// Returns the named list of `key_pair`, to which `rotations` lead. `unnamed_key_pair` signs the
+    /// unnamed form, whose readers cannot follow a rotation.
+    pub fn sign_with_rotations(
+        self,
+        genesis_hash: Hash,
+        key_pair: &KeyPair,
+        rotations: Vec<KeyRotation>,
+        unnamed_key_pair: &KeyPair,
+    ) -> Result<SignedPeerList, PeerListError> {
+        let (Self { version, peers }, publisher) = (self, key_pair.signing_key());
+        let signature = unnamed_key_pair.sign_message(&encode_unnamed_message(version, &peers));
+        let mut list = SignedPeerList { version, peers, signature, network: None };
+        let table = NetworkTable { genesis_hash, publisher, signature: [0; 64], rotations };
+        let signature = key_pair.sign_message(&list.encode_named_message(&table));
+        list.network = Some(NetworkTable { signature, ..table });
+        list.check_values()?;
+        SignedPeerList::parse(&list.to_toml())
     }
+}
 
-    /// Returns a signed list as [`Self::sign`] wrote it, without what its signature does not cover.
-    pub fn normalize(bytes: &[u8]) -> Result<Vec<u8>, PeerListError> {
-        Ok(Fields::parse(bytes)?.to_toml())
-    }
-
-    /// Returns the list in `bytes` if `publisher` signed it. The caller compares its version.
-    pub fn verify(bytes: &[u8], publisher: &SigningKey) -> Result<Self, PeerListError> {
-        let Fields { version, peers, signature } = Fields::parse(bytes)?;
-        let list = Self { version, peers };
-        if list.peers.is_empty() {
-            Err(PeerListError::Empty)
-        } else if publisher.verify_signature(&list.encode_signed_message(), &signature) {
-            Ok(list)
-        } else {
-            Err(PeerListError::WrongSignature(*publisher))
+impl SignedPeerList {
+    /// Parses a named or an unnamed list.
+    pub fn parse(bytes: &[u8]) -> Result<Self, PeerListError> {
+        if bytes.len() > MAXIMUM_PEER_LIST_BYTES {
+            return Err(PeerListError::TooLarge(bytes.len()));
         }
+        let list: Self =
+            toml::from_slice(bytes).map_err(|cause| PeerListError::Malformed(cause.message().to_owned()))?;
+        list.check_values().map(|()| list)
+    }
+
+    fn check_values(&self) -> Result<(), PeerListError> {
+        let mut keys = BTreeSet::new();
+        if self.peers.is_empty() {
+            Err(PeerListError::Empty)
+        } else if !(1..=MAXIMUM_LIST_VERSION).contains(&self.version) {
+            Err(PeerListError::VersionRange(self.version))
+        } else if self.rotations().len() > MAXIMUM_ROTATION_COUNT {
+            Err(PeerListError::TooManyRotations(self.rotations().len()))
+        } else if let Some(key) = self.list_publishers().into_iter().find(|key| !keys.insert(*key)) {
+            // Its first rotation would make its retired successor valid again.
+            Err(PeerListError::RetiredKey(key))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns the list's file. The signatures cover the values, not their formatting or comments.
+    pub fn to_toml(&self) -> Vec<u8> {
+        toml::to_string_pretty(self).expect("the version fits TOML's integers").into_bytes()
+    }
+
+    /// Returns the form that release 0.3.0 reads.
+    pub fn to_unnamed(&self) -> Self {
+        Self { network: None, ..self.clone() }
+    }
+
+    /// Returns the stated version.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Returns the stated signer, or `None` for an unnamed list.
+    pub fn publisher(&self) -> Option<SigningKey> {
+        self.network.as_ref().map(|table| table.publisher)
+    }
+
+    /// Returns the rotations that lead to [`Self::publisher`], the oldest first.
+    pub fn rotations(&self) -> &[KeyRotation] {
+        self.network.as_ref().map_or(&[], |table| &table.rotations)
+    }
+
+    /// Returns the retired keys, the oldest first, and then [`Self::publisher`].
+    pub fn list_publishers(&self) -> Vec<SigningKey> {
+        self.rotations().iter().map(|rotation| rotation.previous_publisher).chain(self.publisher()).collect()
+    }
+
+    fn encode_named_message(&self, table: &NetworkTable) -> Vec<u8> {
+        let values = encode(&(table.genesis_hash, self.version, &self.peers));
+        let mut parts = vec![NAMED_LIST_DOMAIN, &values, &self.signature, &table.publisher.0];
+        for rotation in &table.rotations {
+            parts.extend([&rotation.previous_publisher.0[..], &rotation.signature]);
+        }
+        parts.concat()
+    }
+
+    fn to_list(&self) -> PeerList {
+        PeerList { version: self.version, peers: self.peers.clone() }
+    }
+
+    /// Returns the peers if the list names `genesis_hash`, and `publisher` or a successor of it has signed.
+    ///
+    /// The caller compares the version. Once it adopts the list, it must verify later ones with
+    /// [`Self::publisher`], so that retired keys can sign nothing.
+    pub fn verify(&self, genesis_hash: &Hash, publisher: &SigningKey) -> Result<PeerList, PeerListError> {
+        let table = self.network.as_ref().ok_or(PeerListError::Unnamed)?;
+        if table.genesis_hash != *genesis_hash {
+            return Err(PeerListError::WrongNetwork {
+                genesis_hash: table.genesis_hash,
+                expected_hash: *genesis_hash,
+            });
+        }
+        let keys = self.list_publishers();
+        if !keys.contains(publisher) {
+            return Err(PeerListError::WrongSignature(*publisher));
+        }
+        check_signature(&table.publisher, &self.encode_named_message(table), &table.signature)?;
+        for (KeyRotation { previous_publisher, signature }, next_key) in
+            table.rotations.iter().zip(&keys[1..])
+        {
+            let message = encode_rotation_message(genesis_hash, previous_publisher, next_key);
+            check_signature(previous_publisher, &message, signature)?;
+        }
+        Ok(self.to_list())
+    }
+
+    /// Like [`Self::verify`], but also accepts an unnamed list, which can be of any network of `publisher`.
+    /// A wallet must not use it for a list from a peer.
+    pub fn verify_any_format(
+        &self,
+        genesis_hash: &Hash,
+        publisher: &SigningKey,
+    ) -> Result<PeerList, PeerListError> {
+        if self.network.is_some() {
+            return self.verify(genesis_hash, publisher);
+        }
+        check_signature(publisher, &encode_unnamed_message(self.version, &self.peers), &self.signature)?;
+        Ok(self.to_list())
     }
 }

@@ -107,6 +107,7 @@ pub fn build_responses(
             vec![Response::Inclusion(InclusionProof::build(view, &id, stable_height)?)]
         }
         Request::PeerList
+        | Request::NamedPeerList
         | Request::Details
         | Request::OfferPeerList
         | Request::OfferTransaction
@@ -185,6 +186,7 @@ impl StreamResponder {
         let (prover, is_ready) = self.get_selection(source);
         match request {
             Request::PeerList => Ok(vec![Response::PeerList(source.get_peer_list())]),
+            Request::NamedPeerList => Ok(vec![Response::PeerList(source.get_named_peer_list())]),
             Request::Pending { ids } => {
                 Ok(vec![Response::Pending(ids.iter().map(|id| source.is_pending(id)).collect())])
             }

@@ -32,7 +32,12 @@ pub trait TipSource {
         0
     }
 
-    /// Returns the newest signed list of peers.
+    /// Returns the newest signed list of peers, if it names its network.
+    fn get_named_peer_list(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Returns the newest signed list of peers in its unnamed form.
     fn get_peer_list(&self) -> Option<Vec<u8>> {
         None
     }

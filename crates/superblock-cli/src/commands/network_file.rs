@@ -6,9 +6,13 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
-use superblock_wire::{NetworkFile, PeerAddress, SigningKey, parse_keys};
+use superblock_wire::{NetworkFile, PeerAddress, SigningKey, count_peers, parse_keys};
 
+use super::peer_list::read_list;
 use crate::output::{ExitStatus, Output};
+
+/// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
+const RECOMMENDED_PEER_COUNT: usize = 24;
 
 /// Write a network file with a new address book, for wallets and nodes.
 #[derive(clap::Args)]
@@ -16,10 +20,13 @@ use crate::output::{ExitStatus, Output};
     superblock network-file --network history/network.toml --output network.toml \\\n    \
     --peer \"$(superblock key show node.key)@node-a.example:7400\"")]
 pub struct Arguments {
-    /// The network file to start from. Its peers are kept.
+    /// The network file to start from. Its peers are kept, unless --peer-list is given.
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// Add a node, as key@host:port, or replace the addresses of a listed key. Repeat a key for its replicas.
+    /// Take the peers, the publisher and minimum_list_version from this signed list. Do it before each app release.
+    #[arg(long, value_name = "FILE")]
+    peer_list: Option<PathBuf>,
+    /// Add a node, as key@host:port. It replaces the entries with its key or its host and port. Repeat a key for its replicas.
     #[arg(long = "peer", value_name = "PEER")]
     peers: Vec<PeerAddress>,
     /// Let wallets and nodes accept lists of peers that this key signs, as `superblock key show` prints it.
@@ -39,6 +46,22 @@ pub struct Arguments {
 fn parse_publisher(text: &str) -> anyhow::Result<SigningKey> {
     let signing_key = parse_keys(text.trim()).ok().and_then(|(_, signing_key)| signing_key);
     signing_key.context("expected the 128 hexadecimal digits that `superblock key show` prints")
+}
+
+fn has_same_endpoint(first: &PeerAddress, second: &PeerAddress) -> bool {
+    (&first.host, first.port) == (&second.host, second.port)
+}
+
+/// Returns the size of `addresses` in words. Logs a warning if wallets need more.
+pub(super) fn report_peer_count(addresses: &[PeerAddress]) -> String {
+    let (peer_count, address_count) = (count_peers(addresses), addresses.len());
+    let text = format!("{peer_count} {}", if peer_count == 1 { "peer" } else { "peers" });
+    if (1..RECOMMENDED_PEER_COUNT).contains(&peer_count) {
+        tracing::warn!(
+            "the file lists only {text}; wallets need {RECOMMENDED_PEER_COUNT} to overrule stalling peers reliably"
+        );
+    }
+    if address_count == peer_count { text } else { format!("{text} at {address_count} addresses") }
 }
 
 /// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key.
@@ -61,6 +84,12 @@ pub(super) fn complete_peers(
         let completed =
             PeerAddress { signing_key: signing_keys.get(&peer.key).copied().or(known_key), ..peer.clone() };
         ensure!(!completed_peers.contains(&completed), "--peer has {peer} twice");
+        ensure!(
+            !completed_peers.iter().any(|other| has_same_endpoint(other, peer)),
+            "--peer has {}:{} with two keys, but a node has only one",
+            peer.host,
+            peer.port
+        );
         completed_peers.push(completed);
     }
     Ok(completed_peers)
@@ -71,19 +100,40 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     if fs::metadata(&arguments.output).is_ok_and(|metadata| metadata.len() > 0) {
         NetworkFile::load(&arguments.output).context("--output exists and is not a network file")?;
     }
+    network.publisher = arguments.publisher.or(network.publisher);
+    if let Some(path) = &arguments.peer_list {
+        let (list, publisher) = read_list(path, &network)?;
+        (network.minimum_list_version, network.peers, network.publisher) =
+            (list.version, list.peers, Some(publisher));
+    }
     let new_peers = complete_peers(&arguments.peers, &network.peers)?;
     network.peers.retain(|peer| new_peers.iter().all(|new_peer| new_peer.key != peer.key));
+    for peer in network
+        .peers
+        .extract_if(.., |peer| new_peers.iter().any(|new_peer| has_same_endpoint(new_peer, peer)))
+    {
+        tracing::warn!("replaced the key {} at {}:{}", peer.key, peer.host, peer.port);
+    }
     network.peers.extend(new_peers);
-    network.publisher = arguments.publisher.or(network.publisher);
     if let Some(directory) = &arguments.data_directory {
         let view = StoreView::open_for_network(directory, &network.consensus)?;
         network.raise_minimum_work(&*view, view.tip_height().saturating_sub(arguments.depth))?;
     }
     network.save(&arguments.output)?;
-    let (path, peer_count, minimum_work) = (&arguments.output, network.peers.len(), network.minimum_work);
+    let (path, NetworkFile { peers, minimum_work, minimum_list_version, .. }) = (&arguments.output, &network);
     output.print_result(
-        &json!({ "path": path, "peer_count": peer_count, "minimum_work": minimum_work.to_string() }),
-        format_args!("Wrote {} with {peer_count} peers and minimum work {minimum_work}", path.display()),
+        &json!({
+            "path": path,
+            "peer_count": count_peers(peers),
+            "address_count": peers.len(),
+            "minimum_work": minimum_work.to_string(),
+            "minimum_list_version": minimum_list_version,
+        }),
+        format_args!(
+            "Wrote {} with {} and minimum work {minimum_work}",
+            path.display(),
+            report_peer_count(peers)
+        ),
     )?;
     Ok(ExitStatus::Success)
 }

@@ -24,7 +24,7 @@ use self::{
 };
 use crate::output::{ExitStatus, Output};
 
-/// Run one full node until SIGINT or SIGTERM. SIGHUP reloads the seeds, --peer-list, --log-level and --drain.
+/// Run one full node until SIGINT or SIGTERM. SIGHUP reloads the seeds, the publisher, --peer-list, --log-level and --drain.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     superblock node --network history/network.toml --data-directory history --listen 127.0.0.1:7400 --mine\n  \
@@ -198,7 +198,8 @@ fn adopt_peer_list(settings: &Settings, node: &NodeHandle) -> anyhow::Result<()>
     Ok(())
 }
 
-/// Applies the settings that can change while the node runs. An invalid file changes nothing.
+/// Applies the settings that can change while the node runs. An invalid file changes nothing, except that an
+/// invalid --peer-list does not keep a replaced publisher trusted.
 fn reload_config(
     arguments: &Arguments,
     initial: &Settings,
@@ -213,6 +214,8 @@ fn reload_config(
         hash == expected_hash,
         "the network file has the genesis hash {hash}, expected {expected_hash}"
     );
+    let data_directory = initial.data_directory.as_ref().expect("the node started with a data directory");
+    node.peer_list().set_publisher(&config.network, data_directory);
     adopt_peer_list(&settings, node)?;
     logging.set_level(settings.log_level)?;
     tracing::info!(seed_count = config.network.peers.len(), "reloaded the configuration");

@@ -1,21 +1,20 @@
 //! `superblock peer-list`.
 
-use std::{fs, path::PathBuf, time::SystemTime};
+mod sign;
 
-use anyhow::Context;
-use serde_json::json;
-use superblock_wire::{FileAccess, KeyPair, PeerAddress, PeerList, TextFile, write_atomically};
+use std::path::Path;
 
-use super::network_file::complete_peers;
+use anyhow::{Context, ensure};
+use superblock_node::AdoptListError;
+use superblock_wire::{
+    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerList, SignedPeerList, SigningKey, read_bounded_file,
+};
+
 use crate::output::{ExitStatus, Output};
 
-const EXAMPLE: &str = "Example:\n  \
-    superblock peer-list sign --key-file publisher.key --output peers.toml \\\n    \
-    --peer \"$(superblock key show node.key)@node-a.example:7400\"";
-
-/// Sign a list of peers that replaces the network file's in every wallet.
+/// Sign or check the list of peers that replaces the network file's in every wallet.
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLE)]
+#[command(after_help = sign::EXAMPLE)]
 pub struct Arguments {
     #[command(subcommand)]
     action: Action,
@@ -23,36 +22,31 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Write a signed list for `superblock node --peer-list`. Its version is the Unix time in milliseconds.
-    #[command(after_help = EXAMPLE)]
-    Sign {
-        /// The key that the network file names as its publisher. Use it for one network only.
-        #[arg(long, value_name = "FILE")]
-        key_file: PathBuf,
-        /// A node, as key@host:port. Repeat a key for its replicas.
-        #[arg(long = "peer", value_name = "PEER", required = true, num_args = 1..)]
-        peers: Vec<PeerAddress>,
-        /// The file to write. It may replace a signed list, but no other contents.
-        #[arg(long, value_name = "FILE")]
-        output: PathBuf,
-    },
+    Sign(sign::Arguments),
+}
+
+/// Returns the list in `bytes` and its signer, if a new wallet with `network` accepts it.
+fn verify_list(bytes: &[u8], network: &NetworkFile) -> anyhow::Result<(PeerList, SigningKey)> {
+    let (signed, publisher) =
+        (SignedPeerList::parse(bytes)?, network.publisher.ok_or(AdoptListError::NoPublisher)?);
+    let list = signed.verify(&network.genesis_hash(), &publisher)?;
+    ensure!(
+        list.version >= network.minimum_list_version,
+        "the peer list has version {}, but the network file's minimum_list_version is {}",
+        list.version,
+        network.minimum_list_version
+    );
+    Ok((list, signed.publisher().unwrap_or(publisher)))
+}
+
+/// Like [`verify_list`], for the file that `--peer-list` names.
+pub(super) fn read_list(path: &Path, network: &NetworkFile) -> anyhow::Result<(PeerList, SigningKey)> {
+    verify_list(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?, network)
+        .with_context(|| format!("cannot use --peer-list {}", path.display()))
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
-    let Action::Sign { key_file, peers, output: path } = arguments.action;
-    let key_pair = KeyPair::load(&key_file)?;
-    if fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 0) {
-        PeerList::normalize(TextFile::read(&path)?.get_trimmed_text().as_bytes())
-            .with_context(|| format!("--output {} exists and is not a peer list", path.display()))?;
+    match arguments.action {
+        Action::Sign(arguments) => sign::run(arguments, output),
     }
-    let version = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-    let bytes = PeerList { version, peers: complete_peers(&peers, &[])? }.sign(&key_pair);
-    let peer_count = PeerList::verify(&bytes, &key_pair.signing_key())?.peers.len();
-    write_atomically(&path, &bytes, FileAccess::Public)
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    output.print_result(
-        &json!({ "path": path, "peer_count": peer_count, "version": version }),
-        format_args!("Wrote {} with {peer_count} peers and version {version}", path.display()),
-    )?;
-    Ok(ExitStatus::Success)
 }

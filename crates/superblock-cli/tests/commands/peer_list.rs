@@ -2,7 +2,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use superblock_wire::{KeyPair, NetworkFile, PeerList};
+use superblock_wire::{KeyPair, NetworkFile, PeerList, SignedPeerList};
 
 use crate::support::{Workspace, fetch_body, wait_until};
 
@@ -15,6 +15,16 @@ fn create_network(workspace: &Workspace) -> String {
     assert!(output.stderr.contains("128 hexadecimal digits"), "{}", output.stderr);
     workspace.run_command(&format!("{command} {publisher}"), 0);
     workspace.run_command("key generate node.key", 0).stdout.trim().to_owned()
+}
+
+/// Returns `peers.toml`, verified as a new wallet with `network.toml` does.
+fn read_list(workspace: &Workspace) -> PeerList {
+    let network = NetworkFile::load(&workspace.get_path("network.toml")).unwrap();
+    parse_list(workspace).verify(&network.genesis_hash(), &network.publisher.unwrap()).unwrap()
+}
+
+fn parse_list(workspace: &Workspace) -> SignedPeerList {
+    SignedPeerList::parse(&fs::read(workspace.get_path("peers.toml")).unwrap()).unwrap()
 }
 
 #[test]
@@ -39,10 +49,9 @@ fn a_signed_list_verifies_and_replaces_only_a_list() {
     let workspace = Workspace::new();
     let peer = format!("{}@a.example:1", create_network(&workspace));
     let command = format!("peer-list sign --key-file publisher.key --peer {peer} --output");
-    let publisher = NetworkFile::load(&workspace.get_path("network.toml")).unwrap().publisher.unwrap();
     let [first, second] = [0; 2].map(|_| {
         workspace.run_command(&format!("{command} peers.toml"), 0);
-        PeerList::verify(&fs::read(workspace.get_path("peers.toml")).unwrap(), &publisher).unwrap()
+        read_list(&workspace)
     });
     assert!(first.version < second.version);
     assert_eq!(second.peers, [peer.parse().unwrap()]);
@@ -55,28 +64,32 @@ fn a_signed_list_verifies_and_replaces_only_a_list() {
 fn a_node_loads_its_list_at_the_start_and_on_sighup_and_keeps_it_after_a_bad_one() {
     let workspace = Workspace::new();
     let peer = format!("{}@a.example:1", create_network(&workspace));
-    let sign_list = |key_file: &str| {
+    let sign_list = || {
+        workspace.write_file("peers.toml", "");
         workspace.run_command(
-            &format!("peer-list sign --key-file {key_file} --peer {peer} --output peers.toml"),
+            &format!("peer-list sign --key-file publisher.key --peer {peer} --output peers.toml"),
             0,
         );
         fs::read(workspace.get_path("peers.toml")).unwrap()
     };
+    let genesis_hash = NetworkFile::load(&workspace.get_path("network.toml")).unwrap().genesis_hash();
+    let foreign_list = PeerList { version: 1 << 60, peers: vec![peer.parse().unwrap()] };
+    let foreign_list = foreign_list.sign(genesis_hash, &KeyPair::generate()).unwrap().to_toml();
     let read_saved_list = || fs::read(workspace.get_path("history/peer-list.toml")).unwrap();
     let command = "node --data-directory history --key-file node.key --listen 127.0.0.1:0 --http 127.0.0.1:0 \
         --peer-list peers.toml --network";
-    sign_list("node.key");
+    workspace.write_file("peers.toml", &foreign_list);
     workspace
         .assert_error(&format!("{command} network.toml"), &["peers.toml", "not signed by the publisher"]);
-    let first_list = sign_list("publisher.key");
+    let first_list = sign_list();
     workspace.assert_error(&format!("{command} history/network.toml"), &["names no publisher"]);
 
     let (mut process, node) = workspace.start_server(&format!("{command} network.toml"));
     assert_eq!(read_saved_list(), first_list);
-    let second_list = sign_list("publisher.key");
+    let second_list = sign_list();
     process.send_signal(Signal::HUP);
     wait_until("the node adopts the list", || (read_saved_list() == second_list).then_some(()));
-    sign_list("node.key");
+    workspace.write_file("peers.toml", &foreign_list);
     process.send_signal(Signal::HUP);
     let fetch_status = || String::from_utf8(fetch_body(&node, "/v1/status")?).ok();
     wait_until("the node warns", || {
@@ -90,4 +103,164 @@ fn a_node_loads_its_list_at_the_start_and_on_sighup_and_keeps_it_after_a_bad_one
     let version_line = format!("version = {}\n", status["peer_list_version"]);
     assert!(second_list.starts_with(version_line.as_bytes()), "{status}");
     assert_eq!(read_saved_list(), second_list);
+}
+
+#[test]
+fn a_version_exceeds_the_replaced_one_whatever_the_clock_says() {
+    let workspace = Workspace::new();
+    let keys = create_network(&workspace);
+    let command = format!(
+        "peer-list sign --network network.toml --key-file publisher.key --peer {keys}@a.example:1 --output peers.toml"
+    );
+    let future_version = 9_000_000_000_000_u64;
+    workspace.run_command(&format!("{command} --version {future_version}"), 0);
+    assert_eq!(workspace.run_json(&command, 0)["version"], future_version + 1);
+    workspace.assert_error(
+        &format!("{command} --version {}", future_version + 1),
+        &["must exceed the version 9000000000001"],
+    );
+    assert!(workspace.run_command(&format!("{command} --version 0"), 2).stderr.contains("0 is not in 1.."));
+
+    workspace
+        .run_command("network-file --network network.toml --output network.toml --peer-list peers.toml", 0);
+    let network = NetworkFile::load(&workspace.get_path("network.toml")).unwrap();
+    assert_eq!(
+        (network.minimum_list_version, network.peers),
+        (future_version + 1, read_list(&workspace).peers)
+    );
+    fs::remove_file(workspace.get_path("peers.toml")).unwrap();
+    workspace.assert_error(&format!("{command} --version 5"), &["minimum_list_version is 9000000000001"]);
+    assert_eq!(workspace.run_json(&command, 0)["version"], future_version + 2);
+    workspace.run_command(&format!("{command} --version {}", i64::MAX), 0);
+    workspace.assert_error(&command, &["expected 1 to"]);
+}
+
+#[test]
+fn a_list_is_signed_only_for_one_network_that_names_the_key() {
+    let workspace = Workspace::new();
+    let command = format!(
+        "peer-list sign --peer {}@a.example:1 --output peers.toml --key-file",
+        create_network(&workspace)
+    );
+    workspace.assert_error(&format!("{command} node.key"), &["must name its network", "--network"]);
+    workspace.assert_error(
+        &format!("{command} node.key --network network.toml"),
+        &["not signed by the publisher"],
+    );
+    workspace.assert_error(
+        &format!("{command} publisher.key --network history/network.toml"),
+        &["names no publisher"],
+    );
+    let publisher = workspace.run_command("key show publisher.key", 0).stdout;
+    workspace.run_command("generate --blocks 200 --output-directory other", 0);
+    workspace.run_command(
+        &format!(
+            "network-file --network other/network.toml --output other/network.toml --publisher {publisher}"
+        ),
+        0,
+    );
+    workspace
+        .assert_error(&format!("{command} publisher.key"), &["other/network.toml are different networks"]);
+    workspace.run_command(&format!("{command} publisher.key --network other/network.toml"), 0);
+    let command = "network-file --network network.toml --output network.toml --peer-list peers.toml";
+    workspace.assert_error(command, &["peers.toml", "is for the network with the genesis hash"]);
+}
+
+#[test]
+fn replicas_count_as_one_peer_and_an_address_has_one_key() {
+    let workspace = Workspace::new();
+    create_network(&workspace);
+    let format_flag = |key: usize, port: usize| format!(" --peer {key:064x}@a.example:{port}");
+    let flags: String = (1..=27).map(|port| format_flag(port % 24, port)).collect();
+    let network_command = "network-file --network network.toml --output network.toml";
+    for command in ["peer-list sign --key-file publisher.key --output peers.toml", network_command] {
+        let stderr = workspace.run_command(&format!("{command}{}", format_flag(1, 1)), 0).stderr;
+        assert!(stderr.contains("lists only 1 peer; wallets need 24"), "{stderr}");
+        let output = workspace.run_command(&format!("{command}{flags}"), 0);
+        assert!(output.stdout.contains("24 peers at 27 addresses"), "{}", output.stdout);
+        assert_eq!(output.stderr, "");
+        let result = workspace.run_json(&format!("{command}{flags}"), 0);
+        assert_eq!([&result["peer_count"], &result["address_count"]], [24, 27]);
+        workspace
+            .assert_error(&format!("{command}{flags}{}", format_flag(99, 5)), &["a.example:5 with two keys"]);
+    }
+    let output = workspace.run_command(&format!("{network_command}{}", format_flag(99, 5)), 0);
+    assert!(
+        output.stderr.contains(&format!("replaced the key {:064x} at a.example:5", 5)),
+        "{}",
+        output.stderr
+    );
+    assert!(output.stdout.contains("24 peers at 27 addresses"), "{}", output.stdout);
+}
+
+#[test]
+fn rotations_stay_in_later_lists_and_only_the_last_key_signs() {
+    let workspace = Workspace::new();
+    let command = format!(
+        "peer-list sign --network network.toml --peer {}@a.example:1 --output peers.toml --key-file",
+        create_network(&workspace)
+    );
+    workspace.run_command("key generate second.key", 0);
+    let third_key = workspace.run_json("key generate third.key", 0)["signing_key"].clone();
+    let network = NetworkFile::load(&workspace.get_path("network.toml")).unwrap();
+    let (genesis_hash, first_key) = (network.genesis_hash(), network.publisher.unwrap());
+    // The keys, and either the rotation count and whether the first key signs the unnamed form, or the error.
+    for (keys, expected) in [
+        ("publisher.key", Ok((0, true))),
+        ("second.key", Err("give it as --previous-key-file")),
+        ("publisher.key --previous-key-file publisher.key", Err("hold the same key")),
+        ("second.key --previous-key-file publisher.key", Ok((1, true))),
+        ("second.key --previous-key-file publisher.key", Ok((1, true))),
+        ("second.key", Ok((1, false))),
+        ("publisher.key", Err("was retired")),
+        ("third.key --previous-key-file publisher.key", Err("give it as --previous-key-file")),
+        ("third.key --previous-key-file second.key", Ok((2, false))),
+        ("third.key --previous-key-file publisher.key", Ok((2, true))),
+    ] {
+        let command = format!("{command} {keys}");
+        if let Err(cause) = expected {
+            workspace.assert_error(&command, &[cause]);
+            continue;
+        }
+        assert_eq!(workspace.run_json(&command, 0)["version"], read_list(&workspace).version);
+        let list = parse_list(&workspace);
+        let has_first_key = list.to_unnamed().verify_any_format(&genesis_hash, &first_key).is_ok();
+        assert_eq!(Ok((list.rotations().len(), has_first_key)), expected, "{keys}");
+    }
+    workspace.run_command("network-file --network network.toml --output app.toml --peer-list peers.toml", 0);
+    assert_eq!(
+        third_key,
+        NetworkFile::load(&workspace.get_path("app.toml")).unwrap().publisher.unwrap().to_string()
+    );
+}
+
+#[test]
+fn sighup_replaces_the_publisher_even_if_the_list_file_has_the_old_one() {
+    let workspace = Workspace::new();
+    let keys = create_network(&workspace);
+    let command = format!("peer-list sign --peer {keys}@a.example:1 --output peers.toml");
+    workspace.run_command(&format!("{command} --key-file publisher.key --version 9"), 0);
+    let (process, node) = workspace.start_server(
+        "node --data-directory history --listen 127.0.0.1:0 --http 127.0.0.1:0 --peer-list peers.toml --network network.toml",
+    );
+    let reload_node = |expected_version: u64| {
+        process.send_signal(Signal::HUP);
+        wait_for_list_version(&node, expected_version);
+    };
+    reload_node(9);
+    workspace.run_command(
+        &format!("network-file --network network.toml --output network.toml --publisher {keys}"),
+        0,
+    );
+    reload_node(0);
+    fs::remove_file(workspace.get_path("peers.toml")).unwrap();
+    workspace.run_command(&format!("{command} --key-file node.key --version 3"), 0);
+    reload_node(3);
+}
+
+pub fn wait_for_list_version(node: &Value, expected_version: u64) {
+    wait_until(&format!("the node has list version {expected_version}"), || {
+        let status: Value = serde_json::from_slice(&fetch_body(node, "/v1/status")?).unwrap();
+        (status["peer_list_version"] == expected_version).then_some(())
+    });
 }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, convert::Infallible, future::pending, time::Duration};
 
 use superblock_wire::{
-    Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, PublicKey, Request, Response, SigningKey,
+    Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, PublicKey, Request, Response, SignedPeerList,
+    SigningKey,
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -29,22 +30,48 @@ const MAXIMUM_RESPONSE_BYTES: usize = MAXIMUM_PEER_LIST_BYTES + 16;
 /// A peer that may have a newer list, with the version that it named.
 pub(super) type Source = (Endpoint, u64);
 
+/// What a list from a peer must have.
+#[derive(Clone, Copy)]
+struct ListRequirement {
+    /// It or a successor has signed.
+    publisher: SigningKey,
+    minimum_version: u64,
+}
+
 impl Client {
     /// Returns `None` if no signed list applies.
-    fn get_publisher(&self) -> Option<&SigningKey> {
-        self.network.publisher.as_ref().filter(|_| self.options.peers.is_empty())
+    fn get_publisher(&self) -> Option<SigningKey> {
+        self.network.publisher.filter(|_| self.options.peers.is_empty())
+    }
+
+    /// Returns the stored list and its signer, if that is the network file's publisher or a successor.
+    /// Only release 0.3.0 has stored unnamed lists.
+    fn verify_stored_list(&self, state: &State) -> Option<(PeerList, SigningKey)> {
+        let publisher = self.get_publisher()?;
+        let signed = SignedPeerList::parse(&state.peer_list.as_ref()?.bytes).ok()?;
+        let list = signed.verify_any_format(&self.network.genesis_hash(), &publisher).ok()?;
+        Some((list, signed.publisher().unwrap_or(publisher)))
+    }
+
+    /// A stored list keeps its predecessors' keys retired, even if it is below `minimum_list_version`.
+    fn get_list_requirement(&self, state: &State) -> Option<ListRequirement> {
+        let (version, publisher) = match self.verify_stored_list(state) {
+            Some((list, signer)) => (list.version, signer),
+            None => (0, self.get_publisher()?),
+        };
+        Some(ListRequirement {
+            publisher,
+            minimum_version: self.network.minimum_list_version.max(version + 1),
+        })
     }
 
     /// Returns the peers of the next sync. Their version is 0 unless they are a signed list.
     pub(super) fn select_list(&self, state: &State) -> PeerList {
-        let signed = self.get_publisher().zip(state.peer_list.as_ref());
-        signed.and_then(|(publisher, list)| PeerList::verify(&list.bytes, publisher).ok()).unwrap_or_else(
-            || {
-                let peers =
-                    if self.options.peers.is_empty() { &self.network.peers } else { &self.options.peers };
-                PeerList { version: 0, peers: peers.clone() }
-            },
-        )
+        match self.verify_stored_list(state) {
+            Some((list, _)) if list.version >= self.network.minimum_list_version => list,
+            _ if self.options.peers.is_empty() => PeerList { version: 0, peers: self.network.peers.clone() },
+            _ => PeerList { version: 0, peers: self.options.peers.clone() },
+        }
     }
 }
 
@@ -60,13 +87,14 @@ impl Queries<'_> {
         sleep(delay).await;
         let mut asked_peers = Vec::new();
         while asked_peers.len() < MAXIMUM_SOURCES {
-            let mut unasked = answers.borrow_and_update().clone();
+            let sources = answers.borrow_and_update().clone();
+            let mut unasked = sources.clone();
             unasked.retain(|(endpoint, _)| !asked_peers.contains(&endpoint.peer));
             // One list at a time, because the sync needs the link.
             if let Some(&source) = self.select_sources(state, unasked).first() {
                 asked_peers.push(source.0.peer);
                 // The sync notices a suspension too.
-                let _ = self.fetch_list(state, &[source], SHORT_QUERY_TIMEOUT).await;
+                let _ = self.fetch_list(state, &[source], &sources, SHORT_QUERY_TIMEOUT).await;
             } else if answers.changed().await.is_err() {
                 break;
             }
@@ -84,17 +112,26 @@ impl Queries<'_> {
         let create_source = |report: &PeerReport| {
             (Endpoint { peer: report.peer, replica: report.replica }, report.list_version)
         };
-        let sources: Vec<_> =
-            self.peers.iter().map(create_source).filter(|(_, version)| *version > list.version).collect();
+        let answers: Vec<_> =
+            self.peers.iter().filter(|report| report.tip.is_some()).map(create_source).collect();
+        let mut sources = answers.clone();
+        sources.retain(|(_, version)| *version > list.version);
         if !is_verified {
-            let has_answer = self.peers.iter().any(|report| report.tip.is_some());
-            let sources =
-                if has_answer || list.version == 0 { sources } else { self.add_shipped_sources(list) };
-            return self.fetch_list(state, &sources, QUERY_TIMEOUT).await.map(drop);
+            let has_majority = 2 * answers.len() > self.peers.len();
+            let timeout =
+                if has_majority && sources.is_empty() { SHORT_QUERY_TIMEOUT } else { QUERY_TIMEOUT };
+            // With a minimum version, the shipped peers are known to be no newer than `list`.
+            if list.version > 0 && (!has_majority || self.client.network.minimum_list_version == 0) {
+                sources.extend(self.add_shipped_sources(list));
+            }
+            return self.fetch_list(state, &sources, &answers, timeout).await.map(drop);
         }
-        let sources = self.select_sources(state, sources);
+        // A list that arrived during the sync has not been compared with those of the later answers.
+        if !sources.is_empty() && self.client.select_list(state).version == list.version {
+            sources = self.select_sources(state, sources);
+        }
         let unix_time = self.client.options.environment.clock.get_unix_time();
-        for peer in self.fetch_list(state, &sources, SHORT_QUERY_TIMEOUT).await? {
+        for peer in self.fetch_list(state, &sources, &answers, SHORT_QUERY_TIMEOUT).await? {
             state.peer_memory.record_list_failure(self.get_key(peer), unix_time);
         }
         Ok(())
@@ -108,11 +145,10 @@ impl Queries<'_> {
     /// a version, so a peer that has failed to deliver one is not waited for again.
     fn select_sources(&self, state: &State, mut sources: Vec<Source>) -> Vec<Source> {
         let unix_time = self.client.options.environment.clock.get_unix_time();
-        let has_any = self.client.get_publisher().is_some() && !sources.is_empty();
-        let known_version = if has_any { self.client.select_list(state).version } else { u64::MAX };
+        let Some(requirement) = self.client.get_list_requirement(state) else { return Vec::new() };
         let mut counts = BTreeMap::new();
         sources.retain(|(endpoint, version)| {
-            *version > known_version
+            *version >= requirement.minimum_version
                 && !state.peer_memory.has_list_failure(&self.get_key(endpoint.peer), unix_time)
                 && *counts.entry(*version).and_modify(|count| *count += 1).or_insert(1) <= SOURCES_PER_VERSION
         });
@@ -120,41 +156,75 @@ impl Queries<'_> {
         sources
     }
 
-    /// Asks the `sources` that name a higher version than that of `state`, and stores the newest valid
-    /// list. Returns the peers that named a still higher one.
+    /// Asks `sources` for a newer list. Before it stores one, it asks every peer among `answers` that named a
+    /// still higher version, so that no peer can pass off a superseded list. Returns the asked peers whose
+    /// version nobody delivered.
     async fn fetch_list(
         &mut self,
         state: &mut State,
         sources: &[Source],
+        answers: &[Source],
         timeout: Duration,
     ) -> Result<Vec<usize>, Suspended> {
-        let Some(publisher) = self.client.get_publisher().filter(|_| !sources.is_empty()) else {
-            return Ok(Vec::new());
-        };
-        let mut best_version = self.client.select_list(state).version;
-        let sources: Vec<_> = sources.iter().filter(|(_, version)| *version > best_version).collect();
-        let queries = sources
-            .iter()
-            .map(|(endpoint, _)| self.create_query(*endpoint, None, Request::PeerList))
-            .collect();
-        let mut owed_versions: BTreeMap<_, _> =
-            sources.iter().map(|(endpoint, version)| (endpoint.peer, *version)).collect();
-        let on_response = |_, _: &Claim, response| {
-            if let Response::PeerList(Some(bytes)) = response
-                && let Ok(PeerList { version, .. }) = PeerList::verify(&bytes, publisher)
-                && version > best_version
-            {
-                (best_version, state.peer_list) = (version, Some(SignedList { version, bytes }));
-                owed_versions.retain(|_, owed_version| *owed_version > version);
+        let requirement = sources.first().and_then(|_| self.client.get_list_requirement(state));
+        let Some(mut requirement) = requirement else { return Ok(Vec::new()) };
+        let accepts_any_version = requirement.minimum_version == 1;
+        let mut asked = sources.to_vec();
+        if let Some(first_list) = self.request_lists(sources, &mut requirement, timeout).await? {
+            let others: Vec<_> = answers.iter().filter(|answer| !sources.contains(answer)).copied().collect();
+            let list = self.request_lists(&others, &mut requirement, timeout).await?.unwrap_or(first_list);
+            asked.extend(others);
+            // Such a list can be older than the shipped peers, so a majority's word against it suffices.
+            let newer_count = answers.iter().filter(|(_, version)| *version > list.version).count();
+            if !(accepts_any_version && 2 * newer_count > answers.len()) {
+                state.peer_list = Some(list);
             }
-            if owed_versions.is_empty() { Step::FinishAll } else { Step::FinishPeer }
-        };
-        self.run_queries(queries, timeout, MAXIMUM_RESPONSE_BYTES, on_response).await?;
-        Ok(owed_versions.into_keys().collect())
+        }
+        asked.retain(|(_, version)| *version >= requirement.minimum_version);
+        Ok(asked.iter().map(|(endpoint, _)| endpoint.peer).collect())
     }
 
-    /// An updated app can ship peers that are newer than the stored list. If none of that list's peers
-    /// answered, the shipped ones are asked for a newer list.
+    /// Returns the newest list of `sources` that meets `requirement`, and raises that above it. A list
+    /// with a lower version than its peer named is ignored.
+    async fn request_lists(
+        &mut self,
+        sources: &[Source],
+        requirement: &mut ListRequirement,
+        timeout: Duration,
+    ) -> Result<Option<SignedList>, Suspended> {
+        let (mut queries, mut awaited_versions) = (Vec::new(), BTreeMap::new());
+        for &(endpoint, version) in
+            sources.iter().filter(|(_, version)| *version >= requirement.minimum_version)
+        {
+            queries.push(self.create_query(endpoint, None, Request::NamedPeerList));
+            awaited_versions.insert(endpoint.peer, version);
+        }
+        let (genesis_hash, mut newest_list) = (self.client.network.genesis_hash(), None);
+        let shipped_publisher = self.client.get_publisher();
+        let on_response = |peer, _: &Claim, response| {
+            if let Some(named_version) = awaited_versions.remove(&peer)
+                && let Response::PeerList(Some(bytes)) = response
+                && let Ok(signed) = SignedPeerList::parse(&bytes)
+                && let Ok(PeerList { version, .. }) = signed.verify(&genesis_hash, &requirement.publisher)
+                && version >= requirement.minimum_version.max(named_version)
+                // Otherwise the stored list would not verify, and the retired keys would be valid again.
+                && shipped_publisher.is_some_and(|key| signed.list_publishers().contains(&key))
+                && let Some(publisher) = signed.publisher()
+            {
+                *requirement = ListRequirement { publisher, minimum_version: version + 1 };
+                newest_list = Some(SignedList { version, bytes });
+                awaited_versions.retain(|_, awaited_version| *awaited_version > version);
+            }
+            if awaited_versions.is_empty() { Step::FinishAll } else { Step::FinishPeer }
+        };
+        if !queries.is_empty() {
+            self.run_queries(queries, timeout, MAXIMUM_RESPONSE_BYTES, on_response).await?;
+        }
+        Ok(newest_list)
+    }
+
+    /// An updated app can ship peers that are newer than the stored list, whose remaining peers may
+    /// never learn of a newer one. So after a refusal, the shipped peers are asked for a newer list.
     fn add_shipped_sources(&mut self, list: &PeerList) -> Vec<Source> {
         let shipped: Vec<PeerAddress> =
             self.client.network.peers.iter().filter(|peer| !list.peers.contains(peer)).cloned().collect();

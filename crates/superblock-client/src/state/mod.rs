@@ -9,6 +9,7 @@ use std::path::Path;
 pub(crate) use file::{FileContents, StateFile};
 use serde::{Deserialize, Serialize};
 use superblock_chain::Consensus;
+use superblock_wire::SignedPeerList;
 
 use crate::{ClientError, peers::PeerMemory, sync::StoredChain};
 
@@ -28,6 +29,13 @@ pub(crate) struct SignedList {
     pub(crate) bytes: Vec<u8>,
 }
 
+impl SignedList {
+    /// A list of a retired key never replaces one of its successor, whatever its version.
+    fn get_rank(&self) -> (usize, u64) {
+        (SignedPeerList::parse(&self.bytes).map_or(0, |list| list.rotations().len()), self.version)
+    }
+}
+
 /// Takes `theirs` if only it differs from `base`. If both differ, `ours` remains.
 fn merge_field<T: Clone + PartialEq>(ours: &mut T, base: &T, theirs: &T) {
     if ours == base {
@@ -40,13 +48,13 @@ impl State {
     /// lighter chain and no older list. What the file held before, only a sync of this client replaces.
     pub(crate) fn merge_changes(&mut self, base: &Self, current: &Self) {
         let get_work = |state: &Self| state.chain.as_ref().map(|chain| chain.shown_work);
-        let get_version = |state: &Self| state.peer_list.as_ref().map(|list| list.version);
+        let get_rank = |state: &Self| state.peer_list.as_ref().map(SignedList::get_rank);
         let is_heavier = get_work(current) > get_work(self)
             || (get_work(current) == get_work(self) && self.chain == base.chain);
         if current.chain != base.chain && is_heavier {
             self.chain.clone_from(&current.chain);
         }
-        if current.peer_list != base.peer_list && get_version(current) > get_version(self) {
+        if current.peer_list != base.peer_list && get_rank(current) > get_rank(self) {
             self.peer_list.clone_from(&current.peer_list);
         }
         merge_field(&mut self.peer_memory, &base.peer_memory, &current.peer_memory);

@@ -74,7 +74,7 @@ impl TipSource for MockPeer {
         self.peer_list.lock().unwrap().0
     }
 
-    fn get_peer_list(&self) -> Option<Vec<u8>> {
+    fn get_named_peer_list(&self) -> Option<Vec<u8>> {
         self.peer_list.lock().unwrap().1.clone()
     }
 }

@@ -1,9 +1,15 @@
 //! The signed list of peers.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
-use superblock_client::{ClientOptions, PeerAddress, SyncReport};
-use superblock_wire::{KeyPair, MAXIMUM_PEER_LIST_BYTES, PeerList, Request};
+use superblock_client::{Client, ClientOptions, Hash, PeerAddress, SyncReport};
+use superblock_wire::{KeyPair, KeyRotation, MAXIMUM_PEER_LIST_BYTES, PeerList, Request, SignedPeerList};
 
 use crate::support::*;
 
@@ -21,14 +27,51 @@ impl ListedNetwork {
         network.set_round_trip(Duration::from_millis(100));
         let addresses = network.network_file.peers.clone();
         network.network_file.peers.truncate(shipped_count);
-        network.network_file.publisher =
-            Some(KeyPair::from_private_key([PUBLISHER_KEY_BYTE; 32]).signing_key());
+        network.network_file.publisher = Some(create_key_pair(PUBLISHER_KEY_BYTE).signing_key());
         Self { network, addresses }
     }
 
     fn sign_list(&self, key_byte: u8, version: u64, listed: Range<usize>) -> Vec<u8> {
-        PeerList { version, peers: self.addresses[listed].to_vec() }
-            .sign(&KeyPair::from_private_key([key_byte; 32]))
+        self.sign_rotated_list(&[key_byte], version, listed)
+    }
+
+    /// Each of `key_bytes` succeeds the one before it, and the last signs.
+    fn sign_rotated_list(&self, key_bytes: &[u8], version: u64, listed: Range<usize>) -> Vec<u8> {
+        let genesis_hash = self.network.network_file.genesis_hash();
+        let keys = Vec::from_iter(key_bytes.iter().copied().map(create_key_pair));
+        let rotations =
+            keys.windows(2).map(|pair| KeyRotation::sign(&genesis_hash, &pair[0], &pair[1].signing_key()));
+        let list = PeerList { version, peers: self.addresses[listed].to_vec() };
+        list.sign_with_rotations(genesis_hash, keys.last().unwrap(), rotations.collect(), &keys[0])
+            .unwrap()
+            .to_toml()
+    }
+
+    fn delay_lists(&self, servers: Range<usize>, delay: Duration) {
+        for peer in &self.network.peers[servers] {
+            peer.set_behavior(move |request| match request {
+                Request::NamedPeerList => Reaction::AnswerAfter(delay),
+                _ => Reaction::Answer,
+            });
+        }
+    }
+
+    /// Lets `peers` offer each of `lists` as version 9, and asserts that it is fetched and not used.
+    async fn expect_refusals(&self, peers: Range<usize>, lists: &[Vec<u8>]) {
+        for bytes in lists {
+            let request_count = self.count_list_requests();
+            self.serve_list(peers.clone(), 9, bytes);
+            self.expire_list_failures();
+            self.expect_peers(peers.clone()).await;
+            assert!(self.count_list_requests() > request_count);
+        }
+        self.expect_peers(peers).await;
+    }
+
+    /// A peer that failed to deliver is asked again when the clock has moved by a day.
+    fn expire_list_failures(&self) {
+        let offset = &self.network.clock.offset_seconds;
+        offset.store(if offset.load(Ordering::Relaxed) > 0 { -50_000 } else { 50_000 }, Ordering::Relaxed);
     }
 
     fn serve_list(&self, servers: Range<usize>, named_version: u64, bytes: &[u8]) {
@@ -54,8 +97,12 @@ impl ListedNetwork {
     }
 
     fn count_list_requests(&self) -> usize {
-        self.network.count_requests(|request| *request == Request::PeerList)
+        self.network.count_requests(|request| *request == Request::NamedPeerList)
     }
+}
+
+fn create_key_pair(key_byte: u8) -> KeyPair {
+    KeyPair::from_private_key([key_byte; 32])
 }
 
 fn list_indexes(report: &SyncReport) -> BTreeSet<usize> {
@@ -103,7 +150,11 @@ async fn replayed_unsigned_altered_and_oversized_lists_are_refused() {
     listed.expect_peers(0..8).await;
     let genuine = String::from_utf8(listed.sign_list(PUBLISHER_KEY_BYTE, 4, 16..24)).unwrap();
     let newer = listed.sign_list(PUBLISHER_KEY_BYTE, 9, 16..24);
+    let foreign = PeerList { version: 9, peers: listed.addresses[16..24].to_vec() };
     let bad_lists = [
+        foreign.sign(Hash([1; 32]), &create_key_pair(PUBLISHER_KEY_BYTE)).unwrap().to_toml(),
+        SignedPeerList::parse(&newer).unwrap().to_unnamed().to_toml(),
+        listed.sign_list(PUBLISHER_KEY_BYTE, 8, 16..24),
         genuine.clone().into_bytes(),
         listed.sign_list(PUBLISHER_KEY_BYTE, 5, 16..24),
         listed.sign_list(PUBLISHER_KEY_BYTE + 1, 9, 16..24),
@@ -111,19 +162,7 @@ async fn replayed_unsigned_altered_and_oversized_lists_are_refused() {
         [newer, vec![b'\n'; MAXIMUM_PEER_LIST_BYTES]].concat(),
         Vec::new(),
     ];
-    for (bytes, day) in bad_lists.iter().zip([1, 0].into_iter().cycle()) {
-        // A peer that failed to deliver is asked again when the clock has moved by a day.
-        listed
-            .network
-            .clock
-            .offset_seconds
-            .store(day * 100_000 - 50_000, std::sync::atomic::Ordering::Relaxed);
-        let request_count = listed.count_list_requests();
-        listed.serve_list(8..16, 9, bytes);
-        listed.expect_peers(8..16).await;
-        assert!(listed.count_list_requests() > request_count);
-    }
-    listed.expect_peers(8..16).await;
+    listed.expect_refusals(8..16, &bad_lists).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,7 +171,7 @@ async fn false_version_delays_one_sync_and_hides_no_list() {
     listed.publish_list(5, 0..7);
     listed.serve_list(0..1, u64::MAX, &[]);
     listed.network.peers[0].set_behavior(|request| {
-        if *request == Request::PeerList { Reaction::Ignore } else { Reaction::Answer }
+        if *request == Request::NamedPeerList { Reaction::Ignore } else { Reaction::Answer }
     });
     assert!(listed.expect_peers(0..8).await < Duration::from_secs(3));
     assert!(listed.expect_peers(0..7).await < Duration::from_millis(300));
@@ -148,7 +187,7 @@ async fn list_does_not_apply_to_given_peers_or_another_publisher() {
     let report = listed.network.open_with_options(options).sync(TIMEOUT).await.unwrap();
     assert_eq!(list_indexes(&report), (20..23).collect());
 
-    listed.network.network_file.publisher = Some(KeyPair::from_private_key([201; 32]).signing_key());
+    listed.network.network_file.publisher = Some(create_key_pair(201).signing_key());
     listed.serve_list(0..32, 2, &listed.sign_list(201, 2, 24..32));
     listed.expect_peers(0..8).await;
     listed.expect_peers(24..32).await;
@@ -180,4 +219,122 @@ async fn lists_of_many_false_versions_are_bounded_and_stop_the_timeouts_while_th
         durations.push(report.elapsed);
     }
     assert!(durations[1] > durations[0] + Duration::from_millis(300), "{durations:?}");
+}
+
+/// The adversary has a third of the 24 shipped peers, and every key of list 1, with which it serves a fork.
+#[tokio::test(start_paused = true)]
+async fn superseded_list_leads_no_new_wallet_to_a_fork() {
+    let (earlier, later) = (build_main_prover(TIP_HEIGHT), build_main_prover(TIP_HEIGHT + 300));
+    let fork = build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 100));
+    // The last case is the control: with no honest peer and no minimum version, the fork wins.
+    for (minimum_version, hostile_count, named_version, expected) in
+        [(0, 8, 5, &later), (5, 8, 5, &later), (5, 24, 1, &later), (0, 24, 5, &later), (0, 24, 1, &fork)]
+    {
+        let mut listed = ListedNetwork::new(24);
+        listed.network.network_file.minimum_list_version = minimum_version;
+        listed.publish_list(5, 0..24);
+        listed.serve_list(
+            24 - hostile_count..32,
+            named_version,
+            &listed.sign_list(PUBLISHER_KEY_BYTE, 1, 24..32),
+        );
+        let network = &listed.network;
+        for _ in 0..if hostile_count == 8 { 60 } else { 2 } {
+            let client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
+            network.set_prover(&earlier);
+            expect_verified(&client).await;
+            network.set_prover(&later);
+            network.peers[24..].iter().for_each(|peer| peer.set_prover(&fork));
+            assert_eq!(expect_verified(&client).await.tip, expected.tip());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_honest_peer_prevents_a_superseded_list_although_others_take_its_requests() {
+    for _ in 0..12 {
+        let listed = ListedNetwork::new(8);
+        listed.publish_list(5, 8..16);
+        listed.delay_lists(0..1, Duration::from_secs(1));
+        listed.serve_list(1..4, 5, &[]);
+        listed.serve_list(4..8, 3, &listed.sign_list(PUBLISHER_KEY_BYTE, 3, 24..32));
+        listed.expect_peers(0..8).await;
+        listed.expect_peers(8..16).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn majority_that_names_a_newer_list_blocks_only_one_that_may_predate_the_shipped_peers() {
+    for (minimum_version, slow_count, expected) in
+        [(0, 5, 0..8), (0, 4, 24..32), (3, 5, 24..32), (4, 4, 0..8)]
+    {
+        let mut listed = ListedNetwork::new(8);
+        listed.network.network_file.minimum_list_version = minimum_version;
+        listed.publish_list(5, 8..16);
+        listed.delay_lists(0..slow_count, 2 * TIMEOUT);
+        listed.serve_list(slow_count..8, 3, &listed.sign_list(PUBLISHER_KEY_BYTE, 3, 24..32));
+        listed.expect_peers(0..8).await;
+        listed.expect_peers(expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn surviving_peers_of_a_stored_list_do_not_hide_an_updated_app() {
+    // The survivors are too few, have fallen behind, or still give a verified sync.
+    for (survivor_count, survivor_height, minimum_version) in
+        [(1, TIP_HEIGHT, 0), (8, 1000, 0), (8, TIP_HEIGHT, 6)]
+    {
+        let mut listed = ListedNetwork::new(8);
+        listed.publish_list(5, 0..8);
+        listed.expect_peers(0..8).await;
+        listed.serve_list(16..24, 6, &listed.sign_list(PUBLISHER_KEY_BYTE, 6, 16..24));
+        listed.stop_peers(survivor_count..8);
+        let prover = build_main_prover(survivor_height);
+        listed.network.peers[..8].iter().for_each(|peer| peer.set_prover(&prover));
+        listed.network.network_file.peers = listed.addresses[16..24].to_vec();
+        listed.network.network_file.minimum_list_version = minimum_version;
+        listed.expect_peers(16..24).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn app_with_the_first_key_follows_rotations_and_then_refuses_the_retired_keys() {
+    let mut listed = ListedNetwork::new(8);
+    listed.serve_list(0..32, 5, &listed.sign_rotated_list(&[200, 201, 202], 5, 8..16));
+    listed.expect_peers(0..8).await;
+    let key_chains: [&[u8]; 6] = [&[202], &[200], &[201], &[200, 201], &[200, 210], &[200, 201, 210]];
+    let bad_lists = key_chains.map(|key_bytes| listed.sign_rotated_list(key_bytes, 9, 24..32));
+    listed.expect_refusals(8..16, &bad_lists).await;
+    listed.network.network_file.minimum_list_version = 6;
+    listed.expect_refusals(0..8, &bad_lists).await;
+    listed.serve_list(0..32, 10, &listed.sign_rotated_list(&[200, 201, 202, 203], 10, 16..24));
+    listed.expire_list_failures();
+    listed.expect_peers(0..8).await;
+    listed.expect_peers(16..24).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_client_does_not_store_a_list_of_the_retired_key_over_a_rotation() {
+    let mut listed = ListedNetwork::new(8);
+    listed.publish_list(9, 24..32);
+    listed.delay_lists(0..8, Duration::from_secs(1));
+    listed.serve_list(8..24, 5, &listed.sign_rotated_list(&[200, 201], 5, 16..24));
+    let slow_client = listed.network.open_client();
+    listed.network.network_file.peers = listed.addresses[8..16].to_vec();
+    tokio::join!(expect_verified(&slow_client), listed.expect_peers(8..16));
+    listed.expect_peers(16..24).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unnamed_list_that_release_0_3_0_stored_stays_in_use() {
+    let network = TestNetwork::new(0);
+    fs::write(network.get_state_path(), include_bytes!("../fixtures/release-0.3.0.state")).unwrap();
+    let network_text = include_str!("../fixtures/release-0.3.0.toml").replace(":740", ":840");
+    let mut options = network.build_tcp_options();
+    options.environment.dialer =
+        Some(Arc::new(|_| Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) })));
+    let client =
+        Client::open_with_network_bytes(network_text.as_bytes(), Some(&network.get_state_path()), options);
+    let report = client.unwrap().sync(TIMEOUT).await.unwrap();
+    assert_eq!(BTreeSet::from_iter(report.peers.iter().map(|peer| peer.peer.port)), (7400..7408).collect());
 }

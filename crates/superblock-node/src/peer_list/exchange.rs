@@ -10,7 +10,7 @@ use superblock_chain::ChainView;
 use superblock_wire::{
     PeerAddress, Request, Response, decode, encode,
     message::MAXIMUM_MESSAGE_BYTES,
-    transport::{self, ByteCounter},
+    transport::{self, ByteCounter, Connection},
 };
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -20,26 +20,38 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The nodes that are asked in the first round with a new version. Other rounds ask one.
 const NEW_VERSION_FANOUT: usize = 8;
+/// A version does not tell whether a list is named. Once in so many rounds, and in the first with a new
+/// version, the named list is offered or requested whatever the versions are.
+const FULL_ROUND_PERIOD: u64 = 5;
+
+type ExchangeResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Runs until the future is dropped.
 pub(crate) async fn exchange_lists(node: NodeHandle, source_ip: Option<IpAddr>) {
     let (mut rounds, mut exchanges, mut last_version) =
         (interval(ROUND_INTERVAL), FuturesUnordered::new(), None);
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut round_count = 0;
     loop {
         tokio::select! {
             Some(()) = exchanges.next() => continue,
             _ = rounds.tick() => {}
         }
+        if node.peer_list().get_configured_publisher().is_none() {
+            continue;
+        }
+        round_count += 1;
         let version = Some(node.peer_list().get_version());
-        let fanout =
-            if std::mem::replace(&mut last_version, version) == version { 1 } else { NEW_VERSION_FANOUT };
+        let is_new_version = std::mem::replace(&mut last_version, version) != version;
+        let fanout = if is_new_version { NEW_VERSION_FANOUT } else { 1 };
+        let is_full_round = is_new_version || round_count % FULL_ROUND_PERIOD == 0;
         let outbound_peers = node.list_peers().into_iter().filter_map(|info| info.peer);
         let addresses: BTreeSet<_> = outbound_peers.chain(node.subscribe_seeds().borrow().clone()).collect();
         for address in addresses.into_iter().choose_multiple(&mut rand::rng(), fanout) {
             let node = &node;
             exchanges.push(async move {
-                let result = timeout(EXCHANGE_TIMEOUT, exchange_list(node, &address, source_ip)).await;
+                let result =
+                    timeout(EXCHANGE_TIMEOUT, exchange_list(node, &address, source_ip, is_full_round)).await;
                 if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                     tracing::debug!(%address, %error, "cannot exchange the peer list");
                 }
@@ -52,7 +64,8 @@ async fn exchange_list(
     node: &NodeHandle,
     address: &PeerAddress,
     source_ip: Option<IpAddr>,
-) -> Result<(), Box<dyn Error + Send + Sync>> {
+    is_full_round: bool,
+) -> ExchangeResult<()> {
     let genesis_hash = node.load_snapshot().view().consensus().genesis().hash;
     let (stream, request) = (connect_from(source_ip, address).await?, encode(&Request::Details));
     let (mut connection, response) = transport::connect(
@@ -64,19 +77,47 @@ async fn exchange_list(
         ByteCounter::default(),
     )
     .await?;
-    let Response::Details { details, .. } = decode(&response)? else { return Err("expected details".into()) };
-    let version = node.peer_list().get_version();
-    let messages = match node.peer_list().get_bytes() {
-        _ if details.list_version > version => vec![encode(&Request::PeerList)],
-        Some(bytes) if details.list_version < version => vec![encode(&Request::OfferPeerList), bytes],
-        _ => return Ok(()),
-    };
-    connection.writer.write_messages(&messages).await?;
+    let (store, mut peer_version) = (node.peer_list(), decode_list_version(&response)?);
+    let (version, named_bytes) = (store.get_version(), store.get_named_bytes());
+    let is_named = named_bytes.is_some();
+    if let Some(bytes) = named_bytes.filter(|_| peer_version < version || is_full_round) {
+        peer_version = offer_list(&mut connection, bytes).await?;
+    }
+    // A node of release 0.3.0 has refused the named list.
+    if let Some(bytes) = store.get_bytes().filter(|_| peer_version < version) {
+        offer_list(&mut connection, bytes).await?;
+    }
+    if peer_version > version && !is_named {
+        fetch_list(node, &mut connection, Request::PeerList).await?;
+    }
+    // This comes last, because a node of release 0.3.0 closes the connection.
+    if peer_version > version || (is_full_round && !is_named && peer_version > 0) {
+        fetch_list(node, &mut connection, Request::NamedPeerList).await?;
+    }
+    Ok(())
+}
+
+fn decode_list_version(response: &[u8]) -> ExchangeResult<u64> {
+    let Response::Details { details, .. } = decode(response)? else { return Err("expected details".into()) };
+    Ok(details.list_version)
+}
+
+/// Returns the version that the peer has afterwards.
+async fn offer_list(connection: &mut Connection, bytes: Vec<u8>) -> ExchangeResult<u64> {
+    connection.writer.write_messages(&[encode(&Request::OfferPeerList), bytes]).await?;
+    decode_list_version(&connection.reader.read_message(MAXIMUM_MESSAGE_BYTES).await?)
+}
+
+async fn fetch_list(node: &NodeHandle, connection: &mut Connection, request: Request) -> ExchangeResult<()> {
+    connection.writer.write_messages(&[encode(&request)]).await?;
     if let Response::PeerList(Some(bytes)) =
         decode(&connection.reader.read_message(MAXIMUM_MESSAGE_BYTES).await?)?
     {
         let node = node.clone();
-        run_blocking(move || node.peer_list().adopt_list(bytes)).await?;
+        // The exchange continues: after a rotation, only the named form may be valid for this node.
+        if let Err(error) = run_blocking(move || node.peer_list().adopt_list(bytes)).await {
+            tracing::debug!(%error, "refused a peer list");
+        }
     }
     Ok(())
 }

@@ -5,14 +5,15 @@ mod exchange;
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::Arc,
 };
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
+use superblock_chain::Hash;
 use superblock_wire::{
-    FileAccess, MAXIMUM_PEER_LIST_BYTES, PeerList, PeerListError, SigningKey, read_bounded_file,
-    write_atomically,
+    FileAccess, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerList, PeerListError, SignedPeerList, SigningKey,
+    count_peers, read_bounded_file, write_atomically,
 };
 
 pub(crate) use exchange::exchange_lists;
@@ -30,60 +31,127 @@ pub enum AdoptListError {
     Invalid(#[from] PeerListError),
     #[error("the peer list has version {version}, but the node has version {current_version}")]
     Stale { version: u64, current_version: u64 },
+    #[error(
+        "the peer list lacks the rotation from the key {key}, so apps with that key would refuse it; \
+         sign it again with a copy of {} as --output",
+        path.display()
+    )]
+    MissingRotation { key: SigningKey, path: PathBuf },
     #[error("cannot save the peer list in {}: {cause}", path.display())]
     Save { path: PathBuf, cause: io::Error },
 }
 
-struct SignedList {
-    list: PeerList,
-    bytes: Vec<u8>,
+struct StoreConfig {
+    genesis_hash: Hash,
+    /// The network file's key. A rotation in the current list supersedes it.
+    publisher: SigningKey,
+    path: PathBuf,
 }
 
-/// The list that a node serves. It holds only what the publisher signed, and its version only rises.
+/// A verified list with its responses.
+struct ServedList {
+    list: SignedPeerList,
+    named_bytes: Option<Vec<u8>>,
+    unnamed_bytes: Vec<u8>,
+}
+
+impl ServedList {
+    fn new(list: SignedPeerList) -> Arc<Self> {
+        let named_bytes = list.publisher().map(|_| list.to_toml());
+        Arc::new(Self { named_bytes, unnamed_bytes: list.to_unnamed().to_toml(), list })
+    }
+}
+
+/// The list that a node serves. It holds only what the publisher signed.
+///
+/// A list replaces one with a lower version. A named list also replaces every unnamed one, which may be of
+/// another network, and no unnamed one replaces it.
 #[derive(Default)]
 pub struct PeerListStore {
-    publisher_and_path: OnceLock<(SigningKey, PathBuf)>,
-    current: ArcSwapOption<SignedList>,
-    /// Makes the comparison of versions, the write and the publication one step.
+    config: ArcSwapOption<StoreConfig>,
+    current: ArcSwapOption<ServedList>,
+    /// Makes the verification, the write and the publication one step.
     write_lock: Mutex<()>,
 }
 
 impl PeerListStore {
-    /// Loads the saved list. One that is damaged or has another publisher is replaced from peers.
-    pub(crate) fn open(&self, publisher: SigningKey, data_directory: &Path) {
-        let (_, path) = self.publisher_and_path.get_or_init(|| (publisher, data_directory.join(FILE_NAME)));
-        let Ok(bytes) = read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES) else { return };
-        match PeerList::verify(&bytes, &publisher) {
-            Ok(list) => self.current.store(Some(Arc::new(SignedList { list, bytes }))),
-            Err(error) => tracing::warn!(path = %path.display(), %error, "ignored the saved peer list"),
+    /// Trusts only the publisher of `network` from now on, and loads the list saved in `data_directory`
+    /// if that publisher is new. A list that is damaged or has another publisher is replaced from peers.
+    pub fn set_publisher(&self, network: &NetworkFile, data_directory: &Path) {
+        let _guard = self.write_lock.lock();
+        if self.get_configured_publisher() == network.publisher {
+            return;
         }
+        let (genesis_hash, path) = (network.genesis_hash(), data_directory.join(FILE_NAME));
+        let config = network.publisher.map(|publisher| StoreConfig { genesis_hash, publisher, path });
+        self.current.store(config.as_ref().and_then(load_list));
+        self.config.store(config.map(Arc::new));
+    }
+
+    fn get_configured_publisher(&self) -> Option<SigningKey> {
+        self.config.load().as_ref().map(|config| config.publisher)
     }
 
     /// Returns the version of the list, or 0 without one.
     pub fn get_version(&self) -> u64 {
-        self.current.load().as_ref().map_or(0, |signed| signed.list.version)
+        self.current.load().as_ref().map_or(0, |served| served.list.version())
     }
 
-    /// Returns the signed list.
+    /// Returns the list in the unnamed form, which release 0.3.0 reads.
     pub fn get_bytes(&self) -> Option<Vec<u8>> {
-        self.current.load().as_ref().map(|signed| signed.bytes.clone())
+        self.current.load().as_ref().map(|served| served.unnamed_bytes.clone())
+    }
+
+    /// Returns the list if it names its network.
+    pub fn get_named_bytes(&self) -> Option<Vec<u8>> {
+        self.current.load().as_ref()?.named_bytes.clone()
+    }
+
+    /// Returns whether [`Self::adopt_list`] would accept `bytes` now. It takes no lock and does not use the disk.
+    pub fn check_list(&self, bytes: &[u8]) -> Result<(), AdoptListError> {
+        self.verify_successor(&SignedPeerList::parse(bytes)?).map(drop)
+    }
+
+    /// Returns the peers of `list` and its path, if it may replace the current list.
+    fn verify_successor(&self, list: &SignedPeerList) -> Result<(PeerList, PathBuf), AdoptListError> {
+        let config = self.config.load_full().ok_or(AdoptListError::NoPublisher)?;
+        let StoreConfig { genesis_hash, publisher, path } = &*config;
+        let current_keys =
+            self.current.load().as_ref().map_or_else(Vec::new, |served| served.list.list_publishers());
+        let is_first_named = current_keys.is_empty() && list.publisher().is_some();
+        let (version, current_version) = (list.version(), self.get_version());
+        if version <= current_version && !is_first_named {
+            return Err(AdoptListError::Stale { version, current_version });
+        }
+        let verified = match current_keys.last() {
+            Some(current_key) => list.verify(genesis_hash, current_key)?,
+            None => list.verify_any_format(genesis_hash, publisher)?,
+        };
+        let keys = list.list_publishers();
+        if let Some(&key) = current_keys.iter().find(|key| !keys.contains(key)) {
+            return Err(AdoptListError::MissingRotation { key, path: path.clone() });
+        }
+        Ok((verified, path.clone()))
     }
 
     /// Saves and then serves the signed list in `bytes`, if it is newer. It waits for the disk.
     pub fn adopt_list(&self, bytes: Vec<u8>) -> Result<(), AdoptListError> {
-        let (publisher, path) = self.publisher_and_path.get().ok_or(AdoptListError::NoPublisher)?;
-        let list = PeerList::verify(&bytes, publisher)?;
+        let list = SignedPeerList::parse(&bytes)?;
         let _guard = self.write_lock.lock();
-        let (version, current_version) = (list.version, self.get_version());
-        if version <= current_version {
-            return Err(AdoptListError::Stale { version, current_version });
-        }
-        // The signature does not cover comments, which a node must not pass on.
-        let bytes = PeerList::normalize(&bytes)?;
-        write_atomically(path, &bytes, FileAccess::Public)
-            .map_err(|cause| AdoptListError::Save { path: path.clone(), cause })?;
-        tracing::info!(version, peer_count = list.peers.len(), "adopted a peer list");
-        self.current.store(Some(Arc::new(SignedList { list, bytes })));
+        let (PeerList { version, peers }, path) = self.verify_successor(&list)?;
+        // The signatures do not cover comments, which a node must not pass on.
+        write_atomically(&path, &list.to_toml(), FileAccess::Public)
+            .map_err(|cause| AdoptListError::Save { path, cause })?;
+        tracing::info!(version, peer_count = count_peers(&peers), "adopted a peer list");
+        self.current.store(Some(ServedList::new(list)));
         Ok(())
     }
+}
+
+fn load_list(config: &StoreConfig) -> Option<Arc<ServedList>> {
+    let StoreConfig { genesis_hash, publisher, path } = config;
+    SignedPeerList::parse(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES).ok()?)
+        .and_then(|list| list.verify_any_format(genesis_hash, publisher).map(|_| ServedList::new(list)))
+        .inspect_err(|error| tracing::warn!(path = %path.display(), %error, "ignored the saved peer list"))
+        .ok()
 }

@@ -69,7 +69,7 @@ fn get_request_label(request: &Request) -> &'static str {
         Request::Argument { .. } => "argument",
         Request::Opening(_) => "opening",
         Request::Inclusion { .. } => "inclusion",
-        Request::PeerList => "peer_list",
+        Request::PeerList | Request::NamedPeerList => "peer_list",
         Request::OfferPeerList => "offer_peer_list",
         Request::OfferTransaction => "offer_transaction",
         Request::Pending { .. } => "pending",

@@ -121,6 +121,10 @@ impl TipSource for NodeSource {
         self.server.node.peer_list().get_bytes()
     }
 
+    fn get_named_peer_list(&self) -> Option<Vec<u8>> {
+        self.server.node.peer_list().get_named_bytes()
+    }
+
     fn is_pending(&self, id: &Hash) -> bool {
         self.server.node.pool().contains(id)
     }

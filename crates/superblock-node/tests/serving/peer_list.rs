@@ -1,17 +1,20 @@
 //! The signed list of peers on whole nodes.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
-use superblock_chain::{Consensus, Parameters};
+use superblock_chain::{Consensus, Hash, Parameters};
 use superblock_node::{AdoptListError, Node, NodeConfig, PeerConfig};
 use superblock_wire::{
-    KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, Request, Response,
-    decode, encode,
+    KeyPair, KeyRotation, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError,
+    Request, Response, SignedPeerList, decode, encode,
     message::MAXIMUM_MESSAGE_BYTES,
     transport::{self, ByteCounter, Connection},
 };
 
 use crate::fixture::*;
+
+/// Saved by a node of release 0.3.0, with the private key 1 as the publisher. Never regenerate it.
+const RELEASED_LIST: &[u8] = include_bytes!("../fixtures/release-0.3.0-peer-list.toml");
 
 fn create_key_pair(byte: u8) -> KeyPair {
     KeyPair::from_private_key([byte; 32])
@@ -22,9 +25,38 @@ fn create_network() -> NetworkFile {
     NetworkFile { publisher: Some(create_key_pair(1).signing_key()), ..network }
 }
 
+fn create_list(version: u64) -> PeerList {
+    PeerList {
+        version,
+        peers: vec![PeerAddress::from_key_pair(&create_key_pair(9), ([127, 0, 0, 1], 9).into())],
+    }
+}
+
 fn sign_list(version: u64, publisher_byte: u8) -> Vec<u8> {
-    let peers = vec![PeerAddress::from_key_pair(&create_key_pair(9), ([127, 0, 0, 1], 9).into())];
-    PeerList { version, peers }.sign(&create_key_pair(publisher_byte))
+    create_list(version)
+        .sign(create_network().genesis_hash(), &create_key_pair(publisher_byte))
+        .unwrap()
+        .to_toml()
+}
+
+/// Returns a list whose signer succeeds the network file's publisher.
+fn sign_rotated_list(version: u64, successor_byte: u8) -> Vec<u8> {
+    let (genesis_hash, [first, successor]) =
+        (create_network().genesis_hash(), [1, successor_byte].map(create_key_pair));
+    let rotations = vec![KeyRotation::sign(&genesis_hash, &first, &successor.signing_key())];
+    create_list(version).sign_with_rotations(genesis_hash, &successor, rotations, &first).unwrap().to_toml()
+}
+
+fn remove_network(bytes: &[u8]) -> Vec<u8> {
+    SignedPeerList::parse(bytes).unwrap().to_unnamed().to_toml()
+}
+
+#[track_caller]
+fn assert_refusal(node: &Node, bytes: Vec<u8>, expected_error: impl ToString) {
+    assert_eq!(
+        node.handle().peer_list().adopt_list(bytes).unwrap_err().to_string(),
+        expected_error.to_string()
+    );
 }
 
 async fn start_node(directory: &Path, seed: Option<&Node>) -> Node {
@@ -35,9 +67,13 @@ async fn start_node(directory: &Path, seed: Option<&Node>) -> Node {
 }
 
 async fn request_list(node: &Node) -> (Connection, Option<Vec<u8>>) {
+    send_list_request(node, Request::NamedPeerList).await
+}
+
+async fn send_list_request(node: &Node, request: Request) -> (Connection, Option<Vec<u8>>) {
     let (stream, genesis_hash) =
         (node.address().connect_tcp().await.unwrap(), create_network().genesis_hash());
-    let (key, request) = (node.address().key, encode(&Request::PeerList));
+    let (key, request) = (node.address().key, encode(&request));
     let exchange = transport::connect(
         stream,
         &genesis_hash,
@@ -76,7 +112,11 @@ async fn a_stale_replayed_unsigned_or_oversized_list_is_refused() {
     let altered =
         String::from_utf8(sign_list(5, 1)).unwrap().replace("version = 5", "version = 6").into_bytes();
     let oversized = [sign_list(6, 1), vec![b'\n'; MAXIMUM_PEER_LIST_BYTES]].concat();
+    let (genesis_hash, expected_hash) = (Hash([1; 32]), create_network().genesis_hash());
+    let foreign = create_list(6).sign(genesis_hash, &create_key_pair(1)).unwrap().to_toml();
     for (bytes, expected_error) in [
+        (remove_network(&foreign), PeerListError::Unnamed.into()),
+        (foreign, PeerListError::WrongNetwork { genesis_hash, expected_hash }.into()),
         (sign_list(4, 1), AdoptListError::Stale { version: 4, current_version: 5 }),
         (sign_list(5, 1), AdoptListError::Stale { version: 5, current_version: 5 }),
         (sign_list(6, 2), PeerListError::WrongSignature(create_key_pair(1).signing_key()).into()),
@@ -87,10 +127,72 @@ async fn a_stale_replayed_unsigned_or_oversized_list_is_refused() {
         ),
         (oversized.clone(), PeerListError::TooLarge(oversized.len()).into()),
     ] {
-        assert_eq!(store.adopt_list(bytes.clone()).unwrap_err().to_string(), expected_error.to_string());
+        assert_refusal(&node, bytes.clone(), expected_error);
         let (mut connection, _) = request_list(&node).await;
         connection.writer.write_messages(&[encode(&Request::OfferPeerList), bytes.clone()]).await.ok();
         assert_eq!(read_messages(&mut connection, 1).await.is_err(), bytes == oversized);
         assert_eq!(request_list(&node).await.1, Some(sign_list(5, 1)));
     }
+}
+
+#[tokio::test]
+async fn a_list_of_release_0_3_0_is_served_until_a_named_one_arrives_in_either_direction() {
+    let released_version = SignedPeerList::parse(RELEASED_LIST).unwrap().version();
+    assert_eq!(remove_network(&sign_list(released_version, 1)), RELEASED_LIST);
+    for (version, is_pushed) in [(released_version, true), (released_version, false), (5, false)] {
+        let [released_directory, named_directory] = [RELEASED_LIST, &sign_list(version, 1)].map(|bytes| {
+            let directory = tempfile::tempdir().unwrap();
+            fs::write(directory.path().join("peer-list.toml"), bytes).unwrap();
+            directory
+        });
+        let node = start_node(released_directory.path(), None).await;
+        assert_eq!(send_list_request(&node, Request::PeerList).await.1.unwrap(), RELEASED_LIST);
+        assert_eq!(request_list(&node).await.1, None);
+        let origin = start_node(named_directory.path(), is_pushed.then_some(&node)).await;
+        if !is_pushed {
+            node.handle().replace_seeds(vec![origin.address().clone()]);
+        }
+        wait_until(async || request_list(&node).await.1 == Some(sign_list(version, 1))).await;
+        assert_eq!(
+            send_list_request(&node, Request::PeerList).await.1,
+            Some(remove_network(&sign_list(version, 1)))
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_retired_key_stays_retired_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = start_node(directory.path(), None).await;
+    for bytes in [remove_network(&sign_list(4, 1)), sign_list(5, 1), sign_rotated_list(6, 2)] {
+        node.handle().peer_list().adopt_list(bytes).unwrap();
+    }
+    node.shut_down().await.unwrap();
+    let node = start_node(directory.path(), None).await;
+    for bytes in [sign_list(7, 1), sign_rotated_list(7, 3)] {
+        assert_refusal(&node, bytes, PeerListError::WrongSignature(create_key_pair(2).signing_key()));
+    }
+    assert_refusal(&node, remove_network(&sign_list(7, 1)), PeerListError::Unnamed);
+    let (key, path) = (create_key_pair(1).signing_key(), directory.path().join("peer-list.toml"));
+    assert_refusal(&node, sign_list(7, 2), AdoptListError::MissingRotation { key, path });
+    node.handle().peer_list().adopt_list(sign_rotated_list(7, 2)).unwrap();
+}
+
+#[tokio::test]
+async fn a_new_publisher_keeps_only_its_own_list() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = start_node(directory.path(), None).await;
+    let store = node.handle().peer_list();
+    store.adopt_list(sign_rotated_list(6, 2)).unwrap();
+    for (key_byte, expected_version) in [(Some(2), 6), (None, 0), (Some(1), 6), (Some(3), 0)] {
+        let publisher = key_byte.map(|byte| create_key_pair(byte).signing_key());
+        store.set_publisher(&NetworkFile { publisher, ..create_network() }, directory.path());
+        assert_eq!(store.get_version(), expected_version);
+    }
+    assert_refusal(
+        &node,
+        sign_rotated_list(7, 2),
+        PeerListError::WrongSignature(create_key_pair(3).signing_key()),
+    );
+    store.adopt_list(sign_list(1, 3)).unwrap();
 }

@@ -1,7 +1,7 @@
 use std::{fs, path::Path};
 
 use superblock_chain::{Consensus, Parameters};
-use superblock_wire::{FileError, KeyPair, NetworkFile, PeerAddress, PeerList, PeerListError, TextFile};
+use superblock_wire::{FileError, KeyPair, NetworkFile, PeerAddress, TextFile};
 
 use crate::fixture::create_key_pair;
 
@@ -13,6 +13,7 @@ fn create_network_file() -> NetworkFile {
     NetworkFile {
         reference_difficulty: Some(1 << 80),
         publisher: Some(create_key_pair(1).signing_key()),
+        minimum_list_version: 5,
         consensus: Consensus::new(Parameters::default()).unwrap(),
         minimum_work: 1 << 100,
         peers: ["node.example:7000", "[::1]:7001"].map(|text| create_peer_text(text).parse().unwrap()).into(),
@@ -77,6 +78,7 @@ fn network_file_errors_name_the_file_the_line_and_the_cause() {
         ("half_life", "halflife", "halflife", "unknown field `halflife`"),
         (":7001", ":70001", ":70001", "invalid port \"70001\""),
         ("m = 15", "m = 16", "genesis_hash", "the [parameters] table gives"),
+        ("list_version = 5", "list_version = 9223372036854775808", "list_version", "exceeds the limit"),
         ("m = 15", "m = 0", "[parameters]", "parameter m is 0"),
         ("minimum_work = \"", "minimum_work = \"x", "minimum_work", "invalid digit"),
     ];
@@ -120,32 +122,17 @@ fn a_peer_address_keeps_its_signing_key() {
 
 #[test]
 fn a_network_file_may_omit_the_publisher_and_the_reference_difficulty_but_not_set_it_to_zero() {
-    let network = NetworkFile { publisher: None, reference_difficulty: None, ..create_network_file() };
-    assert!(!network.to_toml().contains("publisher") && !network.to_toml().contains("reference"));
+    let network = NetworkFile {
+        publisher: None,
+        minimum_list_version: 0,
+        reference_difficulty: None,
+        ..create_network_file()
+    };
+    assert!(["publisher", "list_version", "reference"].iter().all(|key| !network.to_toml().contains(key)));
     assert_eq!(parse_network_file(network.to_toml()).unwrap(), network);
     let error =
         parse_network_file(format!("reference_difficulty = \"0\"\n{}", network.to_toml())).unwrap_err();
     assert!(error.to_string().contains("zero"), "{error}");
-}
-
-#[test]
-fn a_signed_list_survives_reformatting_and_no_other_change() {
-    let (list, publisher) = (PeerList { version: 7, peers: create_network_file().peers }, create_key_pair(1));
-    let (bytes, key) = (list.sign(&publisher), publisher.signing_key());
-    let reformatted = format!("\u{feff}# note\n{}", String::from_utf8_lossy(&bytes)).replace('\n', "\r\n");
-    assert_eq!(PeerList::verify(reformatted.as_bytes(), &key), Ok(list.clone()));
-    assert_eq!(PeerList::normalize(reformatted.as_bytes()), Ok(bytes.clone()));
-    for index in 0..bytes.len() {
-        let mut changed = bytes.clone();
-        changed[index] ^= 1;
-        assert!(PeerList::verify(&changed, &key).is_err(), "{index}");
-    }
-    let other_key = create_key_pair(2).signing_key();
-    assert_eq!(PeerList::verify(&bytes, &other_key), Err(PeerListError::WrongSignature(other_key)));
-    assert_eq!(
-        PeerList::verify(&PeerList { peers: Vec::new(), ..list }.sign(&publisher), &key),
-        Err(PeerListError::Empty)
-    );
 }
 
 #[test]

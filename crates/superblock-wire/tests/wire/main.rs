@@ -4,5 +4,6 @@ mod datagram;
 mod files;
 mod fixture;
 mod messages;
+mod peer_list;
 mod transport;
 mod vectors;

@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use serde_json::{Value, json};
-use superblock_wire::{PeerAddress, PeerList, TipSource, datagram::*};
+use superblock_wire::{KeyRotation, PeerAddress, PeerList, SignedPeerList, TipSource, datagram::*};
 
 use crate::fixture::{PROVER, create_key_pair, get_genesis_hash};
 
@@ -37,6 +37,14 @@ fn describe_batch(length: u8) -> Vec<Value> {
 fn build_vectors() -> Value {
     let (key_pair, (claim, details)) = (create_key_pair(1), PROVER.get_claim());
     let peers = vec![PeerAddress::from_key_pair(&key_pair, ([127, 0, 0, 1], 7400).into())];
+    let (list, genesis_hash) = (PeerList { version: 1_800_000_000_000, peers }, get_genesis_hash());
+    let named_list = list.clone().sign(genesis_hash, &key_pair).unwrap();
+    let rotations = [1, 2].map(|byte| {
+        KeyRotation::sign(&genesis_hash, &create_key_pair(byte), &create_key_pair(byte + 1).signing_key())
+    });
+    let rotated_list =
+        list.sign_with_rotations(genesis_hash, &create_key_pair(3), rotations.into(), &key_pair);
+    let format_list = |list: SignedPeerList| String::from_utf8(list.to_toml()).unwrap();
     json!({
         "private_key": hex::encode([1; 32]),
         "key": key_pair.public_key(),
@@ -46,7 +54,9 @@ fn build_vectors() -> Value {
         "ancestors": claim.ancestors.map(hex::encode),
         "parents": details.parents.map(hex::encode),
         "claims": ([1, 3, 32].map(describe_batch).concat()),
-        "peer_list": String::from_utf8(PeerList { version: 1_800_000_000_000, peers }.sign(&key_pair)).unwrap(),
+        "peer_list": format_list(named_list.to_unnamed()),
+        "named_peer_list": format_list(named_list),
+        "rotated_peer_list": format_list(rotated_list.unwrap()),
     })
 }
 
