@@ -28,13 +28,13 @@ fn get_cause(action: &str) -> Option<(&'static str, Option<&'static str>)> {
 /// The faults and problems of `evidence` are sorted by time.
 pub(super) fn check_causes(evidence: &Evidence, results: &mut PromiseResults) -> Vec<CauseReport> {
     let mut reports = Vec::new();
-    for FaultRecord { time_us: fault_time_us, action, nodes } in &evidence.faults {
+    for FaultRecord { time_us: fault_time_us, action, nodes, .. } in &evidence.faults {
         let Some((code, end_action)) = get_cause(action) else { continue };
         for node in nodes {
             let records = evidence.nodes.get(node).map_or(&[][..], Vec::as_slice);
             let (earlier, later) =
                 records.split_at(records.partition_point(|record| record.time_us < *fault_time_us));
-            let faults = || evidence.faults.iter().filter(|fault| fault.nodes.contains(node));
+            let faults = || evidence.list_faults(node);
             // A node that is down at the time of the fault has the whole deadline after its next start.
             let is_start = |record: &&NodeRecord| record.event == NodeChange::Started;
             let running_period_us =

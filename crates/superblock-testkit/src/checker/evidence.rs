@@ -11,6 +11,7 @@ use superblock_chain::{BlockReference, ChainView, Hash};
 use superblock_store::StoreView;
 use superblock_wire::PublicKey;
 
+use super::REPORT_DEADLINE_US;
 use crate::recording::*;
 
 /// The merged records, other than syncs.
@@ -95,38 +96,60 @@ impl Evidence {
         Some((lightest.tip, lightest.is_ready))
     }
 
-    /// Returns whether the clock of `node` was stepped by `time_us`. Such a node may hold blocks from the
-    /// future, which no client accepts and which it later removes.
-    pub(super) fn has_clock_step(&self, node: &PublicKey, time_us: u64) -> bool {
-        let mut faults = self.faults.iter().take_while(|fault| fault.time_us <= time_us);
-        faults.any(|fault| fault.action == "step_clock" && fault.nodes.contains(node))
+    /// Returns the last state that `node` logged before `time_us`.
+    pub(super) fn find_state(&self, node: &PublicKey, time_us: u64) -> Option<&NodeRecord> {
+        self.nodes.get(node)?.iter().rfind(|record| record.time_us < time_us)
     }
 
-    /// Returns whether `node` has reported the damage of `fault_time_us`, and is ready again at `time_us`.
-    fn is_repaired(&self, node: &PublicKey, fault_time_us: u64, time_us: u64) -> bool {
+    pub(super) fn list_faults(&self, node: &PublicKey) -> impl Iterator<Item = &FaultRecord> {
+        self.faults.iter().filter(move |fault| fault.nodes.contains(node))
+    }
+
+    /// Returns the time of a clock step whose blocks `node` can hold during `period`. No client accepts
+    /// blocks from the future, and the node must remove them within 10 s of running with a correct clock.
+    pub(super) fn find_clock_step(&self, node: &PublicKey, (start_us, end_us): (u64, u64)) -> Option<u64> {
+        let find_recovery_us = |step_us| {
+            let (mut is_stepped, mut is_stopped, mut deadline_us) = (false, false, None);
+            for FaultRecord { time_us, action, .. } in self.list_faults(node) {
+                if deadline_us.is_some_and(|deadline_us| deadline_us < *time_us) {
+                    break;
+                }
+                match action.as_str() {
+                    "step_clock" | "reset_clock" => is_stepped = action == "step_clock",
+                    "kill" | "pause" => is_stopped = true,
+                    "restart" | "resume" => is_stopped = false,
+                    _ => continue,
+                }
+                let is_recovering = *time_us > step_us && !is_stepped && !is_stopped;
+                deadline_us = is_recovering.then(|| time_us.saturating_add(REPORT_DEADLINE_US));
+            }
+            deadline_us.unwrap_or(u64::MAX)
+        };
+        let steps = self.list_faults(node).filter(|fault| fault.action == "step_clock");
+        steps
+            .map(|fault| fault.time_us)
+            .find(|step_us| *step_us <= end_us && find_recovery_us(*step_us) >= start_us)
+    }
+
+    /// Returns whether `node` has reported the damage of `fault_time_us`, and has become ready again by `time_us`.
+    pub(super) fn is_repaired(&self, node: &PublicKey, fault_time_us: u64, time_us: u64) -> bool {
         let mut reports =
             self.problems.iter().filter(|problem| problem.node == *node && problem.code == "corrupt_history");
         let report = reports.find(|problem| problem.time_us >= fault_time_us);
-        let state =
-            self.nodes.get(node).and_then(|records| records.iter().rfind(|record| record.time_us < time_us));
-        report.zip(state).is_some_and(|(report, state)| state.is_ready && state.time_us > report.time_us)
+        report.zip(self.nodes.get(node)).is_some_and(|(report, states)| {
+            states
+                .iter()
+                .any(|state| state.is_ready && state.time_us > report.time_us && state.time_us < time_us)
+        })
     }
 
-    /// Returns whether an injected fault can have kept `node` from completing a reply during `period`.
-    pub(super) fn is_impaired(&self, node: &PublicKey, (start_us, end_us): (u64, u64)) -> bool {
-        let mut is_paused = false;
-        for fault in self.faults.iter().filter(|fault| fault.time_us <= end_us && fault.nodes.contains(node))
-        {
-            match fault.action.as_str() {
-                "corrupt" | FLIP_BIT_ACTION if !self.is_repaired(node, fault.time_us, start_us) => {
-                    return true;
-                }
-                "pause" | "resume" | "kill" | "restart" if fault.time_us >= start_us => return true,
-                action @ ("pause" | "resume" | "kill" | "restart") => is_paused = action == "pause",
-                _ => {}
-            }
-        }
-        is_paused
+    /// Returns whether `node` had injected damage at some time of `period`.
+    pub(super) fn is_damaged(&self, node: &PublicKey, (start_us, end_us): (u64, u64)) -> bool {
+        self.list_faults(node).any(|fault| {
+            matches!(fault.action.as_str(), "corrupt" | FLIP_BIT_ACTION)
+                && fault.time_us <= end_us
+                && !self.is_repaired(node, fault.time_us, start_us)
+        })
     }
 
     /// Returns the blocks of `view` at every height that the records name.

@@ -1,143 +1,176 @@
-//! Checks an adopted tip against the honest peers that the client asked.
+//! Checks a recorded adoption against the honest peers that the client asked.
 //!
-//! The link's [`ContactRecord`]s, the injected faults and the nodes' logs decide which promise each
+//! The [`ContactRecord`]s, the injected faults and the nodes' logs decide which promise each
 //! peer has. The client's opinion of an honest peer is never read.
+
+use std::time::Duration;
 
 use superblock_chain::BlockReference;
 use superblock_client::PeerOutcome;
 
 use super::{
+    LighterAdoption, OverruledClaim,
+    adoption::{Adoption, AskedPeer, CLAIM_WINDOW, HeavierTip, ROUND_TIMEOUT, ReceivedClaim, Support},
     promise::{Promise, describe_block},
     syncs::{SyncChecker, SyncFindings, describe_sync},
 };
-use crate::recording::{ContactRecord, LoadRecord, ReplyRecord, SyncRecord};
+use crate::recording::{ContactRecord, HeaderId, LoadRecord, SyncRecord};
 
-/// The time for which a client waits for a claim.
-const WINDOW_US: u64 = 4_000_000;
-/// The time for which a claimant must owe a reply before a client may overrule it.
-const OVERRULE_DELAY_US: u64 = 5_000_000;
-/// A client's timer starts before the link sees its request.
-const TIMER_TOLERANCE_US: u64 = 250_000;
-/// The fewest peers that may overrule a heavier claim.
-const MINIMUM_SUPPORTER_COUNT: usize = 12;
+/// The part of [`CLAIM_WINDOW`] that must follow a connection attempt.
+const CLAIM_STREAM_TIMEOUT: Duration = Duration::from_millis(3400);
+/// A client's timer starts before its request is recorded.
+const TIMER_TOLERANCE: Duration = Duration::from_millis(250);
 
 /// A sync that adopted a tip.
-pub(super) struct Adoption<'a> {
+pub(super) struct RecordedAdoption<'a> {
     pub sync: &'a SyncRecord,
     pub load: &'a LoadRecord,
     pub tip: &'a BlockReference,
-    pub stable_tip: &'a BlockReference,
+    /// The block k deep in the adopted proof.
+    pub suffix_parent: HeaderId,
     /// Each claim that arrived, with the index of its peer.
-    pub claims: &'a [(usize, &'a ReplyRecord)],
+    pub claims: &'a [(usize, ReceivedClaim)],
 }
 
-impl Adoption<'_> {
-    pub(super) fn list_claims(&self, peer: usize) -> impl Iterator<Item = &ReplyRecord> {
-        self.claims.iter().filter(move |(claimant, _)| *claimant == peer).map(|(_, claim)| *claim)
+impl RecordedAdoption<'_> {
+    fn list_claims(&self, peer: usize) -> Vec<ReceivedClaim> {
+        self.claims.iter().filter(|(claimant, _)| *claimant == peer).map(|(_, claim)| *claim).collect()
     }
 
     fn get_outcome(&self, peer: usize) -> Option<PeerOutcome> {
         self.sync.peers.iter().find(|record| record.peer == peer).map(|record| record.outcome)
     }
+
+    fn describe_heavier_tip(&self, peer: usize, heavier: &HeavierTip) -> String {
+        let (tip, peer_tip) = (describe_block(self.tip), describe_block(&heavier.tip));
+        let state = match (heavier.has_arrived, heavier.is_timely) {
+            (true, true) => "its claim had arrived, and it was still answering",
+            (true, false) => "its claim had arrived, and it had stopped answering",
+            (false, _) => "its window was still open",
+        };
+        let (sync, address) = (describe_sync(self.sync), &self.load.peers[peer]);
+        format!("{sync} adopted {tip}, although honest peer {address} had {peer_tip}: {state}")
+    }
 }
 
 impl SyncChecker<'_> {
-    pub(super) fn check_honest_peers(&mut self, adoption: &Adoption<'_>, findings: &mut SyncFindings) {
-        let Adoption { sync, load, tip, .. } = *adoption;
-        let asked_peers = sync.contacts.iter().map(|contact| contact.peer);
-        let mut peers: Vec<_> = asked_peers.chain(adoption.claims.iter().map(|(peer, _)| *peer)).collect();
-        peers.sort_unstable();
-        peers.dedup();
-        for &peer in peers.iter().filter(|peer| self.evidence.nodes.contains_key(&load.peers[**peer].key)) {
-            let (address, contact) =
-                (&load.peers[peer], sync.contacts.iter().find(|contact| contact.peer == peer));
-            let claim = adoption.list_claims(peer).max_by_key(|claim| claim.tip.work);
-            let has_answered =
-                claim.is_some() || contact.is_some_and(|contact| contact.answered_us.is_some());
-            let tolerance = self.clock_tolerance_us;
-            let period = (sync.start_us.saturating_sub(tolerance), sync.end_us.saturating_add(tolerance));
-            let Some((peer_tip, is_ready)) = claim
-                .map(|claim| (claim.tip, claim.is_ready))
-                .or_else(|| self.evidence.find_lightest_state(&address.key, period))
-                .filter(|(_, is_ready)| *is_ready || !self.evidence.has_clock_step(&address.key, period.1))
-            else {
-                continue;
+    pub(super) fn check_honest_peers(
+        &mut self,
+        recorded: &RecordedAdoption<'_>,
+        findings: &mut SyncFindings,
+    ) {
+        let RecordedAdoption { sync, load, tip, .. } = *recorded;
+        let asked_indexes = sync.contacts.iter().map(|contact| contact.peer);
+        let mut indexes: Vec<_> =
+            asked_indexes.chain(recorded.claims.iter().map(|(peer, _)| *peer)).collect();
+        indexes.sort_unstable();
+        indexes.dedup();
+        let peers: Vec<_> = indexes.iter().map(|index| self.build_asked_peer(recorded, *index)).collect();
+        let adoption = Adoption {
+            tip: *tip,
+            suffix_length: load.k,
+            peers: &peers,
+            // The clients of a load remember no peers.
+            skipped_peer_count: 0,
+            minimum_stall_delay: ROUND_TIMEOUT - TIMER_TOLERANCE,
+            is_ancestor: &|block, tip| self.tree.is_on_chain((block.height, block.hash), tip),
+        };
+        let verdict = adoption.judge();
+        let describe_tip =
+            |heavier: &HeavierTip| recorded.describe_heavier_tip(indexes[heavier.peer_index], heavier);
+        let has_traffic = !sync.contacts.is_empty();
+        self.results.record_check(
+            Promise::NoLighterTip,
+            verdict.keeps_first_promise().filter(|_| has_traffic),
+            || {
+                verdict
+                    .heavier_tips
+                    .iter()
+                    .find(|heavier| heavier.is_timely)
+                    .map(describe_tip)
+                    .unwrap_or_default()
+            },
+        );
+        let arrived_tips = || verdict.heavier_tips.iter().filter(|heavier| heavier.has_arrived);
+        self.results.record_check(Promise::LighterForkNeedsSupport, verdict.keeps_second_promise(), || {
+            let Support { supporter_count, sample_size, .. } = verdict.overruling_support.unwrap_or_default();
+            let adoption = arrived_tips().next().map(describe_tip).unwrap_or_default();
+            format!("{adoption}; only {supporter_count} of {sample_size} peers gave fresh support")
+        });
+        findings.lighter_adoption = verdict.overruling_support.map(|support| LighterAdoption {
+            group: sync.group.clone(),
+            start_us: sync.start_us,
+            tip: *tip,
+            supporter_count: support.supporter_count,
+            sample_size: support.sample_size,
+            claims: Vec::from_iter(arrived_tips().map(|heavier| OverruledClaim {
+                peer: indexes[heavier.peer_index],
+                tip: heavier.tip,
+                was_answering: heavier.is_timely,
+            })),
+        });
+
+        // Committed work can be forged, so a ready peer's tip must also be near the adopted one.
+        let mut ready_tips = Vec::new();
+        for (index, peer) in indexes.iter().zip(&peers) {
+            let node = &load.peers[*index].key;
+            let state = match peer.claims.iter().max_by_key(|claim| claim.tip.work) {
+                Some(claim) => self.evidence.nodes.contains_key(node).then_some((claim.tip, claim.is_ready)),
+                None => {
+                    self.evidence.find_lightest_state(node, self.get_period(sync)).filter(|_| peer.is_timely)
+                }
             };
-            let is_impaired = has_answered && self.evidence.is_impaired(&address.key, period);
-            let is_in_time = contact.map(|contact| is_in_time(contact, sync.end_us) && !is_impaired);
-            let has_work = self.has_work_of(adoption, &peer_tip);
-            let describe_adoption = || {
-                let (sync, tip, peer_tip) =
-                    (describe_sync(sync), describe_block(tip), describe_block(&peer_tip));
-                format!("{sync} adopted {tip}, although honest peer {address} had {peer_tip}")
-            };
-            if is_in_time != Some(false) {
-                self.results.record_check(Promise::NoLighterTip, is_in_time.and(has_work), || {
-                    format!("{} and exceeded no timeout", describe_adoption())
-                });
-            }
-            if has_answered {
-                let support = (has_work != Some(true)).then(|| self.count_support(adoption, &peers));
-                let (supporter_count, sample_size) = support.unwrap_or_default();
-                let is_supported =
-                    supporter_count >= MINIMUM_SUPPORTER_COUNT && 5 * supporter_count >= 3 * sample_size;
-                let is_kept = if is_supported { Some(true) } else { has_work };
-                self.results.record_check(Promise::LighterForkNeedsSupport, is_kept, || {
-                    format!(
-                        "{} and only {supporter_count} of {sample_size} peers supported it",
-                        describe_adoption()
-                    )
-                });
-            }
-            if is_ready && (is_in_time == Some(true) || (has_answered && has_work == Some(true))) {
-                findings.has_outmined_peer |= self.check_distance(adoption, &peer_tip);
-            }
+            let Some((peer_tip, true)) = state else { continue };
+            ready_tips.extend(
+                (peer.is_timely || adoption.has_work_of(&peer_tip) == Some(true)).then_some(peer_tip),
+            );
+        }
+        for peer_tip in ready_tips {
+            findings.has_outmined_peer |= self.check_distance(recorded, &peer_tip);
         }
     }
 
-    /// Returns whether the adopted tip has the work of `peer_tip`, or is its ancestor at most k deep.
-    pub(super) fn has_work_of(&self, adoption: &Adoption<'_>, peer_tip: &BlockReference) -> Option<bool> {
-        let Adoption { tip, load, .. } = adoption;
-        match peer_tip.height.checked_sub(tip.height) {
-            _ if tip.work >= peer_tip.work => Some(true),
-            Some(depth) if depth <= load.k => self.tree.is_on_chain((tip.height, tip.hash), peer_tip),
-            _ => Some(false),
+    fn build_asked_peer(&self, recorded: &RecordedAdoption<'_>, index: usize) -> AskedPeer {
+        let RecordedAdoption { sync, load, .. } = *recorded;
+        let (node, period) = (&load.peers[index].key, self.get_period(sync));
+        let contact = sync.contacts.iter().find(|contact| contact.peer == index);
+        let (mut claims, outcome) = (recorded.list_claims(index), recorded.get_outcome(index));
+        if !self.evidence.nodes.contains_key(node) {
+            // Without a node's log, only the client's own judgement says that a claim was sound.
+            let is_accepted = matches!(
+                outcome,
+                Some(PeerOutcome::Agreed | PeerOutcome::Ahead | PeerOutcome::Behind | PeerOutcome::Lighter)
+            );
+            let may_be_refuted = outcome == Some(PeerOutcome::WrongReply);
+            return AskedPeer {
+                is_honest: is_accepted,
+                is_timely: is_accepted,
+                may_be_refuted,
+                claims,
+                unheard_tips: Vec::new(),
+            };
         }
-    }
-
-    /// Returns the number of supporters among the asked `peers`, and the size of the sample.
-    ///
-    /// A hostile peer can name any ancestor, so every ready claim within k blocks supports the tip
-    /// unless the block tree shows it on another chain.
-    fn count_support(&self, adoption: &Adoption<'_>, peers: &[usize]) -> (usize, usize) {
-        let Adoption { tip, stable_tip, load, .. } = adoption;
-        let is_supporting = |claim: &ReplyRecord| {
-            claim.is_ready
-                && claim.tip.height.abs_diff(tip.height) <= load.k
-                && self.tree.is_on_chain((stable_tip.height, stable_tip.hash), &claim.tip) != Some(false)
-        };
-        let has_left_sample = |peer: usize| {
-            let is_hostile = !self.evidence.nodes.contains_key(&load.peers[peer].key);
-            let heaviest_claim = adoption.list_claims(peer).max_by_key(|claim| claim.tip.work);
-            heaviest_claim.is_some_and(|claim| !claim.is_ready || claim.tip.work <= tip.work)
-                || (is_hostile && adoption.get_outcome(peer) == Some(PeerOutcome::WrongReply))
-        };
-        let (supporters, others): (Vec<usize>, Vec<usize>) =
-            peers.iter().partition(|peer| adoption.list_claims(**peer).any(is_supporting));
-        (
-            supporters.len(),
-            supporters.len() + others.into_iter().filter(|peer| !has_left_sample(*peer)).count(),
-        )
+        let is_binding = |is_ready| is_ready || self.evidence.find_clock_step(node, period).is_none();
+        // A damaged node can answer in time that it no longer serves its claim.
+        let is_timely = contact.is_some_and(|contact| is_timely(contact, sync.end_us))
+            && (claims.is_empty() || !self.evidence.is_damaged(node, period));
+        let unheard_state =
+            claims.is_empty().then(|| self.evidence.find_lightest_state(node, period)).flatten();
+        let unheard_tips =
+            Vec::from_iter(unheard_state.filter(|(_, is_ready)| is_binding(*is_ready)).map(|(tip, _)| tip));
+        // Blocks from the future add no work that a client must respect.
+        claims.iter_mut().filter(|claim| !is_binding(claim.is_ready)).for_each(|claim| claim.tip.work = 0);
+        AskedPeer { is_honest: true, is_timely, may_be_refuted: false, claims, unheard_tips }
     }
 
     /// Returns whether a valid chain really outmined the peer by more than k blocks. No client can
     /// tell that from a lagging peer, so it is not a violation.
-    fn check_distance(&mut self, adoption: &Adoption<'_>, peer_tip: &BlockReference) -> bool {
-        let Adoption { sync, load: LoadRecord { k, .. }, tip, stable_tip, .. } = *adoption;
+    fn check_distance(&mut self, adoption: &RecordedAdoption<'_>, peer_tip: &BlockReference) -> bool {
+        let RecordedAdoption { sync, load: LoadRecord { k, .. }, tip, suffix_parent, .. } = *adoption;
         let is_near = match tip.height.abs_diff(peer_tip.height) {
             _ if tip == peer_tip => Some(true),
             distance if distance > *k => Some(false),
-            _ => self.tree.is_on_chain((stable_tip.height, stable_tip.hash), peer_tip),
+            _ => self.tree.is_on_chain(suffix_parent, peer_tip),
         };
         let is_valid = self.tree.contains_block(tip) || self.activity.is_honest_tip(tip);
         let is_heavier = is_valid && tip.work >= peer_tip.work;
@@ -156,9 +189,16 @@ impl SyncChecker<'_> {
 
 /// Returns whether the peer exceeded no timeout. That includes a peer for which the client stopped
 /// waiting early, at `end_us`.
-fn is_in_time(contact: &ContactRecord, end_us: u64) -> bool {
-    let answer_delay_us = contact.answered_us.unwrap_or(end_us).saturating_sub(contact.asked_us);
-    !contact.has_failed
-        && answer_delay_us < WINDOW_US - TIMER_TOLERANCE_US
-        && contact.longest_wait_us < OVERRULE_DELAY_US - TIMER_TOLERANCE_US
+fn is_timely(contact: &ContactRecord, end_us: u64) -> bool {
+    let is_within = |wait_us, timeout| Duration::from_micros(wait_us) < timeout - TIMER_TOLERANCE;
+    // The waits of version 0.3 end at a reset.
+    let is_down = if contact.claims.is_some() { contact.is_port_closed } else { contact.has_failed };
+    !is_down
+        && match contact.answered_us {
+            Some(_) => is_within(contact.longest_wait_us, ROUND_TIMEOUT),
+            None => {
+                is_within(contact.longest_wait_us, CLAIM_STREAM_TIMEOUT)
+                    || is_within(end_us.saturating_sub(contact.asked_us), CLAIM_WINDOW)
+            }
+        }
 }

@@ -29,7 +29,7 @@ pub use disks::DiskInspector;
 pub use evidence::Evidence;
 pub use progress::HealthyNodeSummary;
 pub use promise::{Promise, PromiseResult, PromiseResults};
-pub use report::{PhaseSummary, Report};
+pub use report::{LighterAdoption, OverruledClaim, PhaseSummary, Report};
 pub use statistics::{NodeSummary, SyncSummary};
 
 use self::{block_tree::BlockTree, nodes::NodeActivity, statistics::SyncStatistics, syncs::SyncChecker};
@@ -64,7 +64,7 @@ pub fn check_history(
         proofs_by_tip: HashMap::new(),
     };
 
-    let mut total = SyncStatistics::default();
+    let (mut total, mut lighter_adoptions) = (SyncStatistics::default(), Vec::new());
     let mut groups = BTreeMap::<String, SyncStatistics>::new();
     let mut phases: Vec<_> = evidence.phases.iter().map(|_| PhaseStatistics::default()).collect();
     let find_phase_index =
@@ -82,6 +82,7 @@ pub fn check_history(
             for statistics in [&mut total, group].into_iter().chain(phase) {
                 statistics.add_attempt(&sync, &findings);
             }
+            lighter_adoptions.extend(findings.lighter_adoption);
             Ok(())
         })?;
     }
@@ -97,6 +98,7 @@ pub fn check_history(
         syncs,
         groups: groups.into_iter().map(|(name, statistics)| (name, statistics.summarize())).collect(),
         phases: summarize_phases(&evidence, &activity, phases),
+        lighter_adoptions,
         missed_expectations: Vec::new(),
     })
 }

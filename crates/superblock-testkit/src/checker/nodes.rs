@@ -11,7 +11,7 @@ use super::{
     progress::MajorityProgress,
     promise::{Promise, PromiseResults, describe_block},
 };
-use crate::recording::{FaultRecord, NodeChange, NodeRecord, REPLACE_DISK_ACTION};
+use crate::recording::{NodeChange, NodeRecord, REPLACE_DISK_ACTION};
 
 /// A node's change to a chain that lacks its previous tip.
 pub(super) struct Reorg {
@@ -60,16 +60,8 @@ impl NodeActivity {
                     let (time_us, ready_time_us) = (run[0].time_us, first_ready.map(|ready| ready.time_us));
                     activity.restarts.push(Restart { time_us, ready_time_us });
                     // If the harness destroyed the segment of the tip, the node must have it again once it is ready.
-                    let is_damaged = |fault: &FaultRecord| {
-                        fault.action == "corrupt"
-                            && fault.nodes.contains(node)
-                            && (runs[index - 1][0].time_us..time_us).contains(&fault.time_us)
-                    };
-                    // A node that has added a block has its tip in the log, which the harness does not damage.
-                    let has_added_block =
-                        runs[index - 1].iter().any(|record| record.tip != runs[index - 1][0].tip);
                     let is_tip_destroyed =
-                        run[0].tip.height == 0 && !has_added_block && evidence.faults.iter().any(is_damaged);
+                        run[0].tip.height == 0 && has_lost_tip(evidence, runs[index - 1], time_us);
                     let recovered = first_ready.filter(|_| is_tip_destroyed).unwrap_or(&run[0]);
                     check_recovery(evidence, node, time_us, &recovered.tip, "restarted with", results);
                 }
@@ -100,8 +92,15 @@ impl NodeActivity {
         }
         for [previous, record] in run.array_windows() {
             let NodeChange::Saved { fork_height } = record.event else { continue };
-            let is_rewind =
-                fork_height == record.tip.height && evidence.has_clock_step(&record.node, record.time_us);
+            // Only blocks that the node saved after its clock was stepped can be from the future.
+            let is_rewind = fork_height == record.tip.height
+                && evidence.find_clock_step(&record.node, (record.time_us, record.time_us)).is_some_and(
+                    |step_us| {
+                        evidence
+                            .find_state(&record.node, step_us)
+                            .is_none_or(|state| state.tip.height <= fork_height)
+                    },
+                );
             results.record_check(
                 Promise::NoLighterTip,
                 is_rewind || record.tip.work >= previous.tip.work,
@@ -138,6 +137,19 @@ impl NodeActivity {
     }
 }
 
+/// Returns whether the last tip of `run` is in a segment that has injected damage at `time_us`. A node that
+/// has added a block has its tip in the log, which is never damaged.
+fn has_lost_tip(evidence: &Evidence, run: &[NodeRecord], time_us: u64) -> bool {
+    let NodeRecord { node, tip, .. } = &run[0];
+    run.iter().all(|record| record.tip == *tip)
+        && evidence.list_faults(node).any(|fault| {
+            fault.action == "corrupt"
+                && fault.heights.is_some_and(|(first, last)| (first..=last).contains(&tip.height))
+                && fault.time_us < time_us
+                && !evidence.is_repaired(node, fault.time_us, time_us)
+        })
+}
+
 /// Compares a tip that was read from disk at `time_us` with the node's last acknowledgement. More
 /// work is a commit that was flushed but not yet acknowledged.
 fn check_recovery(
@@ -148,8 +160,7 @@ fn check_recovery(
     verb: &str,
     results: &mut PromiseResults,
 ) {
-    let records = evidence.nodes.get(node).map_or(&[][..], Vec::as_slice);
-    let Some(saved) = records.iter().rfind(|record| record.time_us < time_us) else {
+    let Some(saved) = evidence.find_state(node, time_us) else {
         return results.record_check(Promise::SavedBlocksSurvive, None, String::new);
     };
     let is_disk_replaced = evidence.faults.iter().any(|fault| {

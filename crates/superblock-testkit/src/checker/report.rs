@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use serde::{Serialize, Serializer};
+use superblock_chain::BlockReference;
 
 use super::{NodeSummary, PromiseResults, SyncSummary};
 use crate::table::format_plain_table;
@@ -31,8 +32,38 @@ pub struct Report {
     /// The figures by phase, in order of time.
     #[serde(serialize_with = "serialize_as_map")]
     pub phases: Vec<(String, PhaseSummary)>,
+    /// Every adopted tip that was lighter than an honest claim that had arrived.
+    pub lighter_adoptions: Vec<LighterAdoption>,
     /// The bounds of a scenario file that the run missed.
     pub missed_expectations: Vec<String>,
+}
+
+/// A sync that adopted less work than an honest peer had claimed to it.
+#[derive(Clone, Debug, Serialize)]
+pub struct LighterAdoption {
+    /// The client group's name.
+    pub group: String,
+    /// When the sync began.
+    pub start_us: u64,
+    /// The adopted tip.
+    pub tip: BlockReference,
+    /// The peers that supported `tip` after the last of `claims` can have stalled.
+    pub supporter_count: usize,
+    /// The size of the sample.
+    pub sample_size: usize,
+    /// The heaviest claim of each overruled honest peer.
+    pub claims: Vec<OverruledClaim>,
+}
+
+/// An honest claim with more work than the adopted tip.
+#[derive(Clone, Debug, Serialize)]
+pub struct OverruledClaim {
+    /// The index in the load's address book.
+    pub peer: usize,
+    /// The claimed tip.
+    pub tip: BlockReference,
+    /// Whether the peer had exceeded no timeout, according to the recorded traffic.
+    pub was_answering: bool,
 }
 
 /// The figures of one phase.
@@ -158,6 +189,12 @@ impl fmt::Display for Report {
                 self.disk_count
             )?,
         }
+        let SyncSummary { lighter_adoption_count, overruled_answering_peer_count, .. } = self.syncs;
+        writeln!(
+            formatter,
+            "{lighter_adoption_count} adopted tips were lighter than an honest claim that had arrived, \
+             {overruled_answering_peer_count} of them while its peer was still answering."
+        )?;
         for (promise, result) in &self.promises.0 {
             result
                 .examples

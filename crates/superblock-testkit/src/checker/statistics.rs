@@ -43,6 +43,12 @@ pub struct SyncSummary {
     pub max_byte_count: u64,
     /// The adopted tips that no honest node ever had.
     pub hostile_tip_count: u64,
+    /// The adopted tips that were lighter than an honest claim that had arrived.
+    pub lighter_adoption_count: u64,
+    /// Those of them for which such a claim's peer was still answering. Each is a violation.
+    pub overruled_answering_peer_count: u64,
+    /// The most blocks between an adopted tip and its stable tip.
+    pub max_stable_depth: u64,
     /// The longest time for which most honest nodes had had more work than a sync's tip at its start.
     pub max_tip_lag_ms: f64,
     /// The syncs that adopted a valid, heavier chain more than k blocks from a ready honest peer's.
@@ -83,7 +89,9 @@ impl SyncStatistics {
         let summary = &mut self.summary;
         let mut latency_us = sync.end_us.saturating_sub(sync.scheduled_us);
         match &sync.result {
-            SyncResult::Verified { is_stored_tip_reorged, .. } => {
+            SyncResult::Verified { tip, stable_tip, is_stored_tip_reorged, .. } => {
+                summary.max_stable_depth =
+                    summary.max_stable_depth.max(tip.height.saturating_sub(stable_tip.height));
                 summary.reorged_stored_tip_count += u64::from(*is_stored_tip_reorged);
             }
             SyncResult::Undecided { reason } => {
@@ -108,6 +116,11 @@ impl SyncStatistics {
         summary.max_byte_count = summary.max_byte_count.max(sync.byte_count);
         summary.max_proof_header_count = summary.max_proof_header_count.max(findings.proof_header_count);
         summary.hostile_tip_count += u64::from(findings.is_hostile_tip);
+        if let Some(adoption) = &findings.lighter_adoption {
+            summary.lighter_adoption_count += 1;
+            summary.overruled_answering_peer_count +=
+                u64::from(adoption.claims.iter().any(|claim| claim.was_answering));
+        }
         summary.max_tip_lag_ms = summary.max_tip_lag_ms.max(findings.tip_lag_us as f64 / 1e3);
         summary.outmined_peer_count += u64::from(findings.has_outmined_peer);
         summary.silent_honest_peer_count += findings.silent_honest_peer_count;

@@ -2,26 +2,29 @@
 //!
 //! Nothing here uses the client's comparison: tips are judged by the recorded block tree.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Context, ensure};
 use superblock_chain::{BlockReference, Hash};
 use superblock_client::sync::PeerOutcome;
 
 use super::{
-    Evidence,
+    Evidence, LighterAdoption,
+    adoption::ReceivedClaim,
     block_tree::{BlockTree, ChainCheck},
-    honest_peers::Adoption,
+    honest_peers::RecordedAdoption,
     nodes::NodeActivity,
     promise::{Promise, PromiseResults, describe_block},
 };
-use crate::recording::{LoadRecord, PeerRecord, RecordId, ReplyRecord, SyncRecord, SyncResult};
+use crate::recording::{
+    ContactRecord, HeaderId, LoadRecord, PeerRecord, RecordId, ReplyRecord, SyncRecord, SyncResult,
+};
 
 /// The header count that no sync and no proof may reach.
 const HEADER_LIMIT: u64 = 1000;
 
 /// What the checks of one sync found besides violations.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct SyncFindings {
     /// The sync adopted a tip that no honest node ever had.
     pub is_hostile_tip: bool,
@@ -31,6 +34,8 @@ pub(super) struct SyncFindings {
     pub overlaps_reorg: bool,
     pub silent_honest_peer_count: u64,
     pub proof_header_count: u64,
+    /// Set if the adopted tip is lighter than an honest claim that had arrived.
+    pub lighter_adoption: Option<LighterAdoption>,
     /// For how long most honest nodes had had more work than the adopted tip when the sync began.
     pub tip_lag_us: u64,
 }
@@ -66,15 +71,15 @@ impl<'a> SyncChecker<'a> {
         for contact in &sync.contacts {
             ensure!(contact.peer < load.peers.len(), "the load has no peer {}", contact.peer);
         }
-        let mut claims = Vec::with_capacity(sync.peers.len());
         for peer in &sync.peers {
-            self.check_peer(sync, load, peer, &mut claims, &mut findings)?;
+            self.check_peer(sync, load, peer, &mut findings)?;
         }
+        let claims = self.list_claims(sync)?;
         if let SyncResult::Verified { tip, stable_tip, proof, .. } = &sync.result {
             findings.is_hostile_tip = !self.evidence.nodes.is_empty() && !self.activity.is_honest_tip(tip);
-            findings.proof_header_count = self.check_proof(sync, load, [tip, stable_tip], *proof)?;
+            let suffix_parent = self.check_proof(sync, load, [tip, stable_tip], *proof, &mut findings)?;
             findings.tip_lag_us = self.activity.progress.compute_lag_us(tip.work, sync.start_us);
-            let adoption = Adoption { sync, load, tip, stable_tip, claims: &claims };
+            let adoption = RecordedAdoption { sync, load, tip, suffix_parent, claims: &claims };
             self.check_claims(&adoption);
             self.check_honest_peers(&adoption, &mut findings);
             if let Some(stored_tip) = &sync.stored_tip {
@@ -88,16 +93,12 @@ impl<'a> SyncChecker<'a> {
     }
 
     /// Some peer must have claimed the tip. If only syncing peers did, a ready peer's chain must
-    /// contain the stable tip.
-    fn check_claims(&mut self, adoption: &Adoption<'_>) {
-        let Adoption { sync, tip, stable_tip, .. } = *adoption;
+    /// contain its block k deep.
+    fn check_claims(&mut self, adoption: &RecordedAdoption<'_>) {
+        let RecordedAdoption { sync, tip, suffix_parent, .. } = *adoption;
         let claims = || adoption.claims.iter().map(|(_, claim)| *claim);
-        let confirm_tip = |reply: &ReplyRecord| {
-            if reply.tip == *tip {
-                Some(true)
-            } else {
-                self.tree.is_on_chain((stable_tip.height, stable_tip.hash), &reply.tip)
-            }
+        let confirm_tip = |reply: ReceivedClaim| {
+            if reply.tip == *tip { Some(true) } else { self.tree.is_on_chain(suffix_parent, &reply.tip) }
         };
         let mut is_confirmed = Some(false);
         if claims().any(|reply| reply.tip == *tip) {
@@ -109,43 +110,64 @@ impl<'a> SyncChecker<'a> {
         }
         self.results.record_check(Promise::VerifiedProof, is_confirmed, || {
             let (sync, tip) = (describe_sync(sync), describe_block(tip));
-            format!("{sync} adopted {tip}, which no peer claimed or whose stable tip no ready peer has")
+            format!("{sync} adopted {tip}, which no peer claimed or whose block k deep no ready peer has")
         });
-        // Without a node's log, only the client's own judgement says that a claim was sound.
-        let is_accepted = |peer: &&PeerRecord| {
-            matches!(
-                peer.outcome,
-                PeerOutcome::Agreed | PeerOutcome::Ahead | PeerOutcome::Behind | PeerOutcome::Lighter
-            ) && !self.evidence.nodes.contains_key(&adoption.load.peers[peer.peer].key)
-        };
-        for claim in
-            sync.peers.iter().filter(is_accepted).filter_map(|peer| adoption.list_claims(peer.peer).last())
-        {
-            self.results.record_check(Promise::NoLighterTip, self.has_work_of(adoption, &claim.tip), || {
-                let (tip, peer_tip) = (describe_block(tip), describe_block(&claim.tip));
-                format!("{} adopted {tip}, although a peer's tip was {peer_tip}", describe_sync(sync))
-            });
-        }
     }
 
-    /// Adds the peer's claims to `claims`.
+    /// Returns the start and the end of `sync` on a node's clock.
+    pub(super) fn get_period(&self, sync: &SyncRecord) -> (u64, u64) {
+        (
+            sync.start_us.saturating_sub(self.clock_tolerance_us),
+            sync.end_us.saturating_add(self.clock_tolerance_us),
+        )
+    }
+
+    fn find_reply(&self, id: RecordId) -> anyhow::Result<&'a ReplyRecord> {
+        self.evidence.replies.get(&id).with_context(|| format!("reply {id} is missing"))
+    }
+
+    /// Returns each claim that arrived, with the index of its peer. A claim in a history of version 0.3
+    /// has no times, and counts both as the first to arrive and as fresh.
+    fn list_claims(&self, sync: &SyncRecord) -> anyhow::Result<Vec<(usize, ReceivedClaim)>> {
+        let mut arrivals = Vec::new();
+        for ContactRecord { peer, asked_us, claims, .. } in &sync.contacts {
+            arrivals.extend(claims.iter().flatten().map(|&(id, request_us, arrival_us)| {
+                (*peer, id, [request_us, arrival_us].map(|delay_us| asked_us.saturating_add(delay_us)))
+            }));
+        }
+        if sync.contacts.iter().all(|contact| contact.claims.is_none()) {
+            for PeerRecord { peer, replies, .. } in &sync.peers {
+                arrivals.extend(replies.iter().map(|id| (*peer, *id, [u64::MAX, 0])));
+            }
+        }
+        let mut claims = Vec::with_capacity(arrivals.len());
+        for (peer, id, times_us) in arrivals {
+            let ReplyRecord { tip, is_ready, ref headers, .. } = *self.find_reply(id)?;
+            let [request_time, arrival_time] = times_us.map(Duration::from_micros);
+            claims.extend(
+                headers
+                    .is_empty()
+                    .then_some((peer, ReceivedClaim { tip, is_ready, request_time, arrival_time })),
+            );
+        }
+        Ok(claims)
+    }
+
     fn check_peer(
         &mut self,
         sync: &SyncRecord,
         load: &LoadRecord,
         peer: &PeerRecord,
-        claims: &mut Vec<(usize, &'a ReplyRecord)>,
         findings: &mut SyncFindings,
     ) -> anyhow::Result<()> {
         let address =
             load.peers.get(peer.peer).with_context(|| format!("the load has no peer {}", peer.peer))?;
         let is_honest = self.evidence.nodes.contains_key(&address.key);
         for id in &peer.replies {
-            let reply = self.evidence.replies.get(id).with_context(|| format!("reply {id} is missing"))?;
+            let reply = self.find_reply(*id)?;
             if is_honest {
                 self.check_honest_reply(sync, &address.key, reply);
             }
-            claims.extend(reply.headers.is_empty().then_some((peer.peer, reply)));
         }
         let (is_silent, is_blamed) =
             (peer.outcome == PeerOutcome::Silent, peer.outcome == PeerOutcome::WrongReply);
@@ -171,9 +193,7 @@ impl<'a> SyncChecker<'a> {
         let describe_reply =
             || format!("node {node} served {} to {}", describe_block(&reply.tip), describe_sync(sync));
         if reply.headers.is_empty() {
-            let tolerance = self.clock_tolerance_us;
-            let period = (sync.start_us.saturating_sub(tolerance), sync.end_us.saturating_add(tolerance));
-            let readiness = self.activity.find_readiness(node, &reply.tip, period);
+            let readiness = self.activity.find_readiness(node, &reply.tip, self.get_period(sync));
             self.results.record_check(Promise::DurableProof, readiness.is_some(), || {
                 format!("{} before it acknowledged that tip", describe_reply())
             });
@@ -191,17 +211,24 @@ impl<'a> SyncChecker<'a> {
         }
     }
 
-    /// Returns the proof's header count.
+    /// Returns the proof's block k deep.
     fn check_proof(
         &mut self,
         sync: &SyncRecord,
         load: &LoadRecord,
         [tip, stable_tip]: [&BlockReference; 2],
         id: RecordId,
-    ) -> anyhow::Result<u64> {
+        findings: &mut SyncFindings,
+    ) -> anyhow::Result<HeaderId> {
         let proof = self.evidence.proofs.get(&id).with_context(|| format!("proof {id} is missing"))?;
         let headers = &proof.headers;
-        let stable_index = headers.len().saturating_sub(1).saturating_sub(load.k as usize);
+        let parent_index = headers.len().saturating_sub(1).saturating_sub(load.k as usize);
+        let stable_id = (stable_tip.height, stable_tip.hash);
+        let suffix_parent = headers.get(parent_index).copied().unwrap_or(stable_id);
+        // Blocks with half of the reference difficulty count as one confirmation each.
+        let has_k_confirmations = sync
+            .reference_difficulty
+            .is_some_and(|reference| 2.0 * proof.suffix_work > load.k as f64 * reference);
         let check = *self.chain_checks.entry(id).or_insert_with(|| self.tree.check_headers(headers, tip));
         let defect = if let Some(error) = &proof.error {
             Some(format!("is invalid: {error}"))
@@ -209,8 +236,15 @@ impl<'a> SyncChecker<'a> {
             || headers.last() != Some(&(tip.height, tip.hash))
         {
             Some("does not lead from genesis to that tip".to_owned())
-        } else if headers[stable_index] != (tip.height.saturating_sub(load.k), stable_tip.hash) {
-            Some(format!("does not have the stable tip {} k deep", describe_block(stable_tip)))
+        } else if suffix_parent.0 != tip.height.saturating_sub(load.k) {
+            Some("lacks some of the last k blocks".to_owned())
+        } else if !headers[..=parent_index].iter().rev().any(|header| *header == stable_id) {
+            Some(format!("does not have the stable tip {} at least k deep", describe_block(stable_tip)))
+        } else if has_k_confirmations && stable_id != suffix_parent {
+            Some(format!(
+                "has k confirmations on a block above the stable tip {}",
+                describe_block(stable_tip)
+            ))
         } else if *self.proofs_by_tip.entry(tip.hash).or_insert(id) != id {
             Some("differs from another client's proof of that tip".to_owned())
         } else {
@@ -226,6 +260,7 @@ impl<'a> SyncChecker<'a> {
         self.results.record_check(Promise::ProofSize, header_count < HEADER_LIMIT, || {
             format!("{} has {header_count} headers", describe_proof())
         });
-        Ok(header_count)
+        findings.proof_header_count = header_count;
+        Ok(suffix_parent)
     }
 }

@@ -1,6 +1,7 @@
 //! Faults of one node's machine: its clock, its log's reader and its disk.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     os::unix::fs::FileExt,
     path::PathBuf,
@@ -8,6 +9,8 @@ use std::{
 
 use anyhow::Context;
 use serde::Deserialize;
+use superblock_chain::ChainView;
+use superblock_store::StoreView;
 use superblock_wire::{FileAccess, write_atomically};
 
 use super::{DevnetNode, log_pipe::LogPipe};
@@ -67,34 +70,38 @@ impl DevnetNode {
         Ok(())
     }
 
-    /// Returns the segment file in the middle of the chain. Its name starts with its first height.
-    fn find_middle_segment(&self) -> anyhow::Result<PathBuf> {
-        let directory = self.get_data_directory();
-        let mut paths = Vec::new();
-        for entry in fs::read_dir(&directory)? {
-            paths.extend(Some(entry?.path()).filter(|path| path.extension() == Some("segment".as_ref())));
-        }
-        paths.sort();
-        paths.get(paths.len() / 2).cloned().with_context(|| format!("{} has no segment", directory.display()))
+    /// Returns the segment files by their first height, with which their names start.
+    fn list_segments(&self) -> anyhow::Result<BTreeMap<u64, PathBuf>> {
+        let parse_entry = |entry: fs::DirEntry| {
+            let height =
+                entry.file_name().to_str()?.strip_suffix(".segment")?.split_once('-')?.0.parse().ok()?;
+            Some((height, entry.path()))
+        };
+        Ok(fs::read_dir(self.get_data_directory())?.flatten().filter_map(parse_entry).collect())
     }
 
-    /// Gives the stopped node its own copy of the segment that [`Self::damage_segment`] changes, which
-    /// is otherwise a hard link to every node's.
+    /// Gives the stopped node its own copy of the middle segment, which [`Self::damage_segment`] changes
+    /// and which is otherwise a hard link to every node's.
     pub fn enable_damage(&mut self) -> anyhow::Result<()> {
-        let path = self.find_middle_segment()?;
+        let (directory, segments) = (self.get_data_directory(), self.list_segments()?);
+        let mut newer_half = segments.iter().skip(segments.len() / 2);
+        let (first_height, path) =
+            newer_half.next().with_context(|| format!("{} has no segment", directory.display()))?;
+        let tip_height = StoreView::open(&directory)?.tip_height();
         let copy_path = path.with_extension("copy");
-        fs::copy(&path, &copy_path).and_then(|_| fs::rename(&copy_path, &path))?;
-        self.private_segment_prefix =
-            path.file_name().and_then(|name| Some(name.to_str()?.split_once('-')?.0.to_owned()));
+        fs::copy(path, &copy_path).and_then(|_| fs::rename(&copy_path, path))?;
+        self.private_segment_heights =
+            Some((*first_height, newer_half.next().map_or(tip_height, |(height, _)| height - 1)));
         Ok(())
     }
 
     /// Damages the segment of [`Self::enable_damage`], or the file that a repair has put in its position.
     pub fn damage_segment(&self, damage: Damage) -> anyhow::Result<()> {
-        let prefix = self.private_segment_prefix.as_ref().context("the node has no segment of its own")?;
-        let mut entries = fs::read_dir(self.get_data_directory())?.flatten();
-        let entry = entries.find(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
-        let path = entry.with_context(|| format!("the node has no segment from height {prefix}"))?.path();
+        let (height, _) = self.private_segment_heights.context("the node has no segment of its own")?;
+        let path = self
+            .list_segments()?
+            .remove(&height)
+            .with_context(|| format!("the node has no segment from height {height}"))?;
         let apply_damage = || {
             let file = File::options().read(true).write(true).open(&path)?;
             let (offset, mut byte) = (file.metadata()?.len() / 2, [0]);

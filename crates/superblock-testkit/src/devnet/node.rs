@@ -65,8 +65,8 @@ pub struct DevnetNode {
     /// The node's `--peer` values, which may be proxies. A change applies at the next start.
     pub peers: Vec<PeerAddress>,
     pub(super) log_pipe: Option<LogPipe>,
-    /// The first height, as in a file name, of the segment that no other node shares.
-    pub(super) private_segment_prefix: Option<String>,
+    /// The first and the last height that the segment which no other node shares can hold.
+    pub(crate) private_segment_heights: Option<(u64, u64)>,
     directory: PathBuf,
     peer_address: PeerAddress,
     ports: [ReservedPort; 2],
@@ -98,7 +98,7 @@ impl DevnetNode {
             arguments,
             peers: Vec::new(),
             log_pipe: None,
-            private_segment_prefix: None,
+            private_segment_heights: None,
             directory,
             peer_address,
             ports,

@@ -86,6 +86,7 @@ impl GroupContext {
             attempt: 0,
             is_retried: false,
             stored_tip: None,
+            reference_difficulty: None,
             result: SyncResult::Undecided { reason: DESCRIPTOR_LIMIT_REASON.to_owned() },
             header_count: 0,
             byte_count: 0,
@@ -107,6 +108,9 @@ impl GroupContext {
             tip.work = stored.shown_work;
             tip
         });
+        let stored_reference = stored.as_ref().map_or(0, |stored| stored.reference_difficulty);
+        record.reference_difficulty =
+            network.reference_difficulty.map(|work| work.max(stored_reference) as f64);
         let indexes = address_book.draw_candidates(&self.settings, random);
         let mut addresses = Vec::with_capacity(indexes.len());
         for index in &indexes {
@@ -120,18 +124,13 @@ impl GroupContext {
             deadline: self.settings.timeout,
             ..Default::default()
         };
-        let traffic = Arc::new(SyncTraffic {
-            indexes: address_book.indexes.clone(),
-            observer: observer.clone(),
-            contacts: Default::default(),
-            replies: Default::default(),
-        });
+        let traffic = Arc::new(SyncTraffic::new(address_book.indexes.clone(), observer.clone()));
         let environment = observe_environment(self.create_environment(random.random()), &traffic);
         let mut session = Session::new(&network.consensus, &addresses, environment);
         let machine = session.create_sync(options, session.list_candidates(), stored);
         let outcome = session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), |_| {}).await;
         record.end_us = get_unix_micros();
-        record.contacts = traffic.contacts.list_contacts(record.end_us);
+        record.contacts = std::mem::take(&mut *traffic.contacts.lock()).finish_contacts(record.end_us);
         (record.header_count, record.byte_count) = (outcome.header_count as u64, session.count_bytes());
         let replies = std::mem::take(&mut *traffic.replies.lock()).finish_replies(observer);
         record.peers = build_peer_records(outcome.peers, &indexes, &replies);

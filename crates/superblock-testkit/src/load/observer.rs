@@ -90,7 +90,14 @@ impl Observer {
         self.record_once(id, || {
             let headers = proof.headers().iter().map(|header| (header.header.height, header.hash)).collect();
             let error = Proof::verify_file(&self.consensus, &proof.encode_file()).err();
-            Record::Proof(ProofRecord { id, headers, error: error.map(|error| error.to_string()) })
+            let suffix_work =
+                (proof.tip().header.work - proof.get_stable_header(&self.consensus).header.work) as f64;
+            Record::Proof(ProofRecord {
+                id,
+                headers,
+                suffix_work,
+                error: error.map(|error| error.to_string()),
+            })
         })
     }
 }

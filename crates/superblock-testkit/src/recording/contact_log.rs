@@ -1,191 +1,170 @@
-//! Records the traffic between one client and each peer, below the client's own code.
+//! Measures how long each peer of one sync owed a response.
+//!
+//! Only a connection's time counts against a peer, as in `docs/security.md`. A *wait* lasts from a connect
+//! or a request until the last byte of every outstanding response. It continues on the next connection
+//! after a reset, and the peer's first completed connect restarts it.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll, ready},
-};
+use std::collections::BTreeMap;
 
-use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use super::{ContactRecord, RecordId};
 
-use super::{ContactRecord, get_unix_micros};
+/// The time after a failed connection that still counts. After it, the client is holding back its retry.
+const RETRY_ALLOWANCE_US: u64 = 500_000;
 
+/// A change of one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamEvent {
+    /// The client started a connect or sent a request.
+    Requested,
+    /// The connect completed, and a request is waiting for it.
+    Connected,
+    /// The connect completed before any request.
+    ConnectedIdle,
+    /// The connection has no outstanding response, or the client closed it.
+    Settled,
+    /// The peer or the link ended the connection.
+    Reset,
+    /// The connect was refused or had no route.
+    Refused,
+}
+
+#[derive(Default)]
 struct Contact {
     record: ContactRecord,
-    /// By stream, the time of its connect or first write since its last byte arrived.
-    wait_starts_us: Vec<Option<u64>>,
+    has_connected: bool,
+    /// The connections that owe a response.
+    pending_streams: Vec<u32>,
+    /// The current wait until `update_us`.
+    wait_us: u64,
+    update_us: u64,
+    /// The wait continues until this time without a pending connection.
+    retry_deadline_us: u64,
 }
 
 impl Contact {
-    fn end_wait(&mut self, stream: usize, time_us: u64) {
-        let wait_us =
-            self.wait_starts_us[stream].take().map_or(0, |start_us| time_us.saturating_sub(start_us));
-        self.record.longest_wait_us = self.record.longest_wait_us.max(wait_us);
+    fn advance_wait(&mut self, time_us: u64) {
+        let end_us =
+            if self.pending_streams.is_empty() { time_us.min(self.retry_deadline_us) } else { time_us };
+        self.wait_us += end_us.saturating_sub(std::mem::replace(&mut self.update_us, time_us));
+        self.record.longest_wait_us = self.record.longest_wait_us.max(self.wait_us);
     }
 }
 
-/// The traffic of one sync. `peer` is an index into the load's address book. Clones share the log.
-#[derive(Clone, Default)]
-pub struct ContactLog(Arc<Mutex<BTreeMap<usize, Contact>>>);
+/// The traffic of one sync. `peer` is an index into the load's address book.
+#[derive(Default)]
+pub struct ContactLog(BTreeMap<usize, Contact>);
 
 impl ContactLog {
-    fn update_contact<T>(&self, peer: usize, update: impl FnOnce(&mut Contact, u64) -> T) -> T {
-        let time_us = get_unix_micros();
-        let record = ContactRecord {
-            peer,
-            asked_us: time_us,
-            answered_us: None,
-            longest_wait_us: 0,
-            has_failed: false,
-        };
-        update(self.0.lock().entry(peer).or_insert(Contact { record, wait_starts_us: Vec::new() }), time_us)
+    fn advance_contact(&mut self, peer: usize, time_us: u64) -> &mut Contact {
+        let contact = self.0.entry(peer).or_insert_with(|| Contact {
+            record: ContactRecord {
+                peer,
+                asked_us: time_us,
+                claims: Some(Vec::new()),
+                ..ContactRecord::default()
+            },
+            ..Contact::default()
+        });
+        contact.advance_wait(time_us);
+        contact
     }
 
     /// Records a datagram that the client sends, even if the link then loses it.
-    pub fn record_request(&self, peer: usize) {
-        self.update_contact(peer, |_, _| {});
+    pub fn record_request(&mut self, peer: usize, time_us: u64) {
+        self.advance_contact(peer, time_us);
     }
 
-    /// Records a datagram that the link delivers to the client.
-    pub fn record_reply(&self, peer: usize) {
-        self.update_contact(peer, |contact, time_us| _ = contact.record.answered_us.get_or_insert(time_us));
+    /// Records the arrival of the authentic claim `id`, whose nonce or request first left at `request_us`.
+    pub fn record_claim(&mut self, peer: usize, id: RecordId, request_us: u64, time_us: u64) {
+        let Contact { record, wait_us, .. } = self.advance_contact(peer, time_us);
+        if record.answered_us.is_none() {
+            // The wait for the claim is no part of a round.
+            (record.answered_us, record.longest_wait_us, *wait_us) = (Some(time_us), 0, 0);
+        }
+        let [request_us, arrival_us] =
+            [request_us, time_us].map(|time_us| time_us.saturating_sub(record.asked_us));
+        record.claims.get_or_insert_default().push((id, request_us, arrival_us));
     }
 
-    /// Records a closed port, or a stream that the peer or the link ended.
-    pub fn record_failure(&self, peer: usize) {
-        self.update_contact(peer, |contact, _| contact.record.has_failed = true);
-    }
-
-    /// Runs `connect`, and returns its stream with every read and write recorded.
-    pub async fn observe_stream<S>(
-        &self,
-        peer: usize,
-        connect: impl Future<Output = io::Result<S>>,
-    ) -> io::Result<ObservedStream<S>> {
-        let stream = self.update_contact(peer, |contact, time_us| {
-            contact.wait_starts_us.push(Some(time_us));
-            contact.wait_starts_us.len() - 1
-        });
-        let timer = WaitTimer { log: self.clone(), peer, stream };
-        Ok(ObservedStream { inner: connect.await.inspect_err(|_| self.record_failure(peer))?, timer })
+    /// Records `event` on the connection with the serial number `stream`.
+    pub fn record_stream_event(&mut self, peer: usize, stream: u32, event: StreamEvent, time_us: u64) {
+        let contact = self.advance_contact(peer, time_us);
+        let was_pending = contact.pending_streams.contains(&stream);
+        contact.pending_streams.retain(|pending| *pending != stream);
+        if matches!(event, StreamEvent::Requested | StreamEvent::Connected) {
+            contact.pending_streams.push(stream);
+        }
+        match event {
+            StreamEvent::Requested => {}
+            StreamEvent::Connected | StreamEvent::ConnectedIdle => {
+                contact.record.is_port_closed = false;
+                if !std::mem::replace(&mut contact.has_connected, true) {
+                    contact.wait_us = 0;
+                }
+            }
+            StreamEvent::Settled => {
+                if was_pending && contact.pending_streams.is_empty() {
+                    (contact.wait_us, contact.retry_deadline_us) = (0, 0);
+                }
+            }
+            StreamEvent::Reset | StreamEvent::Refused => {
+                (contact.record.has_failed, contact.record.is_port_closed) =
+                    (true, event == StreamEvent::Refused);
+                if was_pending {
+                    contact.retry_deadline_us = time_us + RETRY_ALLOWANCE_US;
+                }
+            }
+        }
     }
 
     /// Returns one record per asked peer. A wait that has not ended counts until `end_us`.
-    pub fn list_contacts(&self, end_us: u64) -> Vec<ContactRecord> {
-        let finish_contact = |contact: &mut Contact| {
-            (0..contact.wait_starts_us.len()).for_each(|stream| contact.end_wait(stream, end_us));
+    pub fn finish_contacts(self, end_us: u64) -> Vec<ContactRecord> {
+        let finish_contact = |mut contact: Contact| {
+            contact.advance_wait(end_us);
             contact.record
         };
-        self.0.lock().values_mut().map(finish_contact).collect()
-    }
-}
-
-/// Measures how long one stream owes a reply. A peer owes nothing on a stream that the client dropped.
-struct WaitTimer {
-    log: ContactLog,
-    peer: usize,
-    stream: usize,
-}
-
-impl WaitTimer {
-    fn begin_wait(&self) {
-        self.log.update_contact(self.peer, |contact, time_us| {
-            contact.wait_starts_us[self.stream].get_or_insert(time_us);
-        });
-    }
-
-    fn end_wait(&self) {
-        self.log.update_contact(self.peer, |contact, time_us| contact.end_wait(self.stream, time_us));
-    }
-}
-
-impl Drop for WaitTimer {
-    fn drop(&mut self) {
-        self.end_wait();
-    }
-}
-
-/// A stream whose traffic goes into a [`ContactLog`].
-pub struct ObservedStream<S> {
-    inner: S,
-    timer: WaitTimer,
-}
-
-impl<S: AsyncRead + Unpin> AsyncRead for ObservedStream<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let capacity = buffer.remaining();
-        let result = ready!(Pin::new(&mut self.inner).poll_read(context, buffer));
-        if buffer.remaining() < capacity {
-            self.timer.log.record_reply(self.timer.peer);
-            self.timer.end_wait();
-        } else if capacity > 0 {
-            self.timer.log.record_failure(self.timer.peer);
-        }
-        Poll::Ready(result)
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for ObservedStream<S> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.timer.begin_wait();
-        let result = ready!(Pin::new(&mut self.inner).poll_write(context, bytes));
-        Poll::Ready(result.inspect_err(|_| self.timer.log.record_failure(self.timer.peer)))
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_shutdown(context)
+        self.0.into_values().map(finish_contact).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+    use super::{StreamEvent::*, *};
 
-    use super::*;
+    /// Returns the longest wait of a 10-second sync. Each event has its time in milliseconds and its stream.
+    fn measure_wait_ms(events: &[(u64, u32, StreamEvent)]) -> u64 {
+        let mut log = ContactLog::default();
+        events
+            .iter()
+            .for_each(|&(time_ms, stream, event)| log.record_stream_event(0, stream, event, time_ms * 1000));
+        log.finish_contacts(10_000_000)[0].longest_wait_us / 1000
+    }
 
-    #[tokio::test]
-    async fn log_distinguishes_answered_unanswered_and_closed_streams() -> io::Result<()> {
-        const HOUR_US: u64 = 3_600_000_000;
-        let (log, mut open_streams) = (ContactLog::default(), Vec::new());
-        for peer in 0..3 {
-            let (client, mut server) = duplex(8);
-            let mut stream = log.observe_stream(peer, async { Ok(client) }).await?;
-            server.write_u8(1).await?;
-            stream.read_u8().await?;
-            match peer {
-                0 => {}
-                1 => stream.write_u8(2).await?,
-                _ => {
-                    server.shutdown().await?;
-                    assert_eq!(stream.read(&mut [0]).await?, 0);
-                }
-            }
-            open_streams.push((stream, server));
-        }
-        log.record_request(3);
-        drop(log.observe_stream(3, async { Ok(duplex(8).0) }).await?);
-        let summarize_contact = |contact: &ContactRecord| {
-            (contact.answered_us.is_some(), contact.longest_wait_us >= HOUR_US, contact.has_failed)
-        };
-        assert_eq!(
-            log.list_contacts(get_unix_micros() + HOUR_US).iter().map(summarize_contact).collect::<Vec<_>>(),
-            [(true, false, false), (true, true, false), (true, false, true), (false, false, false)]
-        );
-        Ok(())
+    #[test]
+    fn only_the_first_completed_connect_restarts_a_wait() {
+        let first_round = [(0, 0, Requested), (2600, 0, Connected), (5300, 0, Settled)];
+        assert_eq!(measure_wait_ms(&first_round), 2700);
+        let second_round = [(6000, 1, Requested), (8000, 1, Connected), (9000, 1, Settled)];
+        assert_eq!(measure_wait_ms(&[first_round, second_round].concat()), 3000);
+    }
+
+    #[test]
+    fn wait_runs_through_resets_but_not_while_the_client_holds_back() {
+        assert_eq!(measure_wait_ms(&[(0, 0, Requested), (100, 0, Reset), (300, 1, Requested)]), 10_000);
+        assert_eq!(measure_wait_ms(&[(0, 0, Requested), (100, 0, Reset), (9000, 1, Requested)]), 1600);
+        assert_eq!(measure_wait_ms(&[(0, 0, Requested), (100, 0, Reset)]), 600);
+        assert_eq!(measure_wait_ms(&[(0, 0, Requested), (100, 0, Settled), (200, 0, Reset)]), 100);
+    }
+
+    #[test]
+    fn wait_for_the_first_claim_is_no_round_and_a_later_claim_ends_none() {
+        let mut log = ContactLog::default();
+        log.record_request(0, 10);
+        log.record_stream_event(0, 0, Requested, 20);
+        log.record_claim(0, 7, 10, 900);
+        log.record_claim(0, 7, 940, 950);
+        let contact = log.finish_contacts(1000).remove(0);
+        assert_eq!((contact.answered_us, contact.longest_wait_us), (Some(900), 100));
+        assert_eq!(contact.claims.unwrap(), [(7, 0, 890), (7, 930, 940)]);
     }
 }

@@ -9,7 +9,7 @@ mod writer;
 
 use std::time::SystemTime;
 
-pub use contact_log::{ContactLog, ObservedStream};
+pub use contact_log::{ContactLog, StreamEvent};
 pub use reader::{SyncRecords, read_records};
 pub use record::*;
 pub use writer::Recorder;

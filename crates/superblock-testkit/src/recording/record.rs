@@ -65,6 +65,9 @@ pub struct SyncRecord {
     pub is_retried: bool,
     /// The block of the stored chain, with the work that it was shown to have; `None` for a new phone.
     pub stored_tip: Option<BlockReference>,
+    /// The higher of the reference difficulties of the stored chain and of the network file, if that has one.
+    #[serde(default)]
+    pub reference_difficulty: Option<f64>,
     /// The verified tip or the refusal.
     pub result: SyncResult,
     /// The headers downloaded from all peers.
@@ -78,19 +81,26 @@ pub struct SyncRecord {
     pub contacts: Vec<ContactRecord>,
 }
 
-/// The traffic with one peer during a sync, as the client's link saw it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// The traffic with one peer during a sync.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ContactRecord {
     /// The index in [`LoadRecord::peers`].
     pub peer: usize,
     /// When the first request or connect left the client.
     pub asked_us: u64,
-    /// When the first datagram or stream byte reached the client.
+    /// When the first authentic claim reached the client.
     pub answered_us: Option<u64>,
-    /// The longest time from a stream's connect or write until its next byte, its close or the sync's end.
+    /// The longest [wait](super::ContactLog) after that claim, or without one the longest wait for it.
     pub longest_wait_us: u64,
     /// Whether a port was closed, or the peer or the link ended a stream.
     pub has_failed: bool,
+    /// Whether the last connect was refused or had no route.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_port_closed: bool,
+    /// Each authentic claim: its [`ReplyRecord`], and the microseconds from `asked_us` until its request
+    /// first left and until it arrived. `None` in a history of version 0.3.
+    #[serde(default)]
+    pub claims: Option<Vec<(RecordId, u64, u64)>>,
 }
 
 /// How a sync ended.
@@ -101,7 +111,7 @@ pub enum SyncResult {
     Verified {
         /// The tip.
         tip: BlockReference,
-        /// The block k deep.
+        /// The block k deep, or a deeper one after a fall of the difficulty.
         stable_tip: BlockReference,
         /// The [`ProofRecord`] of the proof that the client stored.
         proof: RecordId,
@@ -149,6 +159,9 @@ pub struct ProofRecord {
     pub id: RecordId,
     /// The headers from genesis to the tip.
     pub headers: Vec<HeaderId>,
+    /// The work of its last k blocks; 0 in a history of version 0.3.
+    #[serde(default)]
+    pub suffix_work: f64,
     /// Why the proof failed a second verification, as a proof file.
     pub error: Option<String>,
 }
@@ -243,6 +256,9 @@ pub struct FaultRecord {
     /// The affected nodes.
     #[serde(default)]
     pub nodes: Vec<PublicKey>,
+    /// The first and the last height that a damaged segment can hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heights: Option<(u64, u64)>,
 }
 
 /// The action after which a node no longer has the blocks that it acknowledged.

@@ -6,7 +6,7 @@ use super::{Action, Scenario, network::Network};
 use crate::{
     devnet::{Damage, Devnet},
     hostile_peer::{Behaviour, HostilePeers},
-    recording::Recorder,
+    recording::{FLIP_BIT_ACTION, FaultRecord, Record, Recorder, get_unix_micros},
 };
 
 /// Prepares the stopped nodes for the faults that the events of `scenario` give them.
@@ -49,7 +49,16 @@ impl Network {
     }
 
     pub(super) fn damage_segments(&self, nodes: &[usize], damage: Damage) -> anyhow::Result<()> {
-        nodes.iter().try_for_each(|node| self.devnet.nodes[*node].damage_segment(damage))
+        for node in nodes.iter().map(|index| &self.devnet.nodes[*index]) {
+            self.recorder.write_record(&Record::Fault(FaultRecord {
+                time_us: get_unix_micros(),
+                action: if damage == Damage::BitFlip { FLIP_BIT_ACTION } else { "corrupt" }.to_owned(),
+                nodes: vec![node.peer_address().key],
+                heights: node.private_segment_heights,
+            }));
+            node.damage_segment(damage)?;
+        }
+        Ok(())
     }
 
     /// The hostile peers connect to those of `nodes` that are running.

@@ -109,7 +109,8 @@ impl Network {
 
     pub(super) fn record_fault(&self, action: &str, nodes: &[usize]) {
         let nodes = nodes.iter().map(|node| self.devnet.network.peers[*node].key).collect();
-        let fault = FaultRecord { time_us: get_unix_micros(), action: action.to_owned(), nodes };
+        let fault =
+            FaultRecord { time_us: get_unix_micros(), action: action.to_owned(), nodes, heights: None };
         self.recorder.write_record(&Record::Fault(fault));
     }
 

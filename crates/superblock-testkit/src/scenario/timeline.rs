@@ -9,9 +9,8 @@ use tokio::task::JoinSet;
 
 use super::{Action, Scenario, flood::start_flood, network::Network, problem_sampler::sample_problems};
 use crate::{
-    devnet::Damage,
     load::{ClientGroup, Load, LoadOptions, LoadPeer, MetricsSampler, find_group},
-    recording::{FLIP_BIT_ACTION, PhaseRecord, Record, get_unix_micros},
+    recording::{PhaseRecord, Record, get_unix_micros},
 };
 
 struct Timeline<'a> {
@@ -142,11 +141,7 @@ impl Timeline<'_> {
             Action::UnblockLog { nodes } => {
                 self.network.set_logs_blocked(&self.begin_fault(action, Some(nodes)), false)?
             }
-            Action::Corrupt { nodes, damage } => {
-                let name = if *damage == Damage::BitFlip { FLIP_BIT_ACTION } else { action.into() };
-                self.network.record_fault(name, nodes);
-                self.network.damage_segments(nodes, *damage)?;
-            }
+            Action::Corrupt { nodes, damage } => self.network.damage_segments(nodes, *damage)?,
             Action::Misbehave { nodes, behaviour } => {
                 self.network.record_fault(action.into(), &[]);
                 self.network.set_behaviour(*behaviour, &self.resolve_nodes(nodes.as_ref()))?;

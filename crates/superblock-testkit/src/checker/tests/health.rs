@@ -4,7 +4,8 @@ use super::*;
 
 impl Run {
     pub(super) fn add_fault(&mut self, time_us: u64, node: usize, action: &str) {
-        let fault = FaultRecord { time_us, action: action.to_owned(), nodes: vec![NODES[node]] };
+        let fault =
+            FaultRecord { time_us, action: action.to_owned(), nodes: vec![NODES[node]], heights: None };
         self.other_records.push(Record::Fault(fault));
     }
 
@@ -87,14 +88,49 @@ fn tip_lag_is_the_time_since_most_nodes_had_more_work() {
 }
 
 #[test]
-fn only_a_node_whose_clock_was_stepped_may_remove_its_newest_blocks() {
-    let remove_blocks = |run: &mut Run, stepped_node| {
-        let tip = run.new.view().read_record(500).unwrap().to_reference();
-        let event = NodeChange::Saved { fork_height: 500 };
-        run.nodes.push(NodeRecord { time_us: 700, event, tip, ..run.nodes[0] });
-        run.add_fault(650, stepped_node, "step_clock");
-        run.add_problem(660, stepped_node, "clock_skew");
-    };
-    assert_violations(|run| remove_blocks(run, 0), &[]);
-    assert_violations(|run| remove_blocks(run, 1), &[NoLighterTip]);
+fn node_may_remove_only_the_blocks_of_a_clock_step_and_only_until_it_has_recovered() {
+    // The step at time 90 follows height 500, and the clock is correct again after a second.
+    for (stepped_node, height, seconds, is_paused, expected) in [
+        (0, 500, 11, false, &[][..]),
+        (1, 500, 11, false, &[NoLighterTip]),
+        (0, 499, 11, false, &[NoLighterTip]),
+        (0, 500, 12, false, &[NoLighterTip]),
+        (0, 500, 12, true, &[]),
+    ] {
+        let remove_blocks = |run: &mut Run| {
+            let tip = run.new.view().read_record(height).unwrap().to_reference();
+            let event = NodeChange::Saved { fork_height: height };
+            run.nodes.push(NodeRecord { time_us: seconds * SECOND_US, event, tip, ..run.nodes[0] });
+            run.add_fault(90, stepped_node, "step_clock");
+            run.add_problem(95, stepped_node, "clock_skew");
+            run.add_fault(SECOND_US, stepped_node, "reset_clock");
+            if is_paused {
+                run.add_fault(2 * SECOND_US, 0, "pause");
+                run.add_fault(3 * SECOND_US, 0, "resume");
+            }
+        };
+        assert_violations(remove_blocks, expected);
+    }
+}
+
+#[test]
+fn start_at_height_zero_is_excused_only_while_the_segment_of_the_tip_is_damaged() {
+    for (last_height, report_us, expected) in
+        [(600, 750, &[][..]), (400, 750, &[SavedBlocksSurvive]), (600, 560, &[SavedBlocksSurvive])]
+    {
+        let restart_at_genesis = |run: &mut Run| {
+            let tip = run.new.view().read_record(0).unwrap().to_reference();
+            run.nodes.push(NodeRecord { time_us: 700, tip, ..run.nodes[6] });
+            run.nodes.push(NodeRecord { time_us: 800, ..run.nodes[7] });
+            let (action, heights) = ("corrupt".to_owned(), Some((0, last_height)));
+            run.other_records.push(Record::Fault(FaultRecord {
+                time_us: 550,
+                action,
+                nodes: vec![NODES[0]],
+                heights,
+            }));
+            run.add_problem(report_us, 0, "corrupt_history");
+        };
+        assert_violations(restart_at_genesis, expected);
+    }
 }

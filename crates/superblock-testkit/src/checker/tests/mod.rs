@@ -77,6 +77,7 @@ impl Run {
             attempt: 0,
             is_retried: false,
             stored_tip: Some(old.tip()),
+            reference_difficulty: Some(1.0),
             result: adopt_tip(&new),
             header_count: 150,
             byte_count: 8000,
@@ -85,7 +86,11 @@ impl Run {
                 create_peer(1, PeerOutcome::Agreed, vec![0]),
                 create_peer(2, PeerOutcome::Lighter, vec![2]),
             ],
-            contacts: (0..3).map(create_contact).collect(),
+            contacts: vec![
+                create_contact(0, &[0], 0),
+                create_contact(1, &[0], 0),
+                create_contact(2, &[2], 0),
+            ],
         };
         Self {
             replies: vec![
@@ -93,7 +98,7 @@ impl Run {
                 create_reply(1, &new, list_headers(&new)),
                 create_reply(2, &fork, Vec::new()),
             ],
-            proof: ProofRecord { id: 3, headers: list_headers(&new), error: None },
+            proof: ProofRecord { id: 3, headers: list_headers(&new), suffix_work: 32.0, error: None },
             disk: DiskRecord { time_us: 900, node: NODES[1], tip: Some(new.tip()), defects: Vec::new() },
             other_records: describe_network(&chain, &new),
             old,
@@ -127,8 +132,18 @@ impl Run {
     }
 }
 
-fn create_contact(peer: usize) -> ContactRecord {
-    ContactRecord { peer, asked_us: 200, answered_us: Some(250), longest_wait_us: 50, has_failed: false }
+/// The peer's `claims` answer a request that follows its first one by `request_us`.
+fn create_contact(peer: usize, claims: &[RecordId], request_us: u64) -> ContactRecord {
+    let answered_us = claims.first().map(|_| 250);
+    let claims = Some(claims.iter().map(|id| (*id, request_us, request_us + 50)).collect());
+    ContactRecord {
+        peer,
+        asked_us: 200,
+        answered_us,
+        longest_wait_us: 50,
+        claims,
+        ..ContactRecord::default()
+    }
 }
 
 fn adopt_tip(prover: &Prover) -> SyncResult {
@@ -234,6 +249,20 @@ fn catches_a_tip_without_a_complete_proof() {
         |run| run.replies.iter_mut().for_each(|reply| reply.is_ready = false),
         &[VerifiedProof],
     );
+}
+
+#[test]
+fn stable_tip_is_deeper_than_k_only_if_the_last_k_blocks_are_cheap() {
+    for (depth, reference_difficulty, expected) in
+        [(33, 2.1, &[][..]), (33, 1.9, &[VerifiedProof]), (31, 2.1, &[VerifiedProof])]
+    {
+        let move_stable_tip = |run: &mut Run| {
+            let SyncResult::Verified { tip, stable_tip, .. } = &mut run.sync.result else { unreachable!() };
+            *stable_tip = run.new.view().read_record(tip.height - depth).unwrap().to_reference();
+            run.sync.reference_difficulty = Some(reference_difficulty);
+        };
+        assert_violations(move_stable_tip, expected);
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use super::*;
 
+const FIRST_PROMISE: &[Promise] = &[TipNearHonestPeer, NoLighterTip];
 const BOTH_PROMISES: &[Promise] = &[TipNearHonestPeer, NoLighterTip, LighterForkNeedsSupport];
 
 impl Run {
@@ -20,8 +21,8 @@ impl Run {
     }
 
     fn add_peer(&mut self, peer: usize, outcome: PeerOutcome, replies: Vec<RecordId>) {
-        let answered_us = create_contact(peer).answered_us.filter(|_| !replies.is_empty());
-        self.sync.contacts.push(ContactRecord { answered_us, ..create_contact(peer) });
+        // Only the honest peer answers its first request.
+        self.sync.contacts.push(create_contact(peer, &replies, if peer == 1 { 0 } else { 6 * SECOND_US }));
         self.sync.peers.push(PeerRecord { peer, outcome, cause: None, replies });
     }
 }
@@ -34,7 +35,7 @@ fn peer_that_exceeded_no_timeout_is_never_overruled() {
             (Some(2 * SECOND_US), 4 * SECOND_US);
     };
     assert_violations(|run| delay_replies(run, 8), BOTH_PROMISES);
-    assert_violations(|run| delay_replies(run, 30), &[TipNearHonestPeer, NoLighterTip]);
+    assert_violations(|run| delay_replies(run, 30), FIRST_PROMISE);
 }
 
 #[test]
@@ -47,30 +48,34 @@ fn peer_that_the_client_omits_from_its_report_is_checked_by_its_log() {
 }
 
 #[test]
-fn peer_without_an_answer_is_excused_only_after_its_window_or_a_closed_port() {
-    let end_sync = |run: &mut Run, end_us, has_failed| {
+fn peer_without_an_answer_is_excused_only_after_a_full_attempt_or_a_closed_port() {
+    let end_sync = |run: &mut Run, end_ms: u64, wait_ms: u64, is_port_closed| {
         run.overrule_honest_peer(8);
-        (run.sync.peers[0].replies, run.sync.end_us) = (Vec::new(), end_us);
-        run.sync.contacts[0] = ContactRecord { answered_us: None, has_failed, ..run.sync.contacts[0] };
+        (run.sync.peers[0].replies, run.sync.end_us) = (Vec::new(), end_ms * 1000);
+        run.sync.contacts[0] =
+            ContactRecord { longest_wait_us: wait_ms * 1000, is_port_closed, ..create_contact(1, &[], 0) };
     };
-    assert_violations(|run| end_sync(run, 3 * SECOND_US, false), &[TipNearHonestPeer, NoLighterTip]);
-    assert_violations(|run| end_sync(run, 3 * SECOND_US, true), &[]);
-    assert_violations(|run| end_sync(run, 4 * SECOND_US, false), &[]);
+    assert_violations(|run| end_sync(run, 3400, 3400, false), FIRST_PROMISE);
+    assert_violations(|run| end_sync(run, 9000, 3000, false), FIRST_PROMISE);
+    assert_violations(|run| end_sync(run, 3000, 0, true), &[]);
+    assert_violations(|run| end_sync(run, 4000, 3400, false), &[]);
 }
 
 #[test]
-fn claim_of_a_stalled_late_closed_or_paused_peer_needs_twelve_supporters() {
-    let impairments: [fn(&mut Run); 4] = [
-        |run| run.sync.contacts[0].longest_wait_us = 5 * SECOND_US,
-        |run| run.sync.contacts[0].answered_us = Some(5 * SECOND_US),
-        |run| run.sync.contacts[0].has_failed = true,
-        |run| run.add_fault(260, 1, "pause"),
+fn claim_of_a_stalled_or_closed_peer_needs_twelve_supporters() {
+    let impairments: [fn(&mut [ContactRecord]); 3] = [
+        |contacts| contacts[0].longest_wait_us = 5 * SECOND_US,
+        |contacts| contacts[0].is_port_closed = true,
+        // A reset in a history of version 0.3.
+        |contacts| {
+            contacts.iter_mut().for_each(|contact| (contact.has_failed, contact.claims) = (true, None))
+        },
     ];
     for impair_peer in impairments {
         for (supporter_count, expected) in [(11, &[LighterForkNeedsSupport][..]), (12, &[])] {
             let plant_fault = |run: &mut Run| {
                 run.overrule_honest_peer(supporter_count);
-                impair_peer(run);
+                impair_peer(&mut run.sync.contacts);
             };
             assert_violations(plant_fault, expected);
         }
@@ -78,8 +83,71 @@ fn claim_of_a_stalled_late_closed_or_paused_peer_needs_twelve_supporters() {
 }
 
 #[test]
+fn late_claim_reset_or_short_pause_is_no_stall() {
+    let impairments: [fn(&mut Run); 3] = [
+        |run| run.sync.contacts[0].answered_us = Some(5 * SECOND_US),
+        |run| run.sync.contacts[0].has_failed = true,
+        |run| run.add_fault(260, 1, "pause"),
+    ];
+    for impair_peer in impairments {
+        let plant_fault = |run: &mut Run| {
+            run.overrule_honest_peer(12);
+            impair_peer(run);
+        };
+        assert_violations(plant_fault, FIRST_PROMISE);
+    }
+}
+
+#[test]
+fn support_from_before_the_stall_does_not_count() {
+    let reuse_first_claim = |run: &mut Run| {
+        run.overrule_stalled_peer(12);
+        run.sync.contacts[1] = create_contact(2, &[2], 4 * SECOND_US);
+    };
+    assert_violations(reuse_first_claim, &[LighterForkNeedsSupport]);
+}
+
+#[test]
+fn every_lighter_adoption_is_reported_with_the_state_of_its_peer() {
+    for was_answering in [false, true] {
+        let mut run = Run::new();
+        if was_answering {
+            run.overrule_honest_peer(12)
+        } else {
+            run.overrule_stalled_peer(12)
+        }
+        let Report { syncs, lighter_adoptions, .. } = run.check().unwrap();
+        assert_eq!(
+            (syncs.lighter_adoption_count, syncs.overruled_answering_peer_count),
+            (1, was_answering.into())
+        );
+        let LighterAdoption { tip, supporter_count, sample_size, ref claims, .. } = lighter_adoptions[0];
+        assert_eq!((tip, supporter_count, sample_size), (run.fork.tip(), 12, 13));
+        assert_eq!(
+            (claims[0].peer, claims[0].tip, claims[0].was_answering),
+            (1, run.new.tip(), was_answering)
+        );
+    }
+}
+
+#[test]
+fn unready_claim_is_void_only_until_ten_seconds_after_a_clock_is_reset() {
+    for (start_seconds, expected) in [(10, &[][..]), (11, &[NoLighterTip, LighterForkNeedsSupport])] {
+        let plant_fault = |run: &mut Run| {
+            run.overrule_honest_peer(8);
+            run.replies[0].is_ready = false;
+            (run.sync.start_us, run.sync.end_us) = (start_seconds * SECOND_US, 20 * SECOND_US);
+            run.add_fault(110, 1, "step_clock");
+            run.add_problem(120, 1, "clock_skew");
+            run.add_fault(130, 1, "reset_clock");
+        };
+        assert_violations(plant_fault, expected);
+    }
+}
+
+#[test]
 fn damaged_peer_is_excused_only_until_its_repair() {
-    for (report_us, expected) in [(2, &[TipNearHonestPeer, NoLighterTip][..]), (SECOND_US, &[])] {
+    for (report_us, expected) in [(2, FIRST_PROMISE), (SECOND_US, &[])] {
         let damage_peer = |run: &mut Run| {
             run.overrule_honest_peer(12);
             run.add_fault(1, 1, "corrupt");
