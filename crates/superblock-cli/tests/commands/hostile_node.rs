@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use superblock_chain::BlockReference;
 use superblock_client::{
-    Environment, PeerOutcome,
+    Environment, PeerOutcome, UndecidedReason,
     io::Session,
     sync::{SyncOptions, SyncOutcome},
 };
@@ -84,6 +84,39 @@ fn client_adopts_the_honest_tip_under_every_strategy() {
             }
         }
     }
+}
+
+#[test]
+fn each_valid_fork_wins_without_an_honest_peer_unless_its_ancestors_are_forged() {
+    for strategy in Strategy::ALL.iter().filter(|strategy| strategy.has_adoptable_fork()) {
+        for has_forged_ancestors in [None, Some(true)] {
+            let (workspace, options) = (Workspace::new(), build_options(*strategy, Fault::None));
+            let devnet =
+                start_devnet(&workspace, 1, vec![AdversaryOptions { has_forged_ancestors, ..options }], None);
+            let result = devnet.check_unopposed_fork();
+            let result = result.map_err(|error| error.downcast::<UndecidedReason>().unwrap().get_code());
+            let fork_tip = devnet.nodes[1].fetch_status().unwrap().tip;
+            assert_eq!(
+                result,
+                has_forged_ancestors.map_or(Ok(fork_tip), |_| Err("no_verifiable_proof")),
+                "{strategy}"
+            );
+        }
+    }
+}
+
+#[test]
+#[ignore = "the client's report still trusts named ancestors"]
+fn forged_ancestors_do_not_raise_the_reported_fork_point() {
+    let options = build_options(Strategy::PrivateFork, Fault::None);
+    let (honest_tip, outcomes) = sync_against_each(&[AdversaryOptions {
+        fork_depth: 40,
+        has_forged_ancestors: Some(true),
+        ..options
+    }]);
+    let report = &outcomes[0].peers[0];
+    assert_eq!(report.outcome, PeerOutcome::Lighter);
+    assert!(report.fork.is_none_or(|fork| fork.fork_point.height <= honest_tip.height - 40), "{report:?}");
 }
 
 #[test]

@@ -9,11 +9,17 @@ use crate::support::Workspace;
 
 /// Runs a shipped scenario with a short chain and a tenth of its load. Its `[expect]` table applies.
 fn run_small_version(name: &str, block_count: u64) -> Value {
+    run_shipped_scenario(name, block_count, 0.1)
+}
+
+fn run_shipped_scenario(name: &str, block_count: u64, load_factor: f64) -> Value {
     let workspace = Workspace::new();
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name);
     workspace.write_file(name, fs::read(path).unwrap());
-    let report = workspace
-        .run_json(&format!("scenario {name} --blocks {block_count} --load-factor 0.1 --no-targets"), 0);
+    let report = workspace.run_json(
+        &format!("scenario {name} --blocks {block_count} --load-factor {load_factor} --no-targets"),
+        0,
+    );
     for (promise, result) in report["promises"].as_object().unwrap() {
         // These scenarios have no fault that a node must report.
         assert_eq!(result["check_count"] == 0, promise == "cause_reported", "{promise}: {result}");
@@ -30,6 +36,35 @@ fn superblock_fork_loses_against_one_honest_peer() {
 #[test]
 fn slow_honest_peer_outweighs_eight_fast_hostile_ones() {
     run_small_version("slow-honest-peer.toml", 50_000);
+}
+
+#[test]
+#[ignore = "the client does not restart a timeout at the first connect yet"]
+fn distant_honest_peer_outweighs_twelve_hostile_ones() {
+    run_small_version("distant-honest-peer.toml", 110_000);
+}
+
+#[test]
+#[ignore = "the client does not reconnect throughout a timeout yet"]
+fn connection_resets_do_not_overrule_the_honest_peer() {
+    run_shipped_scenario("connection-resets.toml", 110_000, 0.5);
+}
+
+#[test]
+#[ignore = "the client does not ask for fresh support yet"]
+fn overload_after_a_reorg_gives_no_phone_the_abandoned_branch() {
+    run_small_version("reorg-overload.toml", 5000);
+}
+
+#[test]
+#[ignore = "the client does not ask again before a close race yet"]
+fn deep_reorg_with_a_paused_node_is_no_close_race() {
+    run_shipped_scenario("paused-node-reorg.toml", 5000, 1.0);
+}
+
+#[test]
+fn stable_tip_is_deeper_than_k_after_the_hash_rate_falls() {
+    run_small_version("falling-hash-rate.toml", 100_000);
 }
 
 #[test]
