@@ -22,7 +22,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}." }
 
       - alert: SuperblockWarning
-        expr: superblock_problem{code=~"maintenance_failed|future_blocks|heavier_claims|log_blocked|identity_changed|reload_failed"} == 1
+        expr: superblock_problem{code=~"disk_full|maintenance_failed|future_blocks|heavier_claims|log_blocked|identity_changed|reload_failed"} == 1
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}." }

@@ -1,6 +1,6 @@
 //! The only path by which a tip changes: write, flush, then publish. Callers validate first.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use superblock_chain::{BlockRecord, ChainView, Hash, ReadError};
@@ -11,6 +11,9 @@ use crate::{
     NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, SubmitError, TipState, pool::Origin,
     proof_cache::ProofCache,
 };
+
+/// Longer than the pause between two attempts at a repair or a merge.
+const DISK_FULL_DURATION: Duration = Duration::from_secs(6);
 
 /// Returns whether `view` holds the block with `hash` at `height`. An unreadable block counts as
 /// absent, so that a heavier chain can replace a damaged branch that no peer can repair.
@@ -42,6 +45,8 @@ pub(crate) struct ChainService {
     commit_lock: Mutex<()>,
     /// Orders readiness changes and new snapshots without waiting for the disk.
     publish_lock: Mutex<()>,
+    /// When maintenance last lacked disk space.
+    disk_full_time: Mutex<Option<Instant>>,
     /// Declared after `store`, so that the receiver sees it close once the directory is unlocked.
     failures: mpsc::Sender<String>,
 }
@@ -73,7 +78,7 @@ impl StagedBranch {
         let _operation = handle.progress().commit.begin_operation();
         let _guard = commit_lock.lock();
         let old_view = store.view();
-        let (old_tip, new_tip) = (old_view.read_tip()?.to_reference(), self.tip().to_reference());
+        let (old_tip, new_tip) = (old_view.get_tip(), self.tip().to_reference());
         if new_tip.work <= old_tip.work {
             return Ok(false);
         }
@@ -122,14 +127,14 @@ fn find_fork_height(old_view: &StoreView, new_view: &StoreView, mut common_heigh
     common_height
 }
 
-/// Returns the transactions of the blocks of `old_view` above `fork_height` to the pool.
+/// Returns the transactions of the readable blocks of `old_view` above `fork_height` to the pool.
 fn requeue_transactions(
     handle: &NodeHandle,
     old_view: &StoreView,
     fork_height: u64,
 ) -> Result<(), ReadError> {
     for height in fork_height + 1..=old_view.tip_height() {
-        for transaction in old_view.read_transactions(height)? {
+        for transaction in old_view.read_transactions(height).unwrap_or_default() {
             match handle.queue_transaction(transaction, Origin::Recovered) {
                 Ok(_) | Err(SubmitError::Invalid(_)) => {}
                 Err(SubmitError::Read(error)) => return Err(error),
@@ -171,6 +176,7 @@ impl ChainService {
             proof_cache,
             commit_lock: Mutex::new(()),
             publish_lock: Mutex::new(()),
+            disk_full_time: Mutex::default(),
             failures,
         };
         service.publish_result(result, None, true);
@@ -314,12 +320,25 @@ impl ChainService {
         defects.is_empty()
     }
 
+    /// Clears [`Problem::DiskFull`] once no job reports it any more.
+    pub fn expire_disk_problem(&self) {
+        let mut time = self.disk_full_time.lock();
+        if time.take_if(|time| time.elapsed() > DISK_FULL_DURATION).is_some() {
+            self.handle.problems().clear_problem(Problem::DiskFull);
+        }
+    }
+
     /// Starts a repair after corrupt data, and stops the node after a failed write or flush.
     pub fn report_error(&self, error: &StoreError) {
         match error {
             StoreError::Read(error) => self.handle.report_read_error(error),
             StoreError::Io { .. } | StoreError::Failed { .. } => {
                 drop(self.failures.try_send(error.to_string()))
+            }
+            StoreError::NoSpace { .. } => {
+                let mut time = self.disk_full_time.lock();
+                *time = Some(Instant::now());
+                self.handle.problems().report_problem(Problem::DiskFull, error);
             }
             _ => tracing::debug!(%error, "the store refused a change"),
         }

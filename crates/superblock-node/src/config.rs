@@ -75,9 +75,11 @@ pub struct PeerConfig {
     /// How long a syncing node that hears only a minority of its seeds, and has no recent tip that a
     /// ready peer confirms, waits before it becomes ready.
     pub minority_timeout: Duration,
-    /// The transaction bytes that the node stores for chains not yet shown to reach the network's
-    /// minimum work. Below this limit an empty node catches up in one pass.
+    /// The bytes of headers and transactions that the node stores for chains not yet shown to reach the
+    /// network's minimum work. Below this limit an empty node catches up in one pass.
     pub unproven_payload_limit: u64,
+    /// The bytes that the uncommitted branches of all inbound peers may have, besides the largest.
+    pub inbound_staging_limit: u64,
 }
 
 impl Default for PeerConfig {
@@ -92,6 +94,7 @@ impl Default for PeerConfig {
             rotation_interval: Duration::from_secs(10),
             minority_timeout: Duration::from_secs(60),
             unproven_payload_limit: 256 << 20,
+            inbound_staging_limit: 32 << 20,
         }
     }
 }

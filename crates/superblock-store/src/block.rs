@@ -27,8 +27,8 @@ impl Block {
         self.connected.record.header.height
     }
 
-    /// Returns the size that counts toward [`crate::Limits::tail_byte_count`].
-    pub(crate) fn estimate_size(&self) -> usize {
+    /// Returns the size that counts toward [`crate::Limits::tail_byte_count`], which exceeds that in a segment.
+    pub fn estimate_size(&self) -> usize {
         let sizes =
             self.transactions.iter().map(|transaction| transaction.0.len() + TRANSACTION_OVERHEAD_BYTES);
         BLOCK_OVERHEAD_BYTES + sizes.sum::<usize>()

@@ -41,6 +41,8 @@ pub(crate) trait Directory: Send + Sync {
     fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>, StoreError>;
     /// Returns `None` if the file does not exist.
     fn read_stamp(&self, name: &str) -> Result<Option<FileStamp>, StoreError>;
+    /// Returns `None` if the file system does not state its free space.
+    fn count_free_bytes(&self) -> Option<u64>;
     /// Fails if another process may own the directory now.
     fn check_lock(&self) -> Result<(), StoreError>;
     /// Maps an immutable file, which stays readable after its removal. Returns `None` if the file
@@ -189,6 +191,11 @@ impl Directory for SystemDirectory {
     fn read_stamp(&self, name: &str) -> Result<Option<FileStamp>, StoreError> {
         let path = self.path.join(name);
         ignore_not_found(fs::metadata(&path).map(FileStamp::from)).map_err(add_context("examine", &path))
+    }
+
+    fn count_free_bytes(&self) -> Option<u64> {
+        let status = rustix::fs::statvfs(&self.path).ok().filter(|status| status.f_blocks > 0)?;
+        Some(status.f_bavail.saturating_mul(status.f_frsize))
     }
 
     fn check_lock(&self) -> Result<(), StoreError> {

@@ -29,6 +29,8 @@ pub enum StoreError {
     CorruptLog { path: PathBuf, cause: String },
     #[error("cannot {operation} {path}: {cause}")]
     Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error("a repair, merge or index update needs {byte_count} free bytes in {directory}")]
+    NoSpace { directory: PathBuf, byte_count: u64 },
     #[error("the store refuses changes after an earlier failure, until it is opened again: {cause}")]
     Failed { cause: String },
     #[error("the block at height {height} is not a child of the block at height {parent_height}")]

@@ -39,6 +39,7 @@ mod segment;
 mod share;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod space;
 mod store;
 mod tail;
 mod verify;

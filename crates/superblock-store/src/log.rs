@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use superblock_chain::{Consensus, Hash, Parameters};
+use superblock_chain::{Consensus, Hash, Parameters, Work};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{
@@ -31,6 +31,10 @@ pub(crate) struct Commit {
     /// The hash of the last block that is kept.
     pub(crate) parent_hash: Hash,
     pub(crate) blocks: Vec<Block>,
+    /// The work of the resulting tip. It follows a commit without blocks in its frame, where
+    /// releases before 0.4 neither write nor read it.
+    #[serde(skip)]
+    pub(crate) tip_work: Option<Work>,
 }
 
 impl Commit {
@@ -76,7 +80,12 @@ impl Log {
         let parent_hash = segments.last().map_or(Hash::ZERO, |descriptor| descriptor.last_hash);
         log.append_frame(&(FORMAT_VERSION, Checkpoint { parameters, segments }))?;
         let blocks = view.tail.iter_blocks().cloned().collect();
-        log.write_commit(&Commit { first_height: view.tail.first_height(), parent_hash, blocks })?;
+        log.write_commit(&Commit {
+            first_height: view.tail.first_height(),
+            parent_hash,
+            blocks,
+            tip_work: view.tip_work,
+        })?;
         // The entries of new segments must be durable before the log that names them.
         directory.flush()?;
         directory.rename_file(TEMPORARY_LOG_FILE_NAME, LOG_FILE_NAME)?;
@@ -137,7 +146,10 @@ impl Log {
     fn write_commit(&mut self, commit: &Commit) -> Result<(), StoreError> {
         self.byte_count +=
             commit.blocks.iter().map(Block::estimate_size).sum::<usize>().max(EMPTY_COMMIT_BYTES);
-        self.append_frame(commit)?;
+        match commit.tip_work.filter(|_| commit.blocks.is_empty()) {
+            Some(tip_work) => self.append_frame(&(commit, tip_work))?,
+            None => self.append_frame(commit)?,
+        }
         self.file.flush()?;
         self.stamp = Some(self.file.read_stamp()?);
         Ok(())
@@ -191,7 +203,8 @@ pub(crate) fn replay_log(directory: &dyn Directory, bytes: &[u8]) -> Result<Stor
     let segments = checkpoint.segments.into_iter().map(Segment::without_file);
     let mut view = StoreView::from_segments(Arc::new(consensus), segments.collect());
     for body in commit_bodies {
-        let commit: Commit = postcard::from_bytes(body).map_err(make_decode_error)?;
+        let (commit, rest) = postcard::take_from_bytes(body).map_err(make_decode_error)?;
+        let commit = Commit { tip_work: postcard::from_bytes(rest).ok(), ..commit };
         if !commit.is_well_formed(view.tail.end_height()) {
             return Err(make_error(format!("the commit from height {} is malformed", commit.first_height)));
         }

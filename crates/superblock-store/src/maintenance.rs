@@ -1,12 +1,16 @@
 //! Replacement of sealed segments by new files with the same blocks: repair and merging.
 //!
 //! The new files are written without the writer's lock, so commits continue in the meantime.
+//! [`StoreError::NoSpace`] changes nothing, and the call can be repeated.
 
 use std::sync::Arc;
 
 use superblock_chain::{ChainView, CompactHeader, Transaction, payload};
 
-use crate::{Block, Limits, Store, StoreError, StoreView, log::Log, sealer::Sealer, segment::Segment};
+use crate::{
+    Block, Limits, Store, StoreError, StoreView, log::Log, sealer::Sealer, segment::Segment,
+    space::SpaceReservation,
+};
 
 /// The most adjacent segments that one merge replaces.
 const MAXIMUM_RUN_LENGTH: usize = 8;
@@ -34,7 +38,7 @@ impl Store {
         let descriptor = segment.descriptor;
         let mut state = view.load_parent_state(descriptor.first_height)?;
         let block_count = descriptor.end_height - descriptor.first_height.max(1);
-        let mut sealer = Sealer::new(&self.context);
+        let mut sealer = Sealer::for_replacement(&self.context, std::slice::from_ref(segment))?;
         if descriptor.first_height == 0 {
             sealer.append_block(&Block::from_genesis(&view.consensus))?;
         }
@@ -63,6 +67,8 @@ impl Store {
     pub fn rewrite_segment(&self, height: u64) -> Result<Arc<StoreView>, StoreError> {
         let view = self.view();
         let segment = view.find_segment(height).ok_or(StoreError::NotSealed { height })?;
+        // Without space, a repeated call must not read the whole segment each time.
+        SpaceReservation::new(&self.context, segment.descriptor.get_file_length())?;
         let verify_source = |source: Segment| {
             let source = StoreView::from_segments(view.consensus.clone(), vec![source]);
             source.prefetch_blocks(segment.descriptor.heights());
@@ -101,7 +107,7 @@ impl Store {
         source: &StoreView,
         old_segments: &[Segment],
     ) -> Result<Arc<StoreView>, StoreError> {
-        let mut sealer = Sealer::new(&self.context);
+        let mut sealer = Sealer::for_replacement(&self.context, old_segments)?;
         for heights in old_segments.iter().map(|segment| segment.descriptor.heights()) {
             source.prefetch_blocks(heights.clone());
             for height in heights {

@@ -7,6 +7,7 @@ use superblock_chain::ReadError;
 use crate::{
     Block, StoreError,
     segment::{MAXIMUM_BLOCK_COUNT, Segment, SegmentWriter},
+    space::SpaceReservation,
     store::Context,
 };
 
@@ -15,33 +16,56 @@ pub(crate) struct Sealer {
     context: Arc<Context>,
     segments: Vec<Segment>,
     writer: Option<SegmentWriter>,
+    /// Set if no commit depends on the segments.
+    reservation: Option<SpaceReservation>,
 }
 
 impl Sealer {
     pub(crate) fn new(context: &Arc<Context>) -> Self {
-        Self { context: context.clone(), segments: Vec::new(), writer: None }
+        Self { context: context.clone(), segments: Vec::new(), writer: None, reservation: None }
+    }
+
+    /// Returns a sealer for the blocks of `old_segments`. Lack of disk space fails only the sealer.
+    pub(crate) fn for_replacement(
+        context: &Arc<Context>,
+        old_segments: &[Segment],
+    ) -> Result<Self, StoreError> {
+        let byte_count = old_segments.iter().map(|segment| segment.descriptor.get_file_length()).sum();
+        let mut sealer = Self::new(context);
+        sealer.reservation = Some(SpaceReservation::new(context, byte_count)?);
+        Ok(sealer)
     }
 
     pub(crate) fn append_block(&mut self, block: &Block) -> Result<(), StoreError> {
+        let result = self.write_block(block);
+        if self.record_failure(result)? { self.flush() } else { Ok(()) }
+    }
+
+    /// Returns whether the current segment is full.
+    fn write_block(&mut self, block: &Block) -> Result<bool, StoreError> {
         let Context { directory, limits, .. } = &*self.context;
         let writer = match &mut self.writer {
             Some(writer) => writer,
-            empty => {
-                empty.insert(self.context.record_failure(SegmentWriter::create(directory, block.height()))?)
-            }
+            empty => empty.insert(SegmentWriter::create(directory, block.height())?),
         };
-        self.context.record_failure(writer.append_block(block))?;
-        let is_full = writer.block_count() >= limits.segment_block_count.min(MAXIMUM_BLOCK_COUNT)
-            || writer.count_transaction_bytes() >= limits.segment_transaction_byte_count;
-        if is_full { self.flush() } else { Ok(()) }
+        writer.append_block(block)?;
+        Ok(writer.block_count() >= limits.segment_block_count.min(MAXIMUM_BLOCK_COUNT)
+            || writer.count_transaction_bytes() >= limits.segment_transaction_byte_count)
+    }
+
+    fn record_failure<T>(&self, result: Result<T, StoreError>) -> Result<T, StoreError> {
+        self.context.record_failure(match &self.reservation {
+            Some(reservation) => result.map_err(|error| reservation.convert_error(error)),
+            None => result,
+        })
     }
 
     /// Finishes the current segment, which makes the content of all files durable. Fails if another
     /// program has changed one of them.
     pub(crate) fn flush(&mut self) -> Result<(), StoreError> {
         self.context.check_health()?;
-        self.segments
-            .extend(self.context.record_failure(self.writer.take().map(SegmentWriter::finish).transpose())?);
+        let result = self.writer.take().map(SegmentWriter::finish).transpose();
+        self.segments.extend(self.record_failure(result)?);
         for segment in &self.segments {
             if let Some(cause) = segment.find_file_change(&*self.context.directory) {
                 return Err(ReadError::Corrupt { height: segment.descriptor.first_height, cause }.into());

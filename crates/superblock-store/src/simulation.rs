@@ -86,6 +86,7 @@ struct Disk {
     flushed_entries: BTreeMap<String, usize>,
     unflushed_changes: Vec<EntryChange>,
     fault: Option<Fault>,
+    free_byte_count: Option<u64>,
     operations: Vec<Operation>,
 }
 
@@ -177,6 +178,11 @@ impl SimulatedDirectory {
         disk.operations.clear();
     }
 
+    /// Sets the free space that the directory states, which does not limit its writes.
+    pub fn set_free_bytes(&self, free_byte_count: u64) {
+        self.lock_disk().free_byte_count = Some(free_byte_count);
+    }
+
     /// Returns the operations since [`Self::set_fault`].
     pub fn list_operations(&self) -> Vec<Operation> {
         self.lock_disk().operations.clone()
@@ -244,6 +250,10 @@ impl Directory for SimulatedDirectory {
     fn read_stamp(&self, name: &str) -> Result<Option<FileStamp>, StoreError> {
         let disk = self.lock_disk();
         Ok(disk.entries.get(name).map(|inode_index| disk.get_stamp(*inode_index)))
+    }
+
+    fn count_free_bytes(&self) -> Option<u64> {
+        self.lock_disk().free_byte_count
     }
 
     fn check_lock(&self) -> Result<(), StoreError> {

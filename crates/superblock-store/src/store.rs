@@ -5,7 +5,7 @@ use std::{
     fmt,
     panic::resume_unwind,
     path::Path,
-    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock, atomic::AtomicU64},
     thread,
 };
 
@@ -49,6 +49,8 @@ impl Default for Limits {
 pub(crate) struct Context {
     pub(crate) directory: Arc<dyn Directory>,
     pub(crate) limits: Limits,
+    /// The sum of all [`crate::space::SpaceReservation`]s.
+    pub(crate) reserved_byte_count: AtomicU64,
     /// After a failed write or flush the disk's state is unknown, and a retry can report false success.
     failure: OnceLock<String>,
 }
@@ -131,7 +133,12 @@ impl Store {
             .iter()
             .filter(|name| !used_names.contains(*name) && (is_segment_file(name) || is_index_file(name)))
             .try_for_each(|name| directory.remove_file(name))?;
-        let context = Arc::new(Context { directory, limits, failure: OnceLock::new() });
+        let context = Arc::new(Context {
+            directory,
+            limits,
+            reserved_byte_count: AtomicU64::new(0),
+            failure: OnceLock::new(),
+        });
         Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)) })
     }
 
@@ -165,6 +172,7 @@ impl Store {
     /// # Errors
     /// [`StoreError::StaleBranch`] if the fork block has left the chain; nothing changes.
     pub fn commit_branch(&self, branch: Branch) -> Result<Arc<StoreView>, StoreError> {
+        let tip_work = Some(branch.tip().header.work);
         let Branch { fork, byte_count, blocks, mut sealer, .. } = branch;
         sealer.as_mut().map(Sealer::flush).transpose()?;
         self.change_chain(|log, mut view| {
@@ -172,7 +180,7 @@ impl Store {
             if height > view.tip_height() || view.read_record(height)?.hash != fork.hash {
                 return Err(StoreError::StaleBranch { height, hash: fork.hash });
             }
-            let commit = Commit { first_height: height + 1, parent_hash: fork.hash, blocks };
+            let commit = Commit { first_height: height + 1, parent_hash: fork.hash, blocks, tip_work };
             if sealer.is_none() && log.byte_count() + byte_count <= self.context.limits.tail_byte_count {
                 log.append_commit(&commit)?;
                 view.apply_commit(commit);
@@ -188,7 +196,7 @@ impl Store {
             for sealer in [tail_sealer].into_iter().chain(sealer) {
                 segments.extend(sealer.finish()?);
             }
-            let view = StoreView::from_segments(view.consensus, segments);
+            let view = StoreView { tip_work, ..StoreView::from_segments(view.consensus, segments) };
             *log = Log::create(&*self.context.directory, &view)?;
             Ok(view)
         })

@@ -3,7 +3,8 @@
 use std::{fmt, hint::black_box, ops::Range, path::Path, sync::Arc};
 
 use superblock_chain::{
-    BlockRecord, ChainState, ChainView, Consensus, Hash, ReadError, Transaction, Work, history::NodePosition,
+    BlockRecord, BlockReference, ChainState, ChainView, Consensus, Hash, ReadError, Transaction, Work,
+    history::NodePosition,
 };
 
 use crate::{
@@ -28,6 +29,8 @@ pub struct StoreView {
     /// Was built for `segments`, or for a list that was truncated to them.
     pub(crate) index: Arc<ChainIndex>,
     pub(crate) tail: Tail,
+    /// The tip's work, if the last commit stated it.
+    pub(crate) tip_work: Option<Work>,
 }
 
 enum Location<'a> {
@@ -81,7 +84,7 @@ impl StoreView {
     pub(crate) fn from_segments(consensus: Arc<Consensus>, segments: Vec<Segment>) -> Self {
         let tail = Tail::new(segments.last().map_or(0, |segment| segment.descriptor.end_height));
         let index = Arc::new(ChainIndex::new(Vec::new(), &segments));
-        Self { consensus, segments: Arc::new(segments), index, tail }
+        Self { consensus, segments: Arc::new(segments), index, tail, tip_work: None }
     }
 
     /// Returns the chain that holds only the genesis block, in memory.
@@ -111,6 +114,22 @@ impl StoreView {
             )
         });
         Err(StoreError::OtherNetwork { directory: directory.to_owned(), network, expected_network })
+    }
+
+    /// Returns the tip, even if its segment is lost. If the log does not state the work either, as
+    /// before release 0.4, the result has that of a readable ancestor.
+    pub fn get_tip(&self) -> BlockReference {
+        let height = self.tip_height();
+        self.read_tip().map(|record| record.to_reference()).unwrap_or_else(|_| {
+            let read_ancestor_work = || {
+                let mut heights = (0..u64::BITS).filter_map(|exponent| height.checked_sub(1 << exponent));
+                heights
+                    .find_map(|height| self.read_record(height).ok())
+                    .map_or(0, |record| record.header.work)
+            };
+            let hash = self.segments.last().map_or(Hash::ZERO, |segment| segment.descriptor.last_hash);
+            BlockReference { hash, height, work: self.tip_work.unwrap_or_else(read_ancestor_work) }
+        })
     }
 
     /// Returns the height of the block with `hash`, if it is on this chain.
@@ -191,11 +210,13 @@ impl StoreView {
             }
         }
         self.tail.truncate(end_height);
+        self.tip_work = None;
     }
 
     pub(crate) fn apply_commit(&mut self, commit: Commit) {
         self.truncate(commit.first_height, commit.parent_hash);
         commit.blocks.into_iter().for_each(|block| self.tail.push_block(block));
+        self.tip_work = commit.tip_work;
     }
 }
 

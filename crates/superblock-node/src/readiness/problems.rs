@@ -64,6 +64,8 @@ define_problems! {
     CatchingUp as "catching_up": Stage,
     /// Too few peers confirm the tip.
     UnconfirmedTip as "unconfirmed_tip": Stage,
+    /// A repair or a merge of segments waits for free disk space.
+    DiskFull as "disk_full": Warning,
     /// The transaction index could not be written.
     MaintenanceFailed as "maintenance_failed": Warning,
     /// An outbound peer's chain continues with blocks dated too far ahead of the clock.

@@ -42,7 +42,7 @@ pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Resu
     };
     let download = Download::new(context, peer);
     let mut attempt = pin!(async {
-        if context.read_stored_work()? >= claim.work {
+        if context.get_stored_work() >= claim.work {
             return Err(SyncError::Overtaken);
         }
         match recent_batch {
@@ -130,11 +130,14 @@ async fn download_chain(
             proven_tip = block.record;
             check_unknown(context, &proven_tip)?;
         }
-        if proven_tip.header.work >= get_required_work(context)? {
+        if proven_tip.header.work >= get_required_work(context) {
             break batch;
         }
         if let Some(timestamp) = batch.deferred_timestamp {
             return Err(SyncError::Deferred { timestamp });
+        }
+        if peer.is_outbound() && proven_tip.header.work > context.get_stored_work() {
+            context.saturation.record_progress(download.take_validation_time(), Instant::now());
         }
         checkpoints.push(proven_tip.hash);
     };
@@ -160,9 +163,9 @@ async fn download_chain(
 }
 
 /// Returns the work that headers must show before their blocks are stored.
-fn get_required_work(context: &SyncContext) -> Result<Work, SyncError> {
+fn get_required_work(context: &SyncContext) -> Work {
     let is_limit_reached = context.unproven_payload_bytes.load(Relaxed) >= context.unproven_payload_limit;
-    Ok((context.read_stored_work()? + 1).max(if is_limit_reached { context.minimum_work } else { 0 }))
+    (context.get_stored_work() + 1).max(if is_limit_reached { context.minimum_work } else { 0 })
 }
 
 /// Fails if the stored chain already holds `record`.

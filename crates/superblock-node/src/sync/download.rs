@@ -49,6 +49,10 @@ impl<'a> Download<'a> {
         Self { context, leader, excluded_ids: Mutex::default(), validation_time: Mutex::default() }
     }
 
+    pub fn is_outbound(&self) -> bool {
+        self.leader.is_outbound()
+    }
+
     /// Returns the time spent validating headers since the last call.
     pub fn take_validation_time(&self) -> Duration {
         std::mem::take(&mut self.validation_time.lock())

@@ -42,9 +42,13 @@ pub(super) async fn import_blocks(
     let mut chunks = pin!(chunks);
     let mut branch = context.chain.begin_branch(plan.fork.header.height, plan.fork.hash)?;
     let mut commit_time = Instant::now();
+    let budget = if download.is_outbound() { &context.outbound_staging } else { &context.inbound_staging };
+    let mut account = budget.open_account(commit_time);
     let mut next_chunk = chunks.try_next().await;
     while let Ok(Some(blocks)) = next_chunk {
-        check_chunk(context, &plan, &blocks)?;
+        let byte_count = blocks.iter().map(|block| block.estimate_size() as u64).sum();
+        check_chunk(context, &plan, &blocks, byte_count)?;
+        budget.charge_account(&account, byte_count, Instant::now());
         let is_last = blocks[blocks.len() - 1].connected.record.header.height >= plan.claim.height;
         let append_blocks =
             move || blocks.into_iter().try_for_each(|block| branch.append_block(block)).map(|()| branch);
@@ -52,15 +56,22 @@ pub(super) async fn import_blocks(
         let staged = async {
             let (result, write_time) = staged.await;
             let branch = result?;
-            if is_last || branch.tip().header.work <= context.read_stored_work()? {
+            if is_last || branch.tip().header.work <= context.get_stored_work() {
                 return Ok(branch);
             }
             context.saturation.record_progress(write_time + download.take_validation_time(), Instant::now());
             commit_if_due(context, branch, &mut commit_time).await
         };
         let result;
-        (result, next_chunk) = join(staged, chunks.try_next()).await;
+        (result, next_chunk) = tokio::select! {
+            biased;
+            () = account.wait_for_cancellation() => return Err(SyncError::Overtaken),
+            results = join(staged, chunks.try_next()) => results,
+        };
         branch = result?;
+        if branch.count_blocks() == 0 {
+            account = budget.open_account(commit_time);
+        }
     }
     let tip = *branch.tip();
     let is_committed = branch.count_blocks() > 0 && run_blocking(move || branch.commit(false)).await?;
@@ -71,19 +82,22 @@ pub(super) async fn import_blocks(
 }
 
 /// Stops an attempt whose next `blocks` are already stored or would exceed the bounds on disk use.
-fn check_chunk(context: &SyncContext, plan: &ImportPlan, blocks: &[Block]) -> Result<(), SyncError> {
+fn check_chunk(
+    context: &SyncContext,
+    plan: &ImportPlan,
+    blocks: &[Block],
+    byte_count: u64,
+) -> Result<(), SyncError> {
     let record = &blocks[blocks.len() - 1].connected.record;
     check_unknown(context, record)?;
     let height_limit = plan.proven_tip.header.height + MAXIMUM_BATCH_LENGTH as u64;
-    if record.header.height > height_limit && record.header.work <= context.read_stored_work()? {
+    if record.header.height > height_limit && record.header.work <= context.get_stored_work() {
         return Err(SyncError::Overtaken);
     }
-    if record.header.work.max(plan.proven_tip.header.work) < context.minimum_work {
-        let transactions = blocks.iter().flat_map(|block| &block.transactions);
-        let byte_count = transactions.map(|transaction| transaction.0.len() as u64).sum();
-        if context.unproven_payload_bytes.fetch_add(byte_count, Relaxed) >= context.unproven_payload_limit {
-            return Err(SyncError::Overtaken);
-        }
+    if record.header.work.max(plan.proven_tip.header.work) < context.minimum_work
+        && context.unproven_payload_bytes.fetch_add(byte_count, Relaxed) >= context.unproven_payload_limit
+    {
+        return Err(SyncError::Overtaken);
     }
     Ok(())
 }

@@ -48,7 +48,10 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
         scrub_store(chain),
         merge_loop,
         index_loop,
-        repeat_job(chain, FILE_CHECK_INTERVAL, |chain| chain.store.check_files()),
+        repeat_job(chain, FILE_CHECK_INTERVAL, |chain| {
+            chain.expire_disk_problem();
+            chain.store.check_files()
+        }),
         repeat_job(chain, PROOF_SAVE_INTERVAL, |chain| {
             chain.save_proof();
             Ok(())

@@ -11,6 +11,7 @@ mod import;
 mod maintenance;
 mod repair;
 mod saturation;
+mod staging;
 mod validate;
 
 use std::{
@@ -23,7 +24,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use superblock_chain::{ChainView, Hash, ReadError, Work};
+use superblock_chain::{Hash, ReadError, Work};
 use superblock_store::StoreError;
 use tokio::{
     sync::Semaphore,
@@ -31,7 +32,7 @@ use tokio::{
 };
 
 pub(crate) use self::maintenance::maintain_store;
-use self::{gate::KeyedGate, saturation::SaturationTimer};
+use self::{gate::KeyedGate, saturation::SaturationTimer, staging::StagingBudget};
 use crate::{
     NodeConfig,
     chain_service::{ChainService, run_blocking},
@@ -55,13 +56,16 @@ pub(crate) struct SyncContext {
     pub last_partial_commit_time: Mutex<Option<Instant>>,
     /// Suspends new downloads while one is limited by this machine and not by its peers.
     saturation: SaturationTimer,
-    /// The transaction bytes stored for chains that were not shown to reach `minimum_work`.
+    /// The bytes stored for chains that were not shown to reach `minimum_work`.
     unproven_payload_bytes: AtomicU64,
     unproven_payload_limit: u64,
     /// Staggers the downloads of one tip, separately for inbound and outbound peers.
     start_gate: KeyedGate<(Hash, bool)>,
     /// Lets one attempt at a time stage a given deep fork on disk.
     staging_gate: KeyedGate<Hash>,
+    inbound_staging: StagingBudget,
+    /// Has no limit: these peers are few, and none may cancel the download of another.
+    outbound_staging: StagingBudget,
     inbound_threads: Arc<Semaphore>,
     outbound_threads: Arc<Semaphore>,
 }
@@ -106,6 +110,8 @@ impl SyncContext {
             unproven_payload_limit: config.peers.unproven_payload_limit,
             start_gate: KeyedGate::default(),
             staging_gate: KeyedGate::default(),
+            inbound_staging: StagingBudget::new(config.peers.inbound_staging_limit),
+            outbound_staging: StagingBudget::new(u64::MAX),
             inbound_threads: Arc::new(Semaphore::new(1)),
             outbound_threads: Arc::new(Semaphore::new(2)),
         }
@@ -132,8 +138,8 @@ impl SyncContext {
         (self.chain.handle.clock().read_time() + MAXIMUM_CLOCK_DRIFT).as_secs()
     }
 
-    fn read_stored_work(&self) -> Result<Work, ReadError> {
-        Ok(self.chain.store.view().read_tip()?.header.work)
+    fn get_stored_work(&self) -> Work {
+        self.chain.store.view().get_tip().work
     }
 }
 

@@ -117,8 +117,10 @@ impl Repairs<'_> {
             result => return Ok(result.map(drop)?),
         }
         let leader = self.choose_leader(last_height, attempt_counts).ok_or(SyncError::Undelivered)?;
-        *attempt_counts.entry(leader.get_key()).or_default() += 1;
-        let download = download_segment(self.context, &leader, first_height, last_height);
+        let attempt_count = attempt_counts.entry(leader.get_key()).or_default();
+        *attempt_count += 1;
+        let keeps_local_blocks = attempt_count.is_multiple_of(2);
+        let download = download_segment(self.context, &leader, first_height, last_height, keeps_local_blocks);
         match timeout(*download_timeout, download).await {
             Ok(Err(SyncError::Violation(violation))) => leader.close(violation.into()),
             Ok(result) => return result,
@@ -138,11 +140,14 @@ impl Repairs<'_> {
     }
 }
 
+/// With `keeps_local_blocks`, the peer supplies only the unreadable blocks. That repairs a segment whose
+/// last blocks are orphaned, but not one with a wrong block that has a valid checksum.
 async fn download_segment(
     context: &SyncContext,
     leader: &Arc<Peer>,
     first_height: u64,
     last_height: u64,
+    keeps_local_blocks: bool,
 ) -> Result<(), SyncError> {
     let view: Arc<StoreView> = context.chain.store.view();
     let state = match first_height {
@@ -152,7 +157,10 @@ async fn download_segment(
     let (sender, mut receiver) = mpsc::channel::<Vec<Block>>(1);
     let chain = context.chain.clone();
     let write = run_blocking(move || {
-        let blocks = std::iter::from_fn(|| receiver.blocking_recv()).flatten();
+        let blocks = std::iter::from_fn(|| receiver.blocking_recv()).flatten().map(|block| {
+            let height = block.connected.record.header.height;
+            if keeps_local_blocks { view.read_block(height).unwrap_or(block) } else { block }
+        });
         let blocks = blocks.map(|block| (block.connected.record.to_compact_header(), block.transactions));
         chain.store.repair_segment(first_height, blocks).map(drop)
     });

@@ -11,8 +11,9 @@ use super::{
 };
 use crate::{
     Store, StoreError, StoreView,
-    directory::Directory,
     segment::{Segment, SegmentKey},
+    space::SpaceReservation,
+    store::Context,
 };
 
 /// Fewer segments are probed directly.
@@ -22,6 +23,8 @@ const BATCH_SLOT_COUNT: usize = 1 << 20;
 /// A new file absorbs each file that has at most this many times its slots, so the number of files
 /// and of rewrites of a slot are logarithmic.
 const MERGE_RATIO: u64 = 4;
+/// Includes empty slots and checksums, rounded up.
+const FILE_BYTES_PER_SLOT: u64 = 13;
 
 impl Store {
     /// Adds the segments that the chain's transaction index lacks, replaces index files in which a
@@ -42,7 +45,7 @@ impl Store {
             } else if list_indexable_segments(&view).count() >= MINIMUM_UNINDEXED_SEGMENT_COUNT {
                 let batch = Batch::read(&view)?;
                 let merged_files = batch.select_merged_files(&view.index);
-                match batch.write_file(&*self.context.directory, &view, &merged_files)? {
+                match batch.write_file(&self.context, &view, &merged_files)? {
                     Some(new_file) => {
                         let is_merged = |file: &_| merged_files.iter().any(|other| Arc::ptr_eq(other, file));
                         self.replace_index_files(is_merged, Some(new_file))?;
@@ -121,7 +124,7 @@ impl Batch {
     /// Returns `None` if one of those files, or the result, is damaged.
     fn write_file(
         self,
-        directory: &dyn Directory,
+        context: &Arc<Context>,
         view: &StoreView,
         merged_files: &[Arc<IndexFile>],
     ) -> Result<Option<Arc<IndexFile>>, StoreError> {
@@ -142,6 +145,8 @@ impl Batch {
         }
         // An error sorts first, which ends the write.
         let slots = sources.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
-        IndexFile::create(directory, seed, segments, slots, slot_count)
+        let reservation = SpaceReservation::new(context, slot_count * FILE_BYTES_PER_SLOT)?;
+        IndexFile::create(&*context.directory, seed, segments, slots, slot_count)
+            .map_err(|error| reservation.convert_error(error))
     }
 }

@@ -54,7 +54,7 @@ impl Descriptor {
             - self.transaction_index.offset
     }
 
-    pub(super) fn get_file_length(&self) -> u64 {
+    pub(crate) fn get_file_length(&self) -> u64 {
         self.transaction_index.get_bucket_offset(self.transaction_index.bucket_count)
     }
 

@@ -166,16 +166,59 @@ fn failed_write_flush_or_rename_publishes_nothing_and_stops_the_store() {
     }
 }
 
+/// Returns whether the store continues, which it must exactly if no log names the failed file.
+fn assert_full_disk_is_contained(change: Change, fault: Fault) -> bool {
+    let run = Run::new(change, Some(fault));
+    if !matches!((change, &run.result), (Change::Repair | Change::Merge, Err(StoreError::NoSpace { .. }))) {
+        let message = run.result.unwrap_err().to_string();
+        assert!(message.contains("no storage space"), "{message}");
+        assert!(matches!(change, Change::Commit { .. }) || message.contains("chain.log"), "{message}");
+        assert_failure_is_contained(change, fault);
+        return false;
+    }
+    run.old_model.assert_matches(&run.store.view());
+    let next_model = run.old_model.mine_blocks(1, 300);
+    next_model.commit_to(&run.store).unwrap();
+    assert_eq!(check_power_losses(&run.directory, &[&next_model]), Ok(()), "{change:?}, {fault:?}");
+    true
+}
+
 #[test]
-fn full_disk_publishes_nothing_and_stops_the_store() {
+fn full_disk_publishes_nothing_and_stops_the_store_unless_only_a_replacement_segment_failed() {
     for change in CHANGES {
         let faults = (0..).map(|step| Fault::FullAfter(step * step * 37));
-        faults
+        let continuations: Vec<_> = faults
             .take_while(|fault| Run::new(change, Some(*fault)).result.is_err())
-            .for_each(|fault| assert_failure_is_contained(change, fault));
-        let error = Run::new(change, Some(Fault::FullAfter(0))).result.unwrap_err();
-        assert!(error.to_string().contains("no storage space"), "{error}");
+            .map(|fault| assert_full_disk_is_contained(change, fault))
+            .collect();
+        assert_eq!(continuations[0], !matches!(change, Change::Commit { .. }), "{change:?}");
     }
+}
+
+#[test]
+fn maintenance_writes_nothing_until_it_leaves_space_for_commits() {
+    let directory = SimulatedDirectory::default();
+    let limits = Limits { segment_block_count: 4, ..SMALL_LIMITS };
+    let model = populate_store(&directory.open_store(&build_consensus(), limits).unwrap());
+    let limits = Limits { segment_block_count: 32, segment_transaction_byte_count: 1 << 20, ..limits };
+    let store = directory.open_store(&build_consensus(), limits).unwrap();
+    let run_jobs = || {
+        [
+            store.repair_segment(1, model.list_peer_blocks(1)).map(drop),
+            store.rewrite_segment(1).map(drop),
+            store.index_segments().map(|is_indexed| assert!(is_indexed)),
+            store.merge_segments().map(|is_merged| assert!(is_merged)),
+        ]
+    };
+    directory.set_free_bytes(8 << 20);
+    directory.set_fault(None);
+    for result in (0..100).flat_map(|_| run_jobs()) {
+        assert!(matches!(result, Err(StoreError::NoSpace { .. })), "{result:?}");
+    }
+    assert_eq!(directory.list_operations(), []);
+    directory.set_free_bytes((8 << 20) + 100_000);
+    run_jobs().into_iter().for_each(Result::unwrap);
+    model.assert_matches(&store.view());
 }
 
 /// Shows both that the crash tests can fail and that no flush of a change is redundant.

@@ -43,6 +43,26 @@ fn list_damaged_heights(store: &Store) -> Vec<u64> {
 }
 
 #[test]
+fn the_tip_is_known_without_its_segment_after_a_seal_or_a_rewind_and_a_restart() {
+    let model = Model::new(build_consensus()).mine_blocks(100, 1);
+    for tip_height in [100, 90] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(&directory).unwrap();
+        model.commit_to(&store).unwrap();
+        if tip_height < 100 {
+            store.commit(tip_height, []).unwrap();
+        }
+        drop(store);
+        list_segments(&directory).iter().for_each(|path| fs::remove_file(path).unwrap());
+        for _ in 0..2 {
+            let view = open_store(&directory).unwrap().view();
+            assert!(matches!(view.read_tip(), Err(ReadError::Corrupt { .. })));
+            assert_eq!(view.get_tip(), model.chain.read_record(tip_height).unwrap().to_reference());
+        }
+    }
+}
+
+#[test]
 fn files_truncated_during_reads_give_errors_and_never_wrong_values() {
     let model = Model::new(build_consensus()).mine_blocks(1000, 1);
     let limits = Limits { tail_byte_count: 0, segment_block_count: 200, ..Limits::default() };

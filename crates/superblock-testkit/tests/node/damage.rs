@@ -16,7 +16,7 @@ use superblock_node::{MinerConfig, Problem};
 use superblock_store::{Limits, StoreView};
 use superblock_testkit::hostile_peer::{PeerScript, ScriptPlayer};
 
-use crate::fixture::*;
+use crate::{fixture::*, scripted_peer::ScriptedPeer};
 
 const SECOND_SEGMENT_HEIGHT: u64 = SEGMENT_BLOCK_COUNT + 1;
 
@@ -115,6 +115,34 @@ async fn heavier_chain_replaces_a_branch_whose_lost_segment_no_peer_has() {
         fs::remove_file(setup.find_segment_path(SECOND_SEGMENT_HEIGHT)).unwrap();
         wait_for_repairs(&setup.start().await, &heavier, 0).await;
     }
+}
+
+#[tokio::test]
+async fn lost_tip_segment_is_replaced_by_a_heavier_chain_and_not_by_a_lighter_one() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 10);
+    let setup = NodeSetup::new(&chain, &[]);
+    fs::remove_file(setup.find_segment_path(SECOND_SEGMENT_HEIGHT + SEGMENT_BLOCK_COUNT)).unwrap();
+    let node = setup.start().await;
+    let lighter = mine_branch(&chain, 2900, 99, BLOCK_INTERVAL, "lighter");
+    ScriptedPeer::new(&lighter).inflate_claim().run_until_closed(node.address()).await;
+    assert_eq!(StoreView::open(&node.setup.config.data_directory).unwrap().get_tip(), get_tip(&chain));
+
+    let heavier = mine_branch(&chain, 2999, 2, BLOCK_INTERVAL, "heavier");
+    let _peer = TestNode::start(&heavier, &[node.address()]).await;
+    wait_for_repairs(&node, &heavier, 0).await;
+}
+
+#[tokio::test]
+async fn damage_is_repaired_by_a_peer_that_lacks_the_last_block_of_the_segment() {
+    let chain = create_chain(2 * SEGMENT_BLOCK_COUNT, 0);
+    let setup = NodeSetup::new(&chain, &[]);
+    let path = setup.find_segment_path(SECOND_SEGMENT_HEIGHT);
+    flip_bit_silently(&path);
+    let node = setup.start().await;
+    wait_for_damage_report(&node, &path).await;
+    let _peer =
+        TestNode::start(&mine_branch(&chain, 1999, 1, BLOCK_INTERVAL, "rival"), &[node.address()]).await;
+    wait_for_repairs(&node, &chain, 1).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Full nodes on loopback sockets, among honest and hostile peers.
 
 mod damage;
+mod disk_bounds;
 mod fixture;
 mod hostile;
 mod hostile_seeds;
