@@ -82,9 +82,18 @@ pub(super) async fn get_proof(State(state): State<Arc<HttpState>>, request_heade
 }
 
 #[derive(Clone, Copy)]
-enum BlockSelector {
+pub(super) enum BlockSelector {
     Height(u64),
     Hash(Hash),
+}
+
+impl BlockSelector {
+    pub(super) fn find_height(self, view: &StoreView) -> Result<Option<u64>, ReadError> {
+        match self {
+            Self::Height(height) => Ok(Some(height).filter(|height| *height <= view.tip_height())),
+            Self::Hash(hash) => view.find_height(&hash),
+        }
+    }
 }
 
 impl FromStr for BlockSelector {
@@ -117,11 +126,7 @@ pub(super) struct BlockDetails {
 }
 
 fn read_block_details(view: &StoreView, selector: BlockSelector) -> Result<Option<BlockDetails>, ReadError> {
-    let height = match selector {
-        BlockSelector::Height(height) => Some(height).filter(|height| *height <= view.tip_height()),
-        BlockSelector::Hash(hash) => view.find_height(&hash)?,
-    };
-    let Some(height) = height else { return Ok(None) };
+    let Some(height) = selector.find_height(view)? else { return Ok(None) };
     let (consensus, record) = (view.consensus(), view.read_record(height)?);
     let ancestors = view.read_interlink(height)?;
     let interlink = ancestors.iter().map(|ancestor| InterlinkBlock {
@@ -143,7 +148,7 @@ pub(super) async fn get_block(
     State(state): State<Arc<HttpState>>,
     path: Result<Path<String>, PathRejection>,
 ) -> Result<Json<BlockDetails>, ApiError> {
-    let Path(text) = path.map_err(|rejection| ApiError::new(rejection.status(), rejection.body_text()))?;
+    let Path(text) = path?;
     find_block(&state.node, state.node.load_snapshot(), &text).await.map(Json)
 }
 
@@ -154,16 +159,27 @@ pub(super) async fn find_block(
     text: &str,
 ) -> Result<BlockDetails, ApiError> {
     let selector = text.parse()?;
+    search_chain(node, snapshot, format!("block {text}"), move |view| read_block_details(view, selector))
+        .await
+}
+
+/// Returns what `search` finds in the chain of `snapshot`. Errors call it `subject`.
+pub(super) async fn search_chain<T: Send + 'static>(
+    node: &NodeHandle,
+    snapshot: Arc<Snapshot>,
+    subject: String,
+    search: impl FnOnce(&StoreView) -> Result<Option<T>, ReadError> + Send + 'static,
+) -> Result<T, ApiError> {
     let (tip_height, is_awaiting_repair) = (snapshot.tip().height, snapshot.is_awaiting_repair());
-    let details = run_blocking(move || read_block_details(snapshot.view(), selector)).await;
-    details.map_err(|error| report_read_error(node, &error))?.ok_or_else(|| {
+    let result = run_blocking(move || search(snapshot.view())).await;
+    result.map_err(|error| report_read_error(node, &error))?.ok_or_else(|| {
         if is_awaiting_repair {
-            let message = format!("block {text} is unavailable until the node has repaired its stored chain");
+            let message = format!("{subject} is unavailable until the node has repaired its stored chain");
             return ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message);
         }
         ApiError::new(
             StatusCode::NOT_FOUND,
-            format!("block {text} is not in the chain, whose tip has height {tip_height}"),
+            format!("{subject} is not in the chain, whose tip has height {tip_height}"),
         )
     })
 }

@@ -6,6 +6,7 @@ mod api;
 mod error;
 mod metrics;
 mod status_page;
+mod transactions;
 
 use std::{sync::Arc, time::Duration};
 
@@ -62,8 +63,10 @@ pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: Server
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/status", get(api::get_status))
         .route("/v1/blocks/{block}", get(api::get_block))
+        .route("/v1/blocks/{block}/transactions", get(transactions::get_block_transactions))
         .route("/v1/proof", get(api::get_proof))
         .route("/v1/transactions", post(api::post_transaction))
+        .route("/v1/transactions/{id}", get(transactions::get_transaction))
         .fallback(async |uri: Uri| {
             ApiError::new(StatusCode::NOT_FOUND, format!("no route has the path {}", uri.path()))
         })

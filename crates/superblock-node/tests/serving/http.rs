@@ -62,6 +62,34 @@ async fn a_block_is_found_by_height_and_by_hash_until_it_is_orphaned() {
 }
 
 #[tokio::test]
+async fn transaction_bytes_are_served_by_id_and_by_block_until_they_are_orphaned() {
+    let fixture = Fixture::start(create_limits());
+    let format_path =
+        |branch| format!("/v1/transactions/{}", create_transaction(branch, BLOCK_COUNT).compute_id());
+    for branch in [0, 1] {
+        let view = fixture.node.load_snapshot().view().clone();
+        let [parent, block] =
+            [BLOCK_COUNT - 1, BLOCK_COUNT].map(|height| view.read_record(height).unwrap().to_reference());
+        let transaction = create_transaction(branch, BLOCK_COUNT);
+        let id = transaction.compute_id();
+        let bytes = String::from_iter(transaction.0.iter().map(|byte| format!("{byte:02x}")));
+        let reply = parse_json(fixture.get_http(&format_path(branch)).await, 200);
+        assert_eq!(reply, json!({"id": id, "bytes": bytes, "block": block}));
+        let mut expected = json!(block);
+        expected["parent_hash"] = json!(parent.hash);
+        expected["transactions"] = json!([{"id": id, "bytes": bytes}]);
+        for text in [block.height.to_string(), block.hash.to_string()] {
+            let response = fixture.get_http(&format!("/v1/blocks/{text}/transactions")).await;
+            assert_eq!(parse_json(response, 200), expected);
+        }
+        fixture.publish_reorg(branch + 1, view.tip_height() - parent.height);
+        parse_json(fixture.get_http(&format_path(branch)).await, 404);
+    }
+    let genesis = parse_json(fixture.get_http("/v1/blocks/0/transactions").await, 200);
+    assert_eq!([&genesis["parent_hash"], &genesis["transactions"]], [&Value::Null, &json!([])]);
+}
+
+#[tokio::test]
 async fn the_proof_file_verifies_and_its_etag_changes_with_the_tip() {
     let fixture = Fixture::start(create_limits());
     let etag = fixture.get_http("/v1/proof").await.headers()[header::ETAG].clone();
@@ -94,6 +122,10 @@ async fn each_error_names_its_cause() {
         (Request::get(format!("/v1/blocks/{}", Hash::ZERO)), 0, 404, "not in the chain"),
         (Request::get("/v1/blocks/-1"), 0, 400, "neither a height nor a hash"),
         (Request::get("/v1/blocks/%ff"), 0, 400, "UTF-8"),
+        (Request::get("/v1/blocks/3001/transactions"), 0, 404, "tip has height 3000"),
+        (Request::get("/v1/blocks/x/transactions"), 0, 400, "neither a height nor a hash"),
+        (Request::get("/v1/transactions/12"), 0, 400, "not 64 hexadecimal digits"),
+        (Request::get(format!("/v1/transactions/{}", Hash::ZERO)), 0, 404, "not in the chain"),
         (Request::get("/v2/status"), 0, 404, "/v2/status"),
         (Request::get("/v1/transactions"), 0, 405, "GET"),
         (Request::post("/v1/transactions"), 0, 400, "0 bytes"),
