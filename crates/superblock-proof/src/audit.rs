@@ -57,11 +57,12 @@ impl SampleLog {
         let compute_sample_bits = |start_work: Work| {
             let ratio =
                 rival_work.saturating_sub(start_work).max(1) as f64 / (self.tip_work - start_work) as f64;
-            (-ratio.log2()).max(0.0)
+            -ratio.log2()
         };
         let starts = self.samples.iter().map(|(start_work, _)| *start_work);
         let bits: f64 = starts.filter(|start_work| *start_work <= fork_work).map(compute_sample_bits).sum();
-        let missing_bits = (security_bits + ROUNDING_MARGIN_BITS - bits).max(0.0);
+        let missing_bits = security_bits + ROUNDING_MARGIN_BITS - bits;
+        // The cast saturates: at 0 if `missing_bits` is negative, and at `usize::MAX` if samples add no bits.
         (missing_bits / compute_sample_bits(fork_work).max(f64::MIN_POSITIVE)).ceil() as usize
     }
 }

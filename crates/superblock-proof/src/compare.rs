@@ -88,7 +88,7 @@ pub fn compare_proofs(consensus: &Consensus, leader: &Proof, rival: &Proof) -> C
     });
     let fork_level = leader.compute_fork_level(fork_point.height);
     let headers = leader.get_headers_after(fork_point.height);
-    let security_bits = if fork_level == 0 || rival_score.committed_work == 0 {
+    let security_bits = if fork_level == 0 {
         f64::INFINITY
     } else {
         compute_security_bits(consensus, headers, rival_score.committed_work)

@@ -48,9 +48,7 @@ impl HistoryPath {
         let stable_height = consensus.get_stable_height(proof.tip().header.height);
         let root = proof
             .find_header(self.root_height)
-            .filter(|_| {
-                !heights.is_empty() && heights.end <= self.root_height && self.root_height <= stable_height
-            })
+            .filter(|_| heights.end <= self.root_height && self.root_height <= stable_height)
             .ok_or(ProofError::WrongInclusion { height: heights.start })?;
         let mut leaf = Hash::ZERO;
         let mut tree =

@@ -15,6 +15,10 @@ pub const MAXIMUM_FILE_BYTES: usize = 1 << 20;
 /// A window is sparse if an honest chain has so few superblocks with probability below `2^-20`.
 const SPARSE_BITS: f64 = 20.0;
 
+fn is_sparse(superblock_count: usize, expected_count: f64) -> bool {
+    poisson::compute_deficit_bits(superblock_count, expected_count) > SPARSE_BITS
+}
+
 /// The one valid proof of a tip: either verified, or built from a trusted chain. Clones are cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Proof {
@@ -125,7 +129,7 @@ impl Proof {
             let omitted_work =
                 (self.tip().header.work - headers[start].header.work).saturating_sub(shown_work);
             let expected_count = omitted_work as f64 / consensus.compute_level_work(level) as f64;
-            (poisson::compute_deficit_bits(count, expected_count) > SPARSE_BITS).then_some(&headers[start])
+            is_sparse(count, expected_count).then_some(&headers[start])
         })
     }
 }
