@@ -33,4 +33,16 @@ mod tests {
         assert_eq!(compute_excess_bits(10, 12.0), 0.0);
         assert_eq!(compute_deficit_bits(12, 10.0), 0.0);
     }
+
+    #[test]
+    fn counts_near_the_mean_have_no_bits() {
+        assert_eq!(compute_excess_bits(1, 1.0), 0.0);
+        assert_eq!(compute_excess_bits(100, 99.9), 0.0);
+        assert_eq!(compute_deficit_bits(100, 100.1), 0.0);
+    }
+
+    #[test]
+    fn an_event_is_impossible_at_mean_0() {
+        assert_eq!(compute_excess_bits(1, 0.0), f64::INFINITY);
+    }
 }

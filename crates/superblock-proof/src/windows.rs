@@ -48,3 +48,18 @@ impl Windows {
         count >= 3 * self.m || (count >= 2 * self.m && higher_count >= self.m)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use superblock_chain::GENESIS_LEVEL;
+
+    use super::*;
+
+    /// A block of level 128 cannot be mined, so no chain reaches this case.
+    #[test]
+    fn the_window_above_the_highest_level_never_closes() {
+        let mut windows = Windows::new(&Parameters { m: 2, k: 1, ..Parameters::default() });
+        let levels = [128, 128, 128, 128, 128, 128, GENESIS_LEVEL].map(|level| windows.count_header(level));
+        assert_eq!(levels, [0, 0, 0, 128, 128, 129, 129]);
+    }
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sha2::{Digest, Sha256};
 use superblock_chain::{
     BlockRecord, ChainView, Hash, Header, MemoryChain, ReadError, Transaction,
-    history::{NodePosition, cover_range},
+    history::{Accumulator, NodePosition, cover_range},
 };
 
 use crate::{create_chain, extend_chain};
@@ -31,6 +31,7 @@ fn compute_history_root(records: &[BlockRecord]) -> Hash {
 
 fn check_commitments(chain: &MemoryChain) {
     let records: Vec<_> = (0..=chain.tip_height()).map(|height| chain.read_record(height).unwrap()).collect();
+    assert_eq!(chain.state().history_root(), compute_history_root(&records));
     for (index, record) in records.iter().enumerate().skip(1) {
         let ancestors = &records[..index];
         let mut root = hash_parts(&[&[1], &record.payload_root.0, &compute_history_root(ancestors).0]);
@@ -88,6 +89,7 @@ fn each_work_point_belongs_to_one_block() {
         let work = chain.read_record(height).unwrap().header.work;
         assert_eq!(chain.find_height_by_work(work), Ok(height));
         assert_eq!(chain.find_height_by_work(work + 1), Ok((height + 1).min(50)));
+        assert_eq!(chain.find_heights_by_work(&[work, 1]), Ok(vec![height, 1]));
     }
 }
 
@@ -99,4 +101,16 @@ fn subtrees_cover_a_range_exactly() {
         assert!(leaves.eq(start..end));
     }
     assert_eq!(cover_range(1..64).count(), 6);
+}
+
+#[test]
+fn subtrees_on_both_sides_of_any_cut_give_the_history_root() {
+    let chain = extend_chain(create_chain(), 44, 0);
+    for cut_height in 0..=45 {
+        let mut tree = Accumulator::default();
+        for position in cover_range(0..cut_height).chain(cover_range(cut_height..45)) {
+            tree.append_subtree(position.depth, chain.read_history_node(position).unwrap());
+        }
+        assert_eq!((tree.leaf_count(), tree.compute_root()), (45, chain.state().history_root()));
+    }
 }

@@ -58,3 +58,21 @@ fn extreme_coordinates_are_clamped() {
         assert_eq!(consensus.compute_difficulty(1, 1 << 40), 2);
     }
 }
+
+/// A half-life of 2^16 s makes the lead equal to the fraction `f` of `docs/protocol.md`.
+#[test]
+fn every_fraction_has_the_specified_factor() {
+    let parameters = Parameters {
+        initial_difficulty: 1 << 16,
+        half_life: 1 << 16,
+        block_interval: 1,
+        ..Parameters::default()
+    };
+    let consensus = Consensus::new(parameters).unwrap();
+    for fraction in 0..1_u128 << 16 {
+        let cubic = 195_766_423_245_049 * fraction + 971_821_376 * fraction.pow(2) + 5127 * fraction.pow(3);
+        let difficulty =
+            consensus.compute_difficulty(fraction as u64 + 1, consensus.genesis().header.timestamp);
+        assert_eq!(difficulty, 65_536 + (cubic + (1 << 47)) / (1 << 48), "fraction {fraction}");
+    }
+}

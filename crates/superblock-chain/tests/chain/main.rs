@@ -6,6 +6,7 @@ mod pair_check;
 mod payload;
 mod puzzle;
 mod validation;
+mod view;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Consensus, MemoryChain, Parameters, Work};

@@ -99,7 +99,13 @@ fn timestamps_must_be_reachable_by_valid_steps() {
     for (elapsed_seconds, is_feasible) in [(9, false), (10, true), (6000, true), (6001, false)] {
         let parent_timestamp = older.timestamp + elapsed_seconds;
         let newer = Header { height: 11, parent_timestamp, work: 1 << 40, ..older };
-        assert_eq!(consensus.check_pair(&older, &newer).is_ok(), is_feasible, "{elapsed_seconds} s");
+        let error = ValidationError::InfeasibleTimestamps {
+            older_height: 0,
+            newer_height: 11,
+            older_timestamp: older.timestamp,
+            parent_timestamp,
+        };
+        assert_eq!(consensus.check_pair(&older, &newer), is_feasible.then_some(()).ok_or(error));
     }
 }
 
@@ -123,7 +129,11 @@ fn the_largest_chain_does_not_overflow() {
     let height = 1 << 39;
     let newer = Header { height, parent_timestamp: 1 << 40, work: 1 << 126, ..older };
     assert_eq!(consensus.check_pair(&older, &newer), Ok(()));
-    assert!(consensus.check_pair(&older, &Header { work: newer.work - 1, ..newer }).is_err());
+    let (work, minimum_work) = (newer.work - 1, newer.work);
+    assert_eq!(
+        consensus.check_pair(&older, &Header { work, ..newer }),
+        Err(ValidationError::InfeasibleWork { older_height: 0, newer_height: height, work, minimum_work })
+    );
 }
 
 /// With a half-life of 36 blocks each step of the sum has one term, so nothing is underestimated.
@@ -133,4 +143,14 @@ fn the_bound_is_exact_for_a_short_fall() {
     let headers = build_headers(&consensus, vec![600; 30]);
     let bound = consensus.compute_minimum_omitted_work(&headers[5], &headers[30]);
     assert_eq!(bound, headers[29].work - headers[5].work);
+}
+
+/// With a half-life of 3 blocks, each of the first 31 steps has its minimum length of one term.
+#[test]
+fn the_last_step_of_the_bound_counts_all_remaining_blocks() {
+    let consensus = create_consensus(1 << 40, 2, 3);
+    let headers = build_headers(&consensus, vec![1; 41]);
+    let get_term = |height| consensus.compute_difficulty(height, headers[41].parent_timestamp);
+    let expected_work = (10..=40).map(get_term).sum::<u128>() + 9 * get_term(1);
+    assert_eq!(consensus.compute_minimum_omitted_work(&headers[0], &headers[41]), expected_work);
 }

@@ -43,3 +43,14 @@ fn hashes_parse_in_either_case() {
     assert_eq!(format!("{hash:.4}"), "0000");
     assert!("abcd".parse::<Hash>().unwrap_err().to_string().contains("64 hexadecimal digits"));
 }
+
+#[test]
+fn hashes_are_hexadecimal_in_text_and_raw_in_binary_formats() {
+    let (hash, digits) = (Hash([0xab; 32]), "ab".repeat(32));
+    assert_eq!(format!("{hash:?}"), digits);
+    assert_eq!(serde_json::to_value(hash).unwrap(), digits);
+    assert_eq!(serde_json::from_value::<Hash>(digits.into()).unwrap(), hash);
+    assert_eq!(postcard::to_stdvec(&hash).unwrap(), hash.0);
+    assert_eq!(postcard::from_bytes(&hash.0), Ok(hash));
+    assert_eq!(postcard::from_bytes::<Hash>(&hash.0[1..]), Err(postcard::Error::DeserializeUnexpectedEnd));
+}

@@ -124,3 +124,13 @@ fn a_parameter_out_of_range_is_named() {
         assert_eq!(Consensus::new(change_parameters(change)).unwrap_err().name, name);
     }
 }
+
+#[test]
+fn the_suffix_follows_from_m_and_k() {
+    for (m, k, expected_count) in [(15, 32, 18), (3, 3, 1), (4, 3, 0), (64, 3, 0)] {
+        let consensus = Consensus::new(Parameters { m, k, ..Parameters::default() }).unwrap();
+        assert_eq!(consensus.parameters().count_uncompressed_headers(), expected_count);
+        let tip_heights = [0, k, k + 1, k + 100].map(u64::from);
+        assert_eq!(tip_heights.map(|height| consensus.get_stable_height(height)), [0, 0, 1, 100]);
+    }
+}

@@ -39,6 +39,23 @@ fn the_sample_count_reaches_the_security_level() {
     assert_eq!(log.count_missing_samples(1000, 4000, 64.0), 0);
 }
 
+/// A sample then has log2(256) = 8 bits, and the rounding margin adds one sample.
+#[test]
+fn a_rival_without_work_after_the_fork_counts_as_one_hash() {
+    for rival_work in [0, 1000, 1001] {
+        assert_eq!(SampleLog::new(1256).count_missing_samples(1000, rival_work, 64.0), 9);
+    }
+}
+
+#[test]
+fn no_sample_count_suffices_against_a_rival_with_at_least_the_tips_work() {
+    let mut log = SampleLog::new(8000);
+    log.draw_points(0, 1000, &mut StdRng::seed_from_u64(1));
+    for (fork_work, rival_work) in [(1000, 8000), (1000, 8001), (1000, u128::MAX), (8000, 8000)] {
+        assert_eq!(log.count_missing_samples(fork_work, rival_work, 1.0), usize::MAX);
+    }
+}
+
 #[test]
 fn known_headers_are_checked_against_both_neighbours() {
     let chain = extend_chain(create_chain(2, 3), 100, 1);
@@ -46,7 +63,8 @@ fn known_headers_are_checked_against_both_neighbours() {
     let [middle, tip] = [50, 100].map(|height| chain.read_record(height).unwrap());
     let unsolved = KnownHeaders::new(consensus, tip.header, Hash([0xff; 32]));
     assert!(matches!(unsolved, Err(ProofError::Invalid(ValidationError::Puzzle { .. }))));
-    assert!(KnownHeaders::new(consensus, Header { work: 10, ..tip.header }, tip.hash).is_err());
+    let infeasible = KnownHeaders::new(consensus, Header { work: 10, ..tip.header }, tip.hash);
+    assert!(matches!(infeasible, Err(ProofError::Invalid(ValidationError::InfeasibleWork { work: 10, .. }))));
 
     let mut known = KnownHeaders::new(consensus, tip.header, tip.hash).unwrap();
     for work in [10, tip.header.work - 10] {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Serialize, de::DeserializeOwned};
 use superblock_chain::{
-    BlockTemplate, ChainState, ChainView, Consensus, Hash, Level, MemoryChain, Parameters, Transaction,
+    BlockRecord, BlockTemplate, ChainState, ChainView, Consensus, Hash, Level, MemoryChain, Parameters,
+    ReadError, Transaction, history::NodePosition,
 };
 use superblock_proof::{Proof, Prover};
 
@@ -57,6 +58,46 @@ pub fn append_levels(mut chain: MemoryChain, count: u64, is_selected: impl Fn(Le
         append_block(&mut chain, |_, _| (), |level, is_solved| is_solved && is_selected(level));
     }
     chain
+}
+
+/// Appends a valid block to `source`, and the same block to `target`, whose ancestors may differ.
+pub fn append_shared_block(source: &mut MemoryChain, target: &mut MemoryChain) {
+    let state = source.state().clone();
+    append_block(source, |_, _| (), |_, is_solved| is_solved);
+    let header = source.state().tip().header;
+    target.append_unchecked(&BlockTemplate { header, ..state.build_template(0, Hash::ZERO) }, Vec::new());
+}
+
+/// A view that passes each record that is read from `chain` to `intercept_record`.
+pub struct InterceptedChain<F> {
+    pub chain: MemoryChain,
+    pub intercept_record: F,
+}
+
+impl<F: Fn(BlockRecord) -> BlockRecord + Send + Sync> ChainView for InterceptedChain<F> {
+    fn consensus(&self) -> &Consensus {
+        self.chain.consensus()
+    }
+
+    fn tip_height(&self) -> u64 {
+        self.chain.tip_height()
+    }
+
+    fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
+        self.chain.read_record(height).map(&self.intercept_record)
+    }
+
+    fn read_history_node(&self, position: NodePosition) -> Result<Hash, ReadError> {
+        self.chain.read_history_node(position)
+    }
+
+    fn read_transactions(&self, height: u64) -> Result<Vec<Transaction>, ReadError> {
+        self.chain.read_transactions(height)
+    }
+
+    fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
+        self.chain.find_transaction(id)
+    }
 }
 
 pub fn build_prover(chain: &MemoryChain) -> Prover {

@@ -1,8 +1,9 @@
 use superblock_chain::{ChainView, Hash, MemoryChain, Transaction, ValidationError, payload};
-use superblock_proof::{AncestryProof, InclusionProof, ProofError};
+use superblock_proof::{AncestryProof, BlockLocation, InclusionProof, ProofError};
 
 use crate::fixture::{
-    append_block, build_proof, create_chain, create_transaction, extend_chain, fork_chain, mutate_value,
+    append_shared_block, build_proof, create_chain, create_transaction, extend_chain, fork_chain,
+    mutate_value,
 };
 
 const STABLE_HEIGHT: u64 = 95;
@@ -55,7 +56,11 @@ fn an_orphaned_transaction_is_rejected() {
     for height in 51..=100 {
         let id = create_transaction(height, 2).compute_id();
         let inclusion = build_inclusion(&orphan, &id, STABLE_HEIGHT);
-        assert!(inclusion.verify(chain.consensus(), &build_proof(&chain), &id).is_err());
+        let expected_error = match height {
+            STABLE_HEIGHT.. => ProofError::WrongInclusion { height },
+            _ => ProofError::WrongHistory { hash: chain.read_record(STABLE_HEIGHT).unwrap().hash },
+        };
+        assert_eq!(inclusion.verify(chain.consensus(), &build_proof(&chain), &id), Err(expected_error));
     }
 }
 
@@ -116,18 +121,35 @@ fn a_stored_tip_at_the_root_height_is_rejected() {
 }
 
 #[test]
-fn a_stored_tip_sewn_onto_another_history_is_rejected() {
-    let stored_chain = extend_chain(create_chain(2, 5), 40, 2);
-    let mut stored_tip_chain = stored_chain.clone();
-    append_block(&mut stored_tip_chain, |_, _| (), |_, is_solved| is_solved);
-    let header = stored_tip_chain.state().tip().header;
-    let mut template = stored_chain.state().build_template(header.timestamp, Hash::ZERO);
-    template.header = header;
-    let mut sewn = extend_chain(create_chain(2, 5), 40, 1);
-    sewn.append_unchecked(&template, Vec::new());
-    let sewn = extend_chain(sewn, 50, 1);
-    let ancestry = AncestryProof::build(&sewn, 41).unwrap().unwrap();
+fn a_stored_tip_copied_onto_another_history_is_rejected() {
+    let [mut forgery, mut stored_tip_chain] = [1, 2].map(|seed| extend_chain(create_chain(2, 5), 40, seed));
+    append_shared_block(&mut stored_tip_chain, &mut forgery);
+    let forgery = extend_chain(forgery, 50, 1);
+    let ancestry = AncestryProof::build(&forgery, 41).unwrap().unwrap();
     let stored = build_proof(&stored_tip_chain);
-    let result = ancestry.verify(sewn.consensus(), &build_proof(&sewn), stored.tip());
+    let result = ancestry.verify(forgery.consensus(), &build_proof(&forgery), stored.tip());
     assert_eq!(result, Err(ProofError::WrongHistory { hash: stored.tip().hash }));
+}
+
+#[test]
+fn a_node_below_the_clients_stable_height_proves_against_its_own_tip() {
+    let chain = create_adopted_chain();
+    let id = create_transaction(10, 1).compute_id();
+    let inclusion = build_inclusion(&fork_chain(&chain, STABLE_HEIGHT - 1), &id, STABLE_HEIGHT);
+    let expected_block = chain.read_record(10).unwrap().to_reference();
+    assert_eq!(inclusion.verify(chain.consensus(), &build_proof(&chain), &id), Ok(expected_block));
+}
+
+/// At `u64::MAX` the range of leaves is empty.
+#[test]
+fn an_included_block_must_be_below_the_root_block() {
+    let chain = create_adopted_chain();
+    let id = create_transaction(10, 1).compute_id();
+    for height in [STABLE_HEIGHT, STABLE_HEIGHT + 1, u64::MAX] {
+        let mut inclusion = build_inclusion(&chain, &id, STABLE_HEIGHT);
+        let BlockLocation::History { block, .. } = &mut inclusion.location else { panic!("{inclusion:?}") };
+        block.header.height = height;
+        let result = inclusion.verify(chain.consensus(), &build_proof(&chain), &id);
+        assert_eq!(result, Err(ProofError::WrongInclusion { height }));
+    }
 }

@@ -1,10 +1,13 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{
-    ChainState, ChainView, Hash, MemoryChain, ValidationError, interlink::compute_content_hash,
+    BlockRecord, ChainState, ChainView, Hash, Header, MemoryChain, ValidationError,
+    interlink::compute_content_hash,
 };
 use superblock_proof::{Opening, OpeningRequest, ProofError, VerifiedOpening};
 
-use crate::fixture::{append_block, build_proof, create_chain, extend_chain, fork_chain, mutate_value};
+use crate::fixture::{
+    InterceptedChain, append_block, build_proof, create_chain, extend_chain, fork_chain, mutate_value,
+};
 
 fn verify_opening(
     chain: &MemoryChain,
@@ -184,4 +187,38 @@ fn the_byte_limit_covers_an_honest_opening_and_stays_near_its_size() {
             "{byte_limit} for {byte_count} bytes"
         );
     }
+}
+
+/// The tree has depth 10, and an interlink at most 12 + 16 entries. Prefix size 512 adds no peak.
+#[test]
+fn the_byte_limit_counts_peaks_paths_interlinks_and_fields() {
+    let tip = Header { height: 512 + 256 + 1, work: 4095, ..Header::default() };
+    let request = OpeningRequest { prefix_sizes: vec![512], heights: vec![1, 2], work_points: vec![3, 4, 5] };
+    let (tip_bytes, block_bytes) = ((3 + 28) * 32 + 100, (10 + 28) * 32 + 100);
+    assert_eq!(request.compute_byte_limit(&tip), tip_bytes + 5 * block_bytes);
+}
+
+#[test]
+fn a_duplicate_block_is_reported_before_an_uncovered_point() {
+    let chain = extend_chain(create_chain(2, 3), 50, 1);
+    let request = OpeningRequest { heights: vec![5], ..request_point(100) };
+    let mut opening = Opening::build(&chain, &request).unwrap();
+    opening.blocks[1] = opening.blocks[0].clone();
+    assert_eq!(
+        verify_opening(&chain, &opening, &request).unwrap_err(),
+        ProofError::UnrequestedBlock { height: 5 }
+    );
+}
+
+#[test]
+fn building_terminates_on_a_cyclic_index() {
+    let view = InterceptedChain {
+        chain: extend_chain(create_chain(2, 3), 4, 1),
+        intercept_record: |record: BlockRecord| BlockRecord {
+            higher_level_height: record.header.height,
+            ..record
+        },
+    };
+    let opening = Opening::build(&view, &OpeningRequest::default()).unwrap();
+    assert_eq!(opening.tip.interlink, [3, 2, 1].map(|height| view.read_record(height).unwrap().hash));
 }

@@ -1,12 +1,19 @@
 //! The prover against the definition of a proof, and merged proofs against fresh ones.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use superblock_chain::{ChainView, Consensus, MemoryChain, Parameters};
-use superblock_proof::{HeaderPool, MAXIMUM_ARGUMENT_HEADERS, Proof, ProofWalk, Prover, compute_score};
+use superblock_chain::{BlockRecord, ChainView, Consensus, MemoryChain, Parameters};
+use superblock_proof::{
+    HeaderPool, MAXIMUM_ARGUMENT_HEADERS, Proof, ProofError, ProofWalk, Prover, compute_score,
+};
 
-use crate::fixture::{append_levels, build_proof, build_prover, create_chain, extend_chain, fork_chain};
+use crate::fixture::{
+    InterceptedChain, append_levels, build_proof, build_prover, create_chain, extend_chain, fork_chain,
+};
 
 /// Returns k + 1 - m, computed independently of the code under test.
 fn count_uncompressed_blocks(chain: &MemoryChain) -> u64 {
@@ -168,7 +175,11 @@ fn overlapping_segments_are_accepted_once() {
     let headers = proof.headers();
     let mut walk = ProofWalk::new(chain.consensus(), proof.tip().hash);
     walk.accept_headers(chain.consensus(), 0, &headers[10..]).unwrap();
-    assert!(walk.accept_headers(chain.consensus(), 1, &headers[10..]).is_err());
+    let (hash, expected_hash) = (proof.tip().hash, proof.find_at_or_below(199).hash);
+    assert_eq!(
+        walk.accept_headers(chain.consensus(), 1, &headers[10..]),
+        Err(ProofError::UnexpectedHeader { height: 200, hash, expected_hash })
+    );
     walk.accept_headers(chain.consensus(), 2, &headers[1..headers.len() - 2]).unwrap();
     assert_eq!(walk.to_proof(), Ok(proof));
 }
@@ -228,4 +239,36 @@ fn a_proof_moves_only_to_a_view_with_its_tip() {
     let moved = prover.with_view(same_chain.clone()).unwrap();
     assert!(Arc::ptr_eq(moved.view(), &same_chain) && moved.proof() == prover.proof());
     assert!(prover.with_view(mine_chain(51)).is_none());
+}
+
+#[test]
+fn an_argument_is_limited_to_its_newest_headers() {
+    let chain = append_levels(create_chain(64, 32), 100, |level| level == 1);
+    let argument = build_prover(&chain).build_argument(0).decode(chain.consensus()).unwrap();
+    let heights: Vec<_> = argument.iter().map(|header| header.header.height).collect();
+    assert_eq!(heights, Vec::from_iter(37..=100));
+}
+
+#[test]
+fn only_a_header_that_follows_its_parent_has_a_content_hash() {
+    let chain = extend_chain(create_chain(2, 3), 200, 0);
+    for [older, newer] in build_proof(&chain).headers().array_windows() {
+        let content_hash = chain.read_record(newer.header.height).unwrap().content_hash;
+        let is_child = newer.header.height == older.header.height + 1;
+        assert_eq!(newer.get_content_hash(), is_child.then_some(content_hash));
+    }
+}
+
+#[test]
+fn the_parents_proof_limits_reads_to_the_tip_and_its_parent() {
+    let parent_chain = extend_chain(create_chain(2, 3), 200, 0);
+    let read_heights = Arc::new(Mutex::new(BTreeSet::new()));
+    let recorded_heights = read_heights.clone();
+    let intercept_record = move |record: BlockRecord| {
+        recorded_heights.lock().unwrap().insert(record.header.height);
+        record
+    };
+    let view = InterceptedChain { chain: extend_chain(parent_chain.clone(), 1, 1), intercept_record };
+    Prover::with_known_proof(Arc::new(view), &build_proof(&parent_chain)).unwrap();
+    assert_eq!(*read_heights.lock().unwrap(), BTreeSet::from([200, 201]));
 }

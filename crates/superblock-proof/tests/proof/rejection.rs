@@ -42,7 +42,11 @@ fn omission_duplication_reordering_and_truncation_are_rejected() {
         for index in 1..proof.headers().len() {
             let mut headers = proof.headers().to_vec();
             change(&mut headers, index);
-            assert!(verify_headers(&chain, &headers).is_err(), "change {change_index} at index {index}");
+            let error = verify_headers(&chain, &headers).unwrap_err();
+            assert!(
+                matches!(error, ProofError::UnexpectedHeader { .. } | ProofError::Truncated { .. }),
+                "change {change_index} at index {index}: {error}"
+            );
         }
     }
 }
@@ -121,7 +125,8 @@ fn a_proof_that_mixes_two_forks_is_rejected() {
     for height in proof.get_headers_after(1100).iter().map(|header| header.header.height - 1) {
         let older = other.headers().iter().filter(|header| header.header.height <= height);
         let headers: Vec<_> = older.chain(proof.get_headers_after(height)).cloned().collect();
-        assert!(verify_headers(&chain, &headers).is_err());
+        let error = verify_headers(&chain, &headers).unwrap_err();
+        assert!(matches!(error, ProofError::UnexpectedHeader { .. }), "{error}");
     }
 }
 

@@ -1,8 +1,8 @@
-use superblock_chain::{ChainView, MemoryChain};
+use superblock_chain::{ChainView, Hash, Header, MemoryChain};
 use superblock_proof::{MAXIMUM_UPDATE_LENGTH, Proof, ProofError, Update};
 
 use crate::fixture::{
-    append_block, build_proof, build_prover, create_chain, extend_chain, fork_chain, mutate_value,
+    append_shared_block, build_proof, build_prover, create_chain, extend_chain, fork_chain, mutate_value,
 };
 
 fn verify_update(
@@ -72,12 +72,7 @@ fn stored_blocks_on_another_history_are_rejected() {
         let mut stored = extend_chain(create_chain(2, 8), first_height - 1, 2);
         let mut forgery = extend_chain(create_chain(2, 8), first_height - 1, 1);
         for _ in first_height..=43 {
-            let state = stored.state().clone();
-            append_block(&mut stored, |_, _| (), |_, is_solved| is_solved);
-            let header = stored.state().tip().header;
-            let mut template = state.build_template(header.timestamp, Default::default());
-            template.header = header;
-            forgery.append_unchecked(&template, Vec::new());
+            append_shared_block(&mut stored, &mut forgery);
         }
         let (forgery, stored) = (extend_chain(forgery, 50, 1), build_proof(&stored));
         let prover = build_prover(&forgery);
@@ -102,4 +97,51 @@ fn a_new_client_gets_the_whole_proof_or_the_newest_headers_that_fit() {
             "{length}"
         );
     }
+}
+
+/// The window's first block and its history are the stored ones, and so is the block at height 43.
+#[test]
+fn a_stored_tip_after_a_fork_within_the_window_is_rejected() {
+    let base = extend_chain(create_chain(2, 8), 41, 0);
+    let [mut stored, mut forgery] = [1, 2].map(|seed| extend_chain(base.clone(), 1, seed));
+    append_shared_block(&mut stored, &mut forgery);
+    let (prover, stored) = (build_prover(&extend_chain(forgery, 50, 1)), build_proof(&stored));
+    let result = verify_update(&base, prover.proof(), &Update::build(&prover, 40).unwrap(), &stored);
+    assert_eq!(result, Err(ProofError::WrongHistory { hash: stored.tip().hash }));
+}
+
+/// The window would otherwise be compared with stored headers at other heights, and show a reorg.
+#[test]
+fn a_window_outside_the_contiguous_stored_headers_is_rejected() {
+    let chain = extend_chain(create_chain(1, 8), 100, 1);
+    let (prover, stored) = (build_prover(&chain), build_proof(&fork_chain(&chain, 43)));
+    let last_omitted_height = (1..43).rfind(|height| stored.find_header(*height).is_none()).unwrap();
+    let ancestry = Update::build(&prover, 40).unwrap().ancestry.unwrap();
+    for rounded_height in (0..=last_omitted_height).chain([44]) {
+        let result = ancestry.verify_window(
+            chain.consensus(),
+            prover.proof(),
+            &stored,
+            rounded_height,
+            &[Hash::ZERO; 43],
+        );
+        assert_eq!(result, Err(ProofError::WrongInclusion { height: 43 }), "{rounded_height}");
+    }
+}
+
+/// Invalid fields give each integer its longest encoding, and each level has a full window.
+#[test]
+fn an_update_with_the_longest_header_encodings_fits_the_limit() {
+    let mut chain = create_chain(64, 1);
+    let consensus = chain.consensus().clone();
+    for level in (0..10).rev().flat_map(|level| [level; 192]) {
+        let mut template = chain.state().build_template(1 << 63, Hash::ZERO);
+        let work = u128::MAX - u128::from(template.header.height);
+        template.header = Header { work, parent_timestamp: 0, ..template.header };
+        template.find_nonce(1 << 63..u64::MAX, |hash| consensus.compute_level(hash) == level);
+        chain.append_unchecked(&template, Vec::new());
+    }
+    let update = Update::build(&build_prover(&chain), 0).unwrap();
+    let length = postcard::to_stdvec(&update).unwrap().len() as u32;
+    assert!((MAXIMUM_UPDATE_LENGTH / 2..=MAXIMUM_UPDATE_LENGTH).contains(&length), "{length}");
 }
