@@ -96,7 +96,8 @@ pub struct NodeHandle(Arc<SharedState>);
 impl NodeHandle {
     /// Returns a handle that serves `snapshot`, with the receiving ends of its queues.
     pub(crate) fn new(snapshot: Snapshot) -> (Self, NodeInbox) {
-        let (inbound_sender, inbound_peers) = mpsc::channel(INBOUND_QUEUE_LENGTH);
+        let (inbound_sender, inbound_peers) =
+            mpsc::channel(crate::descriptors::fit_reserved_count(INBOUND_QUEUE_LENGTH));
         let (corrupt_sender, corrupt_heights) = mpsc::channel(16);
         let metrics = NodeMetrics::default();
         metrics.record_snapshot(&snapshot);

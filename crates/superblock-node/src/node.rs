@@ -10,6 +10,7 @@ use tokio::{net::TcpListener, sync::mpsc, task::JoinSet};
 use crate::{
     NodeConfig, NodeEvent, NodeHandle, TipState,
     chain_service::{ChainService, run_blocking},
+    descriptors::fit_reserved_count,
     http,
     miner::run_miner,
     peer::{PeerNetwork, announce_transactions, run_surveys},
@@ -56,7 +57,8 @@ fn bind_socket(address: SocketAddr) -> Result<(TcpListener, SocketAddr), NodeErr
 impl Node {
     /// Opens the data directory, binds the sockets and spawns the services on the current runtime.
     /// The stored chain's proof is served when this returns.
-    pub async fn start(config: NodeConfig) -> Result<Self, NodeError> {
+    pub async fn start(mut config: NodeConfig) -> Result<Self, NodeError> {
+        config.peers.inbound_limit = fit_reserved_count(config.peers.inbound_limit);
         let (directory, consensus) = (config.data_directory.clone(), config.network.consensus.clone());
         let store =
             run_blocking(move || Store::open(directory, &consensus)).await.map_err(NodeError::Open)?;

@@ -194,7 +194,7 @@ impl StreamResponder {
                 let details = build_details(prover, source.get_list_version());
                 Ok(vec![Response::Details { details, signing_key }])
             }
-            request => build_responses(prover, *is_ready, request),
+            request => build_responses(prover, *is_ready && source.is_ready(), request),
         }
     }
 

@@ -32,6 +32,7 @@ use tokio::net::{TcpListener, TcpStream};
 use self::{error::ApiError, status_page::TrafficHistory};
 use crate::{
     NodeHandle,
+    descriptors::fit_reserved_count,
     server::{
         ServerMetrics,
         connection_table::{ConnectionSlot, ConnectionTable, TableMetrics},
@@ -78,7 +79,7 @@ pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: Server
         })
         .layer(DefaultBodyLimit::max(MAXIMUM_TRANSACTION_BYTES))
         .with_state(state.clone());
-    let table = ConnectionTable::new(CONNECTION_LIMIT, 0, TableMetrics::default());
+    let table = ConnectionTable::new(fit_reserved_count(CONNECTION_LIMIT), 0, TableMetrics::default());
     tokio::join!(
         accept_connections(listener, table, |stream, slot| serve_connection(router.clone(), stream, slot)),
         state.traffic.record_samples(),

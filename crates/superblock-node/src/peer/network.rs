@@ -27,6 +27,7 @@ use super::{
 };
 use crate::{
     NodeConfig, PeerConfig,
+    descriptors::fit_reserved_count,
     readiness::ReadinessMonitor,
     sync::{SyncContext, follow_peer},
 };
@@ -177,7 +178,7 @@ impl PeerNetwork {
         let opening = self.spawn_opening(Endpoint::Inbound(socket_address), addresses, link);
         self.inbound_openings.retain(|opening| !opening.is_finished());
         self.inbound_openings.push_back(opening);
-        if self.inbound_openings.len() > MAXIMUM_OPENING_COUNT {
+        if self.inbound_openings.len() > fit_reserved_count(MAXIMUM_OPENING_COUNT) {
             self.inbound_openings.pop_front().inspect(|oldest| oldest.abort());
         }
     }

@@ -56,7 +56,7 @@ pub(crate) async fn run_surveys(handle: NodeHandle, source_ip: Option<IpAddr>) {
             .filter(|seed| {
                 !connected_keys.contains(&seed.key) && handle.lock_seed_reports().is_seed(&seed.key)
             })
-            .choose_multiple(&mut rand::rng(), MAXIMUM_SURVEY_SIZE);
+            .choose_multiple(&mut rand::rng(), crate::descriptors::fit_reserved_count(MAXIMUM_SURVEY_SIZE));
         join_all(seeds.iter().map(|seed| timeout(SURVEY_TIMEOUT, ask_seed(&handle, seed, source_ip)))).await;
         handle.lock_seed_reports().record_survey(Instant::now());
         sleep(SAMPLE_INTERVAL).await;

@@ -1,12 +1,16 @@
 //! Decides whether a node may vouch for its tip, and reports why not.
 
+mod lease;
 mod monitor;
 mod problems;
 mod seed_reports;
 mod tracker;
 mod watchdog;
 
-pub use self::problems::{Problem, ProblemSet};
+pub use self::{
+    lease::READINESS_LEASE,
+    problems::{Problem, ProblemSet},
+};
 pub(crate) use self::{
     monitor::{ReadinessMonitor, record_announcement},
     problems::ProblemGauges,

@@ -42,7 +42,7 @@ macro_rules! define_problems {
 }
 
 define_problems! {
-    /// A commit or the peer network's task makes no progress.
+    /// A commit or the peer network's task makes no progress, or the process has just been paused.
     ChainStalled as "chain_stalled": Fault,
     /// Stored blocks are missing or corrupt, so the node cannot serve an audit.
     CorruptHistory as "corrupt_history": Fault,

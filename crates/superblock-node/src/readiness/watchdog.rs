@@ -1,21 +1,25 @@
-//! Ends readiness on a fault, from a task that never waits for the disk or for a peer.
+//! Renews the readiness lease and ends readiness on a fault, from a task that never waits for the disk or for a peer.
 
 use std::{
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant, SystemTime},
 };
 
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::Problem;
+use super::{Problem, READINESS_LEASE, lease::ReadinessLease};
 use crate::chain_service::ChainService;
 
 const TICK: Duration = Duration::from_millis(250);
 /// The ticks without progress that count as a stall. Ticks, unlike time, exclude a suspended process.
 const STALL_TICK_COUNT: u32 = 20;
+/// The peer network, which decides readiness, must have run within this many ticks for a renewal of the lease.
+const RENEWAL_TICK_COUNT: u64 = 2;
+/// The ticks after an expired lease in which the node stays unready, and reads what its peers have announced.
+const RECOVERY_TICK_COUNT: u32 = 4;
 
 /// Counts the ticks since a task last made progress.
 #[derive(Default)]
@@ -60,13 +64,16 @@ impl Drop for MonitoredOperation<'_> {
 pub(crate) struct ChainProgress {
     pub commit: ProgressMonitor,
     pub peer_network: ProgressMonitor,
+    pub lease: ReadinessLease,
 }
 
 pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
     let (problems, progress) = (chain.handle.problems(), chain.handle.progress());
     let (mut changes, mut ticks) = (problems.subscribe(), interval(TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut recovery_tick_count = 0_u32;
     loop {
+        let mut renewal_times = None;
         tokio::select! {
             Ok(()) = changes.changed() => {}
             _ = ticks.tick() => {
@@ -74,19 +81,31 @@ pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
                     .map(|(name, monitor)| {
                         Some(format!("{name} has made no progress for {} s", monitor.record_tick()?.as_secs()))
                     });
-                problems.update_problem(Problem::ChainStalled, stalls.into_iter().flatten().next());
+                let is_deciding = progress.peer_network.idle_tick_count.load(Relaxed) <= RENEWAL_TICK_COUNT;
+                renewal_times = is_deciding.then(|| (Instant::now(), SystemTime::now()));
+                recovery_tick_count = match progress.lease.is_expired() {
+                    true => RECOVERY_TICK_COUNT,
+                    false => recovery_tick_count.saturating_sub(1),
+                };
+                let expiry = (recovery_tick_count > 0)
+                    .then(|| format!("readiness was not confirmed for {} s", READINESS_LEASE.as_secs()));
+                problems.update_problem(Problem::ChainStalled, stalls.into_iter().flatten().next().or(expiry));
             }
         }
         if problems.has_fault() {
             chain.set_readiness(&chain.handle.load_snapshot(), false);
         }
+        renewal_times.inspect(|times| progress.lease.renew_lease(*times));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use superblock_chain::{Consensus, Parameters};
-    use superblock_wire::NetworkFile;
+    use superblock_wire::{
+        NetworkFile,
+        datagram::{DatagramReply, DatagramRequest},
+    };
 
     use super::*;
     use crate::{Node, NodeConfig, Snapshot};
@@ -104,6 +123,46 @@ mod tests {
             assert_eq!(handle.problems().get_reason(), Problem::ChainStalled);
             drop(operation);
             handle.wait_for_snapshot(Snapshot::is_ready).await;
+        };
+        tokio::time::timeout(Duration::from_secs(120), steps).await.unwrap();
+    }
+
+    /// Blocks the calling thread, so the watchdog on that thread cannot run meanwhile.
+    fn request_readiness(node: &Node) -> bool {
+        let (socket, mut reply) = (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 1200]);
+        let (address, nonce) = (node.address(), [0; 16]);
+        let request = DatagramRequest::Claim { tag: Default::default(), nonce, stripe: None };
+        socket.send_to(&request.encode(), address.to_socket_address().unwrap()).unwrap();
+        let length = socket.recv(&mut reply).unwrap();
+        let Some(DatagramReply::Claim { signed, .. }) = DatagramReply::decode(&reply[..length]) else {
+            panic!("expected a claim")
+        };
+        let genesis_hash = node.handle().load_snapshot().tip().hash;
+        signed.verify(&genesis_hash, &address.key, &address.signing_key.unwrap(), &nonce).unwrap().0.is_ready
+    }
+
+    #[tokio::test]
+    async fn a_claim_is_unready_once_either_clock_ends_the_lease_even_if_the_watchdog_does_not_run() {
+        let (directory, consensus) =
+            (tempfile::tempdir().unwrap(), Consensus::new(Parameters::default()).unwrap());
+        let mut config = NodeConfig::new(NetworkFile::new(consensus), directory.path());
+        config.server_limits.datagram_queue_timeout = Duration::MAX;
+        let node = Node::start(config).await.unwrap();
+        let (handle, lease) = (node.handle(), &node.handle().progress().lease);
+        let steps = async {
+            for ages in [(READINESS_LEASE, Duration::ZERO), (Duration::ZERO, READINESS_LEASE)] {
+                tokio::time::sleep(TICK).await;
+                handle.wait_for_snapshot(Snapshot::is_ready).await;
+                lease.renew_lease((Instant::now(), SystemTime::now()));
+                assert!(request_readiness(&node));
+                lease.renew_lease((Instant::now() - ages.0, SystemTime::now() - ages.1));
+                assert_eq!((request_readiness(&node), handle.load_snapshot().is_ready()), (false, true));
+                handle.wait_for_snapshot(|snapshot| !snapshot.is_ready()).await;
+                assert_eq!(
+                    (request_readiness(&node), handle.problems().get_reason()),
+                    (false, Problem::ChainStalled)
+                );
+            }
         };
         tokio::time::timeout(Duration::from_secs(120), steps).await.unwrap();
     }

@@ -1,30 +1,40 @@
 //! One client connection, from the handshake to the close.
 
-use std::{collections::VecDeque, net::IpAddr, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_wire::{
-    MAXIMUM_PEER_LIST_BYTES, RespondError, StreamResponder, TipSource, build_unknown_tip, encode_responses,
-    message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, Response, SendRefusal, decode},
+    MAXIMUM_PEER_LIST_BYTES, RespondError, StreamResponder, build_unknown_tip, encode_responses,
+    message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, Response, SendRefusal, decode, encode},
     transport::{ByteCounter, Connection, EncryptedRequest, MAXIMUM_MESSAGE_LENGTH, TransportError},
 };
 use tokio::{
     net::TcpStream,
-    task::yield_now,
     time::{error::Elapsed, timeout},
 };
 
 use super::{
     Server,
     connection_table::{ConnectionSlot, get_source},
-    handshake_queue::Permit,
     metrics::{Event, Refusal},
-    source::{NodeSource, Tier},
+    scheduler::{Admission, end_job, start_job_after},
+    source::NodeSource,
 };
-use crate::pool::{Origin, SubmitError};
+use crate::{
+    AdoptListError,
+    chain_service::run_blocking,
+    pool::{Origin, SubmitError},
+};
 
 /// The responses to a batch are written together until they have this many bytes.
 const WRITE_LENGTH: usize = 16 << 10;
+/// A job answers no further request of a batch after this time.
+const JOB_DURATION: Duration = Duration::from_micros(250);
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
@@ -37,8 +47,6 @@ enum CloseReason {
     Respond(#[from] RespondError),
     #[error("the client was idle, read too slowly or reached the connection lifetime")]
     Timeout(#[from] Elapsed),
-    #[error("a request waited too long in a queue")]
-    Overload,
     #[error("the connection reached its limit of requests or response bytes")]
     Quota,
 }
@@ -53,14 +61,27 @@ impl CloseReason {
             }
             Self::Transport(_) | Self::Decode(_) | Self::Respond(_) => Refusal::Invalid,
             Self::Timeout(_) => Refusal::Timeout,
-            Self::Overload => Refusal::Overload,
             Self::Quota => Refusal::Quota,
         })
     }
 }
 
-pub(super) async fn serve(server: Arc<Server>, stream: TcpStream, mut slot: ConnectionSlot) {
-    let Err(reason) = serve_connection(&server, stream, &mut slot).await else { return };
+/// Serves a connection under the scheduler.
+pub(super) async fn serve(server: Arc<Server>, stream: TcpStream, slot: ConnectionSlot) {
+    let source = get_source(slot.remote_address());
+    let create_future = |admission| serve_and_report(server.clone(), stream, slot, admission);
+    if !server.scheduler.run_connection(source, create_future).await {
+        server.metrics.record_refusal(Refusal::Overload);
+    }
+}
+
+async fn serve_and_report(
+    server: Arc<Server>,
+    stream: TcpStream,
+    mut slot: ConnectionSlot,
+    admission: Admission,
+) {
+    let Err(reason) = serve_connection(&server, stream, &mut slot, admission).await else { return };
     if let CloseReason::Respond(RespondError::Read(error)) = &reason {
         server.node.report_read_error(error);
     }
@@ -75,24 +96,19 @@ async fn serve_connection(
     server: &Arc<Server>,
     stream: TcpStream,
     slot: &mut ConnectionSlot,
+    admission: Admission,
 ) -> Result<(), CloseReason> {
     let limits = &server.limits;
     let reception = EncryptedRequest::receive(stream, MAXIMUM_REQUEST_BYTES, ByteCounter::default());
     let encrypted_request = timeout(limits.idle_timeout, reception).await??;
     let start_time = Instant::now();
-
-    let acquisition = server.handshake_queue.acquire_permit(get_source(slot.remote_address()), start_time);
-    let permit =
-        timeout(limits.handshake_queue_timeout, acquisition).await.map_err(|_| CloseReason::Overload)?;
-    // A busy runtime fires its timers late.
-    if start_time.elapsed() >= limits.handshake_queue_timeout {
-        return Err(CloseReason::Overload);
-    }
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair)?;
-    let request = decode(&message)?;
+    admission.admit_connection().await;
+    let request = decode(&{ message })?;
     if request == Request::JoinPeerNetwork {
-        drop(permit);
         let connection = timeout(limits.write_timeout, incoming.respond(&[[]])).await??;
+        let _context = server.node_runtime.enter();
+        let connection = connection.move_to_current_runtime().map_err(TransportError::from)?;
         server.node.accept_peer(connection, slot.remote_address());
         return Ok(());
     }
@@ -102,11 +118,9 @@ async fn serve_connection(
         responder: StreamResponder::new(server.key_pair.signing_key()),
         queued_requests: VecDeque::new(),
         received_at: start_time,
-        handshake_permit: Some(permit),
         request_count: 0,
     };
-    let (mut connection, mut frames) = incoming.encrypt_responses(&session.answer_request(request).await?)?;
-    session.handshake_permit = None;
+    let (mut connection, mut frames) = incoming.encrypt_responses(&session.answer_request(request)?)?;
     server.metrics.record_served_connection();
     let mut response_byte_count = 0;
     loop {
@@ -132,11 +146,9 @@ struct Session<'a> {
     server: &'a Arc<Server>,
     /// Answers for the selected tip, whatever the node publishes later.
     responder: StreamResponder,
-    /// The unanswered requests of the last message.
-    queued_requests: VecDeque<Request>,
+    /// The unanswered requests of the last message. They are encoded, which takes up to 16 times less memory.
+    queued_requests: VecDeque<Vec<u8>>,
     received_at: Instant,
-    /// Held for the second key exchange, unless the first responses wait for a read pool.
-    handshake_permit: Option<Permit<'a>>,
     request_count: usize,
 }
 
@@ -147,22 +159,20 @@ impl Session<'_> {
         slot: &mut ConnectionSlot,
     ) -> Result<Vec<Vec<u8>>, CloseReason> {
         if !self.queued_requests.is_empty() {
-            // Like a read, this lets other tasks run between the writes of one batch.
-            yield_now().await;
-            return self.answer_queued_requests(&NodeSource::load(self.server)).await;
+            end_job().await;
+            return self.answer_queued_requests(&NodeSource::load(self.server));
         }
         let idle_timeout = self.server.limits.idle_timeout;
-        let mut request =
-            decode(&timeout(idle_timeout, connection.reader.read_message(MAXIMUM_REQUEST_BYTES)).await??)?;
+        let message =
+            start_job_after(timeout(idle_timeout, connection.reader.read_message(MAXIMUM_REQUEST_BYTES)))
+                .await??;
+        let mut request = decode(&message)?;
         if request == Request::OfferPeerList {
             // The table bounds these buffers together with the unsent responses.
             slot.record_activity(MAXIMUM_PEER_LIST_BYTES);
             let bytes =
                 timeout(idle_timeout, connection.reader.read_message(MAXIMUM_PEER_LIST_BYTES)).await??;
-            let node = self.server.node.clone();
-            if let Err(error) =
-                self.run_job(Tier::Archive, move || node.peer_list().adopt_list(bytes)).await?
-            {
+            if let Err(error) = self.adopt_peer_list(bytes).await {
                 tracing::debug!(address = %slot.remote_address(), %error, "refused a peer list");
             }
             request = Request::Details;
@@ -173,26 +183,33 @@ impl Session<'_> {
             slot.record_activity(MAXIMUM_MESSAGE_LENGTH);
             let bytes =
                 timeout(idle_timeout, connection.reader.read_message(MAXIMUM_MESSAGE_LENGTH)).await??;
-            let receipt =
-                self.queue_transaction(Transaction(bytes), get_source(slot.remote_address())).await?;
+            let receipt = self.queue_transaction(Transaction(bytes), slot.remote_address().ip())?;
             self.server.metrics.record_request(&request, self.received_at.elapsed());
             self.request_count += 1;
             return Ok(encode_responses(&[Response::Receipt(receipt)])?);
         }
-        self.answer_request(request).await
+        self.answer_request(request)
     }
 
-    async fn queue_transaction(
+    /// Only a list that will be adopted leaves the scheduler, to wait for the disk.
+    async fn adopt_peer_list(&self, bytes: Vec<u8>) -> Result<(), AdoptListError> {
+        let node = self.server.node.clone();
+        node.peer_list().check_list(&bytes)?;
+        let guard = self.server.list_write_lock.clone().lock_owned().await;
+        let adoption = {
+            let _context = self.server.node_runtime.enter();
+            run_blocking(move || (node.peer_list().adopt_list(bytes), guard).0)
+        };
+        adoption.await
+    }
+
+    fn queue_transaction(
         &mut self,
         transaction: Transaction,
         source: IpAddr,
     ) -> Result<Result<Hash, SendRefusal>, CloseReason> {
         let size_refusal = SendRefusal::Size { maximum_byte_count: MAXIMUM_TRANSACTION_BYTES as u32 };
-        let node = self.server.node.clone();
-        match self
-            .run_job(Tier::Archive, move || node.queue_transaction(transaction, Origin::Wallet(source)))
-            .await?
-        {
+        match self.server.node.queue_transaction(transaction, Origin::Wallet(source)) {
             Ok(id) => Ok(Ok(id)),
             Err(SubmitError::Invalid(_)) => Ok(Err(size_refusal)),
             Err(SubmitError::PoolFull { .. }) => Ok(Err(SendRefusal::PoolFull)),
@@ -201,67 +218,34 @@ impl Session<'_> {
     }
 
     /// Returns the first responses to `request`, and queues the rest of a batch.
-    async fn answer_request(&mut self, request: Request) -> Result<Vec<Vec<u8>>, CloseReason> {
+    fn answer_request(&mut self, request: Request) -> Result<Vec<Vec<u8>>, CloseReason> {
         let source = NodeSource::load(self.server);
-        if let Request::Batch { tip: Some(tip), .. } = request
-            && source.find_prover(&tip).is_none()
-        {
-            let source = source.clone();
-            self.run_job(Tier::Recent, move || source.load_prover(&tip))
-                .await?
-                .map_err(RespondError::Read)?;
+        if let Request::Batch { tip: Some(tip), .. } = request {
+            source.load_prover(&tip).map_err(RespondError::Read)?;
         }
         let Some(requests) = self.responder.unpack_request(&source, request)? else {
             self.request_count += 1;
             self.server.metrics.record_events(Event::UnknownTip, 1);
             return Ok(encode_responses(&[build_unknown_tip(&source)])?);
         };
-        self.queued_requests = requests.into();
-        self.answer_queued_requests(&source).await
+        self.queued_requests = requests.iter().map(encode).collect();
+        self.answer_queued_requests(&source)
     }
 
-    async fn answer_queued_requests(&mut self, source: &NodeSource) -> Result<Vec<Vec<u8>>, CloseReason> {
-        let mut messages = Vec::new();
+    fn answer_queued_requests(&mut self, source: &NodeSource) -> Result<Vec<Vec<u8>>, CloseReason> {
+        let (mut messages, start_time) = (Vec::new(), Instant::now());
         while let Some(request) = self.queued_requests.pop_front() {
-            messages.extend(self.build_responses(source, &request).await?);
+            let request = decode(&request)?;
+            messages.extend(encode_responses(&self.responder.build_responses(source, &request)?)?);
             self.server.metrics.record_request(&request, self.received_at.elapsed());
             self.request_count += 1;
             if self.request_count >= self.server.limits.request_count
                 || messages.iter().map(Vec::len).sum::<usize>() >= WRITE_LENGTH
+                || start_time.elapsed() >= JOB_DURATION
             {
                 break;
             }
         }
         Ok(messages)
-    }
-
-    async fn build_responses(
-        &mut self,
-        source: &NodeSource,
-        request: &Request,
-    ) -> Result<Vec<Vec<u8>>, CloseReason> {
-        let tip_height = self.responder.get_prover(source).tip().height;
-        let tier = match *request {
-            Request::Opening(_) | Request::Inclusion { .. } => Tier::Archive,
-            Request::Update { stored_height } | Request::Ancestry { stored_height } => {
-                Tier::from_height(stored_height, tip_height)
-            }
-            _ => return Ok(encode_responses(&self.responder.build_responses(source, request)?)?),
-        };
-        let (mut responder, source, request) = (self.responder.clone(), source.clone(), request.clone());
-        Ok(self
-            .run_job(tier, move || encode_responses(&responder.build_responses(&source, &request)?))
-            .await??)
-    }
-
-    async fn run_job<T: Send + 'static>(
-        &mut self,
-        tier: Tier,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, CloseReason> {
-        self.handshake_permit = None;
-        let read_pool = &self.server.get_resources(tier).read_pool;
-        let reservation = timeout(self.server.limits.read_queue_timeout, read_pool.reserve_thread());
-        Ok(read_pool.run_job(reservation.await.map_err(|_| CloseReason::Overload)?, job).await)
     }
 }

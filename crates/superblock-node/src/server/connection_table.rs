@@ -1,10 +1,11 @@
 //! Bounds the open connections and their unsent bytes by eviction.
 //!
 //! A new connection is never refused, so idle connections cannot lock real clients out. Thousands
-//! of phones share one carrier address, so one source may fill the table; but once it is full, a
-//! source that holds a quarter of it evicts only its own connections.
+//! of phones share one carrier address, so one source may fill the table; but once it is full, the
+//! source that holds most loses its least recently active connection.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::Arc,
@@ -12,15 +13,17 @@ use std::{
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-/// The divisor of the connection limit that gives one source's share.
-const SOURCE_SHARE_DIVISOR: usize = 4;
+use crate::descriptors::fit_reserved_count;
 
-/// Returns the IPv4 address or the IPv6 /64 prefix: what one subscriber usually controls.
+/// The evicted connections that may still be open.
+const CLOSING_LIMIT: usize = 64;
+
+/// Returns the IPv4 address or the IPv6 /48 prefix: the most that one subscriber usually controls.
 pub(super) fn get_source(address: SocketAddr) -> IpAddr {
     match address.ip().to_canonical() {
-        IpAddr::V6(ip_address) => Ipv6Addr::from_bits(ip_address.to_bits() >> 64 << 64).into(),
+        IpAddr::V6(ip_address) => Ipv6Addr::from_bits(ip_address.to_bits() >> 80 << 80).into(),
         ip_address => ip_address,
     }
 }
@@ -34,37 +37,58 @@ struct Entry {
     _eviction: oneshot::Sender<()>,
 }
 
+/// How much of one resource each source holds.
+#[derive(Default)]
+struct Usage {
+    total: usize,
+    /// Each source's total, and the amount of each of its connections.
+    sources: HashMap<IpAddr, (usize, BTreeMap<Sequence, usize>)>,
+    /// Each source's total with its least recently active connection.
+    ranking: BTreeSet<(usize, Reverse<Sequence>)>,
+}
+
+impl Usage {
+    fn set_amount(&mut self, source: IpAddr, sequence: Sequence, amount: usize) {
+        let (source_total, amounts) = self.sources.entry(source).or_default();
+        if let Some(oldest) = amounts.keys().next() {
+            self.ranking.remove(&(*source_total, Reverse(*oldest)));
+        }
+        let old_amount = amounts.remove(&sequence).unwrap_or(0);
+        amounts.extend((amount > 0).then_some((sequence, amount)));
+        (*source_total, self.total) = (*source_total + amount - old_amount, self.total + amount - old_amount);
+        match amounts.keys().next() {
+            Some(oldest) => drop(self.ranking.insert((*source_total, Reverse(*oldest)))),
+            None => drop(self.sources.remove(&source)),
+        }
+    }
+
+    /// Returns the connection to evict if `amount` more would exceed `limit`.
+    fn find_victim(&self, amount: usize, limit: usize) -> Option<Sequence> {
+        self.ranking.last().filter(|_| self.total + amount > limit).map(|(_, oldest)| oldest.0)
+    }
+}
+
 #[derive(Default)]
 struct State {
     next_sequence: Sequence,
-    entries: BTreeMap<Sequence, Entry>,
-    sequences_by_source: HashMap<IpAddr, BTreeSet<Sequence>>,
-    unsent_byte_counts: BTreeMap<Sequence, usize>,
-    total_unsent_byte_count: usize,
+    entries: HashMap<Sequence, Entry>,
+    connections: Usage,
+    unsent_bytes: Usage,
 }
 
 impl State {
     fn insert(&mut self, entry: Entry) -> Sequence {
         self.next_sequence += 1;
-        self.sequences_by_source.entry(entry.source).or_default().insert(self.next_sequence);
+        self.connections.set_amount(entry.source, self.next_sequence, 1);
         self.entries.insert(self.next_sequence, entry);
         self.next_sequence
     }
 
     fn remove(&mut self, sequence: Sequence) -> Option<Entry> {
         let entry = self.entries.remove(&sequence)?;
-        self.total_unsent_byte_count -= self.unsent_byte_counts.remove(&sequence).unwrap_or(0);
-        let sequences = self.sequences_by_source.get_mut(&entry.source).expect("every entry is indexed");
-        sequences.remove(&sequence);
-        if sequences.is_empty() {
-            self.sequences_by_source.remove(&entry.source);
-        }
+        self.connections.set_amount(entry.source, sequence, 0);
+        self.unsent_bytes.set_amount(entry.source, sequence, 0);
         Some(entry)
-    }
-
-    fn choose_victim(&self, source: IpAddr, source_share: usize) -> Option<Sequence> {
-        let own_sequences = self.sequences_by_source.get(&source).filter(|own| own.len() >= source_share);
-        own_sequences.map_or_else(|| self.entries.keys().next(), BTreeSet::first).copied()
     }
 }
 
@@ -80,6 +104,7 @@ struct SharedTable {
     state: Mutex<State>,
     connection_limit: usize,
     unsent_byte_limit: usize,
+    descriptors: Arc<Semaphore>,
     metrics: TableMetrics,
 }
 
@@ -95,15 +120,32 @@ pub(crate) struct ConnectionTable(Arc<SharedTable>);
 
 impl ConnectionTable {
     pub(crate) fn new(connection_limit: usize, unsent_byte_limit: usize, metrics: TableMetrics) -> Self {
-        Self(Arc::new(SharedTable { state: Mutex::default(), connection_limit, unsent_byte_limit, metrics }))
+        let descriptors = Arc::new(Semaphore::new(connection_limit + fit_reserved_count(CLOSING_LIMIT)));
+        Self(Arc::new(SharedTable {
+            state: Mutex::default(),
+            connection_limit,
+            unsent_byte_limit,
+            descriptors,
+            metrics,
+        }))
+    }
+
+    /// Waits until enough evicted connections have closed for one more to be accepted.
+    pub(crate) async fn reserve_descriptor(&self) -> OwnedSemaphorePermit {
+        self.0.descriptors.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
     /// Runs the future that `serve` returns as a task, until it ends or is evicted.
-    pub(crate) fn spawn_connection<F>(&self, address: SocketAddr, serve: impl FnOnce(ConnectionSlot) -> F)
-    where
+    pub(crate) fn spawn_connection<F>(
+        &self,
+        address: SocketAddr,
+        descriptor: OwnedSemaphorePermit,
+        serve: impl FnOnce(ConnectionSlot) -> F,
+    ) where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (slot, eviction) = self.insert(address);
+        let (mut slot, eviction) = self.insert(address);
+        slot.descriptor = Some(descriptor);
         // Boxed, because the block below would otherwise hold two copies of the future.
         let connection = Box::pin(serve(slot));
         tokio::spawn(async move {
@@ -119,15 +161,13 @@ impl ConnectionTable {
         let (table, source) = (&self.0, get_source(address));
         let (eviction_sender, eviction) = oneshot::channel();
         let mut state = table.state.lock();
-        if state.entries.len() >= table.connection_limit
-            && let Some(victim) = state.choose_victim(source, table.connection_limit / SOURCE_SHARE_DIVISOR)
-        {
+        if let Some(victim) = state.connections.find_victim(1, table.connection_limit) {
             table.evict(&mut state, victim);
         }
         let sequence = state.insert(Entry { source, _eviction: eviction_sender });
         table.metrics.accepted_count.inc();
         table.metrics.open_count.inc();
-        (ConnectionSlot { table: table.clone(), sequence, address }, eviction)
+        (ConnectionSlot { table: table.clone(), sequence, address, descriptor: None }, eviction)
     }
 }
 
@@ -143,6 +183,7 @@ pub(crate) struct ConnectionSlot {
     table: Arc<SharedTable>,
     sequence: Sequence,
     address: SocketAddr,
+    descriptor: Option<OwnedSemaphorePermit>,
 }
 
 impl ConnectionSlot {
@@ -155,15 +196,12 @@ impl ConnectionSlot {
         let mut state = self.table.state.lock();
         let Some(entry) = state.remove(self.sequence) else { return };
         self.sequence = state.insert(entry);
-        while state.total_unsent_byte_count + unsent_byte_count > self.table.unsent_byte_limit
-            && let Some((&victim, _)) = state.unsent_byte_counts.first_key_value()
+        while let Some(victim) =
+            state.unsent_bytes.find_victim(unsent_byte_count, self.table.unsent_byte_limit)
         {
             self.table.evict(&mut state, victim);
         }
-        if unsent_byte_count > 0 {
-            state.unsent_byte_counts.insert(self.sequence, unsent_byte_count);
-            state.total_unsent_byte_count += unsent_byte_count;
-        }
+        state.unsent_bytes.set_amount(get_source(self.address), self.sequence, unsent_byte_count);
     }
 }
 
@@ -213,6 +251,19 @@ mod tests {
     }
 
     #[test]
+    fn many_flooding_sources_do_not_evict_a_source_that_holds_less() {
+        let table = ConnectionTable::new(300, 20_000, TableMetrics::default());
+        let mut connections = insert_from(&table, [200]);
+        connections[0].0.record_activity(100);
+        for number in (0..100).cycle().take(2000) {
+            connections.extend(insert_from(&table, [number]));
+            connections.last_mut().unwrap().0.record_activity(100 * usize::from(number < 80));
+        }
+        let evicted = list_evicted(&mut connections);
+        assert!(evicted.len() > 1700 && !evicted.contains(&0));
+    }
+
+    #[test]
     fn unsent_bytes_evict_the_oldest_writer() {
         let table = ConnectionTable::new(8, 100, TableMetrics::default());
         let mut connections = insert_from(&table, 0..5);
@@ -222,14 +273,14 @@ mod tests {
         assert_eq!(list_evicted(&mut connections), [2]);
         connections.clear();
         let state = table.0.state.lock();
-        assert_eq!((state.total_unsent_byte_count, state.sequences_by_source.len()), (0, 0));
+        assert_eq!((state.unsent_bytes.total, state.connections.sources.len()), (0, 0));
     }
 
     #[test]
     fn one_ipv6_prefix_is_one_source() {
         let parse_source = |text: &str| get_source(text.parse().unwrap());
-        assert_eq!(parse_source("[2001:db8::1]:1"), parse_source("[2001:db8::f:2]:2"));
-        assert_ne!(parse_source("[2001:db8::1]:1"), parse_source("[2001:db8:0:1::1]:1"));
+        assert_eq!(parse_source("[2001:db8::1]:1"), parse_source("[2001:db8:0:ffff::2]:2"));
+        assert_ne!(parse_source("[2001:db8::1]:1"), parse_source("[2001:db8:1::1]:1"));
         assert_eq!(parse_source("[::ffff:10.0.0.1]:1"), parse_source("10.0.0.1:2"));
     }
 }

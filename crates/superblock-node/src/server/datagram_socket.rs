@@ -2,16 +2,27 @@
 
 use std::{
     cell::RefCell,
+    collections::VecDeque,
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr},
+    sync::Once,
+    task::Poll,
+    time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 use tokio::{io::Interest, net::UdpSocket};
 
+use super::{ServerMetrics, metrics::Event};
+
 /// The operating system lowers this to its own maximum (`net.core.rmem_max` on Linux).
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+const SOCKET_RECEIVE_BYTES: usize = 4 << 20;
+/// It bounds the replies that a block or another phone's reply waits behind on a full link.
+const SOCKET_SEND_BYTES: usize = 128 << 10;
+/// A socket that accepts nothing for this long is not limited by its link, and no longer holds up the workers.
+const CONGESTION_TIMEOUT: Duration = Duration::from_millis(250);
 /// The kernel can deliver up to 64 KiB of one sender's datagrams as one. The excess keeps the starts
 /// of the buffers in different cache sets.
 const RECEIVE_BUFFER_BYTES: usize = (64 << 10) + 448;
@@ -27,6 +38,18 @@ pub(super) struct BoundSocket(std::net::UdpSocket, UdpSocketState);
 pub(super) struct DatagramSocket {
     socket: UdpSocket,
     state: UdpSocketState,
+    /// Read once, because `state` lowers its own for ever after an error that any client can cause.
+    segment_limit: usize,
+    unsent: Mutex<UnsentReplies>,
+    metrics: ServerMetrics,
+    offload_warning: Once,
+}
+
+/// What the send buffer had no room for: at most the replies of one job per thread.
+#[derive(Default)]
+struct UnsentReplies {
+    replies: VecDeque<(Vec<u8>, ReplyPath)>,
+    blocked_since: Option<Instant>,
 }
 
 /// The two ends of a request. A client accepts a reply only from the address that it sent to, which
@@ -41,20 +64,32 @@ impl BoundSocket {
     pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = std::net::UdpSocket::bind(address)?;
         let state = UdpSocketState::new((&socket).into())?;
-        state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-        state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        state.set_recv_buffer_size((&socket).into(), SOCKET_RECEIVE_BYTES)?;
+        state.set_send_buffer_size((&socket).into(), SOCKET_SEND_BYTES)?;
         Ok(Self(socket, state))
     }
 
     /// Registers the socket with the current runtime.
-    pub(super) fn register(self) -> io::Result<DatagramSocket> {
-        Ok(DatagramSocket { socket: UdpSocket::from_std(self.0)?, state: self.1 })
+    pub(super) fn register(self, metrics: ServerMetrics) -> io::Result<DatagramSocket> {
+        Ok(DatagramSocket {
+            socket: UdpSocket::from_std(self.0)?,
+            segment_limit: self.1.max_gso_segments(),
+            state: self.1,
+            unsent: Mutex::default(),
+            metrics,
+            offload_warning: Once::new(),
+        })
     }
 }
 
 impl DatagramSocket {
     pub(super) async fn wait_until_readable(&self) {
         self.socket.readable().await.expect("the runtime outlives its tasks");
+    }
+
+    pub(super) async fn wait_until_writable(&self) {
+        self.socket.try_io(Interest::WRITABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into())).ok();
+        self.socket.writable().await.ok();
     }
 
     /// Passes one batch of waiting datagrams to `handle_datagram`. Returns whether more may wait.
@@ -83,19 +118,76 @@ impl DatagramSocket {
     }
 
     /// Sends the concatenated `datagrams`, of which all but the last have [`MAXIMUM_DATAGRAM_SIZE`]
-    /// bytes. One that cannot be sent is lost like any other datagram.
+    /// bytes. If the send buffer is full, they wait for [`Self::flush_datagrams`].
     pub(super) fn send_datagrams(&self, datagrams: &[u8], path: ReplyPath) {
-        for contents in datagrams.chunks(self.state.max_gso_segments() * MAXIMUM_DATAGRAM_SIZE) {
-            let transmit = Transmit {
-                destination: path.client,
-                ecn: None,
-                contents,
-                segment_size: Some(MAXIMUM_DATAGRAM_SIZE).filter(|size| contents.len() > *size),
-                src_ip: path.local_ip,
-            };
-            if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
-                tracing::debug!(address = %path.client, %error, "cannot send a datagram");
+        for contents in datagrams.chunks(self.segment_limit * MAXIMUM_DATAGRAM_SIZE) {
+            match self.send_segments(contents, path) {
+                Poll::Ready(()) => self.unsent.lock().blocked_since = None,
+                Poll::Pending => self.unsent.lock().replies.push_back((contents.to_vec(), path)),
             }
         }
+    }
+
+    /// Sends the waiting replies. While this is pending, no further reply should be built.
+    pub(super) fn flush_datagrams(&self) -> Poll<()> {
+        let unsent = &mut *self.unsent.lock();
+        while unsent
+            .replies
+            .pop_front_if(|(contents, path)| self.send_segments(contents, *path).is_ready())
+            .is_some()
+        {
+            unsent.blocked_since = None;
+        }
+        if !unsent.replies.is_empty()
+            && unsent.blocked_since.get_or_insert_with(Instant::now).elapsed() < CONGESTION_TIMEOUT
+        {
+            return Poll::Pending;
+        }
+        unsent.replies.clear();
+        Poll::Ready(())
+    }
+
+    /// After any other error than a full buffer, `contents` are lost like any other datagram.
+    fn send_segments(&self, contents: &[u8], path: ReplyPath) -> Poll<()> {
+        let send_contents = |contents| {
+            let (destination, segment_size) = (path.client, Some(MAXIMUM_DATAGRAM_SIZE));
+            let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: path.local_ip };
+            self.state.try_send((&self.socket).into(), &transmit)
+        };
+        match send_contents(contents) {
+            Ok(()) => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
+            Err(error)
+                if contents.len() > MAXIMUM_DATAGRAM_SIZE
+                    && contents.chunks(MAXIMUM_DATAGRAM_SIZE).try_for_each(send_contents).is_ok() =>
+            {
+                self.metrics.record_events(Event::UnsegmentedReply, 1);
+                self.offload_warning.call_once(
+                    || tracing::warn!(address = %path.client, %error, "a route refuses UDP segmentation offload"),
+                );
+            }
+            Err(error) => tracing::debug!(address = %path.client, %error, "cannot send a datagram"),
+        }
+        Poll::Ready(())
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reply_that_cannot_be_sent_leaves_segmentation_offload_on() {
+        let bind_socket = || BoundSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (sender, BoundSocket(receiver, state)) =
+            (bind_socket().register(ServerMetrics::default()).unwrap(), bind_socket());
+        let (client, reply) = (receiver.local_addr().unwrap(), [7; 3 * MAXIMUM_DATAGRAM_SIZE]);
+        sender.send_datagrams(&reply, ReplyPath { client: ([127, 0, 0, 1], 0).into(), local_ip: None });
+        sender.send_datagrams(&reply, ReplyPath { client, local_ip: Some([255; 4].into()) });
+        sender.send_datagrams(&reply, ReplyPath { client, local_ip: None });
+        // With receive offload, loopback delivers one segmented write as one read.
+        let segment_count = state.max_gso_segments().min(state.gro_segments()).min(3);
+        receiver.set_nonblocking(false).unwrap();
+        assert_eq!(receiver.recv(&mut [0; 9000]).unwrap(), segment_count * MAXIMUM_DATAGRAM_SIZE);
     }
 }

@@ -10,8 +10,8 @@ use super::{
     datagram_socket::BoundSocket,
 };
 
-/// The operating system lowers this to its own maximum (`net.core.somaxconn` on Linux).
-const BACKLOG_LENGTH: u32 = 16_384;
+/// Short, so that an overloaded machine drops a SYN instead of completing a connection that it cannot serve.
+const BACKLOG_LENGTH: u32 = 256;
 /// The pause after the process runs out of descriptors or memory.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The TCP ports that are tried for port 0, because the same UDP port can be in use.
@@ -73,8 +73,9 @@ pub(crate) async fn accept_connections<F>(
     F: Future<Output = ()> + Send + 'static,
 {
     loop {
+        let descriptor = table.reserve_descriptor().await;
         match listener.accept().await {
-            Ok((stream, address)) => table.spawn_connection(address, |slot| serve(stream, slot)),
+            Ok((stream, address)) => table.spawn_connection(address, descriptor, |slot| serve(stream, slot)),
             Err(error)
                 if matches!(
                     error.kind(),

@@ -1,6 +1,10 @@
 //! Prometheus metrics of the proof server.
 
-use std::{ops::Sub, sync::Arc, time::Duration};
+use std::{
+    ops::Sub,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, histogram::Histogram},
@@ -8,7 +12,7 @@ use prometheus_client::{
 };
 use superblock_wire::Request;
 
-use super::connection_table::TableMetrics;
+use super::{connection_table::TableMetrics, scheduler::Class};
 use crate::metrics::create_duration_histogram;
 
 type Label = [(&'static str, &'static str); 1];
@@ -48,16 +52,18 @@ pub(super) enum Event {
     UpdateBuild,
     AncestorProofBuild,
     UnknownTip,
+    UnsegmentedReply,
 }
 
 /// The name and help of each counter, in the order of the variants of [`Event`].
-const EVENT_DESCRIPTIONS: [(&str, &str); 6] = [
+const EVENT_DESCRIPTIONS: [(&str, &str); 7] = [
     ("datagram_reply_bytes", "Bytes of sent datagrams"),
     ("claim_signatures", "Signed batches of claims"),
     ("missing_stripes", "Claims that were sent without the requested stripe"),
     ("update_builds", "Updates that were built for the cache"),
     ("ancestor_proof_builds", "Proofs that were built for a recent block below the tip"),
     ("unknown_tips", "Batches for a tip that the node does not serve"),
+    ("unsegmented_replies", "Replies that the kernel accepted only without segmentation offload"),
 ];
 
 fn get_request_label(request: &Request) -> &'static str {
@@ -121,6 +127,9 @@ struct Metrics {
     datagram_counts: Family<Label, Counter>,
     /// The members of `datagram_counts`, by outcome.
     datagram_counters: [Counter; 5],
+    job_seconds: Family<Label, Counter<f64, AtomicU64>>,
+    /// The members of `job_seconds`, by class.
+    job_second_counters: [Counter<f64, AtomicU64>; Class::ALL.len()],
     event_counters: [Counter; EVENT_DESCRIPTIONS.len()],
 }
 
@@ -133,7 +142,11 @@ impl Default for ServerMetrics {
             .for_each(|reason| drop(refused_counts.get_or_create(&[("reason", reason)])));
         table.evicted_count = refused_counts.get_or_create_owned(&[("reason", "evicted")]);
         let datagram_counts = Family::<Label, Counter>::default();
+        let job_seconds = Family::<Label, Counter<f64, AtomicU64>>::default();
         Self(Arc::new(Metrics {
+            job_second_counters: Class::ALL
+                .map(|class| job_seconds.get_or_create_owned(&[("class", class.get_label())])),
+            job_seconds,
             datagram_counters: DATAGRAM_LABELS
                 .map(|outcome| datagram_counts.get_or_create_owned(&[("outcome", outcome)])),
             datagram_counts,
@@ -163,6 +176,7 @@ impl ServerMetrics {
         for ((name, help), counter) in EVENT_DESCRIPTIONS.into_iter().zip(event_counters) {
             registry.register(name, help, counter.clone());
         }
+        registry.register("job_cpu_seconds", "CPU time charged to clients", self.0.job_seconds.clone());
         registry.register("datagrams", "Received datagrams", datagram_counts.clone());
         registry.register("open_connections", "Open client connections", table.open_count.clone());
         registry.register("accepted_connections", "Accepted TCP connections", table.accepted_count.clone());
@@ -223,8 +237,12 @@ impl ServerMetrics {
         self.0.served_count.inc();
     }
 
-    pub(super) fn record_datagram(&self, outcome: DatagramOutcome) {
-        self.0.datagram_counters[outcome as usize].inc();
+    pub(super) fn record_datagrams(&self, outcome: DatagramOutcome, count: usize) {
+        self.0.datagram_counters[outcome as usize].inc_by(count as u64);
+    }
+
+    pub(super) fn record_cost(&self, class: Class, cost: Duration) {
+        self.0.job_second_counters[class as usize].inc_by(cost.as_secs_f64());
     }
 
     pub(super) fn record_events(&self, event: Event, count: usize) {

@@ -1,26 +1,23 @@
-//! The proof server: signed claims and updates by datagram, and everything else on connections.
+//! The proof server: signed claims, updates and audits by datagram, and every request on connections.
 //!
 //! Under overload, no kind of work starves another:
 //!
-//! - Datagrams have threads of their own, and are answered in turns. Each turn has a share for data
-//!   requests with a cookie, whose syncs are nearly done.
-//! - The connection table bounds connections and unsent bytes, and evicts the least recently active.
-//! - The handshake queue orders key exchanges, and drops those that wait too long.
-//! - Whatever can wait for the disk runs in a read pool.
+//! - The server has threads of its own, so the chain, block relay and the watchdog never wait behind a client.
+//! - On those threads, one scheduler orders all requests by class and source address.
+//! - The connection table bounds connections and unsent bytes.
 
+mod cache;
 mod connection;
 pub(crate) mod connection_table;
-mod datagram_queue;
 mod datagram_socket;
 mod datagrams;
-mod handshake_queue;
 mod limits;
 pub(crate) mod listener;
 mod metrics;
-mod read_pool;
+mod scheduler;
 mod source;
 mod tip_cache;
-mod update_cache;
+mod workers;
 
 use std::{
     sync::Arc,
@@ -29,49 +26,60 @@ use std::{
 
 use superblock_chain::{ChainView, Hash};
 use superblock_wire::KeyPair;
-use tokio::time::sleep;
+use tokio::{
+    net::TcpListener,
+    runtime::{Builder, Handle, Runtime},
+    task::JoinSet,
+    time::sleep,
+};
 
 pub(crate) use self::metrics::RequestCounts;
 use self::{
-    connection_table::ConnectionTable, handshake_queue::HandshakeQueue, read_pool::ReadPool, source::Tier,
-    tip_cache::TipCache, update_cache::UpdateCache,
+    connection_table::ConnectionTable,
+    datagrams::DatagramService,
+    scheduler::Scheduler,
+    source::Caches,
+    tip_cache::TipCache,
+    workers::{DISK_THREADS_PER_CORE, Workers},
 };
 pub use self::{
     limits::ServerLimits,
     listener::{ServerSockets, bind_listener},
     metrics::ServerMetrics,
 };
-use crate::NodeHandle;
+use crate::{NodeHandle, chain_service::run_blocking, descriptors::fit_client_count};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The threads and the memory of one [`Tier`].
-struct TierResources {
-    read_pool: ReadPool,
-    updates: UpdateCache,
-}
 
 /// What all clients of one server share.
 struct Server {
     genesis_hash: Hash,
     key_pair: KeyPair,
     node: NodeHandle,
+    /// The runtime of the chain and the peer network.
+    node_runtime: Handle,
     metrics: ServerMetrics,
     limits: ServerLimits,
-    handshake_queue: HandshakeQueue,
+    scheduler: Arc<Scheduler>,
     tips: TipCache,
-    /// In the order of the variants of [`Tier`].
-    tiers: [TierResources; 2],
+    caches: Caches,
+    /// Lets offered peer lists occupy at most one of the node's blocking threads.
+    list_write_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
-impl Server {
-    fn get_resources(&self, tier: Tier) -> &TierResources {
-        &self.tiers[tier as usize]
+/// Dropping it waits for the current jobs, so that the sockets are closed afterwards.
+struct ServerRuntime(Option<Runtime>);
+
+impl Drop for ServerRuntime {
+    fn drop(&mut self) {
+        // An asynchronous context forbids dropping a runtime on its own thread.
+        let runtime = self.0.take();
+        std::thread::scope(|scope| drop(scope.spawn(|| drop(runtime))));
     }
 }
 
-/// Serves the clients of `sockets`, and passes peers to `node`. Dropping the future closes the
-/// sockets and every client connection.
+/// Serves the clients of `sockets`, and passes peers to `node`. It starts as many threads as the current
+/// runtime has. Dropping the future closes the sockets and every client connection.
 ///
 /// Raises the process's descriptor limit as far as the operating system permits.
 pub async fn run(
@@ -81,43 +89,64 @@ pub async fn run(
     metrics: ServerMetrics,
     limits: ServerLimits,
 ) {
-    let connection_limit = limits::fit_descriptor_limit(limits.connection_count);
+    let connection_limit = fit_client_count(limits.connection_count);
     let table = ConnectionTable::new(connection_limit, limits.unsent_byte_count, metrics.table().clone());
-    let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
     let server = Arc::new(Server {
         genesis_hash: node.load_snapshot().view().consensus().genesis().hash,
         key_pair,
         node,
+        node_runtime: Handle::current(),
+        scheduler: Scheduler::new(limits, metrics.clone()),
         metrics,
         limits,
-        handshake_queue: HandshakeQueue::new(thread_count),
         tips: TipCache::new(limits.tip_retention),
-        tiers: [
-            // The budget holds the updates of one tip for a month of stored heights.
-            TierResources { read_pool: ReadPool::new(thread_count, 0), updates: UpdateCache::new(24 << 20) },
-            // More threads than cores keep a disk busy while the page cache is cold. At this nice
-            // value, they get under a third of a core that the server also needs.
-            TierResources {
-                read_pool: ReadPool::new(4 * thread_count, 10),
-                updates: UpdateCache::new(8 << 20),
-            },
-        ],
+        caches: Caches::default(),
+        list_write_lock: Arc::default(),
     });
-    tokio::join!(
-        datagrams::serve_datagrams(server.clone(), sockets.datagram_socket, thread_count),
-        listener::accept_connections(sockets.listener, table, |stream, slot| {
-            connection::serve(server.clone(), stream, slot)
-        }),
-        release_tips(&server),
-    );
+    let core_count = server.node_runtime.metrics().num_workers();
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(core_count)
+        .max_blocking_threads(DISK_THREADS_PER_CORE * core_count)
+        .thread_name("proof-server")
+        .enable_all()
+        .build()
+        .expect("a starting node has descriptors for a runtime");
+    let mut tasks = {
+        let _context = runtime.enter();
+        spawn_tasks(&server, sockets, table, core_count).expect("a new runtime accepts a socket")
+    };
+    let _runtime = ServerRuntime(Some(runtime));
+    tokio::select! {
+        Some(Err(error)) = tasks.join_next() => std::panic::resume_unwind(error.into_panic()),
+        () = remove_expired(&server) => {}
+    }
 }
 
-async fn release_tips(server: &Arc<Server>) {
+fn spawn_tasks(
+    server: &Arc<Server>,
+    sockets: ServerSockets,
+    table: ConnectionTable,
+    core_count: usize,
+) -> std::io::Result<JoinSet<()>> {
+    let service =
+        DatagramService::new(server.clone(), sockets.datagram_socket.register(server.metrics.clone())?);
+    let workers = Workers::new(service, core_count);
+    let mut tasks = JoinSet::from_iter((0..core_count).map(|index| workers.clone().run_worker(index == 0)));
+    let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());
+    tasks.spawn(listener::accept_connections(listener, table, move |stream, slot| {
+        connection::serve(server.clone(), stream, slot)
+    }));
+    Ok(tasks)
+}
+
+async fn remove_expired(server: &Arc<Server>) {
     loop {
         sleep(EXPIRY_INTERVAL).await;
-        let read_pool = &server.get_resources(Tier::Recent).read_pool;
-        let (reservation, server) = (read_pool.reserve_thread().await, server.clone());
-        let job = move || server.tips.remove_expired(&server.node.load_snapshot(), Instant::now());
-        read_pool.run_job(reservation, job).await;
+        let server = server.clone();
+        run_blocking(move || {
+            server.scheduler.remove_expired(Instant::now());
+            server.tips.remove_expired(&server.node.load_snapshot(), Instant::now());
+        })
+        .await;
     }
 }

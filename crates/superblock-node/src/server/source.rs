@@ -11,32 +11,32 @@ use superblock_wire::{
     message::{ShortHash, shorten_hash},
 };
 
-use super::{Server, metrics::Event, update_cache::UpdateKey};
+use super::{Server, cache::Cache, metrics::Event};
 use crate::Snapshot;
 
 /// Returning phones keep the history of this many recent blocks in the page cache.
 const RECENT_BLOCK_COUNT: u64 = 1 << 16;
 
-/// A class of reads, with its own threads and its own cache of updates. A client can name any
-/// height, so the reads of old history must not delay or evict those of recent history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Tier {
-    Recent,
-    Archive,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct UpdateKey {
+    tip: ShortHash,
+    rounded_height: u64,
 }
 
-impl Tier {
-    /// Height 0 stands for a new client, which needs no history.
-    pub(super) fn from_height(stored_height: u64, tip_height: u64) -> Self {
-        match stored_height == 0 || tip_height.saturating_sub(stored_height) <= RECENT_BLOCK_COUNT {
-            true => Self::Recent,
-            false => Self::Archive,
-        }
+pub(super) struct Caches {
+    /// The budget holds the updates of one tip for a month of stored heights.
+    recent_updates: Cache<UpdateKey, [u8]>,
+    /// A client can name any height and many tips, and those must not evict the recent updates.
+    other_updates: Cache<UpdateKey, [u8]>,
+}
+
+impl Default for Caches {
+    fn default() -> Self {
+        Self { recent_updates: Cache::new(24 << 20), other_updates: Cache::new(8 << 20) }
     }
 }
 
 /// The [`TipSource`] methods read only memory, except for a query's body. The `load` methods fill the caches from the disk.
-#[derive(Clone)]
 pub(super) struct NodeSource {
     server: Arc<Server>,
     snapshot: Arc<Snapshot>,
@@ -65,32 +65,32 @@ impl NodeSource {
     }
 
     /// Heights far above the tip all give the same empty update, and share one key.
-    pub(super) fn create_update_key(&self, tip: ShortHash, stored_height: u64) -> UpdateKey {
+    fn create_update_key(&self, tip: ShortHash, stored_height: u64) -> UpdateKey {
         let consensus = self.snapshot.view().consensus();
         let tip_height = self.find_prover(&tip).map_or(self.snapshot.tip(), |prover| prover.tip()).height;
         let height = stored_height.min(tip_height + 2 * consensus.suffix_length());
         UpdateKey { tip, rounded_height: Update::round_height(consensus, height) }
     }
 
-    pub(super) fn get_update_tier(&self, key: &UpdateKey) -> Tier {
-        match key.tip == self.get_current_tip() {
-            true => Tier::from_height(key.rounded_height, self.snapshot.tip().height),
-            false => Tier::Archive,
-        }
+    /// Height 0 stands for a new client, which needs no history.
+    pub(super) fn is_recent(&self, stored_height: u64) -> bool {
+        stored_height == 0 || self.snapshot.tip().height.saturating_sub(stored_height) <= RECENT_BLOCK_COUNT
     }
 
-    pub(super) fn find_cached_update(&self, key: &UpdateKey) -> Option<Arc<[u8]>> {
-        self.server.tiers.iter().find_map(|resources| resources.updates.find_update(key))
+    fn find_cached_update(&self, key: &UpdateKey) -> Option<Arc<[u8]>> {
+        let caches = &self.server.caches;
+        caches.recent_updates.find_value(key).or_else(|| caches.other_updates.find_value(key))
     }
 
-    /// Puts the update for `key` in its cache, if the node serves that tip.
-    pub(super) fn load_update(&self, key: UpdateKey) -> Result<(), ReadError> {
-        let Some(prover) = self.load_prover(&key.tip)? else { return Ok(()) };
-        // The tip's height was unknown before its proof was built.
-        let key = self.create_update_key(key.tip, key.rounded_height);
+    /// Puts the update in its cache, if the node serves `tip`.
+    pub(super) fn load_update(&self, tip: ShortHash, stored_height: u64) -> Result<(), ReadError> {
+        let Some(prover) = self.load_prover(&tip)? else { return Ok(()) };
+        let (key, caches) = (self.create_update_key(tip, stored_height), &self.server.caches);
         if self.find_cached_update(&key).is_none() {
             let update = encode_update(&prover, key.rounded_height)?;
-            self.server.get_resources(self.get_update_tier(&key)).updates.insert_update(key, update);
+            let is_recent = tip == self.get_current_tip() && self.is_recent(key.rounded_height);
+            let cache = if is_recent { &caches.recent_updates } else { &caches.other_updates };
+            cache.insert_value(key, update.clone(), update.len());
             self.server.metrics.record_events(Event::UpdateBuild, 1);
         }
         Ok(())
@@ -110,7 +110,9 @@ impl TipSource for NodeSource {
     }
 
     fn is_ready(&self) -> bool {
-        self.snapshot.is_ready()
+        self.snapshot.is_ready() && !self.server.node.progress().lease.is_expired()
+// The watchdog ends readiness before it renews an expired lease.
+&& self.server.node.load_snapshot().is_ready()
     }
 
     fn get_list_version(&self) -> u64 {

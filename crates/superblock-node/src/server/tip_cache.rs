@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use superblock_chain::{ChainView, MemoryChain, ReadError};
+use superblock_chain::{ChainView, ReadError};
 use superblock_proof::Prover;
 use superblock_wire::message::{ShortHash, shorten_hash};
 
@@ -38,7 +38,7 @@ fn find_prefix(snapshot: &Snapshot, tip: &ShortHash) -> Result<Option<Arc<dyn Ch
     for height in (view.tip_height().saturating_sub(count_served_ancestors(&**view))..view.tip_height()).rev()
     {
         if shorten_hash(&view.read_record(height)?.hash) == *tip {
-            return Ok(Some(Arc::new(MemoryChain::fork(view.clone(), height)?)));
+            return Ok(Some(Arc::new(view.to_prefix(height)?)));
         }
     }
     Ok(None)

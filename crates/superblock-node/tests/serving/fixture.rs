@@ -209,7 +209,6 @@ pub fn create_limits() -> ServerLimits {
         handshake_queue_timeout: TIMEOUT,
         read_queue_timeout: TIMEOUT,
         datagram_queue_timeout: TIMEOUT,
-        update_timeout: TIMEOUT,
         ..ServerLimits::default()
     }
 }

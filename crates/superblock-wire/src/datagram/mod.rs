@@ -11,7 +11,7 @@ mod signed_claim;
 use serde::{Deserialize, Serialize};
 
 pub use cookie::{COOKIE_EPOCH, Cookie};
-pub use responder::{DatagramResponder, encode_query_body, split_body};
+pub use responder::{DatagramResponder, encode_query_body, is_query_request, split_body};
 pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, Nonce, SignedClaim};
 pub use superblock_proof::MAXIMUM_UPDATE_LENGTH;
 

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use superblock_chain::Hash;
-use superblock_proof::Prover;
+use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Prover};
 
 use super::{
     CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, MAXIMUM_BODY_LENGTH, STRIPE_LENGTH,
@@ -35,10 +35,21 @@ pub fn split_body(tag: Tag, body: &[u8], offset: u32, length: u32) -> impl Itera
     split_into_chunks(body, offset, length).map(move |chunk| DatagramReply::Data { tag, chunk })
 }
 
+/// Returns whether a [`DatagramRequest::Query`] may carry `request`.
+pub fn is_query_request(request: &Request) -> bool {
+    match request {
+        Request::Opening(opening) => {
+            opening.count_blocks() <= MAXIMUM_OPENED_BLOCKS
+                && opening.prefix_sizes.len() <= MAXIMUM_PREFIX_SIZES
+        }
+        request => matches!(request, Request::Proof { .. } | Request::Ancestry { .. }),
+    }
+}
+
 /// Returns the body for a [`DatagramRequest::Query`]: the encoded `Vec<Response>` of [`build_responses`].
 /// It is `None` if a query may not carry `request`, or if it would exceed [`MAXIMUM_BODY_LENGTH`].
 pub fn encode_query_body(prover: &Prover, request: &Request) -> Result<Option<Vec<u8>>, RespondError> {
-    if !matches!(request, Request::Opening(_) | Request::Proof { .. } | Request::Ancestry { .. }) {
+    if !is_query_request(request) {
         return Ok(None);
     }
     // None of these responses states the node's readiness.

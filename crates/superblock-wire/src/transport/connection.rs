@@ -32,6 +32,16 @@ impl<S> Connection<S> {
     }
 }
 
+impl Connection {
+    /// Moves the stream to the I/O driver of the current runtime.
+    pub fn move_to_current_runtime(mut self) -> std::io::Result<Self> {
+        let stream = self.reader.frame_reader.stream.unsplit(self.writer.frame_writer.stream);
+        (self.reader.frame_reader.stream, self.writer.frame_writer.stream) =
+            tokio::io::split(TcpStream::from_std(stream.into_std()?)?);
+        Ok(self)
+    }
+}
+
 /// The receiving half of a [`Connection`].
 pub struct MessageReader<S = TcpStream> {
     frame_reader: FrameReader<S>,

@@ -96,7 +96,7 @@ impl<S: AsyncRead + AsyncWrite> FramedStream<S> {
 }
 
 pub(super) struct FrameReader<S> {
-    stream: ReadHalf<S>,
+    pub(super) stream: ReadHalf<S>,
     /// Bytes that were read but not yet returned.
     buffer: Vec<u8>,
     counter: ByteCounter,

@@ -1,0 +1,33 @@
+//! Divides the process's file descriptors, so that no number of connections leaves the store without one.
+
+/// The descriptors that clients cannot take. Those of [`fit_reserved_count`] add up to 896, and
+/// the rest are for files, outbound peers and runtimes.
+const RESERVED_COUNT: usize = 1024;
+
+/// Raises the limit as far as the operating system permits, and returns it.
+fn raise_descriptor_limit() -> usize {
+    match rlimit::increase_nofile_limit(u64::MAX) {
+        Ok(limit) => usize::try_from(limit).unwrap_or(usize::MAX),
+        Err(error) => {
+            tracing::warn!(%error, "cannot raise the descriptor limit");
+            RESERVED_COUNT
+        }
+    }
+}
+
+static DESCRIPTOR_LIMIT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(raise_descriptor_limit);
+
+/// Returns the limit `count` on client connections, or less if the descriptor limit is too low.
+pub(crate) fn fit_client_count(count: usize) -> usize {
+    let descriptor_limit = *DESCRIPTOR_LIMIT;
+    let connection_limit = descriptor_limit.saturating_sub(RESERVED_COUNT).max(descriptor_limit / 4);
+    if connection_limit < count {
+        tracing::warn!(descriptor_limit, connection_limit, "the descriptor limit bounds client connections");
+    }
+    count.min(connection_limit)
+}
+
+/// Returns the limit `count` on another kind of connection, in proportion to a descriptor limit below 2,048.
+pub(crate) fn fit_reserved_count(count: usize) -> usize {
+    count.min(count.saturating_mul(*DESCRIPTOR_LIMIT).div_ceil(2 * RESERVED_COUNT))
+}

@@ -1,0 +1,163 @@
+//! The one order of all client work, on UDP and TCP.
+//!
+//! A job is a datagram, or one poll of a connection's future. Its source is charged the CPU time that
+//! it took, system calls included. `journal/node-scheduler.md` compares the alternatives.
+
+mod fair_queue;
+mod queues;
+mod task;
+
+use std::{
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use cpu_time::ThreadTime;
+use parking_lot::Mutex;
+use superblock_wire::datagram::DatagramRequest;
+use tokio::sync::Notify;
+
+pub(super) use self::{
+    queues::Class,
+    task::{Admission, end_job, start_job_after},
+};
+use self::{queues::ClassQueues, task::ConnectionTask};
+use super::{ServerLimits, ServerMetrics, datagram_socket::ReplyPath, metrics::DatagramOutcome};
+
+/// A request with the path of its replies.
+pub(super) type Datagram = (DatagramRequest, ReplyPath);
+
+enum Work {
+    Datagram(Datagram),
+    Connection(Arc<ConnectionTask>),
+}
+
+struct Job {
+    work: Work,
+    source: IpAddr,
+    queued_at: Instant,
+    timeout: Duration,
+}
+
+impl Job {
+    fn is_expired(&self, now: Instant) -> bool {
+        now.saturating_duration_since(self.queued_at) >= self.timeout
+    }
+}
+
+#[derive(Default)]
+struct State {
+    queues: ClassQueues<Job>,
+    /// Whether a worker will look at the queues again before it sleeps.
+    has_active_worker: bool,
+}
+
+pub(super) struct Scheduler {
+    state: Mutex<State>,
+    wake_requests: Notify,
+    limits: ServerLimits,
+    metrics: ServerMetrics,
+}
+
+impl Scheduler {
+    pub(super) fn new(limits: ServerLimits, metrics: ServerMetrics) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::default(), wake_requests: Notify::new(), limits, metrics })
+    }
+
+    /// Only a worker may call this, because it wakes none.
+    pub(super) fn queue_datagrams(&self, datagrams: Vec<(Class, IpAddr, Datagram)>, now: Instant) {
+        let (mut state, mut dropped_count) = (self.state.lock(), 0);
+        for (class, source, datagram) in datagrams {
+            let timeout = self.limits.datagram_queue_timeout;
+            let job = Job { work: Work::Datagram(datagram), source, queued_at: now, timeout };
+            dropped_count += drop_jobs(state.queues.push_item(class, source, job));
+        }
+        self.metrics.record_datagrams(DatagramOutcome::Dropped, dropped_count);
+    }
+
+    fn queue_connection(&self, class: Class, source: IpAddr, task: Arc<ConnectionTask>) {
+        let timeout = match class {
+            Class::Admitted => self.limits.read_queue_timeout,
+            _ => self.limits.handshake_queue_timeout,
+        };
+        let job = Job { work: Work::Connection(task), source, queued_at: Instant::now(), timeout };
+        let mut state = self.state.lock();
+        let displaced = state.queues.push_item(class, source, job);
+        let had_active_worker = std::mem::replace(&mut state.has_active_worker, true);
+        drop(state);
+        self.metrics.record_datagrams(DatagramOutcome::Dropped, drop_jobs(displaced));
+        if !had_active_worker {
+            self.wake_worker();
+        }
+    }
+
+    /// Runs the next job among `classes`, or a batch of claims. Returns false if none waits.
+    pub(super) fn run_next(
+        &self,
+        classes: &[Class],
+        answer_datagrams: impl FnOnce(Class, Vec<Datagram>),
+    ) -> bool {
+        let Some((class, mut jobs)) = self.state.lock().queues.pop_items(classes) else { return false };
+        let now = Instant::now();
+        let dropped_count = drop_jobs(jobs.extract_if(.., |job| job.is_expired(now)));
+        self.metrics.record_datagrams(DatagramOutcome::Dropped, dropped_count);
+        if jobs.is_empty() {
+            return true;
+        }
+        let start_time = ThreadTime::now();
+        let sources = Vec::from_iter(jobs.iter().map(|job| job.source));
+        let mut datagrams = Vec::with_capacity(jobs.len());
+        for job in jobs {
+            match job.work {
+                Work::Datagram(datagram) => datagrams.push(datagram),
+                Work::Connection(task) => task.poll_future(),
+            }
+        }
+        if !datagrams.is_empty() {
+            answer_datagrams(class, datagrams);
+        }
+        let cost = start_time.elapsed();
+        self.metrics.record_cost(class, cost);
+        let queues = &mut self.state.lock().queues;
+        sources.iter().for_each(|source| queues.charge_source(class, *source, cost / sources.len() as u32));
+        true
+    }
+
+    pub(super) fn has_job(&self, classes: &[Class]) -> bool {
+        self.state.lock().queues.has_item(classes)
+    }
+
+    /// Returns whether a job of `classes` waits. If none does, the next connection's job wakes a worker.
+    pub(super) fn end_turn(&self, classes: &[Class]) -> bool {
+        let mut state = self.state.lock();
+        state.has_active_worker = state.queues.has_item(classes);
+        state.has_active_worker
+    }
+
+    pub(super) fn wake_worker(&self) {
+        self.wake_requests.notify_one();
+    }
+
+    pub(super) async fn wait_for_wake(&self) {
+        self.wake_requests.notified().await;
+    }
+
+    /// Drops the jobs that have waited for their timeout without reaching the front.
+    pub(super) fn remove_expired(&self, now: Instant) {
+        let expired = self.state.lock().queues.remove_expired(|job| job.is_expired(now));
+        self.metrics.record_datagrams(DatagramOutcome::Dropped, drop_jobs(expired));
+    }
+}
+
+/// Closes the connections among `jobs`, and returns the number of datagrams. Those get no reply.
+fn drop_jobs(jobs: impl IntoIterator<Item = Job>) -> usize {
+    let mut datagram_count = 0;
+    for job in jobs {
+        match job.work {
+            Work::Datagram(_) => datagram_count += 1,
+            Work::Connection(task) => task.report_overload(),
+        }
+    }
+    datagram_count
+}

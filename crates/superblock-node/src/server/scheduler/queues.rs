@@ -1,0 +1,128 @@
+//! Shares time between the classes of client work. This module performs no I/O and reads no clock.
+
+use std::{net::IpAddr, time::Duration};
+
+use superblock_wire::datagram::MAXIMUM_SIGNED_BATCH_LENGTH;
+
+use super::fair_queue::{FairQueue, Order};
+
+/// The jobs of one class that may wait.
+const LENGTH_LIMIT: usize = 32_768;
+/// The weight of [`Class::Admitted`] is its number of sources, up to this. Each other class has weight 1,
+/// and so at least an eighth of the time.
+const MAXIMUM_ADMITTED_WEIGHT: usize = 6;
+
+/// A kind of client work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// Requests with a valid cookie, and connections after their first key exchange.
+    Admitted,
+    /// The other datagrams, whose source address can be forged.
+    Claim,
+    /// Connections up to their first key exchange.
+    Handshake,
+}
+
+impl Class {
+    pub(crate) const ALL: [Self; 3] = [Self::Admitted, Self::Claim, Self::Handshake];
+
+    pub(crate) fn get_label(self) -> &'static str {
+        ["admitted", "claim", "handshake"][self as usize]
+    }
+}
+
+/// Serves the class that has received the least time for its weight. An idle class gains no credit.
+pub(super) struct ClassQueues<T> {
+    queues: [FairQueue<T>; Class::ALL.len()],
+    weighted_times: [Duration; Class::ALL.len()],
+}
+
+impl<T> Default for ClassQueues<T> {
+    fn default() -> Self {
+        let create_queue = |class| match class {
+            Class::Admitted => FairQueue::new(Order::OldestFirst, LENGTH_LIMIT),
+            // The newest request is the one that its phone has not repeated or abandoned yet.
+            Class::Claim | Class::Handshake => FairQueue::new(Order::NewestFirst, LENGTH_LIMIT),
+        };
+        Self { queues: Class::ALL.map(create_queue), weighted_times: Default::default() }
+    }
+}
+
+impl<T> ClassQueues<T> {
+    pub(super) fn has_item(&self, classes: &[Class]) -> bool {
+        classes.iter().any(|class| !self.queues[*class as usize].is_empty())
+    }
+
+    /// Returns the item that `item` displaces from a full queue.
+    pub(super) fn push_item(&mut self, class: Class, source: IpAddr, item: T) -> Option<T> {
+        self.queues[class as usize].push_item(source, item)
+    }
+
+    /// Returns the next item among `classes`, or as many claims as one signature covers.
+    pub(super) fn pop_items(&mut self, classes: &[Class]) -> Option<(Class, Vec<T>)> {
+        let waiting_classes = classes.iter().copied().filter(|class| self.has_item(&[*class]));
+        let class = waiting_classes.min_by_key(|class| self.weighted_times[*class as usize])?;
+        let least_time = self.weighted_times[class as usize];
+        self.weighted_times.iter_mut().for_each(|time| *time = time.saturating_sub(least_time));
+        let count = if class == Class::Claim { MAXIMUM_SIGNED_BATCH_LENGTH } else { 1 };
+        Some((class, std::iter::from_fn(|| self.queues[class as usize].pop_item()).take(count).collect()))
+    }
+
+    pub(super) fn charge_source(&mut self, class: Class, source: IpAddr, cost: Duration) {
+        let queue = &mut self.queues[class as usize];
+        queue.charge_source(source, cost);
+        let weight = match class {
+            Class::Admitted => queue.count_sources().min(MAXIMUM_ADMITTED_WEIGHT),
+            Class::Claim | Class::Handshake => 1,
+        };
+        self.weighted_times[class as usize] += cost / weight as u32;
+    }
+
+    pub(super) fn remove_expired(&mut self, is_expired: impl Fn(&T) -> bool) -> Vec<T> {
+        self.queues.iter_mut().flat_map(|queue| queue.remove_expired(&is_expired)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns each class's percentage of the time while it has `source_counts` sources with a backlog.
+    fn measure_shares(queues: &mut ClassQueues<IpAddr>, source_counts: [u8; 3]) -> [u64; 3] {
+        for (class, source_count) in Class::ALL.into_iter().zip(source_counts) {
+            for source in (0..source_count).flat_map(|number| [IpAddr::from([10, 0, 0, number]); 40]) {
+                queues.push_item(class, source, source);
+            }
+        }
+        let mut totals = [0; 3];
+        for _ in 0..10_000 {
+            let (class, sources) = queues.pop_items(&Class::ALL).unwrap();
+            for source in sources {
+                let cost = [600, 6, 60][class as usize];
+                totals[class as usize] += cost;
+                queues.charge_source(class, source, Duration::from_micros(cost));
+                queues.push_item(class, source, source);
+            }
+        }
+        totals.map(|total| (1000 * total / totals.iter().sum::<u64>() + 2) / 10)
+    }
+
+    #[test]
+    fn new_clients_keep_their_share_under_any_number_of_admitted_sources() {
+        for (source_counts, expected) in [
+            ([1, 200, 0], [50, 50, 0]),
+            ([3, 1, 0], [75, 25, 0]),
+            ([200, 1, 1], [75, 12, 12]),
+            ([0, 200, 1], [0, 50, 50]),
+        ] {
+            assert_eq!(measure_shares(&mut ClassQueues::default(), source_counts), expected);
+        }
+    }
+
+    #[test]
+    fn an_idle_class_gains_no_credit() {
+        let mut queues = ClassQueues::default();
+        assert_eq!(measure_shares(&mut queues, [0, 1, 0]), [0, 100, 0]);
+        assert_eq!(measure_shares(&mut queues, [1, 0, 0]), [50, 50, 0]);
+    }
+}

@@ -1,0 +1,167 @@
+//! The loops that read the UDP socket and run the scheduler's jobs.
+//!
+//! One worker does everything, and wakes another only for a backlog, because waking a thread costs as
+//! much as several claims. Jobs read the chain from the page cache. Once one has waited for the disk,
+//! admitted jobs move to disk threads, so that they cannot hold up claims and handshakes.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use nix::sys::resource::{UsageWho, getrusage};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    task::{coop::unconstrained, spawn_blocking, yield_now},
+    time::{sleep_until, timeout},
+};
+
+use super::{datagrams::DatagramService, scheduler::Class};
+use crate::priority::lower_thread_priority;
+
+/// A worker runs jobs for this long before it reads the sockets again.
+const TURN_DURATION: Duration = Duration::from_millis(1);
+/// The least time from a turn that empties the socket until the next. An idle node answers at once, and
+/// a busy one gathers many claims for each wake-up and signature.
+const TURN_INTERVAL: Duration = Duration::from_millis(2);
+/// More threads than cores keep a disk busy while the page cache is cold.
+pub(super) const DISK_THREADS_PER_CORE: usize = 4;
+/// How long admitted jobs stay on the disk threads after one has waited for the disk.
+const COLD_DURATION: Duration = Duration::from_secs(30);
+
+thread_local! {
+    /// At this nice value, the disk threads of one core together weigh as much as its worker.
+    static LOWERED_PRIORITY: () = lower_thread_priority(6);
+}
+
+/// Decides from page faults whether the chain is being read from the disk.
+struct DiskMonitor {
+    major_fault_count: i64,
+    cold_until: Option<Instant>,
+}
+
+impl DiskMonitor {
+    fn record_long_turn(&mut self, major_fault_count: i64, now: Instant) {
+        if std::mem::replace(&mut self.major_fault_count, major_fault_count) != major_fault_count {
+            self.cold_until = Some(now + COLD_DURATION);
+        }
+    }
+
+    fn is_cold(&self, now: Instant) -> bool {
+        self.cold_until.is_some_and(|time| now < time)
+    }
+}
+
+#[allow(clippy::useless_conversion, reason = "the count has 32 bits on some targets")]
+fn count_major_faults() -> i64 {
+    getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.major_page_faults().into())
+}
+
+pub(super) struct Workers {
+    service: DatagramService,
+    disk: Mutex<DiskMonitor>,
+    disk_threads: Arc<Semaphore>,
+}
+
+impl Workers {
+    pub(super) fn new(service: DatagramService, core_count: usize) -> Arc<Self> {
+        let disk = Mutex::new(DiskMonitor { major_fault_count: count_major_faults(), cold_until: None });
+        let disk_threads = Arc::new(Semaphore::new(DISK_THREADS_PER_CORE * core_count));
+        Arc::new(Self { service, disk, disk_threads })
+    }
+
+    /// Runs jobs of `classes` for one turn. Returns false if it ended early.
+    fn run_jobs(&self, classes: &[Class]) -> bool {
+        let (service, start_time) = (&self.service, Instant::now());
+        while start_time.elapsed() < TURN_DURATION {
+            let answer_datagrams = |class, datagrams| service.answer_datagrams(class, datagrams);
+            // On a full link the backlog must form in the scheduler too, where it is fair.
+            if service.socket.flush_datagrams().is_pending()
+                || !service.server.scheduler.run_next(classes, answer_datagrams)
+            {
+                return false;
+            }
+        }
+        if start_time.elapsed() > 2 * TURN_DURATION {
+            self.disk.lock().record_long_turn(count_major_faults(), Instant::now());
+        }
+        true
+    }
+
+    fn start_disk_threads(self: &Arc<Self>) {
+        for _ in 0..DISK_THREADS_PER_CORE {
+            if self.service.server.scheduler.has_job(&[Class::Admitted])
+                && let Ok(permit) = self.disk_threads.clone().try_acquire_owned()
+            {
+                let workers = self.clone();
+                spawn_blocking(move || {
+                    LOWERED_PRIORITY.with(|_| {});
+                    while workers.run_jobs(&[Class::Admitted]) && workers.disk.lock().is_cold(Instant::now())
+                    {
+                    }
+                    drop(permit);
+                    let scheduler = &workers.service.server.scheduler;
+                    if scheduler.has_job(&[Class::Admitted])
+                        || workers.service.socket.flush_datagrams().is_pending()
+                    {
+                        scheduler.wake_worker();
+                    }
+                });
+            }
+        }
+    }
+
+    /// Runs one worker. Only the first waits for the UDP socket.
+    pub(super) async fn run_worker(self: Arc<Self>, is_first: bool) {
+        let DatagramService { server, socket, .. } = &self.service;
+        // Turns are limited by time, and the runtime's own budget would suspend a job in the middle.
+        unconstrained(async {
+            loop {
+                let start_time = Instant::now();
+                let is_cold = self.disk.lock().is_cold(start_time);
+                let classes: &[Class] = if is_cold { &[Class::Claim, Class::Handshake] } else { &Class::ALL };
+                let has_unread = self.service.receive_datagrams(start_time);
+                self.run_jobs(classes);
+                let has_backlog = server.scheduler.end_turn(classes);
+                if socket.flush_datagrams().is_pending() {
+                    timeout(TURN_INTERVAL, socket.wait_until_writable()).await.ok();
+                    yield_now().await;
+                    continue;
+                }
+                if is_cold {
+                    self.start_disk_threads();
+                }
+                if has_backlog || has_unread {
+                    server.scheduler.wake_worker();
+                    yield_now().await;
+                    continue;
+                }
+                let next_datagram = async {
+                    sleep_until((start_time + TURN_INTERVAL).into()).await;
+                    socket.wait_until_readable().await;
+                };
+                tokio::select! {
+                    () = server.scheduler.wait_for_wake() => {}
+                    () = next_datagram, if is_first => {}
+                }
+            }
+        })
+        .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_long_turn_with_a_new_major_fault_moves_jobs_to_the_disk_threads() {
+        let (mut monitor, now) = (DiskMonitor { major_fault_count: 5, cold_until: None }, Instant::now());
+        monitor.record_long_turn(5, now);
+        assert!(!monitor.is_cold(now));
+        monitor.record_long_turn(6, now);
+        monitor.record_long_turn(6, now + COLD_DURATION / 2);
+        assert_eq!([COLD_DURATION / 2, COLD_DURATION].map(|age| monitor.is_cold(now + age)), [true, false]);
+    }
+}
