@@ -12,11 +12,13 @@ use serde_json::json;
 use superblock_testkit::simulator::experiments::{
     audit_bound::{AUDIT_CASES, AuditRow, run_audit_bound},
     delay::{DELAY_CASES, DelayRow, run_delay},
+    denial::{DenialRow, list_attacks, run_denial},
     forks::{ForksOptions, run_forks},
+    many_forks::{MANY_FORKS_ROW_COUNT, ManyForksRow, run_many_forks},
     partition::{PARTITION_ROW_COUNT, PartitionRow, run_partition},
     proof_size::run_proof_size,
     race::{GOAL_COUNT, RaceOptions, run_race},
-    replay::describe_sync,
+    replay::{ReplayOptions, ReplayedExperiment, describe_sync},
     silent_score::{FORK_DEPTHS, run_silent_score},
 };
 
@@ -29,7 +31,7 @@ const PROOF_HEADER_LIMIT: usize = 1000;
 
 /// Run the real client against honest and hostile peers on a virtual clock, and check every outcome.
 ///
-/// The exit status is 1 if a promise is violated. Results depend on the seed, not on the threads.
+/// The exit status is 1 if a promise is violated or a limit is exceeded. Results depend on the seed, not on the threads.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  superblock simulate forks --trials 1000 --plot forks.svg")]
 pub struct Arguments {
@@ -50,6 +52,13 @@ struct DepthArguments {
     maximum_depth: u64,
 }
 
+#[derive(clap::Args)]
+struct LengthArguments {
+    /// The chain's length. A run needs 200 bytes of memory per block.
+    #[arg(long = "blocks", value_name = "N", default_value_t = 4_000_000, value_parser = value_parser!(u64).range(10_000..=40_000_000))]
+    block_count: u64,
+}
+
 #[derive(clap::Subcommand)]
 enum Experiment {
     /// Count wrong tips and refusals against every strategy, beside the plain best-argument rule.
@@ -66,14 +75,35 @@ enum Experiment {
         #[arg(long, value_name = "FILE")]
         plot: Option<PathBuf>,
     },
-    /// Repeat one sync of `forks` and describe its chains, its peers and its outcome.
+    /// Repeat one sync and describe its peers and its outcome. RUST_LOG=trace adds its packets.
     Replay {
-        /// The trial's index.
+        /// The trial's index, or the row's.
         trial: u64,
-        /// The sync's index in the trial.
+        /// The sync's index in the trial or row.
+        #[arg(value_parser = value_parser!(u64).range(..=COUNT_LIMIT))]
         sync: u64,
+        /// The experiment.
+        #[arg(long, value_enum, default_value = "forks")]
+        experiment: ReplayedExperiment,
         #[command(flatten)]
         depth: DepthArguments,
+        #[command(flatten)]
+        length: LengthArguments,
+    },
+    /// Sync phones 16 times each with 13 honest and 7 hostile peers, under every strategy and timing.
+    Denial {
+        /// The number of phones in each row.
+        #[arg(long = "phones", value_name = "N", default_value_t = 200, value_parser = create_count_parser())]
+        phone_count: u64,
+    },
+    /// Count the headers of syncs when a third of 100 peers serve distinct forks and lies.
+    ManyForks {
+        /// The chain's length.
+        #[arg(long = "blocks", value_name = "N", default_value_t = 4_000_000, value_parser = value_parser!(u64).range(30_000..=40_000_000))]
+        block_count: u64,
+        /// The number of syncs in each row.
+        #[arg(long = "syncs", value_name = "N", default_value_t = 2000, value_parser = create_count_parser())]
+        sync_count: u64,
     },
     /// Search for the longest delay that hostile peers cause, on 100 ms and 400 ms links.
     Delay {
@@ -83,9 +113,8 @@ enum Experiment {
     },
     /// Count the headers of syncs during and after a partition with a losing branch of 3,700 blocks.
     Partition {
-        /// The chain's length. A run needs 200 bytes of memory per block.
-        #[arg(long = "blocks", value_name = "N", default_value_t = 4_000_000, value_parser = value_parser!(u64).range(10_000..=40_000_000))]
-        block_count: u64,
+        #[command(flatten)]
+        length: LengthArguments,
         /// The number of syncs in each row.
         #[arg(long = "syncs", value_name = "N", default_value_t = 2000, value_parser = create_count_parser())]
         sync_count: u64,
@@ -160,10 +189,29 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
             write_plot(plot.as_deref(), || report.draw_plot())?;
             Ok(report.count_violations() > 0)
         }
-        Experiment::Replay { trial, sync, depth } => {
-            let description = describe_sync(seed, depth.maximum_depth, trial, sync)?;
+        Experiment::Replay { trial, sync, experiment, depth, length } => {
+            let description = describe_sync(ReplayOptions {
+                experiment,
+                seed,
+                maximum_depth: depth.maximum_depth,
+                block_count: length.block_count,
+                trial_index: trial,
+                sync_index: sync,
+            })?;
             output.print_result(&json!({ "description": description }), &description)?;
             Ok(false)
+        }
+        Experiment::Denial { phone_count } => {
+            let report =
+                run_denial(seed, phone_count, &ProgressBar::new(phone_count * list_attacks().len() as u64));
+            output.print_result(&report, &report)?;
+            Ok(report.rows.iter().any(DenialRow::is_violation))
+        }
+        Experiment::ManyForks { block_count, sync_count } => {
+            let progress = ProgressBar::new(sync_count * MANY_FORKS_ROW_COUNT as u64);
+            let report = run_many_forks(seed, block_count, sync_count, &progress);
+            output.print_result(&report, &report)?;
+            Ok(report.rows.iter().any(ManyForksRow::is_violation))
         }
         Experiment::Delay { sync_count } => {
             let report =
@@ -171,7 +219,7 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
             output.print_result(&report, &report)?;
             Ok(report.rows.iter().any(DelayRow::is_violation))
         }
-        Experiment::Partition { block_count, sync_count } => {
+        Experiment::Partition { length: LengthArguments { block_count }, sync_count } => {
             let progress = ProgressBar::new(sync_count * PARTITION_ROW_COUNT as u64);
             let report = run_partition(seed, block_count, sync_count, &progress);
             output.print_result(&report, &report)?;

@@ -67,6 +67,24 @@ pub fn build_false_claim(honest: &Prover, depth: u64, work_ratio: f64) -> Arc<Pr
     let mut chain = ForgedChain::new(honest.view().clone(), fork.height, false).expect(READABLE);
     chain.append_padding((depth / 2).min(300), consensus.maximum_timestamp_step(), Some(work));
     chain.mine_blocks(1, consensus.parameters().block_interval);
+    build_forged_prover(honest, chain)
+}
+
+/// Returns two tips that share a fork of `honest`, `depth` blocks deep, whose unmined blocks commit to twice the
+/// honest work. They then race each other with about 40 blocks of the lowest difficulty.
+pub(super) fn build_forged_race(honest: &Prover, depth: u64) -> [Arc<Prover>; 2] {
+    let mut base =
+        ForgedChain::new(honest.view().clone(), honest.tip().height - depth, false).expect(READABLE);
+    base.append_padding(400, honest.view().consensus().maximum_timestamp_step(), Some(2 * honest.tip().work));
+    base.mine_blocks(40, 60);
+    [(40, 60), (38, 61)].map(|(block_count, step_seconds)| {
+        let mut chain = base.clone();
+        chain.mine_blocks(block_count, step_seconds);
+        build_forged_prover(honest, chain)
+    })
+}
+
+fn build_forged_prover(honest: &Prover, chain: ForgedChain) -> Arc<Prover> {
     let options =
         AdversaryOptions { fault: Some(Fault::None), ..AdversaryOptions::new(Strategy::InflatedWork, 0) };
     let adversary = Adversary::from_chain(options, honest.view().clone(), chain).expect(READABLE);

@@ -12,12 +12,6 @@ use super::{
 };
 use crate::adversary::Action;
 
-/// The time in which a timely peer connects and answers. The rest of the 4 s window is for the wait
-/// before the fallback to TCP.
-const TOLERATED_DELAY: Duration = Duration::from_millis(3300);
-/// The longest restart that is in time: half of the second for which a closed port is retried.
-const TOLERATED_OUTAGE: Duration = Duration::from_millis(500);
-
 /// The kind of an [`HonestFault`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub enum HonestFaultKind {
@@ -27,6 +21,8 @@ pub enum HonestFaultKind {
     Restart,
     /// Its process does not run for the duration.
     Pause,
+    /// No packet reaches it for the duration.
+    Partition,
     /// Every answer in the whole sync is late by the duration.
     Latency,
     /// Its ports close for good.
@@ -35,7 +31,7 @@ pub enum HonestFaultKind {
     Freeze,
     /// It sends claims, but no data.
     Overload,
-    /// It closes the connection when it is asked to open a block.
+    /// It says "unavailable" or closes the connection when it is asked to open a block.
     Damage,
     /// Someone on the path changes one bit in half of its datagrams.
     Corruption,
@@ -69,6 +65,7 @@ impl HonestFault {
             HonestFaultKind::Restart => peer.add_outage(start..start + duration),
             HonestFaultKind::Crash => peer.add_outage(start..FOREVER),
             HonestFaultKind::Pause => peer.add_pause(start..start + duration),
+            HonestFaultKind::Partition => peer.add_partition(start..start + duration),
             HonestFaultKind::Freeze => peer.add_pause(start..FOREVER),
             HonestFaultKind::Latency => SimulatedPeer { response_delay: duration, ..peer },
             HonestFaultKind::Overload => peer.withhold_data_from(start),
@@ -91,17 +88,18 @@ impl HonestFault {
             }),
         }
     }
-}
 
-/// Returns whether a peer with `fault` could answer everything in time, in a sync that took `elapsed`.
-/// `network_delay` is what its route adds to an answer.
-pub(super) fn is_timely(fault: Option<HonestFault>, elapsed: Duration, network_delay: Duration) -> bool {
-    use HonestFaultKind::*;
-    let delay = match fault.filter(|fault| fault.start <= elapsed) {
-        None | Some(HonestFault { kind: Reset | Corruption, .. }) => Duration::ZERO,
-        Some(HonestFault { kind: Pause | Latency, duration, .. }) => duration,
-        Some(HonestFault { kind: Restart, duration, .. }) if duration <= TOLERATED_OUTAGE => duration,
-        Some(_) => return false,
-    };
-    delay + network_delay <= TOLERATED_DELAY
+    /// Returns the most that this fault adds to the time of one answer. A failed connection costs `retry_duration`.
+    pub(super) fn compute_delay(self, retry_duration: Duration) -> Duration {
+        use HonestFaultKind::*;
+        match self.kind {
+            Corruption => Duration::ZERO,
+            Reset => retry_duration,
+            Restart => self.duration + retry_duration,
+            Pause | Latency => self.duration,
+            // TCP repeats a connect after 1 s, and then at doubling intervals.
+            Partition => 2 * self.duration + Duration::from_secs(1),
+            Crash | Freeze | Overload | Damage => FOREVER,
+        }
+    }
 }

@@ -2,7 +2,7 @@
 //! machine and the real responders and adversaries.
 //!
 //! [`SyncSetup`] describes one sync with its [`SimulatedPeer`]s, and equal setups give equal results.
-//! A [`Trial`] draws random chains and syncs, and judges each outcome with the [`Oracle`].
+//! A [`SyncPlan`] adds what only the judge knows, and a [`Trial`] draws random chains and plans.
 //!
 //! ```
 //! # use superblock_testkit::{adversary::*, simulator::*};
@@ -21,22 +21,30 @@ pub mod experiments;
 mod honest_fault;
 mod honest_node;
 mod judgement;
+mod known_chains;
 mod network;
 mod oracle;
 mod peer;
+mod phone;
+mod plan;
 mod random;
 mod record;
+mod refusal;
 mod setup;
 mod stream;
+mod timing;
 mod trial;
+mod trial_phone;
 mod trial_sync;
 
 pub use chains::{HISTORY_END_TIME, build_branch, build_false_claim, build_history, build_stored_chain};
 pub use honest_fault::{HonestFault, HonestFaultKind};
 pub use judgement::Judgement;
+pub use known_chains::KnownChains;
 pub use oracle::{ChainFacts, Oracle};
 pub use peer::{DatagramService, FOREVER, PeerContext, Responder, SimulatedPeer};
+pub use plan::{MachinePlan, PeerRole, SyncPlan};
 pub use record::{DeliveredClaim, Exchange, PeerRecord, SyncRecord};
 pub use setup::{ReplyFilter, SyncSetup};
+pub use timing::Timing;
 pub use trial::{MeasuredAdversary, MeasuredChain, Trial};
-pub use trial_sync::{PeerRole, TrialSync};

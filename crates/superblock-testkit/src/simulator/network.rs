@@ -84,7 +84,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
     let machine = SyncMachine::new(
         setup.consensus.clone(),
         setup.options.clone(),
-        setup.peers.iter().enumerate().map(|(index, peer)| peer.build_candidate(index)).collect(),
+        setup.list_candidates(),
         setup.stored.clone(),
         setup.unix_time.saturating_add_signed(setup.clock_offset_seconds),
         random.random(),

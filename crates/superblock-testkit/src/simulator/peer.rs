@@ -61,8 +61,8 @@ pub struct SimulatedPeer {
     pub datagrams: DatagramService,
     /// Whether its TCP port is open; true by default.
     pub accepts_streams: bool,
-    /// Whether no connect ever completes or fails, as behind a firewall.
-    pub drops_connects: bool,
+    /// The time for which it holds back its answer to each connect.
+    pub connect_delay: Duration,
     /// The round-trip time to the client; 100 ms by default.
     pub round_trip: Duration,
     /// An extra delay for each datagram and message.
@@ -103,7 +103,7 @@ impl SimulatedPeer {
             answer_datagram: Arc::new(answer_datagram),
             datagrams: DatagramService::Answered,
             accepts_streams: true,
-            drops_connects: false,
+            connect_delay: Duration::ZERO,
             round_trip: Duration::from_millis(100),
             response_delay: Duration::ZERO,
             jitter: Duration::ZERO,
@@ -138,12 +138,12 @@ impl SimulatedPeer {
     /// Returns a peer that never sends, like a machine that is off.
     pub fn new_silent() -> Self {
         let peer = Self::new(|_| Box::new(|_, _| vec![Action::StaySilent]), |_, _| Vec::new());
-        Self { drops_connects: true, ..peer }
+        Self { connect_delay: FOREVER, ..peer }
     }
 
     /// Returns a peer whose ports are closed.
     pub fn new_unreachable() -> Self {
-        Self { drops_connects: false, ..Self::new_silent() }.add_outage(Duration::ZERO..FOREVER)
+        Self { connect_delay: Duration::ZERO, ..Self::new_silent() }.add_outage(Duration::ZERO..FOREVER)
     }
 
     /// Returns this peer with one more element of [`Self::outages`].

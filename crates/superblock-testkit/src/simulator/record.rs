@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use superblock_chain::BlockReference;
 use superblock_client::sync::SyncOutcome;
 use superblock_wire::{Claim, ClaimDetails, Request, datagram::DatagramRequest};
+
+use super::plan::RETRY_INTERVAL;
 
 /// An authentic claim that the network delivered to the client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +21,14 @@ pub struct DeliveredClaim {
     pub claim: Claim,
     /// Its details, unless a stream sent the claim without them.
     pub details: Option<ClaimDetails>,
+}
+
+impl DeliveredClaim {
+    /// Returns the claimed tip.
+    pub fn compute_tip(&self) -> BlockReference {
+        let tip = &self.claim.tip;
+        BlockReference { hash: tip.compute_hash(), height: tip.header.height, work: tip.header.work }
+    }
 }
 
 /// One message that the client sent on a stream, until its answer or the end of that stream or of the sync.
@@ -59,6 +70,32 @@ pub struct PeerRecord {
     pub retransmission_delay: Duration,
     /// The connections that the client's link has reset.
     pub link_reset_count: u32,
+}
+
+impl PeerRecord {
+    /// Returns the heaviest tip that the machine `replica` has claimed.
+    pub(super) fn find_heaviest_tip(&self, replica: usize) -> Option<BlockReference> {
+        let claims = self.claims.iter().filter(|delivered| delivered.replica == replica);
+        claims.max_by_key(|delivered| delivered.claim.tip.header.work).map(DeliveredClaim::compute_tip)
+    }
+
+    /// Returns the longest time for which the client asked for a round over Noise and got no whole answer.
+    /// A wait continues across connections only if the client repeats the request promptly.
+    pub fn measure_longest_wait(&self) -> Duration {
+        let mut rounds = Vec::from_iter(self.exchanges.iter().filter(|exchange| exchange.is_round));
+        rounds.sort_by_key(|exchange| exchange.start_time);
+        let (mut longest_wait, mut unanswered) = (Duration::ZERO, None);
+        for exchange in rounds {
+            let previous =
+                unanswered.filter(|(_, end_time)| exchange.start_time <= *end_time + RETRY_INTERVAL);
+            let (start_time, end_time) = previous.unwrap_or((exchange.start_time, exchange.end_time));
+            longest_wait = longest_wait.max(exchange.end_time - start_time);
+            if !exchange.is_answered {
+                unanswered = Some((start_time, exchange.end_time.max(end_time)));
+            }
+        }
+        longest_wait
+    }
 }
 
 /// The result of one simulated sync.

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use superblock_chain::Consensus;
-use superblock_client::sync::{StoredChain, SyncOptions};
+use superblock_client::sync::{Candidate, StoredChain, SyncOptions};
 use superblock_proof::Prover;
 
 use super::{SimulatedPeer, SyncRecord, network::run_network};
@@ -90,6 +90,10 @@ impl SyncSetup {
     /// Panics if the state machine never finishes or emits an action that breaks its contract.
     pub fn run_sync(&self) -> SyncRecord {
         run_network(self)
+    }
+
+    pub(super) fn list_candidates(&self) -> Vec<Candidate> {
+        self.peers.iter().enumerate().map(|(index, peer)| peer.build_candidate(index)).collect()
     }
 
     /// Returns the time that `byte_count` bytes occupy the client's link.

@@ -113,10 +113,11 @@ impl<'a> Stream<'a> {
         let read_time = context.now;
         context.now += loss.draw_delay(2, CONNECT_RETRANSMISSION_DELAY) + peer.round_trip / 2;
         let mut timeout = CONNECT_RETRANSMISSION_DELAY;
-        while (peer.drops_connects || peer.is_partitioned(context.now)) && context.now < FOREVER {
+        while peer.is_partitioned(context.now) && context.now < FOREVER {
             context.now += timeout;
             timeout *= 2;
         }
+        context.now += peer.connect_delay;
         context.restart_count = peer.count_restarts(context.now);
         let is_refused = !peer.accepts_streams || peer.is_down(context.now);
         let outage_starts =

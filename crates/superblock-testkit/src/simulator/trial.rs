@@ -8,8 +8,9 @@ use superblock_client::sync::SyncOptions;
 use superblock_proof::Prover;
 
 use super::{
-    ChainFacts, Oracle, build_branch,
+    ChainFacts, KnownChains, Oracle, build_branch,
     chains::{build_history_options, build_prover},
+    phone::{SyncRun, run_plan},
     random::{derive_random, draw_log_uniform},
 };
 use crate::{
@@ -22,6 +23,11 @@ const HASH_SHARES: RangeInclusive<f64> = 0.10..=0.49;
 const STORED_VARIANT_COUNT: usize = 3;
 /// The first stored chains, which honest nodes have mined.
 pub(super) const HONEST_STORED_COUNT: usize = 3 * STORED_VARIANT_COUNT;
+
+/// A trial's syncs come in groups of this size, each of one phone or of independent clients.
+const GROUP_LENGTH: u64 = 10;
+/// The share of the groups that are one phone's.
+const PHONE_SHARE: f64 = 0.3;
 
 /// A chain with the oracle's measurement.
 #[derive(Clone)]
@@ -38,6 +44,26 @@ pub struct MeasuredAdversary {
     pub adversary: Arc<Adversary>,
     /// One entry per tip; the first is the main one.
     pub facts: Vec<ChainFacts>,
+    pub(super) description: Arc<str>,
+}
+
+impl MeasuredAdversary {
+    /// Mines the adversary of `options` against `honest`, which is the base chain of `oracle`.
+    pub(super) fn build(options: AdversaryOptions, honest: &Prover, oracle: &Oracle) -> Self {
+        let adversary = Adversary::build(options, honest.view().clone()).expect("the options are in range");
+        let AdversaryOptions { strategy, fork_depth, hash_share, .. } = adversary.options();
+        let description =
+            format!("{strategy} depth={fork_depth} hash_share={hash_share:.2} {}", adversary.variant());
+        let facts = adversary.provers().map(|prover| oracle.measure_chain(&**prover.view())).collect();
+        Self { adversary, facts, description: description.into() }
+    }
+
+    pub(super) fn insert_chains(&self, chains: &mut KnownChains) {
+        self.adversary
+            .provers()
+            .zip(&self.facts)
+            .for_each(|(prover, facts)| chains.insert_chain(prover, *facts));
+    }
 }
 
 /// The chains of one trial. No two trials share a block.
@@ -53,6 +79,8 @@ pub struct Trial {
     pub stored_chains: Vec<MeasuredChain>,
     /// The adversaries.
     pub adversaries: Vec<MeasuredAdversary>,
+    /// All of the chains above.
+    pub chains: Arc<KnownChains>,
 }
 
 /// Returns the default schedule, a constant rate, or steps and ramps by factors of up to 16.
@@ -110,11 +138,7 @@ impl Trial {
                 client_timeout: SyncOptions::default().request_timeout,
                 ..AdversaryOptions::new(strategy, random.random())
             };
-            let adversary = Adversary::build(draw_datagram_behaviour(options), prover.view().clone())
-                .expect("the drawn options are in range");
-            let facts: Vec<ChainFacts> =
-                adversary.provers().map(|prover| oracle.measure_chain(&**prover.view())).collect();
-            MeasuredAdversary { facts, adversary }
+            MeasuredAdversary::build(draw_datagram_behaviour(options), &prover, &oracle)
         });
         let adversaries: Vec<MeasuredAdversary> = adversaries.collect();
 
@@ -129,7 +153,7 @@ impl Trial {
         let mut build_variant = |(depth, length): (u64, u64)| {
             measure(build_branch(&prover, block_count - depth, length, random.random()))
         };
-        let honest_variants = honest_shapes.into_iter().map(&mut build_variant).collect();
+        let honest_variants: Vec<MeasuredChain> = honest_shapes.into_iter().map(&mut build_variant).collect();
         let mut stored_chains: Vec<MeasuredChain> = stored_shapes.into_iter().map(build_variant).collect();
         // A client that once reached only hostile peers has stored part of their valid fork.
         let first = &adversaries[0];
@@ -138,6 +162,27 @@ impl Trial {
             stored_chains.push(measure(build_branch(first.adversary.prover(), height, 0, 0)));
         }
         let honest = measure(prover.clone());
-        Self { seed: random.random(), strategy, honest, honest_variants, stored_chains, adversaries }
+        let mut chains = KnownChains::default();
+        adversaries.iter().for_each(|hostile| hostile.insert_chains(&mut chains));
+        for chain in [&honest].into_iter().chain(&honest_variants).chain(&stored_chains) {
+            chains.insert_chain(&chain.prover, chain.facts);
+        }
+        let chains = Arc::new(chains);
+        Self { seed: random.random(), strategy, honest, honest_variants, stored_chains, adversaries, chains }
+    }
+
+    /// Runs the syncs from `first_index` on. Each has the same result whatever `first_index` is.
+    pub(super) fn run_syncs(&self, first_index: u64) -> impl Iterator<Item = SyncRun> {
+        let run_group = move |group: u64| {
+            let mut random = derive_random(!self.seed, group);
+            let mut phone_syncs = random.random_bool(PHONE_SHARE).then(|| self.run_phone(random));
+            (group * GROUP_LENGTH..(group + 1) * GROUP_LENGTH).map(move |index| {
+                phone_syncs
+                    .as_mut()
+                    .and_then(Iterator::next)
+                    .unwrap_or_else(|| run_plan(self.build_sync(index)))
+            })
+        };
+        (first_index / GROUP_LENGTH..).flat_map(run_group).skip((first_index % GROUP_LENGTH) as usize)
     }
 }

@@ -1,9 +1,6 @@
 //! Random syncs against random forks, judged by the oracle, beside the plain best-argument rule.
 
-use std::{
-    collections::BTreeMap,
-    panic::{AssertUnwindSafe, catch_unwind},
-};
+use std::collections::BTreeMap;
 
 use indicatif::ProgressBar;
 use rayon::prelude::*;
@@ -12,7 +9,7 @@ use superblock_proof::{Proof, Prover, compute_score};
 
 use crate::{
     adversary::Strategy,
-    simulator::{Judgement, SyncRecord, Trial, TrialSync},
+    simulator::{Judgement, SyncPlan, SyncRecord, Trial},
 };
 
 /// The limit on the listed findings of each kind and strategy. The counts include all.
@@ -47,8 +44,10 @@ pub struct ForkTally {
 pub struct SyncTally {
     /// The syncs, by how they ended.
     pub judgement_counts: BTreeMap<Judgement, u64>,
-    /// The syncs whose healthy honest peers were too few to overrule a claim.
+    /// The syncs in which no asked honest machine was ready and timely.
     pub eclipsed_count: u64,
+    /// The syncs whose draw skipped a remembered peer.
+    pub skipping_count: u64,
     /// The honest peers that were reported for a wrong reply.
     pub blamed_honest_count: u64,
     /// The adopted heavier forks whose block k deep is not on the honest chain.
@@ -106,6 +105,7 @@ impl SyncTally {
             *self.judgement_counts.entry(*judgement).or_default() += count;
         }
         self.eclipsed_count += other.eclipsed_count;
+        self.skipping_count += other.skipping_count;
         self.blamed_honest_count += other.blamed_honest_count;
         self.deep_adoption_count += other.deep_adoption_count;
         self.maximum_header_count = self.maximum_header_count.max(other.maximum_header_count);
@@ -125,6 +125,13 @@ pub fn is_preferred_by_plain_rule(honest: &Prover, fork: &Prover) -> bool {
         compute_score(consensus, prefix, 0).weight
     };
     compute_weight(&fork_proof) > compute_weight(honest.proof())
+}
+
+/// Returns whether `record` adopted a chain whose stable tip is not on the honest chain.
+fn is_deep_adoption(trial: &Trial, record: &SyncRecord) -> bool {
+    let honest =
+        trial.chains.find_chain(&trial.honest.facts.tip.hash).expect("a trial knows its honest chain");
+    record.outcome.result.as_ref().is_ok_and(|adopted| !honest.contains_block(&adopted.stable_tip()))
 }
 
 impl ForksReport {
@@ -175,18 +182,19 @@ impl ForksReport {
     fn add_sync(
         &mut self,
         trial: &Trial,
-        sync: &TrialSync,
+        sync: &SyncPlan,
         record: Option<&SyncRecord>,
         finding: Finding,
     ) -> Judgement {
-        let judgement = record.map_or(Judgement::Panic, |record| trial.judge_sync(sync, record));
+        let judgement = record.map_or(Judgement::Panic, |record| sync.judge_sync(record));
         let mut tally = SyncTally { judgement_counts: [(judgement, 1)].into(), ..SyncTally::default() };
         let mut kind = judgement.to_string();
         if let Some(record) = record {
             tally.eclipsed_count = sync.is_eclipsed(record).into();
+            tally.skipping_count = (sync.count_skipped_peers(record) > 0).into();
             tally.blamed_honest_count = sync.count_blamed_honest_peers(record) as u64;
             tally.deep_adoption_count =
-                (judgement == Judgement::HeavierFork && trial.is_deep_adoption(record)).into();
+                (judgement == Judgement::HeavierFork && is_deep_adoption(trial, record)).into();
             tally.maximum_header_count = record.outcome.header_count;
             tally.maximum_byte_count = record.count_bytes();
             if let Err(reason) = &record.outcome.result {
@@ -209,9 +217,7 @@ fn run_trial(options: &ForksOptions, trial_index: u64) -> ForksReport {
     let trial = Trial::build(options.seed, trial_index, options.maximum_depth);
     let mut report = ForksReport::default();
     let mut wrong_tips = Vec::new();
-    for sync_index in 0..options.syncs_per_trial {
-        let sync = trial.build_sync(sync_index);
-        let record = catch_unwind(AssertUnwindSafe(|| sync.setup.run_sync())).ok();
+    for (sync_index, (sync, record)) in (0..options.syncs_per_trial).zip(trial.run_syncs(0)) {
         let finding = Finding { trial: trial_index, sync: sync_index, strategy: trial.strategy };
         if report.add_sync(&trial, &sync, record.as_ref(), finding).is_violation() {
             wrong_tips

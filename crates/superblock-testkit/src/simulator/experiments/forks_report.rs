@@ -1,6 +1,6 @@
 //! The tables and the plot of the forks experiment.
 
-use std::{collections::BTreeMap, fmt};
+use std::{array, collections::BTreeMap, fmt};
 
 use super::{
     compute_fraction,
@@ -13,9 +13,13 @@ use crate::{
     table::format_markdown_table,
 };
 
-const REFUSALS: [Judgement; 4] = [
+const REFUSALS: [Judgement; 8] = [
     Judgement::ContestedRefusal,
     Judgement::EclipsedRefusal,
+    Judgement::UnservedClaimRefusal,
+    Judgement::MinorityRefusal,
+    Judgement::StaleRefusal,
+    Judgement::SlowPeerRefusal,
     Judgement::SuspendedRefusal,
     Judgement::NeedlessRefusal,
 ];
@@ -26,13 +30,15 @@ fn sum_tallies<'a>(tallies: impl IntoIterator<Item = &'a ForkTally>) -> ForkTall
     total
 }
 
-fn format_sync_row(name: String, tally: &SyncTally) -> [String; 13] {
+fn format_sync_row(name: String, tally: &SyncTally) -> [String; 15] {
     let format_count = |judgement| tally.get_count(judgement).to_string();
     [
         name,
         tally.judgement_counts.values().sum::<u64>().to_string(),
         format_count(Judgement::WrongTip),
         format_count(Judgement::UnsupportedTip),
+        format_count(Judgement::EarlyOverruling),
+        format_count(Judgement::UnsupportedSkip),
         tally.blamed_honest_count.to_string(),
         format_count(Judgement::HonestTip),
         format_count(Judgement::HeavierFork),
@@ -100,6 +106,8 @@ impl fmt::Display for ForksReport {
             "syncs",
             "wrong tips",
             "unsupported tips",
+            "early overrulings",
+            "unsupported skips",
             "honest peers blamed",
             "honest tip",
             "heavier fork",
@@ -117,15 +125,26 @@ impl fmt::Display for ForksReport {
         )?;
 
         let rows = self.refusals.iter().map(|(reason, counts)| {
-            let [contested, eclipsed, suspended, needless] =
-                REFUSALS.map(|judgement| counts.get(&judgement).unwrap_or(&0).to_string());
-            [reason.to_string(), contested, eclipsed, suspended, needless]
+            array::from_fn(|column| match column {
+                0 => reason.to_string(),
+                _ => counts.get(&REFUSALS[column - 1]).unwrap_or(&0).to_string(),
+            })
         });
         writeln!(
             formatter,
             "{}\n",
             format_markdown_table(
-                ["reason for refusal", "contested", "eclipsed", "suspended", "needless"],
+                [
+                    "reason for refusal",
+                    "contested",
+                    "eclipsed",
+                    "unserved claim",
+                    "minority",
+                    "stale",
+                    "slow peer",
+                    "suspended",
+                    "needless"
+                ],
                 rows
             )
         )?;
@@ -144,7 +163,8 @@ impl fmt::Display for ForksReport {
             "Forks: {} on {} independent histories.",
             self.fork_count, self.forked_history_count
         )?;
-        writeln!(formatter, "Syncs with an eclipsed list: {}.", total.eclipsed_count)?;
+        writeln!(formatter, "Syncs without a ready and timely honest peer: {}.", total.eclipsed_count)?;
+        writeln!(formatter, "Syncs that skipped a remembered peer: {}.", total.skipping_count)?;
         writeln!(formatter, "Heavier forks adopted more than k blocks deep: {}.", total.deep_adoption_count)?;
         writeln!(formatter, "Panics: {}.", total.get_count(Judgement::Panic))?;
         for (kind, findings) in &self.findings {
@@ -154,6 +174,9 @@ impl fmt::Display for ForksReport {
                 .collect();
             writeln!(formatter, "{kind}, as trial:sync: {}", findings.join(", "))?;
         }
-        Ok(())
+        writeln!(
+            formatter,
+            "One sync, with this run's options: RUST_LOG=trace superblock simulate replay TRIAL SYNC"
+        )
     }
 }

@@ -3,8 +3,11 @@
 
 pub mod audit_bound;
 pub mod delay;
+pub mod denial;
 pub mod forks;
 mod forks_report;
+mod hostile_pool;
+pub mod many_forks;
 pub mod partition;
 pub mod proof_size;
 pub mod race;

@@ -7,19 +7,19 @@ use rand::{Rng, seq::SliceRandom};
 use rayon::prelude::*;
 use serde::Serialize;
 use strum::VariantArray;
-use superblock_client::sync::HEADER_BUDGET;
 use superblock_proof::Prover;
 
-use super::summary::{Outcome, OutcomeSummary};
+use super::summary::{Outcome, OutcomeSummary, format_summaries};
 use crate::{
     branch::mine_branch,
     client_state::OFFLINE_BLOCK_COUNT,
     simulator::{
-        SimulatedPeer, SyncSetup, build_branch, build_history, build_stored_chain,
+        ChainFacts, KnownChains, PeerRole, SimulatedPeer, SyncPlan, SyncSetup, build_branch, build_history,
+        build_stored_chain,
         chains::{READABLE, build_prover},
+        phone::run_plan,
         random::{derive_random, draw_duration},
     },
-    table::format_markdown_table,
 };
 
 /// The blocks of the losing branch at the end of the partition.
@@ -29,8 +29,6 @@ pub const WORK_RATIOS: [f64; 4] = [1.1, 1.3, 1.5, 2.3];
 /// The number of rows of a report.
 pub const PARTITION_ROW_COUNT: usize = WORK_RATIOS.len() * Phase::VARIANTS.len();
 const PEER_COUNT: usize = 20;
-/// The limit on the 99th percentile of the headers.
-const HEADER_TARGET: f64 = 600.0;
 
 /// Which sides a phone reaches, and when.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display, VariantArray)]
@@ -66,28 +64,46 @@ pub struct PartitionReport {
 }
 
 impl PartitionRow {
-    /// Returns whether a sync adopted a wrong tip, or the headers exceed the target or the budget.
+    /// Returns whether a sync adopted a wrong tip or refused needlessly, or the headers exceed their limits.
     pub fn is_violation(&self) -> bool {
-        let OutcomeSummary { wrong_tip_count, p99, maximum, .. } = self.headers;
-        wrong_tip_count > 0 || p99 > HEADER_TARGET || maximum > HEADER_BUDGET as f64
+        self.headers.is_violation() || self.headers.exceeds_header_limits()
     }
 }
 
+/// Returns the work ratio and the phase of each row.
+pub(super) fn list_partition_cases() -> Vec<(f64, Phase)> {
+    WORK_RATIOS.iter().flat_map(|ratio| Phase::VARIANTS.iter().map(|phase| (*ratio, *phase))).collect()
+}
+
 /// Both sides at the end of a partition, the losing one first.
-struct Partition {
+pub(super) struct Partition {
+    seed: u64,
     sides: [Arc<Prover>; 2],
     fork_height: u64,
 }
 
 impl Partition {
+    pub fn build(loser: &Arc<Prover>, work_ratio: f64, seed: u64) -> Self {
+        let branch = mine_branch(loser.view().clone(), LOSING_BLOCK_COUNT, work_ratio, seed).expect(READABLE);
+        Self { seed, sides: [loser.clone(), build_prover(branch.chain)], fork_height: branch.fork_height }
+    }
+
+    /// Both sides are valid, so their real work is their committed work.
+    fn measure_chain(&self, chain: &Prover) -> ChainFacts {
+        let (tip, fork_height) = (chain.tip(), self.fork_height.min(chain.tip().height));
+        let fork_work = chain.view().read_record(fork_height).expect(READABLE).header.work;
+        ChainFacts { tip, real_work: tip.work, is_fully_mined: true, fork_height, fork_work }
+    }
+
     /// Returns the chain of `side` when it had mined the share `progress` of its branch.
     fn build_earlier_chain(&self, side: usize, progress: f64) -> Arc<Prover> {
         let block_count = (self.sides[side].tip().height - self.fork_height) as f64 * progress;
         build_branch(&self.sides[side], self.fork_height + block_count as u64, 0, 0)
     }
 
-    /// Runs the sync of a phone that is new, or whose stored tip is before the fork or on either branch.
-    fn run_sync(&self, phase: Phase, random: &mut impl Rng) -> Outcome {
+    /// Returns the sync of a phone that is new, or whose stored tip is before the fork or on either branch.
+    pub fn build_sync(&self, phase: Phase, index: u64) -> SyncPlan {
+        let random = &mut derive_random(self.seed, index);
         let (progress, losing_count) = match phase {
             Phase::During => (random.random(), PEER_COUNT / 2),
             Phase::Healing => (1.0, random.random_range(1..PEER_COUNT)),
@@ -110,14 +126,15 @@ impl Partition {
             ..SimulatedPeer::from_prover(&chains[*side])
         });
         let setup = SyncSetup::new(&chains[1], peers.collect());
-        let record =
-            SyncSetup { stored: stored.as_deref().map(build_stored_chain), seed: random.random(), ..setup }
-                .run_sync();
-        let asked_sides = peer_sides.iter().zip(&record.peers).filter(|(_, peer)| peer.asked_time.is_some());
-        let asked_tips: Vec<_> = asked_sides.map(|(side, _)| chains[*side].tip()).collect();
-        let most_work = asked_tips.iter().map(|tip| tip.work).max();
-        let expected_tips = Vec::from_iter(asked_tips.into_iter().filter(|tip| Some(tip.work) == most_work));
-        Outcome::new(&record, &expected_tips, record.outcome.header_count as f64)
+        let setup =
+            SyncSetup { stored: stored.as_deref().map(build_stored_chain), seed: random.random(), ..setup };
+        let roles = peer_sides.iter().map(|side| PeerRole::new_honest(chains[*side].tip())).collect();
+        let mut known_chains = KnownChains::default();
+        chains
+            .iter()
+            .chain(&stored)
+            .for_each(|chain| known_chains.insert_chain(chain, self.measure_chain(chain)));
+        SyncPlan { setup, roles, chains: Arc::new(known_chains) }
     }
 }
 
@@ -131,13 +148,12 @@ pub fn run_partition(
 ) -> PartitionReport {
     let loser = build_history(block_count, seed);
     let rows = WORK_RATIOS.into_iter().flat_map(|work_ratio| {
-        let branch = mine_branch(loser.view().clone(), LOSING_BLOCK_COUNT, work_ratio, seed).expect(READABLE);
-        let partition =
-            Partition { sides: [loser.clone(), build_prover(branch.chain)], fork_height: branch.fork_height };
+        let partition = Partition::build(&loser, work_ratio, seed);
         Phase::VARIANTS.iter().map(move |&phase| {
             let outcomes = (0..sync_count).into_par_iter().map(|index| {
                 progress.inc(1);
-                partition.run_sync(phase, &mut derive_random(seed, index))
+                let run = run_plan(partition.build_sync(phase, index));
+                Outcome::new(index as usize, &run, |record| record.outcome.header_count as f64)
             });
             PartitionRow { work_ratio, phase, headers: OutcomeSummary::new(outcomes.collect()) }
         })
@@ -147,12 +163,9 @@ pub fn run_partition(
 
 impl fmt::Display for PartitionReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let rows = self
-            .rows
-            .iter()
-            .map(|row| row.headers.format_row([row.work_ratio.to_string(), row.phase.to_string()], 0));
-        let header =
-            ["work ratio", "phase", "wrong tips", "median headers", "p99", "most", "its index", "refusals"];
-        formatter.write_str(&format_markdown_table(header, rows))
+        let rows = self.rows.iter().enumerate();
+        let rows = rows
+            .map(|(index, row)| (index, format!("{} times, {}", row.work_ratio, row.phase), &row.headers));
+        format_summaries(formatter, "partition", "headers", rows)
     }
 }
