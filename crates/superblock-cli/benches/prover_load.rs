@@ -85,7 +85,7 @@ struct Reading {
     maximum_memory_bytes: u64,
 }
 
-/// Under overload a node can answer late, and the clients can hold every descriptor.
+/// Under overload a node can answer late.
 fn fetch_with_retries(url: &str) -> Result<MetricsRecord> {
     (0..200).fold(fetch_metrics(url), |result, _| {
         result.or_else(|_| {
@@ -155,6 +155,7 @@ fn wait_until_idle(urls: &[String]) -> Result<()> {
 /// Runs the phases and returns the readings at their boundaries.
 fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Result<Vec<Reading>> {
     let options = LoadOptions {
+        executable: env!("CARGO_BIN_EXE_superblock").into(),
         network: devnet.network.clone(),
         peers: LoadPeer::list_by_rank(&devnet.network.peers, arguments.zipf_exponent),
         groups: vec![ClientGroup {

@@ -18,7 +18,7 @@ const TRIAL_COUNT: usize = 11;
 fn open_client(network_path: &Path, loss: f64) -> anyhow::Result<Client> {
     let profile = LinkProfile { round_trip: Duration::from_millis(100), loss, ..LinkProfile::default() };
     let mut environment =
-        Link::new(profile, 0).create_environment(&Environment::default(), None, |_| Duration::ZERO);
+        Link::new(profile, 0).create_environment(&Environment::default(), |_| Duration::ZERO);
     if loss == 1.0 {
         environment.dialer = Some(std::sync::Arc::new(|_| Box::pin(std::future::pending())));
     }

@@ -153,6 +153,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         fetch_metrics(url).with_context(|| format!("cannot read the metrics of {url}"))?;
     }
     let options = LoadOptions {
+        executable: std::env::current_exe()?,
         peers: LoadPeer::list_by_rank(addresses, arguments.zipf_exponent),
         groups: vec![group],
         chain: arguments.open_chain(&network)?,

@@ -6,6 +6,7 @@
 
 mod check;
 mod confirm;
+mod connection_worker;
 mod demo;
 mod devnet;
 mod generate;
@@ -45,6 +46,7 @@ pub enum Command {
     MeasureAdversaries(measure_adversaries::Arguments),
     MeasureForgeries(measure_forgeries::Arguments),
     Load(load::Arguments),
+    ConnectionWorker(connection_worker::Arguments),
     Reorg(reorg::Arguments),
     Scenario(scenario::Arguments),
     Check(check::Arguments),
@@ -71,6 +73,7 @@ impl Command {
             Self::Verify(arguments) => verify::run(arguments, output),
             Self::VerifyStore(arguments) => verify_store::run(arguments, output),
             Self::Load(arguments) => load::run(arguments, output),
+            Self::ConnectionWorker(arguments) => connection_worker::run(arguments, output),
             Self::Reorg(arguments) => reorg::run(arguments, output),
             Self::Scenario(arguments) => scenario::run(arguments, output),
             Self::Check(arguments) => check::run(arguments, output),

@@ -142,6 +142,27 @@ fn equal_proofs_of_an_unready_and_a_ready_node_violate_no_promise() {
 }
 
 #[test]
+fn load_opens_more_connections_than_its_descriptor_limit() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_server("devnet --directory net --blocks 2000 --nodes 4 --no-mine");
+    // About 100 clients each hold 4 connections for a second.
+    let script = "ulimit -n 96 && exec \"$0\" load --json --network net/network.toml --rate 1000 \
+                  --duration 100ms --block-udp --round-trip 1s --seed 1";
+    let mut command = Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_superblock")]).env("RUST_LOG", "info");
+    let output =
+        command.env("TOKIO_WORKER_THREADS", "2").current_dir(workspace.get_path("")).output().unwrap();
+    let (stderr, report) =
+        (String::from_utf8(output.stderr).unwrap(), serde_json::from_slice(&output.stdout));
+    let report: Value = report.expect(&stderr);
+    assert!(stderr.matches("started a worker process").count() >= 2, "{stderr}");
+    assert!(report["sync_count"].as_u64().unwrap() > 50, "{report}");
+    for figure in ["violation_count", "undecided_count", "silent_honest_peer_count"] {
+        assert_eq!(report[figure], 0, "{figure}: {report}");
+    }
+}
+
+#[test]
 fn unusable_input_is_an_error_and_never_a_pass() {
     let workspace = Workspace::new();
     for (text, expected_phrase) in [

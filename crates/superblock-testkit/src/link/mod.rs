@@ -8,7 +8,7 @@ mod datagram;
 mod proxy;
 mod stream;
 
-use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 pub use proxy::LinkProxy;
@@ -22,10 +22,7 @@ use superblock_client::{
 };
 use superblock_node::duration::deserialize_duration;
 use superblock_wire::PeerAddress;
-use tokio::{
-    net::{TcpSocket, TcpStream},
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 use self::datagram::ShapedSocket;
 
@@ -85,11 +82,11 @@ impl Link {
     }
 
     /// Runs `dial` to a peer whose round trip is `extra_delay` longer than the link's.
-    pub async fn connect(
+    pub async fn connect<S: Stream>(
         &self,
-        dial: impl Future<Output = io::Result<TcpStream>>,
+        dial: impl Future<Output = io::Result<S>>,
         extra_delay: Duration,
-    ) -> io::Result<ShapedStream> {
+    ) -> io::Result<ShapedStream<S>> {
         let delay = self.draw_delay(2, INITIAL_RETRANSMISSION_TIMEOUT) + extra_delay;
         if !delay.is_zero() {
             sleep(delay).await;
@@ -98,11 +95,10 @@ impl Link {
     }
 
     /// Returns an environment whose streams and datagrams cross this link. `get_extra_delay` gives
-    /// each peer's addition to the round trip, and `source` is the local address of the streams.
+    /// each peer's addition to the round trip.
     pub fn create_environment(
         &self,
         direct: &Environment,
-        source: Option<Ipv4Addr>,
         get_extra_delay: impl Fn(&PeerAddress) -> Duration + Send + Sync + 'static,
     ) -> Environment {
         let get_extra_delay: GetExtraDelay = Arc::new(get_extra_delay);
@@ -112,7 +108,13 @@ impl Link {
             let (context, peer) = (stream_context.clone(), peer.clone());
             Box::pin(async move {
                 let (link, direct, get_extra_delay) = &*context;
-                let stream = link.connect(dial_from(source, direct, &peer), get_extra_delay(&peer)).await?;
+                let dial = async {
+                    match &direct.dialer {
+                        Some(dialer) => dialer(&peer).await,
+                        None => Ok(Box::new(dial_tcp(direct, &peer).await?) as Box<dyn Stream>),
+                    }
+                };
+                let stream = link.connect(dial, get_extra_delay(&peer)).await?;
                 Ok(Box::new(stream) as Box<dyn Stream>)
             })
         });
@@ -170,19 +172,4 @@ impl Link {
     fn get_quantum(&self) -> usize {
         self.profile.kilobits_per_second.map_or(usize::MAX, |rate| PACKET_BYTES.max(rate.get() as usize / 4))
     }
-}
-
-async fn dial_from(
-    source: Option<Ipv4Addr>,
-    environment: &Environment,
-    peer: &PeerAddress,
-) -> io::Result<TcpStream> {
-    let Some((source, address)) = source.zip(peer.to_socket_address()) else {
-        return dial_tcp(environment, peer).await;
-    };
-    let socket = TcpSocket::new_v4()?;
-    socket.set_nodelay(true)?;
-    socket.set_zero_linger()?;
-    socket.bind((source, 0).into())?;
-    socket.connect(address).await
 }

@@ -13,6 +13,7 @@ use superblock_wire::{NetworkFile, PeerAddress};
 
 use super::{
     ClientGroup,
+    connector::Connector,
     contacts::{SyncTraffic, observe_environment},
     messages::ObservedMachine,
     observer::Observer,
@@ -25,8 +26,8 @@ use crate::{
     recording::{PeerRecord, Record, RecordId, Recorder, SyncRecord, SyncResult, get_unix_micros},
 };
 
-/// The reason of a sync that was not started, because the process has too many clients or descriptors.
-const DESCRIPTOR_LIMIT_REASON: &str = "load_generator_descriptor_limit";
+/// The reason of a sync that was not started, because the process has too many clients.
+const CLIENT_LIMIT_REASON: &str = "load_generator_descriptor_limit";
 
 /// What all clients of one load share.
 pub(super) struct LoadContext {
@@ -35,6 +36,7 @@ pub(super) struct LoadContext {
     pub address_book: AddressBook,
     /// A client uses one of them.
     pub sockets: Vec<Arc<SharedSocket>>,
+    pub connector: Arc<Connector>,
     pub recorder: Recorder,
     pub observer: Arc<Observer>,
 }
@@ -87,7 +89,7 @@ impl GroupContext {
             is_retried: false,
             stored_tip: None,
             reference_difficulty: None,
-            result: SyncResult::Undecided { reason: DESCRIPTOR_LIMIT_REASON.to_owned() },
+            result: SyncResult::Undecided { reason: CLIENT_LIMIT_REASON.to_owned() },
             header_count: 0,
             byte_count: 0,
             peers: Vec::new(),
@@ -154,21 +156,24 @@ impl GroupContext {
 
     /// Returns an environment whose traffic shares one new link, unless nothing is shaped.
     fn create_environment(&self, seed: u64) -> Environment {
-        let LoadContext { address_book, sockets, .. } = &*self.load;
+        let LoadContext { address_book, sockets, connector, .. } = &*self.load;
         let socket = sockets[seed as usize % sockets.len()].clone();
         let create_socket = move || Box::new(socket.create_client_socket()) as Box<dyn DatagramSocket>;
-        let direct =
-            Environment { datagram_socket: Some(Arc::new(create_socket)), ..self.environment.clone() };
         let source = self
             .settings
             .distinct_sources
             .then(|| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (seed % (1 << 23)) as u32));
+        let direct = Environment {
+            dialer: Some(connector.clone().create_dialer(source)),
+            datagram_socket: Some(Arc::new(create_socket)),
+            ..self.environment.clone()
+        };
         let extra_delays = address_book.extra_delays.clone();
         if self.settings.link == LinkProfile::default() && extra_delays.is_empty() && source.is_none() {
             return direct;
         }
         let get_extra_delay = move |peer: &PeerAddress| extra_delays.get(peer).copied().unwrap_or_default();
-        Link::new(self.settings.link, seed).create_environment(&direct, source, get_extra_delay)
+        Link::new(self.settings.link, seed).create_environment(&direct, get_extra_delay)
     }
 }
 

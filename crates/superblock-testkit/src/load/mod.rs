@@ -1,6 +1,7 @@
 //! Open-loop load of real clients, which verify every answer and are recorded in a history.
 
 mod client;
+mod connector;
 mod contacts;
 mod group;
 mod messages;
@@ -13,6 +14,7 @@ mod sockets;
 mod stored_chains;
 
 use std::{
+    path::PathBuf,
     sync::{
         Arc,
         mpsc::{self, Sender},
@@ -22,6 +24,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
+pub use connector::serve_connections;
 pub use group::{ClientGroup, MAXIMUM_DURATION, MAXIMUM_RATE, check_duration, check_link, check_range};
 pub use metrics::{MetricsSampler, fetch_metrics};
 pub use peers::LoadPeer;
@@ -34,6 +37,7 @@ use tokio::{runtime::Handle, sync::Semaphore};
 
 use self::{
     client::{GroupContext, LoadContext},
+    connector::Connector,
     observer::{Observer, compute_id},
     peers::AddressBook,
     scheduler::{Arrivals, Command, Scheduler},
@@ -50,6 +54,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Describes a load.
 pub struct LoadOptions {
+    /// The `superblock` executable, for the processes that hold further connections.
+    pub executable: PathBuf,
     /// The network. Its address book is not used.
     pub network: NetworkFile,
     /// The address book.
@@ -73,8 +79,6 @@ pub struct Load {
 impl Load {
     /// Starts each group at its initial rate. The clients run on `runtime`.
     pub fn start(options: LoadOptions, recorder: &Recorder, runtime: &Handle) -> anyhow::Result<Self> {
-        let descriptor_limit =
-            rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the descriptor limit")?;
         let mut random = Pcg64Mcg::seed_from_u64(options.seed);
         let contexts = build_group_contexts(options, recorder, runtime, &mut random)?;
         let start = Instant::now();
@@ -85,12 +89,8 @@ impl Load {
             arrivals
         });
         let permits = Arc::new(Semaphore::new(MAXIMUM_RUNNING_CLIENTS));
-        let scheduler = Scheduler {
-            groups: groups.collect(),
-            runtime: runtime.clone(),
-            permits: permits.clone(),
-            descriptor_limit,
-        };
+        let scheduler =
+            Scheduler { groups: groups.collect(), runtime: runtime.clone(), permits: permits.clone() };
         let (commands, receiver) = mpsc::channel();
         Ok(Self { commands, scheduler: thread::spawn(move || scheduler.run(&receiver)), permits })
     }
@@ -123,7 +123,7 @@ impl Load {
 }
 
 fn build_group_contexts(
-    LoadOptions { network, peers, groups, chain, .. }: LoadOptions,
+    LoadOptions { executable, network, peers, groups, chain, .. }: LoadOptions,
     recorder: &Recorder,
     runtime: &Handle,
     random: &mut Pcg64Mcg,
@@ -139,6 +139,7 @@ fn build_group_contexts(
     let sockets = (0..runtime.metrics().num_workers()).map(|_| SharedSocket::bind().map(Arc::new));
     let load = Arc::new(LoadContext {
         id,
+        connector: Arc::new(Connector::new(executable).context("cannot raise the descriptor limit")?),
         address_book: AddressBook::new(peers)?,
         sockets: sockets.collect::<Result<_, _>>().context("cannot bind a UDP socket")?,
         recorder: recorder.clone(),

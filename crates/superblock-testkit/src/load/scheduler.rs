@@ -1,7 +1,6 @@
 //! Starts clients at their scheduled times, however many are still running.
 
 use std::{
-    os::fd::{AsFd, AsRawFd},
     sync::{
         Arc,
         mpsc::{Receiver, RecvTimeoutError},
@@ -45,7 +44,6 @@ pub(super) struct Scheduler {
     pub runtime: Handle,
     /// One permit per client that may run at once.
     pub permits: Arc<Semaphore>,
-    pub descriptor_limit: u64,
 }
 
 impl Scheduler {
@@ -81,19 +79,10 @@ impl Scheduler {
         }
     }
 
-    /// Returns whether half of the descriptors remain for the sockets that running clients may still
-    /// open. A new descriptor gets the lowest free number.
-    fn has_spare_descriptors(&self) -> bool {
-        let descriptor = std::io::stderr().as_fd().try_clone_to_owned();
-        descriptor.is_ok_and(|descriptor| (descriptor.as_raw_fd() as u64) < self.descriptor_limit / 2)
-    }
-
     fn start_client(&mut self, group: usize, scheduled_time: Instant) {
         let scheduled_us = get_unix_micros().saturating_sub(scheduled_time.elapsed().as_micros() as u64);
         let (context, seed) = (self.groups[group].context.clone(), self.groups[group].random.random());
-        let Some(permit) =
-            self.permits.clone().try_acquire_owned().ok().filter(|_| self.has_spare_descriptors())
-        else {
+        let Ok(permit) = self.permits.clone().try_acquire_owned() else {
             return context.record_skipped_client(scheduled_us);
         };
         self.runtime.spawn(async move {

@@ -54,7 +54,8 @@ pub fn run_scenario(scenario: &Scenario, paths: &RunPaths, interrupt: &Interrupt
     tracing::info!("preparing the chain and {} nodes", scenario.nodes.count);
     let mut network =
         Network::start(scenario, &options, recorder.clone(), runtime.handle().clone(), interrupt.clone())?;
-    let run_result = run_timeline(scenario, &mut network).and_then(|()| network.recover_nodes());
+    let run_result =
+        run_timeline(scenario, &mut network, &paths.executable).and_then(|()| network.recover_nodes());
     interrupt.check()?;
 
     tracing::info!("checking the history and {honest_count} disks");

@@ -1,6 +1,6 @@
 //! Performs a scenario's events while its clients run.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use anyhow::Context;
 use rand::{SeedableRng, seq::SliceRandom};
@@ -22,9 +22,14 @@ struct Timeline<'a> {
 }
 
 /// Runs the clients and the events. Every started client is recorded, even after an error.
-pub(super) fn run_timeline(scenario: &Scenario, network: &mut Network) -> anyhow::Result<()> {
+pub(super) fn run_timeline(
+    scenario: &Scenario,
+    network: &mut Network,
+    executable: &Path,
+) -> anyhow::Result<()> {
     let groups = scenario.list_groups();
     let options = LoadOptions {
+        executable: executable.to_owned(),
         network: network.devnet.network.clone(),
         peers: list_peers(scenario, network),
         groups: groups.clone(),

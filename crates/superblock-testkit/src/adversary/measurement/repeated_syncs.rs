@@ -44,7 +44,7 @@ pub(super) fn measure_repeated_syncs(
         let phone_path = state_path.with_extension(index.to_string());
         std::fs::copy(&state_path, &phone_path)?;
         let link = Link::new(Condition::RandomPeers.get_link_profile(), index);
-        let environment = link.create_environment(&Environment::default(), None, |_| Duration::ZERO);
+        let environment = link.create_environment(&Environment::default(), |_| Duration::ZERO);
         let options = ClientOptions { environment, ..ClientOptions::default() };
         let client = Client::new(devnet.network.clone(), Some(&phone_path), options)?;
         tasks.spawn_on(sync_repeatedly(client, START_INTERVAL * index as u32), runtime.handle());

@@ -165,10 +165,7 @@ impl Trial {
         let (hostile, is_late) = (self.hostile.clone(), self.condition == Condition::LateReply);
         let get_delay =
             move |peer: &PeerAddress| LATE_REPLY_DELAY * u32::from(is_late && !hostile.peers.contains(peer));
-        Link::new(self.condition.get_link_profile(), self.seed).create_environment(
-            &Environment::default(),
-            None,
-            get_delay,
-        )
+        Link::new(self.condition.get_link_profile(), self.seed)
+            .create_environment(&Environment::default(), get_delay)
     }
 }

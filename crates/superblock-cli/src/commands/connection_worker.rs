@@ -1,0 +1,17 @@
+//! `superblock connection-worker`.
+
+use anyhow::Context;
+use superblock_testkit::load::serve_connections;
+
+use crate::output::{ExitStatus, Output};
+
+/// Hold connections for `load` or `scenario`, which start this when they run short of descriptors.
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Arguments {}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(_: Arguments, _: Output) -> anyhow::Result<ExitStatus> {
+    serve_connections().await.context("standard input is not the socket of a load generator")?;
+    Ok(ExitStatus::Success)
+}
