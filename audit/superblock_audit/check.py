@@ -19,7 +19,7 @@ from .records import Json, read_records
 def check_run(records: Iterable[Json], network_path: Path, history_url: str, clock_tolerance: float) -> Report:
     evidence, report = Evidence(records, Network.read_file(network_path), history_url, clock_tolerance), Report()
     check_nodes(evidence, report)
-    check_clients(evidence, report, int(tomllib.loads(network_path.read_text(encoding="utf-8-sig"))["minimum_work"]))
+    check_clients(evidence, report, tomllib.loads(network_path.read_text(encoding="utf-8-sig")))
     return report
 
 

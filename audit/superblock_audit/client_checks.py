@@ -6,7 +6,7 @@ from superblock_verifier.consensus import compute_hash
 
 from .block_tree import Block, compute_payload_root
 from .evidence import Evidence, Report
-from .honest_peers import check_honest_peers, list_contacts, update_absent_nodes
+from .honest_peers import check_honest_peers, list_contacts
 from .node_checks import check_served_tip, list_proof_headers
 from .records import Json, encode_payment, get_key
 
@@ -16,9 +16,11 @@ CLOSE_RACE_RATIO = 0.8
 VALID_STRATEGIES = {"private-fork", "superblock-fork", "suppression", "close-race", "stale"}
 
 
-def check_clients(evidence: Evidence, report: Report, minimum_work: int) -> None:
+def check_clients(evidence: Evidence, report: Report, settings: Json) -> None:
+    """`settings` are those of the network file."""
+    minimum_work = int(settings["minimum_work"])
+    references: dict[str, float] = defaultdict(lambda: float(settings.get("reference_difficulty", "inf")))
     wallets: dict[str, list[Json]] = defaultdict(list)
-    absent_nodes: dict[str, set[str]] = defaultdict(set)
     for call in sorted(evidence.records["call"], key=lambda call: call["start"]):
         wallets[call["wallet"]].append(call)
         if call["is_killed"]:
@@ -26,12 +28,21 @@ def check_clients(evidence: Evidence, report: Report, minimum_work: int) -> None
         elif check_result(report, call):
             check_claims(evidence, report, call)
             if call["sync"]["tip"]:
+                # A wallet's reference rises to no more than the difficulty of a tip that it has stored.
+                stored_difficulty = compute_difficulty(evidence, call["sync"]["previous_tip"])
+                references[call["wallet"]] = max(references[call["wallet"]], stored_difficulty)
                 report.check_promise("minimum_work", int(call["sync"]["tip"]["work"]) >= minimum_work, call)
-                check_adoption(evidence, report, call, absent_nodes[call["wallet"]])
-        update_absent_nodes(evidence, call, absent_nodes[call["wallet"]])
+                check_adoption(evidence, report, call, references[call["wallet"]])
     for calls in wallets.values():
         check_wallet(evidence, report, calls)
     check_payments(evidence, report)
+
+
+def compute_difficulty(evidence: Evidence, tip: Json | None) -> float:
+    """Returns 0 without `tip`, and infinity for a hostile one."""
+    if tip and (block := evidence.tree.find_block(tip)):
+        return block.work - evidence.tree.get_ancestor(block, max(block.height - 1, 0)).work
+    return float("inf") if tip else 0
 
 
 def check_result(report: Report, call: Json) -> bool:
@@ -73,7 +84,7 @@ def check_claims(evidence: Evidence, report: Report, call: Json) -> None:
             check_served_tip(evidence, report, node, peer["tip"], call, is_ready)
 
 
-def check_adoption(evidence: Evidence, report: Report, call: Json, absent_nodes: set[str]) -> None:
+def check_adoption(evidence: Evidence, report: Report, call: Json, highest_reference: float) -> None:
     sync, tree = call["sync"], evidence.tree
     peers = list_honest_peers(evidence, call)
     tip = tree.find_block(sync["tip"])
@@ -91,19 +102,24 @@ def check_adoption(evidence: Evidence, report: Report, call: Json, absent_nodes:
         report.check_promise("unverifiable_tip_refused", is_proven, call)
         real_work = real_work if is_valid else 0
     else:
-        stable_tip = tree.get_ancestor(tip, max(tip.height - evidence.network.k, 0))
-        report.check_promise("stable_tip_is_k_deep", tree.find_block(sync["stable_tip"]) == stable_tip, call)
-    check_honest_peers(evidence, report, call, real_work, absent_nodes)
+        k, stable_tip = evidence.network.k, tree.find_block(sync["stable_tip"])
+        suffix_parent = tree.get_ancestor(tip, max(tip.height - k, 0))
+        # Blocks with less than half of the reference difficulty count as less than one confirmation each.
+        may_be_deeper = 2 * (tip.work - suffix_parent.work) < k * highest_reference
+        is_stable = stable_tip == suffix_parent or (may_be_deeper and tree.contains_block(suffix_parent, stable_tip))
+        report.check_promise("stable_tip_is_k_deep", is_stable, call)
+    check_honest_peers(evidence, report, call, real_work)
     for peer in peers.values():
         if peer["outcome"] in ("agreed", "ahead", "behind", "lighter") and (peer_tip := tree.find_block(peer["tip"])):
             check_distance(evidence, report, call, tip, peer_tip)
 
 
 def check_distance(evidence: Evidence, report: Report, call: Json, tip: Block | None, peer_tip: Block) -> None:
-    """The stable tip is on the peer's chain, unless that chain was outmined by more than the close-race margin."""
+    """The block k deep is on the peer's chain, unless that chain was outmined by more than the close-race margin."""
     tree = evidence.tree
     stable_tip = tree.find_block(call["sync"]["stable_tip"])
-    is_kept = tree.contains_block(peer_tip, stable_tip)
+    suffix_parent = tree.get_ancestor(tip, max(tip.height - evidence.network.k, 0)) if tip else stable_tip
+    is_kept = tree.contains_block(peer_tip, suffix_parent)
     if not is_kept and tip:
         fork_point = tree.find_fork_point(tip, peer_tip)
         is_kept = peer_tip.work - fork_point.work <= CLOSE_RACE_RATIO * (tip.work - fork_point.work)

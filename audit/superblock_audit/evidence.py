@@ -57,16 +57,16 @@ class Evidence:
         first_index = bisect_left(probes, call["start"], key=itemgetter("end")) - 1
         return probes[max(first_index, 0) : bisect_right(probes, call["end"], key=itemgetter("start")) + 1]
 
+    def find_damage(self, node: str, time: float) -> Json | None:
+        """Returns the marker of the damage that `node` has not repaired by `time`."""
+        markers = [fault for fault in self._faults[node] if fault["message"] in ("damage", "repaired")]
+        marker = next((marker for marker in reversed(markers) if marker["time"] <= time), None)
+        return marker if marker and marker["message"] == "damage" else None
+
     def is_impaired(self, node: str, call: Json) -> bool:
         """Returns whether a fault was injected into `node` during `call`, or it had unrepaired damage."""
-        is_damaged = False
-        for fault in self._faults[node]:
-            if fault["time"] > call["end"]:
-                break
-            if fault["time"] >= call["start"]:
-                return True
-            is_damaged = {"damage": True, "repaired": False}.get(fault["message"], is_damaged)
-        return is_damaged
+        has_fault = any(call["start"] <= fault["time"] <= call["end"] for fault in self._faults[node])
+        return has_fault or self.find_damage(node, call["start"]) is not None
 
     def is_reachable(self, node: str, call: Json) -> bool:
         """Returns whether `node` answered the probes of the machine of `call` throughout."""

@@ -1,17 +1,20 @@
 """The two promises about honest peers. The relays, probes and logs say who was reachable, never the client."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
-from .evidence import Evidence, Report
+from .evidence import MAXIMUM_PROBE_GAP_SECONDS, Evidence, Report
 from .records import Json, get_key
+from .relay import DATAGRAM_CHANNEL
 
 MINIMUM_SUPPORTER_COUNT = 12
 # The time that a packet can wait for the relay or the wallet.
 TOLERANCE_SECONDS = 0.25
+CLAIM_SECONDS = 3.4 - TOLERANCE_SECONDS
 WINDOW_SECONDS = 4 - TOLERANCE_SECONDS
 ROUND_SECONDS = 5 - TOLERANCE_SECONDS
-# Half of the shortest wait for a peer that the wallet remembers as absent.
-PROMPT_SECONDS = 0.1
+
+Packet = tuple[float, str, int, int]
 
 
 @dataclass(frozen=True)
@@ -20,11 +23,31 @@ class Contact:
 
     is_intact: bool
     """No fault was injected into the link."""
-    has_answered_in_window: bool
-    has_answered_before_decision: bool
+    has_answered: bool
+    """Its first reply came within its window, or before the decision."""
     is_in_time: bool
     """The node exceeded no timeout. That includes one for which the wallet stopped waiting early."""
-    longest_wait: float
+    first_reply_time: float | None
+    last_answered_request_time: float
+
+
+def measure_longest_wait(packets: Sequence[Packet], end_time: float) -> float:
+    """Returns the longest time from a request on a stream until the last byte before the next request.
+
+    Unanswered datagrams do not count, because a timeout needs a connection attempt.
+    """
+    longest_wait = 0.0
+    for stream in {channel for *_, channel in packets} - {DATAGRAM_CHANNEL}:
+        request_time, is_answered = 0.0, True
+        for time, event in [*(packet[:2] for packet in packets if packet[3] == stream), (end_time, "close")]:
+            if event == "request" and is_answered:
+                request_time = time
+            if event == "reply" or not is_answered:
+                longest_wait = max(longest_wait, time - request_time)
+            if event in ("close", "failure"):
+                break
+            is_answered = event == "reply"
+    return longest_wait
 
 
 def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
@@ -34,40 +57,29 @@ def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
     for link in call["links"]:
         if not (packets := link["packets"]):
             continue
-        answer_time = next((time for time, event, _ in packets if event == "reply"), call["end"])
-        is_in_time, request_time = answer_time - packets[0][0] < WINDOW_SECONDS, None
-        has_answered_in_window = is_in_time and answer_time < call["end"]
-        longest_wait = 0.0
-        for time, event, _ in [*packets, (call["end"], "end", 0)]:
-            longest_wait = max(longest_wait, time - (request_time or time))
-            is_in_time = is_in_time and event != "failure" and longest_wait < ROUND_SECONDS
-            request_time = (request_time or time) if event == "request" else None
-        # A node that is stopped or damaged in the middle of a reply can look timely to the relay.
-        is_in_time = is_in_time and not link["is_cut"] and not evidence.is_impaired(link["node"], call)
+        reply_times = [time for time, event, *_ in packets if event == "reply"]
+        request_times = [time for time, event, *_ in packets if event == "request"]
+        stream_results = [
+            event for _, event, _, channel in packets if channel != DATAGRAM_CHANNEL and event in ("reply", "failure")
+        ]
+        answer_deadline = max(packets[0][0] + WINDOW_SECONDS, decision_time - TOLERANCE_SECONDS)
         contacts[link["node"]] = Contact(
-            link["is_intact"],
-            has_answered_in_window,
-            answer_time + TOLERANCE_SECONDS < decision_time,
-            is_in_time,
-            longest_wait,
+            is_intact=link["is_intact"],
+            has_answered=bool(reply_times) and reply_times[0] < answer_deadline,
+            is_in_time=measure_longest_wait(packets, call["end"]) < (ROUND_SECONDS if reply_times else CLAIM_SECONDS)
+            and stream_results[-1:] != ["failure"]
+            # The relay cannot see that the end of an encrypted response is missing.
+            and not link["is_cut"]
+            and not evidence.is_impaired(link["node"], call),
+            first_reply_time=min(reply_times, default=None),
+            last_answered_request_time=max(
+                (time for time in request_times if reply_times and time <= reply_times[-1]), default=0
+            ),
         )
     return contacts
 
 
-def update_absent_nodes(evidence: Evidence, call: Json, absent_nodes: set[str]) -> None:
-    """Keeps the nodes that the wallet may remember, because they exceeded a timeout in a sync that it saved."""
-    if call["is_killed"] or call["sync"].get("tip"):
-        agreeing_nodes = {
-            get_key(peer["peer"]) for peer in call["sync"].get("peers", []) if peer["outcome"] == "agreed"
-        }
-        for node, contact in list_contacts(evidence, call).items():
-            if not contact.is_in_time:
-                absent_nodes.add(node)
-            elif node in agreeing_nodes:
-                absent_nodes.discard(node)
-
-
-def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work: int, absent_nodes: set[str]) -> None:
+def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work: int) -> None:
     tree, sync, contacts = evidence.tree, call["sync"], list_contacts(evidence, call)
     tip = tree.find_block(sync["tip"])
     claims = {get_key(peer["peer"]): peer["tip"] for peer in sync["peers"]}
@@ -78,43 +90,55 @@ def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work
         return real_work >= int(peer_tip["work"]) or bool(block and is_near and tree.contains_block(block, tip))
 
     report.check_promise("eight_peers_are_asked", len(contacts) >= min(8, len(call["links"])), call)
+    overruled_nodes = []
     for node in contacts.keys() & evidence.honest_nodes:
         contact, states = contacts[node], evidence.list_states(node, call["start"], call["end"])
         if not states:
             continue
         # The client's report can raise the node's work, but not lower it.
         is_kept = any(map(has_work_of, states)) and (not claims.get(node) or has_work_of(claims[node]))
-        example = {"node": node, **call}
         is_probed = contact.is_intact and evidence.is_reachable(node, call) and not evidence.is_impaired(node, call)
-        if node in absent_nodes and contact.is_in_time and contact.longest_wait < PROMPT_SECONDS:
-            report.check_promise("work_of_recovered_peer", is_kept, example)
-        elif (contact.is_in_time or is_probed) and node in absent_nodes:
-            is_missed = not is_kept and evidence.is_reachable(node, call)
-            report.counts["lighter tips while a slow honest peer was remembered as absent"] += is_missed
-        elif contact.is_in_time or is_probed:
-            report.check_promise("work_of_reachable_peer", is_kept, example)
-        has_answered = contact.has_answered_in_window and node not in absent_nodes
-        if has_answered or contact.has_answered_before_decision or claims.get(node):
-            report.check_promise("work_of_answering_peer", is_kept or is_supported(evidence, call), example)
-            report.counts["honest claims overruled"] += not is_kept
+        if is_answering := contact.is_in_time or is_probed:
+            report.check_promise("work_of_reachable_peer", is_kept, {"node": node, **call})
+        if (contact.has_answered or claims.get(node)) and not is_kept:
+            overruled_nodes.append(node)
+            report.counts["honest claims overruled"] += 1
+            report.counts["honest claims overruled while their peer was answering"] += is_answering
+    is_allowed = not overruled_nodes or is_supported(evidence, call, overruled_nodes)
+    report.check_promise("work_of_answering_peer", is_allowed, {"nodes": overruled_nodes, **call})
 
 
-def is_supported(evidence: Evidence, call: Json) -> bool:
-    """Returns whether the probes show enough ready peers near the adopted tip to overrule a heavier claim."""
-    sync, tree = call["sync"], evidence.tree
-    stable_tip = tree.find_block(sync["stable_tip"])
+def is_supported(evidence: Evidence, call: Json, overruled_nodes: list[str]) -> bool:
+    """Returns whether enough ready peers on the adopted chain were asked after `overruled_nodes` had stalled."""
+    tip, tree, contacts = call["sync"]["tip"], evidence.tree, list_contacts(evidence, call)
+    stall_time = max(contacts[node].first_reply_time or call["start"] for node in overruled_nodes) + ROUND_SECONDS
 
-    def is_supporting(probe: Json) -> bool:
-        block = tree.find_block(probe["tip"])
-        is_near = abs(probe["tip"]["height"] - sync["tip"]["height"]) <= evidence.network.k
-        return probe["ready"] and is_near and (block is None or tree.contains_block(block, stable_tip))
+    def is_supporting(peer_tip: Json) -> bool:
+        older, newer = map(tree.find_block, sorted([tip, peer_tip], key=lambda block: block["height"]))
+        # The ancestry of a hostile block is unknown.
+        is_on_chain = newer is None or tree.contains_block(newer, older)
+        distance = abs(peer_tip["height"] - tip["height"])
+        return bool(peer_tip["hash"] == tip["hash"] or (0 < distance <= evidence.network.k and is_on_chain))
 
-    refuted_nodes = {get_key(peer["peer"]) for peer in sync["peers"] if peer["outcome"] == "wrong_reply"}
+    def list_ready_tips(node: str, start: float) -> list[Json | None]:
+        """Returns the tips that `node` had from `start` on, with `None` for each unready one."""
+        if node in evidence.honest_nodes:
+            return [state if state["is_ready"] else None for state in evidence.list_states(node, start, call["end"])]
+        probes = evidence.list_probes(node, call)
+        return [probe["tip"] for probe in probes if probe["ready"] and probe["end"] > start - MAXIMUM_PROBE_GAP_SECONDS]
+
+    refuted_nodes = {get_key(peer["peer"]) for peer in call["sync"]["peers"] if peer["outcome"] == "wrong_reply"}
     supporter_count = sample_size = 0
-    for node in list_contacts(evidence, call).keys() - (refuted_nodes - evidence.honest_nodes):
-        probes = [probe for probe in evidence.list_probes(node, call) if probe["tip"]]
-        is_supporter = any(map(is_supporting, probes))
-        has_left = any(not probe["ready"] or int(probe["tip"]["work"]) <= int(sync["tip"]["work"]) for probe in probes)
+    for node in contacts.keys() - (refuted_nodes - evidence.honest_nodes):
+        is_supporter = (
+            node not in overruled_nodes
+            and contacts[node].last_answered_request_time >= stall_time
+            and any(peer_tip and is_supporting(peer_tip) for peer_tip in list_ready_tips(node, stall_time))
+        )
+        has_left = contacts[node].first_reply_time and any(
+            not peer_tip or (int(peer_tip["work"]) <= int(tip["work"]) and peer_tip["hash"] != tip["hash"])
+            for peer_tip in list_ready_tips(node, call["start"])
+        )
         supporter_count += is_supporter
         sample_size += is_supporter or not has_left
     return supporter_count >= MINIMUM_SUPPORTER_COUNT and 5 * supporter_count >= 3 * sample_size

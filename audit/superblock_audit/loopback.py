@@ -76,9 +76,9 @@ class HonestNode:
             if number == signal.SIGKILL:
                 self._process.wait()
 
-    def mark_fault(self, name: str) -> None:
+    def mark_fault(self, name: str, **fields: float) -> None:
         with self.event_path.open("a") as log:
-            log.write(create_marker(name))
+            log.write(create_marker(name, **fields))
 
     def fetch_status(self) -> Json:
         return fetch_json(self.description["http"] + "/v1/status")
@@ -91,13 +91,15 @@ class HonestNode:
         """Damages a private copy of a segment while the node runs or is stopped, and waits for the repair."""
         self.send_signal(signal.SIGKILL)
         self.mark_fault("kill")
-        path = random.choice(list(self.data_directory.glob("*.segment")))
+        segments = {int(path.name.split("-")[0]): path for path in self.data_directory.glob("*.segment")}
+        first_height, path = random.choice(list(segments.items()))
+        end_height = min((height for height in segments if height > first_height), default=sys.maxsize)
         shutil.copyfile(path, path.with_suffix(".copy")).replace(path)
         error_count, is_running = len(self.list_errors()), random.random() < 0.5
         if is_running:
             self.start_process()
             wait_until(lambda: self.fetch_status()["ready"], "readiness")
-        self.mark_fault("damage")
+        self.mark_fault("damage", first_height=first_height, end_height=end_height)
         damage_file(path)
         if not is_running:
             self.start_process()

@@ -13,7 +13,7 @@ from .records import Json
 
 def check_nodes(evidence: Evidence, report: Report) -> None:
     for error in evidence.records["error"]:
-        is_damaged = any(event["message"] == "damage" for event in evidence.events[error.get("node", "")])
+        is_damaged = "time" in error and evidence.find_damage(error["node"], error["time"])
         report.check_promise("node_recovers_unaided", is_damaged and "history is corrupt" in error["line"], error)
     for event in evidence.mined_blocks:
         report.check_promise("mined_block_is_valid", evidence.tree.find_block(event), event)
@@ -62,9 +62,10 @@ def check_log(evidence: Evidence, report: Report, node: str) -> None:
             continue
         if message == "started":
             report.check_promise("starts_not_ready", not event["is_ready"], event)
-            if damage_time and tip.height == 0:
+            damage = evidence.find_damage(node, event["time"]) if tip.height == 0 else None
+            if damage and saved_tip and damage["first_height"] <= saved_tip.height < damage["end_height"]:
                 # The tip's segment was destroyed, so the node must have that work again once it is ready.
-                tip_to_recover = saved_tip
+                tip_to_recover = tip_to_recover or saved_tip
             elif saved_tip and not is_disk_replaced:
                 # A commit that was flushed and not yet logged gives a heavier tip.
                 report.check_promise("saved_blocks_survive", tip == saved_tip or tip.work > saved_tip.work, event)

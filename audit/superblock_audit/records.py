@@ -5,6 +5,7 @@ import lzma
 import time
 import urllib.request
 from collections.abc import Iterator
+from datetime import datetime
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -33,9 +34,9 @@ def encode_payment(body: str) -> bytes:
     return body.encode().ljust(MAXIMUM_TRANSACTION_BYTES)
 
 
-def create_marker(message: str) -> str:
+def create_marker(message: str, **fields: float) -> str:
     """Returns a line for a node's log that tells the checker about an injected fault."""
-    return json.dumps({"fields": {"message": message, "unix_micros": time.time_ns() // 1000}}) + "\n"
+    return json.dumps({"fields": {"message": message, "unix_micros": time.time_ns() // 1000, **fields}}) + "\n"
 
 
 def read_records(path: Path) -> Iterator[Json]:
@@ -52,7 +53,8 @@ def read_records(path: Path) -> Iterator[Json]:
         if "type" in value:
             yield value
         elif "error" in value or value.get("level") == "ERROR":
-            yield {"type": "error", "path": str(path), "line": line}
+            timing = {"time": datetime.fromisoformat(value["timestamp"]).timestamp()} if "timestamp" in value else {}
+            yield {"type": "error", "path": str(path), "line": line, "node": node, **timing}
         elif "unix_micros" in fields:
             node = fields.get("key", node)
             yield {**fields, "type": "event", "node": node, "time": fields["unix_micros"] / 1e6}

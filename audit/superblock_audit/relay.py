@@ -1,6 +1,7 @@
 """A TCP and UDP relay between one wallet process and one node. It records the traffic's timing, and can spoil it."""
 
 import asyncio
+import itertools
 import socket
 import time
 from contextlib import AsyncExitStack, closing, suppress
@@ -9,6 +10,7 @@ from dataclasses import dataclass
 from .records import Json, get_key
 
 MAXIMUM_PACKET_BYTES = 65_536
+DATAGRAM_CHANNEL = 0
 
 
 @dataclass(frozen=True)
@@ -37,8 +39,9 @@ class Relay:
         self._keys, address = peer.split("@")
         host, port = address.rsplit(":", 1)
         self._node_address, self._fault = (host, int(port)), fault
-        self._packets: list[tuple[float, str, int]] = []
+        self._packets: list[tuple[float, str, int, int]] = []
         self._reply_count = 0
+        self._stream_numbers = itertools.count(DATAGRAM_CHANNEL + 1)
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def start_listening(self, stack: AsyncExitStack) -> str:
@@ -53,7 +56,10 @@ class Relay:
         return f"{self._keys}@127.0.0.1:{listener.getsockname()[1]}"
 
     def create_record(self) -> Json:
-        """Each packet is a time, an event (`request`, `reply` or `failure`) and a byte count."""
+        """Each packet is a time, an event, a byte count, and `DATAGRAM_CHANNEL` or the number of its stream.
+
+        The events are `request`, `reply`, `close` by the wallet and `failure` of the node.
+        """
         return {
             "node": get_key(self._keys),
             "is_intact": self._fault == LinkFault(),
@@ -66,23 +72,23 @@ class Relay:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    def _record_packet(self, event: str, data: bytes = b"") -> None:
-        self._packets.append((time.time(), event, len(data)))
+    def _record_packet(self, event: str, channel: int, data: bytes = b"") -> None:
+        self._packets.append((time.time(), event, len(data), channel))
 
-    async def _admit_reply(self, data: bytes, request_time: float) -> bool:
+    async def _admit_reply(self, channel: int, data: bytes, request_time: float) -> bool:
         """Waits for the fault's delay, and returns whether `data` is to be forwarded."""
         await asyncio.sleep(request_time + self._fault.reply_delay - time.time())
         self._reply_count += 1
         if self._reply_count > self._fault.reply_limit:
             return False
-        self._record_packet("reply", data)
+        self._record_packet("reply", channel, data)
         return True
 
     async def _relay_datagrams(self, wallet_socket: socket.socket, node_socket: socket.socket) -> None:
         loop, wallet_address = asyncio.get_running_loop(), None
 
         async def send_reply(data: bytes) -> None:
-            if await self._admit_reply(data, time.time()) and wallet_address:
+            if await self._admit_reply(DATAGRAM_CHANNEL, data, time.time()) and wallet_address:
                 wallet_socket.sendto(data, wallet_address)
 
         async def forward_replies() -> None:
@@ -97,7 +103,7 @@ class Relay:
             if wallet_address is None:
                 self._tasks.add(asyncio.create_task(forward_replies()))
             wallet_address = address
-            self._record_packet("request", data)
+            self._record_packet("request", DATAGRAM_CHANNEL, data)
             if not self._fault.blocks_udp:
                 node_socket.sendto(data, self._node_address)
 
@@ -105,24 +111,25 @@ class Relay:
         self._tasks.add(asyncio.create_task(self._forward_stream(reader, writer)))
 
     async def _forward_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        request_time, is_closed_by_wallet = time.time(), False
-        self._record_packet("request")
+        request_time, is_closed_by_wallet, channel = time.time(), False, next(self._stream_numbers)
+        self._record_packet("request", channel)
 
         async def forward_requests(node_writer: asyncio.StreamWriter) -> None:
             nonlocal request_time, is_closed_by_wallet
             with closing(node_writer), suppress(OSError):
                 while data := await reader.read(MAXIMUM_PACKET_BYTES):
                     request_time = time.time()
-                    self._record_packet("request", data)
+                    self._record_packet("request", channel, data)
                     node_writer.write(data)
             is_closed_by_wallet = True
+            self._record_packet("close", channel)
 
         with closing(writer), suppress(OSError):
             node_reader, node_writer = await asyncio.open_connection(*self._node_address)
             self._tasks.add(asyncio.create_task(forward_requests(node_writer)))
             while data := await node_reader.read(MAXIMUM_PACKET_BYTES):
-                if await self._admit_reply(data, request_time) and not is_closed_by_wallet:
+                if await self._admit_reply(channel, data, request_time) and not is_closed_by_wallet:
                     writer.write(data)
                     await writer.drain()
         if not is_closed_by_wallet:
-            self._record_packet("failure")
+            self._record_packet("failure", channel)

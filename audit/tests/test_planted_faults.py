@@ -5,12 +5,14 @@ import os
 import signal
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from superblock_audit.check import check_run
 from superblock_audit.evidence import Report
+from superblock_audit.honest_peers import measure_longest_wait
 from superblock_audit.loopback import LoopbackRun, wait_until
 from superblock_audit.records import Json, fetch_json, get_key
 
@@ -75,12 +77,13 @@ def ignore_reachable_peers(recording: Recording) -> None:
             peer.update(outcome="silent", tip=None)
 
 
-def overrule_claims(recording: Recording, supporter_count: int = 11) -> None:
+def overrule_claims(recording: Recording, supporter_count: int = 11, support_delay: float = 5) -> None:
     """Adds a call that reports an honest claimant as silent, and adopts the lighter tip of `supporter_count` peers."""
     call, old_tip = copy.deepcopy(recording.list_verified_calls()[0]), recording.fetch_old_tip()
     claimant = next(peer for peer in call["sync"]["peers"] if peer["tip"]) | {"outcome": "silent"}
     supporters = [f"supporter-{index}" for index in range(supporter_count)]
-    packets = [(call["start"], "request", 1), (call["start"], "reply", 1)]
+    call["end"] = call["start"] + support_delay
+    packets = [(call[name], event, 1, 0) for name in ("start", "end") for event in ("request", "reply")]
     links = [
         {"node": node, "is_intact": False, "is_cut": True, "packets": packets}
         for node in [get_key(claimant["peer"]), *supporters]
@@ -90,6 +93,41 @@ def overrule_claims(recording: Recording, supporter_count: int = 11) -> None:
     call["sync"].update(tip=old_tip, stable_tip=recording.fetch_old_tip(118), previous_tip=None, peers=peers)
     probe = {"type": "probe", "recorder": "planted", "start": call["start"], "end": call["end"], "ready": True}
     recording.records += [call | {"exit_status": 0}, *(probe | {"node": node, "tip": old_tip} for node in supporters)]
+
+
+def overrule_with_early_support(recording: Recording) -> None:
+    overrule_claims(recording, supporter_count=12, support_delay=4)
+
+
+def overrule_with_sibling_support(recording: Recording) -> None:
+    overrule_claims(recording, supporter_count=12)
+    recording.records[-1]["tip"] = recording.fetch_old_tip() | {"hash": UNKNOWN_HASH}
+
+
+def move_stable_tip(recording: Recording, depth: int) -> None:
+    """Changes the first sync of a new wallet."""
+    sync = next(call["sync"] for call in recording.list_verified_calls() if not call["sync"]["previous_tip"])
+    sync["stable_tip"] = recording.fetch_old_tip(sync["tip"]["height"] - depth)
+
+
+def add_damage(recording: Recording, first_height: int, end_height: int) -> Json:
+    """Damages a segment during the last start of a node, and returns that start."""
+    start = recording.list_records(message="started")[-1]
+    marker = {"type": "event", "node": start["node"], "first_height": first_height, "end_height": end_height}
+    recording.records.append(marker | {"message": "damage", "time": start["time"]})
+    recording.records.append(marker | {"message": "repaired", "time": start["time"] + 2})
+    return start
+
+
+def restart_at_genesis(recording: Recording, end_height: int) -> None:
+    start = add_damage(recording, 1, end_height)
+    start.update(recording.fetch_old_tip(0))
+
+
+def log_corruption(recording: Recording, delay: float) -> None:
+    start = add_damage(recording, 1, 100)
+    error = {"type": "error", "node": start["node"], "time": start["time"] + delay, "line": "history is corrupt"}
+    recording.records.append(error)
 
 
 def forget_stored_chain(recording: Recording) -> None:
@@ -195,6 +233,38 @@ def test_twelve_supporters_overrule_an_unreachable_claimant(recorded_run: tuple[
     assert not recording.check_promises().violations
 
 
+def test_damage_excuses_its_error_and_a_lost_tip(recorded_run: tuple[LoopbackRun, list[Json]]) -> None:
+    for add_fault in (partial(log_corruption, delay=1), partial(restart_at_genesis, end_height=10_000)):
+        recording = Recording(*recorded_run)
+        add_fault(recording)
+        assert not recording.check_promises().violations
+
+
+def test_stable_tip_may_be_deeper_below_the_reference_difficulty(
+    recorded_run: tuple[LoopbackRun, list[Json]], tmp_path: Path
+) -> None:
+    run, recording, network_path = recorded_run[0], Recording(*recorded_run), tmp_path / "network.toml"
+    network_path.write_text(
+        run.network_path.read_text().replace('reference_difficulty = "', 'reference_difficulty = "99')
+    )
+    move_stable_tip(recording, depth=40)
+    assert not check_run(recording.records, network_path, run.history_url, clock_tolerance=0).violations
+
+
+@pytest.mark.parametrize(
+    ("events", "expected_wait"),
+    [
+        ([(0, "request", 1), (1, "reply", 1), (6, "reply", 1)], 6),
+        ([(0, "request", 1), (1, "reply", 1), (4, "request", 1), (6, "reply", 1)], 2),
+        ([(0, "request", 1), (1, "reply", 0)], 10),
+        ([(0, "request", 1), (3, "close", 1), (6, "reply", 1)], 3),
+        ([(0, "request", 0)], 0),
+    ],
+)
+def test_wait_lasts_until_the_last_byte_on_its_stream(events: list[tuple[int, str, int]], expected_wait: int) -> None:
+    assert measure_longest_wait([(time, event, 1, channel) for time, event, channel in events], 10) == expected_wait
+
+
 @pytest.mark.parametrize(
     ("plant_fault", "promise"),
     [
@@ -203,6 +273,13 @@ def test_twelve_supporters_overrule_an_unreachable_claimant(recorded_run: tuple[
         (ignore_reachable_peers, "work_of_reachable_peer"),
         (ignore_reachable_peers, "work_of_answering_peer"),
         (overrule_claims, "work_of_answering_peer"),
+        (overrule_with_early_support, "work_of_answering_peer"),
+        (overrule_with_sibling_support, "work_of_answering_peer"),
+        (partial(move_stable_tip, depth=31), "stable_tip_is_k_deep"),
+        (partial(move_stable_tip, depth=40), "stable_tip_is_k_deep"),
+        (partial(restart_at_genesis, end_height=100), "saved_blocks_survive"),
+        (partial(log_corruption, delay=-1), "node_recovers_unaided"),
+        (partial(log_corruption, delay=3), "node_recovers_unaided"),
         (adopt_forged_tip, "unverifiable_tip_refused"),
         (adopt_forged_tip, "within_k_blocks"),
         (blame_honest_peer, "honest_peer_not_blamed"),
