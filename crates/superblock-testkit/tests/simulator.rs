@@ -16,6 +16,7 @@ use superblock_testkit::{
             delay::{DelayRow, run_delay},
             forks::{ForksOptions, is_preferred_by_plain_rule, run_forks},
             partition::{PartitionRow, run_partition},
+            population::{PopulationCase, PopulationOptions, run_population},
             proof_size::run_proof_size,
             race::{RaceOptions, run_race},
             silent_score::run_silent_score,
@@ -291,6 +292,24 @@ fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
 fn a_deep_partition_costs_at_most_600_headers_in_99_percent_of_the_syncs() {
     let report = run_partition(1, 100_000, 100, &ProgressBar::hidden());
     assert!(!report.rows.iter().any(PartitionRow::is_violation), "{report}");
+}
+
+#[test]
+fn a_population_is_served_below_the_capacity_of_its_nodes_and_no_faster_above_it() {
+    let run_phase = |cases, phase| {
+        let options = PopulationOptions { seed: 1, cases, phases: vec![phase], scale: 100 };
+        run_population(&options, &ProgressBar::hidden())
+    };
+    let light =
+        run_phase(vec![PopulationCase::Steady, PopulationCase::PowerLoss, PopulationCase::Fork], (2000, 10));
+    assert!(
+        light.rows.iter().all(|row| row.sync_count > 150 && row.verified_count == row.sync_count),
+        "{light}"
+    );
+    assert!(light.rows[0].p99_seconds < 0.5 && light.rows[1].p99_seconds > 3.0, "{light}");
+
+    let heavy = run_phase(vec![PopulationCase::Steady], (60_000, 1));
+    assert!(heavy.rows[0].verified_rate < 10_000.0 && heavy.rows[0].wrong_tip_count == 0, "{heavy}");
 }
 
 #[test]

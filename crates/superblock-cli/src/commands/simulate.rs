@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::{builder::RangedU64ValueParser, value_parser};
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -16,6 +16,7 @@ use superblock_testkit::simulator::experiments::{
     forks::{ForksOptions, run_forks},
     many_forks::{MANY_FORKS_ROW_COUNT, ManyForksRow, run_many_forks},
     partition::{PARTITION_ROW_COUNT, PartitionRow, run_partition},
+    population::{PopulationCase, PopulationOptions, PopulationRow, run_population},
     proof_size::run_proof_size,
     race::{GOAL_COUNT, RaceOptions, run_race},
     replay::{ReplayOptions, ReplayedExperiment, describe_sync},
@@ -26,6 +27,8 @@ use crate::output::{ExitStatus, Output};
 
 /// The limit on every count, far above any run that finishes.
 const COUNT_LIMIT: u64 = 1_000_000_000;
+/// A collapsed network keeps all its phones in memory.
+const PHONE_LIMIT: u64 = 100_000;
 /// An honest proof must have fewer headers.
 const PROOF_HEADER_LIMIT: usize = 1000;
 
@@ -119,6 +122,18 @@ enum Experiment {
         #[arg(long = "syncs", value_name = "N", default_value_t = 2000, value_parser = create_count_parser())]
         sync_count: u64,
     },
+    /// Run thousands of phones on one clock against 20 nodes of finite capacity. 99% must verify a tip.
+    Population {
+        /// What happens to the network.
+        #[arg(long, value_enum, value_delimiter = ',', default_value = "steady,overload,power-loss,fork")]
+        cases: Vec<PopulationCase>,
+        /// The syncs per second and the length of each phase [default: by case].
+        #[arg(long, value_name = "RATE:SECONDS", value_delimiter = ',', value_parser = parse_phase)]
+        phases: Vec<(u32, u32)>,
+        /// One simulated phone stands for this many, and nodes are that much slower.
+        #[arg(long, value_name = "N", default_value_t = 50, value_parser = value_parser!(u32).range(1..=1000))]
+        scale: u32,
+    },
     /// Compare a liar's pass rate with the audit's bound, at lowered security levels.
     AuditBound {
         /// The number of syncs in each row.
@@ -174,6 +189,12 @@ fn create_count_parser() -> RangedU64ValueParser {
     value_parser!(u64).range(1..=COUNT_LIMIT)
 }
 
+fn parse_phase(text: &str) -> anyhow::Result<(u32, u32)> {
+    let phase = text.split_once(':').and_then(|(rate, seconds)| rate.parse().ok().zip(seconds.parse().ok()));
+    let phase = phase.filter(|phase| matches!(phase, (0..=1_000_000, 1..=600)));
+    phase.context("expected RATE:SECONDS, with a rate of up to 1000000 and 1 to 600 seconds")
+}
+
 fn write_plot(path: Option<&Path>, draw_plot: impl FnOnce() -> anyhow::Result<String>) -> anyhow::Result<()> {
     let Some(path) = path else { return Ok(()) };
     fs::write(path, draw_plot()?).with_context(|| format!("cannot write the plot to {}", path.display()))
@@ -224,6 +245,21 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
             let report = run_partition(seed, block_count, sync_count, &progress);
             output.print_result(&report, &report)?;
             Ok(report.rows.iter().any(PartitionRow::is_violation))
+        }
+        Experiment::Population { cases, phases, scale } => {
+            let counts = cases.iter().map(|case| {
+                let phases = if phases.is_empty() { case.list_phases() } else { &phases };
+                phases.iter().map(|(rate, seconds)| u64::from(rate * seconds / scale)).sum::<u64>()
+            });
+            let phone_count = counts.max().unwrap_or(0);
+            ensure!(
+                phone_count <= PHONE_LIMIT,
+                "a case has {phone_count} phones, expected at most {PHONE_LIMIT}: raise --scale"
+            );
+            let progress = ProgressBar::new(cases.len() as u64);
+            let report = run_population(&PopulationOptions { seed, cases, phases, scale }, &progress);
+            output.print_result(&report, &report)?;
+            Ok(report.rows.iter().any(PopulationRow::is_violation))
         }
         Experiment::AuditBound { sync_count } => {
             let progress = ProgressBar::new(sync_count * AUDIT_CASES.len() as u64);

@@ -27,6 +27,7 @@ mod oracle;
 mod peer;
 mod phone;
 mod plan;
+mod population;
 mod random;
 mod record;
 mod refusal;

@@ -81,14 +81,7 @@ struct Network<'a> {
 
 pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
     let mut random = Pcg64Mcg::seed_from_u64(setup.seed);
-    let machine = SyncMachine::new(
-        setup.consensus.clone(),
-        setup.options.clone(),
-        setup.list_candidates(),
-        setup.stored.clone(),
-        setup.unix_time.saturating_add_signed(setup.clock_offset_seconds),
-        random.random(),
-    );
+    let machine = setup.create_machine(setup.list_candidates(), setup.stored.clone(), &mut random);
     let mut network = Network {
         setup,
         machine,

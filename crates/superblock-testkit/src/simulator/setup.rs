@@ -2,8 +2,9 @@
 
 use std::{ops::Range, time::Duration};
 
+use rand::Rng;
 use superblock_chain::Consensus;
-use superblock_client::sync::{Candidate, StoredChain, SyncOptions};
+use superblock_client::sync::{Candidate, StoredChain, SyncMachine, SyncOptions};
 use superblock_proof::Prover;
 
 use super::{SimulatedPeer, SyncRecord, network::run_network};
@@ -90,6 +91,23 @@ impl SyncSetup {
     /// Panics if the state machine never finishes or emits an action that breaks its contract.
     pub fn run_sync(&self) -> SyncRecord {
         run_network(self)
+    }
+
+    pub(super) fn create_machine(
+        &self,
+        candidates: Vec<Candidate>,
+        stored: Option<StoredChain>,
+        random: &mut impl Rng,
+    ) -> SyncMachine {
+        let unix_time = self.unix_time.saturating_add_signed(self.clock_offset_seconds);
+        SyncMachine::new(
+            self.consensus.clone(),
+            self.options.clone(),
+            candidates,
+            stored,
+            unix_time,
+            random.random(),
+        )
     }
 
     pub(super) fn list_candidates(&self) -> Vec<Candidate> {

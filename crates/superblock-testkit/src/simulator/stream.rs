@@ -12,11 +12,11 @@ use super::{FOREVER, PeerContext, PeerRecord, Responder, SimulatedPeer, SyncSetu
 use crate::adversary::Action;
 
 /// The payload of one full TCP segment.
-const PACKET_BYTES: usize = 1400;
+pub(super) const PACKET_BYTES: usize = 1400;
 /// TCP's least retransmission timeout, which a lost packet costs in addition to a round trip.
-const RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
+pub(super) const RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
 /// TCP's retransmission timeout for a lost connection request.
-const CONNECT_RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);
+pub(super) const CONNECT_RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);
 const MAXIMUM_RETRANSMISSION_DELAY: Duration = Duration::from_secs(120);
 
 /// What the last byte of a frame delivers.

@@ -9,6 +9,7 @@ mod forks_report;
 mod hostile_pool;
 pub mod many_forks;
 pub mod partition;
+pub mod population;
 pub mod proof_size;
 pub mod race;
 mod race_policy;

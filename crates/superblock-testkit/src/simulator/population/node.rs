@@ -1,0 +1,162 @@
+//! One core that receives packets first, and spends the rest of its time on requests in the node's order of work.
+
+use std::{collections::VecDeque, time::Duration};
+
+/// The time of receiving or of sending one packet on a core of speed 1. These costs give 20 such cores about the
+/// capacity that `docs/performance.md` has for machines behind tunnels.
+pub(super) const PACKET_COST: Duration = Duration::from_micros(30);
+/// The packets that can wait for their interrupt. Only a packet beyond these is dropped at no cost.
+const RING_LENGTH: u32 = 64;
+/// A datagram that has waited longer is dropped, because its phone has repeated it.
+const DATAGRAM_LIFETIME: Duration = Duration::from_secs(1);
+/// The handshakes that can wait before connects are dropped.
+const BACKLOG_LENGTH: usize = 8;
+/// Under contention, answered phones get this many times the time of new ones.
+const ADMITTED_WEIGHT: f64 = 6.0;
+
+/// What a job is, as far as the order of work depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum JobKind {
+    Claim,
+    Handshake,
+    /// A datagram with a cookie.
+    Data,
+    /// A later message of a connection.
+    Message,
+}
+
+struct QueuedJob<J> {
+    kind: JobKind,
+    arrival_time: Duration,
+    job: J,
+}
+
+pub(super) struct Core<J> {
+    /// Multiplies every cost. A core with 0 has no limit.
+    cost_factor: f64,
+    /// When the packets that have arrived will have been received.
+    ring_free_time: Duration,
+    /// When those packets and the current job will be done.
+    pub free_time: Duration,
+    /// The jobs of answered phones. Each phone has one address and few requests, so their order is fair.
+    admitted_jobs: VecDeque<QueuedJob<J>>,
+    new_jobs: VecDeque<QueuedJob<J>>,
+    handshake_count: usize,
+    /// The weighted seconds by which answered phones are ahead of their share.
+    admitted_lead: f64,
+}
+
+impl JobKind {
+    fn is_admitted(self) -> bool {
+        matches!(self, Self::Data | Self::Message)
+    }
+}
+
+impl<J> QueuedJob<J> {
+    fn has_expired(&self, now: Duration) -> bool {
+        matches!(self.kind, JobKind::Claim | JobKind::Data) && self.arrival_time + DATAGRAM_LIFETIME < now
+    }
+}
+
+impl<J> Core<J> {
+    pub fn new(cost_factor: f64) -> Self {
+        let (ring_free_time, free_time, admitted_jobs, new_jobs, handshake_count, admitted_lead) =
+            Default::default();
+        Self {
+            cost_factor,
+            ring_free_time,
+            free_time,
+            admitted_jobs,
+            new_jobs,
+            handshake_count,
+            admitted_lead,
+        }
+    }
+
+    /// Drops all work, as a power loss does.
+    pub fn clear_jobs(&mut self) {
+        *self = Self::new(self.cost_factor);
+    }
+
+    /// Charges one packet, which interrupts the current job. Returns false if the ring was full.
+    pub fn receive_packet(&mut self, now: Duration) -> bool {
+        let cost = PACKET_COST.mul_f64(self.cost_factor);
+        let is_received = self.ring_free_time <= now + RING_LENGTH * cost;
+        if is_received {
+            self.ring_free_time = self.ring_free_time.max(now) + cost;
+            self.free_time = self.free_time.max(now) + cost;
+        }
+        is_received
+    }
+
+    pub fn is_backlog_full(&self) -> bool {
+        self.handshake_count >= BACKLOG_LENGTH
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        !self.admitted_jobs.is_empty() || !self.new_jobs.is_empty()
+    }
+
+    pub fn queue_job(&mut self, now: Duration, kind: JobKind, job: J) {
+        self.handshake_count += usize::from(kind == JobKind::Handshake);
+        let jobs = if kind.is_admitted() { &mut self.admitted_jobs } else { &mut self.new_jobs };
+        if jobs.len() == jobs.capacity() {
+            jobs.retain(|queued| !queued.has_expired(now));
+            jobs.reserve(jobs.len());
+        }
+        jobs.push_back(QueuedJob { kind, arrival_time: now, job });
+    }
+
+    /// Removes the next job: the oldest of an answered phone, or the newest of a new one.
+    pub fn take_job(&mut self, now: Duration) -> Option<(JobKind, J)> {
+        loop {
+            let queued = match self.new_jobs.is_empty() || self.admitted_lead <= 0.0 {
+                true => self.admitted_jobs.pop_front().or_else(|| self.new_jobs.pop_back()),
+                false => self.new_jobs.pop_back(),
+            }?;
+            self.handshake_count -= usize::from(queued.kind == JobKind::Handshake);
+            if !queued.has_expired(now) {
+                return Some((queued.kind, queued.job));
+            }
+        }
+    }
+
+    /// Charges the `cost` of a job that starts at `now`.
+    pub fn charge_job(&mut self, now: Duration, kind: JobKind, cost: Duration) {
+        self.free_time = self.free_time.max(now) + cost.mul_f64(self.cost_factor);
+        let (weight, other_jobs) =
+            if kind.is_admitted() { (1.0, &self.new_jobs) } else { (-ADMITTED_WEIGHT, &self.admitted_jobs) };
+        self.admitted_lead =
+            if other_jobs.is_empty() { 0.0 } else { self.admitted_lead + weight * cost.as_secs_f64() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn answered_phones_come_first_and_the_newest_claims_get_their_share() {
+        let mut core = Core::new(1.0);
+        for index in 0..100 {
+            core.queue_job(Duration::ZERO, JobKind::Claim, 100 + index);
+            core.queue_job(Duration::ZERO, JobKind::Data, index);
+        }
+        let order = [(); 9].map(|()| {
+            let (kind, index) = core.take_job(Duration::ZERO).unwrap();
+            core.charge_job(Duration::ZERO, kind, Duration::from_secs(1));
+            index
+        });
+        assert_eq!(order, [0, 199, 1, 2, 3, 4, 5, 6, 198]);
+        assert_eq!(core.take_job(2 * DATAGRAM_LIFETIME), None);
+    }
+
+    #[test]
+    fn packets_that_arrive_faster_than_they_are_received_leave_no_time_for_jobs() {
+        let mut core = Core::<()>::new(1.0);
+        for now in (0..1000).map(|index| index * PACKET_COST / 2) {
+            core.receive_packet(now);
+            assert!((now + PACKET_COST..=now + (RING_LENGTH + 1) * PACKET_COST).contains(&core.free_time));
+        }
+    }
+}
