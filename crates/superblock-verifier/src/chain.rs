@@ -3,7 +3,7 @@
 use superblock_chain::{BlockReference, Consensus, Work};
 use superblock_proof::{Proof, compute_score};
 
-use crate::{Evidence, PeerIndex, Policy};
+use crate::{Evidence, PeerIndex};
 
 /// An audit's result: the tip has at least `work`, given that the blocks up to `anchor` are real.
 /// It serves the tip's descendants against rivals that contain `anchor` and are no heavier.
@@ -115,7 +115,7 @@ pub enum StoredTipRelation {
     },
 }
 
-/// A chain that [`decide`](crate::decide) has adopted.
+/// A chain that [`Evidence::check_adoption`] has adopted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedChain {
     chain: StoredChain,
@@ -129,13 +129,12 @@ pub struct VerifiedChain {
 impl VerifiedChain {
     pub(crate) fn new(
         evidence: &Evidence,
-        policy: &Policy,
         unix_time: u64,
         proof: &Proof,
         stored_tip_relation: Option<StoredTipRelation>,
         audit: Option<RememberedAudit>,
     ) -> Self {
-        let (consensus, stored) = (evidence.consensus(), evidence.stored());
+        let (consensus, policy, stored) = (evidence.consensus(), evidence.policy(), evidence.stored());
         let (difficulty, known_height) = match stored
             .filter(|stored| stored.shown_work >= policy.minimum_work)
         {

@@ -1,12 +1,14 @@
-//! All that one sync has learned. Each method that adds a fact verifies it first.
+//! All that one sync has learned. Only the [`Verifier`](crate::Verifier) adds to it.
 
-use rand::{SeedableRng, rngs::StdRng};
-use superblock_chain::{Consensus, SealedHeader};
-use superblock_proof::{AncestryProof, HeaderPool, Opening, OpeningRequest, Segment, Update};
+use std::{cmp::Reverse, collections::BTreeSet};
 
-use crate::{HEADER_BUDGET, Needs, StoredChain, Tip, WrongReply, tip::NamedBlock};
+use superblock_chain::Consensus;
+use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
+use superblock_wire::{Claim, ClaimDetails, PublicKey, SigningKey, message::list_named_ancestors};
 
-/// Identifies a peer by the order in which it was asked.
+use crate::{Endpoint, HEADER_BUDGET, Policy, RequestId, StoredChain, Tip, WrongReply, tip::NamedBlock};
+
+/// Identifies a peer by its position in the draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PeerIndex(pub usize);
 
@@ -14,259 +16,208 @@ pub struct PeerIndex(pub usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TipIndex(pub(crate) usize);
 
-/// The state of the request for a peer's claim.
+/// One peer of the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hearing {
-    /// Its window is open.
-    Awaited,
-    /// Its window is open, but it is replaced as if it were silent.
-    Overdue,
-    /// Its window has closed.
-    Silent,
-    /// An earlier sync found it silent or overruled it, so it has no window.
-    Remembered,
-    /// Its claim has arrived.
+pub struct Candidate {
+    /// Its identity.
+    pub key: PublicKey,
+    /// The key of its signed claims. Without it, the peer is asked only over Noise.
+    pub signing_key: Option<SigningKey>,
+    /// The number of its machines.
+    pub replica_count: usize,
+    /// Whether it was at fault in an earlier sync, so that this one may skip it.
+    pub is_remembered: bool,
+}
+
+/// The state of the first request for a machine's claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Window {
+    /// It has not been sent, or has not timed out.
+    Open,
+    /// It has timed out.
+    Closed,
+    /// A claim has arrived.
     Answered,
 }
 
-/// How a claimant serves its claim. It never improves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Service {
-    /// It has answered without delay.
-    Prompt,
-    /// It has been slow, but has met its timeouts. Lighter claims are examined meanwhile.
-    Slow,
-    /// It has missed a timeout, or the claim came after its window. Supporters can overrule it.
-    Stalled,
+/// What is known about one candidate.
+#[derive(Debug)]
+pub struct Peer {
+    /// Its entry in the list.
+    pub candidate: Candidate,
+    /// One for each of its machines.
+    pub windows: Vec<Window>,
+    /// Whether any request to it has been opened.
+    pub is_asked: bool,
+    /// The reply that has refuted all its claims.
+    pub wrong_reply: Option<WrongReply>,
+    /// The number of headers from it.
+    pub header_count: usize,
+    /// The version of its signed list, or 0.
+    pub list_version: u64,
+    /// The key of its signed claims, if it has stated one over Noise.
+    pub stated_signing_key: Option<SigningKey>,
+    /// Whether all its machines have let the rounds for one claim time out.
+    pub(crate) has_missed_round: bool,
 }
 
-/// A peer's statement, which the caller has authenticated as fresh for this sync.
-#[derive(Clone, Copy, Debug)]
-pub struct Claim {
-    /// The tip's header.
-    pub tip: SealedHeader,
-    /// False while the peer is catching up.
-    pub is_ready: bool,
-    /// Heights of recent ancestors, with the first 20 bytes of their hashes.
-    pub ancestors: [NamedBlock; 5],
+impl Peer {
+    /// Returns whether any authenticated reply has arrived.
+    pub fn has_answered(&self) -> bool {
+        self.wrong_reply.is_some() || self.windows.contains(&Window::Answered)
+    }
 }
 
-/// A claim that has arrived. It stands until its peer is refuted.
-#[derive(Clone, Copy, Debug)]
-pub struct HeardClaim {
+/// Whether supporters can overrule a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimState {
+    /// They cannot.
+    Standing,
+    /// Every machine of its peer has let a round time out.
+    Stalled {
+        /// The first request after that. Only answers to it and to later ones count as support.
+        fresh_from: RequestId,
+    },
+}
+
+/// One peer's claim of one tip. No later claim withdraws it.
+#[derive(Clone, Debug)]
+pub struct ClaimRecord {
     /// The claimant.
     pub peer: PeerIndex,
+    /// The machine that stated it last.
+    pub replica: usize,
     /// The claimed tip.
     pub tip: TipIndex,
-    /// The statement.
-    pub claim: Claim,
-    /// How the claimant serves it.
-    pub service: Service,
-}
-
-#[derive(Debug)]
-pub(crate) struct Peer {
-    pub(crate) hearing: Hearing,
-    pub(crate) wrong_reply: Option<WrongReply>,
-    header_count: usize,
+    /// Recent ancestors of the tip, by the claimant's unverified statement.
+    pub ancestors: [NamedBlock; 5],
+    /// The newest request that it has answered.
+    pub request: RequestId,
+    /// The newest request that it has answered while the machine was ready.
+    pub ready_request: Option<RequestId>,
+    /// False if it was a machine's first answer, within its window.
+    pub is_late: bool,
+    /// Whether it can be overruled.
+    pub state: ClaimState,
+    pub(crate) expired_replicas: BTreeSet<usize>,
 }
 
 /// The evidence of one sync.
 #[derive(Debug)]
 pub struct Evidence {
     pub(crate) consensus: Consensus,
+    pub(crate) policy: Policy,
     pub(crate) stored: Option<StoredChain>,
-    pub(crate) list_size: usize,
+    /// The whole list, of which the first `drawn_count` have been drawn.
     pub(crate) peers: Vec<Peer>,
-    pub(crate) claims: Vec<HeardClaim>,
+    pub(crate) drawn_count: usize,
+    pub(crate) claims: Vec<ClaimRecord>,
     pub(crate) tips: Vec<Tip>,
     pub(crate) is_over_budget: bool,
-    pool: HeaderPool,
-    /// Authenticated ancestry proofs that wait for their tip's proof.
-    ancestries: Vec<(PeerIndex, TipIndex, AncestryProof)>,
+    pub(crate) pool: HeaderPool,
+    /// Ancestry proofs from Noise connections that wait for their tip's proof.
+    pub(crate) ancestries: Vec<(PeerIndex, TipIndex, AncestryProof)>,
     /// Accepted updates. Their ancestry proofs can serve any later tip of the same chain.
-    updates: Vec<Update>,
-    generator: StdRng,
+    pub(crate) updates: Vec<Update>,
 }
 
 impl Evidence {
-    /// Starts a sync with a list of `list_size` peers. `seed` determines the samples, so no peer may
-    /// be able to predict it.
-    pub fn new(consensus: Consensus, stored: Option<StoredChain>, list_size: usize, seed: [u8; 32]) -> Self {
+    pub(crate) fn new(
+        consensus: Consensus,
+        policy: Policy,
+        candidates: &[Candidate],
+        stored: Option<StoredChain>,
+    ) -> Self {
         let mut pool = HeaderPool::default();
         pool.insert_headers(stored.as_ref().map_or(&[], |stored| stored.proof.headers()));
+        let create_peer = |candidate: &Candidate| Peer {
+            candidate: *candidate,
+            windows: vec![Window::Open; candidate.replica_count.max(1)],
+            is_asked: false,
+            wrong_reply: None,
+            header_count: 0,
+            list_version: 0,
+            stated_signing_key: None,
+            has_missed_round: false,
+        };
         Self {
             consensus,
+            policy,
             stored,
-            list_size,
-            peers: Vec::new(),
+            peers: candidates.iter().map(create_peer).collect(),
+            drawn_count: 0,
             claims: Vec::new(),
             tips: Vec::new(),
             is_over_budget: false,
             pool,
             ancestries: Vec::new(),
             updates: Vec::new(),
-            generator: StdRng::from_seed(seed),
         }
     }
 
-    /// Records that the next peer has been asked.
-    pub fn add_peer(&mut self, is_remembered: bool) -> PeerIndex {
-        let hearing = if is_remembered { Hearing::Remembered } else { Hearing::Awaited };
-        self.peers.push(Peer { hearing, wrong_reply: None, header_count: 0 });
-        PeerIndex(self.peers.len() - 1)
-    }
-
-    /// Records that `peer`, whose window is open, is [`Hearing::Overdue`] or [`Hearing::Silent`].
-    pub fn set_hearing(&mut self, peer: PeerIndex, hearing: Hearing) {
-        self.peers[peer.0].hearing = hearing;
-    }
-
-    /// Lowers the service of the claim at `index` in [`Self::claims`].
-    pub fn lower_service(&mut self, index: usize, service: Service) {
-        self.claims[index].service = self.claims[index].service.max(service);
-    }
-
-    /// Records that `peer` gave a reply that no honest node gives. Past the budget, replies are not examined.
-    pub fn refute_peer(&mut self, peer: PeerIndex, wrong_reply: WrongReply) {
-        if !self.is_over_budget {
-            self.peers[peer.0].hearing = Hearing::Answered;
-            self.peers[peer.0].wrong_reply.get_or_insert(wrong_reply);
+    /// Adds the authenticated answer of `endpoint` to `request`. After an error, nothing has changed.
+    pub(crate) fn add_claim(
+        &mut self,
+        Endpoint { peer, replica }: Endpoint,
+        request: RequestId,
+        claim: &Claim,
+        details: &ClaimDetails,
+    ) -> Result<TipIndex, ProofError> {
+        let (peer, hash) = (PeerIndex(peer), claim.tip.compute_hash());
+        let tip =
+            TipIndex(self.tips.iter().position(|tip| tip.block.hash == hash).unwrap_or(self.tips.len()));
+        if tip.0 == self.tips.len() {
+            self.tips.push(Tip::new(&self.consensus, claim.tip.header, hash)?);
         }
-    }
-
-    /// Adds a claim, unless the peer has claimed that tip or more work before. Its earlier claims stand.
-    pub fn add_claim(&mut self, peer: PeerIndex, claim: Claim, service: Service) {
-        self.peers[peer.0].hearing = Hearing::Answered;
-        let (header, hash) = (claim.tip.header, claim.tip.compute_hash());
-        let is_same = |known: &&mut HeardClaim| known.peer == peer && known.claim.tip == claim.tip;
-        self.claims.iter_mut().filter(is_same).for_each(|known| known.claim.is_ready |= claim.is_ready);
-        let is_known =
-            |known: &HeardClaim| known.claim.tip.header.work > header.work || known.claim.tip == claim.tip;
-        if self.claims.iter().any(|known| known.peer == peer && is_known(known)) {
-            return;
-        }
-        self.charge_headers(peer, 1);
-        let index = self.tips.iter().position(|tip| tip.block.hash == hash).unwrap_or(self.tips.len());
-        if index == self.tips.len() {
-            match Tip::new(&self.consensus, header, hash) {
-                Ok(tip) => self.tips.push(tip),
-                Err(error) => return self.refute_peer(peer, error.into()),
-            }
-        }
-        self.claims.push(HeardClaim { peer, tip: TipIndex(index), claim, service });
-        self.update_tip(TipIndex(index));
-    }
-
-    /// Adds an authenticated segment of the proof of `tip`, which precedes the newest `position` headers.
-    pub fn add_segment(&mut self, peer: PeerIndex, tip: TipIndex, position: usize, segment: &Segment) {
-        if self.charge_headers(peer, segment.header_count as usize) {
-            let result = segment.decode(&self.consensus).and_then(|headers| {
-                self.tips[tip.0].add_headers(&self.consensus, position, &headers)?;
-                self.pool.insert_headers(&headers);
-                Ok(())
+        let index = self.find_claim(peer, tip).unwrap_or_else(|| {
+            self.charge_headers(peer, 1);
+            self.claims.push(ClaimRecord {
+                peer,
+                replica,
+                tip,
+                ancestors: list_named_ancestors(&self.consensus, claim, details),
+                request,
+                ready_request: None,
+                is_late: true,
+                state: ClaimState::Standing,
+                expired_replicas: BTreeSet::new(),
             });
-            self.tips[tip.0].merge_headers(&self.consensus, &self.pool);
-            self.record_result(peer, tip, result.map_err(WrongReply::Proof));
-        }
-    }
-
-    /// Adds an authenticated answer to `request`.
-    pub fn add_opening(
-        &mut self,
-        peer: PeerIndex,
-        tip: TipIndex,
-        request: &OpeningRequest,
-        opening: &Opening,
-    ) {
-        if self.charge_headers(peer, opening.blocks.len().min(request.count_blocks())) {
-            let result = self.tips[tip.0].add_opening(&self.consensus, request, opening);
-            self.record_result(peer, tip, result.map_err(WrongReply::Audit));
-        }
-    }
-
-    /// Adds an authenticated ancestry proof for the stored tip's height.
-    pub fn add_ancestry(&mut self, peer: PeerIndex, tip: TipIndex, ancestry: AncestryProof) {
-        self.ancestries.push((peer, tip, ancestry));
+            self.claims.len() - 1
+        });
+        let (record, peer) = (&mut self.claims[index], &mut self.peers[peer.0]);
+        record.is_late &= std::mem::replace(&mut peer.windows[replica], Window::Answered) != Window::Open;
+        record.ready_request = record.ready_request.max(claim.is_ready.then_some(request));
+        (record.replica, record.request) = (replica, record.request.max(request));
+        peer.list_version = peer.list_version.max(details.list_version);
         self.update_tip(tip);
+        Ok(tip)
     }
 
-    /// Adds an update that came without authentication, and returns true. If it is wrong or would
-    /// refute anything, it returns false and changes nothing. `peer` only gets the credit.
-    pub fn add_update(
-        &mut self,
-        peer: PeerIndex,
-        tip: TipIndex,
-        update: Update,
-        is_prefetched: bool,
-    ) -> bool {
-        let Ok(headers) = update.segment.decode(&self.consensus) else { return false };
-        let mut updated = self.tips[tip.0].clone();
-        let is_valid = !headers.is_empty() && updated.add_headers(&self.consensus, 0, &headers).is_ok();
-        updated.merge_headers(&self.consensus, &self.pool);
-        let is_accepted = is_valid
-            && updated.contradiction.is_none()
-            && self.list_claims(tip).all(|heard| find_false_ancestor(&updated, &heard.claim).is_none())
-            && self.count_headers() + headers.len() <= HEADER_BUDGET;
-        if is_accepted {
-            self.charge_headers(peer, headers.len());
-            self.pool.insert_headers(&headers);
-            updated.is_prefetched = is_prefetched;
-            self.tips[tip.0] = updated;
-            self.updates.push(update);
-            self.update_tip(tip);
-        }
-        is_accepted
-    }
-
-    /// Does the part of `needs` that takes no peer: it draws samples, and continues proofs with known
-    /// headers. If it returns true, the evidence has changed and `needs` is out of date.
-    pub fn prepare(&mut self, needs: &Needs) -> bool {
-        let mut has_changed = false;
-        for (&index, query) in &needs.queries {
-            let tip = &mut self.tips[index.0];
-            if let Some((start_work, count)) = query.draw {
-                tip.unanswered_points.extend(tip.samples.draw_points(start_work, count, &mut self.generator));
-                has_changed = true;
-            }
-            if tip.proof.is_none() {
-                let header_count = tip.walk().headers().len();
-                tip.merge_headers(&self.consensus, &self.pool);
-                has_changed |= tip.walk().headers().len() != header_count || tip.contradiction.is_some();
-                self.update_tip(index);
-            }
-        }
-        has_changed
+    /// Records that `peer` gave a reply that no honest node gives.
+    pub(crate) fn refute_peer(&mut self, peer: PeerIndex, wrong_reply: WrongReply) {
+        self.peers[peer.0].wrong_reply.get_or_insert(wrong_reply);
     }
 
     /// Returns false, and ends the sync, if the headers exceed the budget.
-    fn charge_headers(&mut self, peer: PeerIndex, header_count: usize) -> bool {
+    pub(crate) fn charge_headers(&mut self, peer: PeerIndex, header_count: usize) -> bool {
         self.is_over_budget |= self.count_headers() + header_count > HEADER_BUDGET;
         self.peers[peer.0].header_count += if self.is_over_budget { 0 } else { header_count };
         !self.is_over_budget
     }
 
-    fn record_result(&mut self, peer: PeerIndex, tip: TipIndex, result: Result<(), WrongReply>) {
-        result.unwrap_or_else(|wrong_reply| self.refute_peer(peer, wrong_reply));
-        self.update_tip(tip);
-    }
-
-    /// Refutes the claimants that the facts about `index` contradict, and checks its ancestry proofs.
-    fn update_tip(&mut self, index: TipIndex) {
+    /// Refutes the claimants of a tip that contradicts itself, and checks the ancestry proofs of a complete one.
+    pub(crate) fn update_tip(&mut self, index: TipIndex) {
         let tip = &mut self.tips[index.0];
-        let mut refute = |peer: PeerIndex, wrong_reply| {
-            self.peers[peer.0].wrong_reply.get_or_insert(wrong_reply);
-        };
-        for heard in self.claims.iter().filter(|heard| heard.tip == index) {
-            if let Some(wrong_reply) = tip.contradiction.clone().or(find_false_ancestor(tip, &heard.claim)) {
-                refute(heard.peer, wrong_reply);
+        if let Some(contradiction) = &tip.contradiction {
+            for claim in self.claims.iter().filter(|claim| claim.tip == index) {
+                self.peers[claim.peer.0].wrong_reply.get_or_insert_with(|| contradiction.clone());
             }
         }
         let Some((proof, stored)) = tip.proof.as_ref().zip(self.stored.as_ref()) else { return };
         for (peer, _, ancestry) in self.ancestries.extract_if(.., |(_, tip, _)| *tip == index) {
             match ancestry.verify(&self.consensus, proof, stored.proof.tip()) {
                 Ok(is_ancestor) => tip.contains_stored_tip = Some(is_ancestor),
-                Err(error) => refute(peer, error.into()),
+                Err(error) => drop(self.peers[peer.0].wrong_reply.get_or_insert(error.into())),
             }
         }
         let height = Update::round_height(&self.consensus, stored.proof.tip().header.height);
@@ -278,20 +229,18 @@ impl Evidence {
             tip.contains_stored_tip.or_else(|| self.updates.iter().find_map(verify_update));
     }
 
-    pub(crate) fn has_unchecked_ancestry(&self, tip: TipIndex) -> bool {
-        self.ancestries.iter().any(|(_, other, _)| *other == tip)
+    pub(crate) fn find_claim(&self, peer: PeerIndex, tip: TipIndex) -> Option<usize> {
+        self.claims.iter().position(|claim| claim.peer == peer && claim.tip == tip)
     }
-}
 
-fn find_false_ancestor(tip: &Tip, claim: &Claim) -> Option<WrongReply> {
-    let (height, _) = claim.ancestors.into_iter().find(|named| tip.check_ancestor(*named) == Some(false))?;
-    Some(WrongReply::FalseAncestor { height })
-}
-
-impl Evidence {
     /// Returns the network's rules.
     pub fn consensus(&self) -> &Consensus {
         &self.consensus
+    }
+
+    /// Returns the parameters of the rule.
+    pub fn policy(&self) -> &Policy {
+        &self.policy
     }
 
     /// Returns the chain with which the sync began.
@@ -299,9 +248,24 @@ impl Evidence {
         self.stored.as_ref()
     }
 
+    /// Returns the height of that chain's tip.
+    pub fn get_stored_height(&self) -> Option<u64> {
+        self.stored().map(|stored| stored.proof.tip().header.height)
+    }
+
     /// Returns all claims in the order of arrival, the refuted ones included.
-    pub fn claims(&self) -> &[HeardClaim] {
+    pub fn claims(&self) -> &[ClaimRecord] {
         &self.claims
+    }
+
+    /// Returns the whole list, in the order of the draw.
+    pub fn peers(&self) -> &[Peer] {
+        &self.peers
+    }
+
+    /// Returns the peers that have been drawn, the skipped ones included.
+    pub fn list_drawn_peers(&self) -> impl Iterator<Item = (PeerIndex, &Peer)> + Clone {
+        self.peers[..self.drawn_count].iter().enumerate().map(|(index, peer)| (PeerIndex(index), peer))
     }
 
     /// Returns the facts about `tip`.
@@ -309,47 +273,37 @@ impl Evidence {
         &self.tips[tip.0]
     }
 
-    /// Returns the state of the request for the claim of `peer`.
-    pub fn get_hearing(&self, peer: PeerIndex) -> Hearing {
-        self.peers[peer.0].hearing
-    }
-
-    /// Returns the reply that refuted `peer`.
-    pub fn get_wrong_reply(&self, peer: PeerIndex) -> Option<&WrongReply> {
-        self.peers[peer.0].wrong_reply.as_ref()
-    }
-
-    /// Returns the number of headers from `peer`.
-    pub fn get_header_count(&self, peer: PeerIndex) -> usize {
-        self.peers[peer.0].header_count
-    }
-
     /// Returns the number of headers from all peers, duplicates included.
     pub fn count_headers(&self) -> usize {
-        self.peers.iter().map(|peer| peer.header_count).sum()
+        self.list_drawn_peers().map(|(_, peer)| peer.header_count).sum()
     }
 
-    /// Returns the heaviest claim of `peer`, refuted or not.
-    pub fn find_heaviest_claim(&self, peer: PeerIndex) -> Option<&HeardClaim> {
-        self.claims.iter().rfind(|heard| heard.peer == peer)
+    /// Returns whether a reply has exceeded the header budget, which ends the sync.
+    pub fn is_over_budget(&self) -> bool {
+        self.is_over_budget
+    }
+
+    /// Returns the claims of the peers that are not refuted.
+    pub fn list_valid_claims(&self) -> impl Iterator<Item = &ClaimRecord> + Clone {
+        self.claims.iter().filter(|claim| self.peers[claim.peer.0].wrong_reply.is_none())
     }
 
     /// Returns the claims of `tip` that are not refuted.
-    pub fn list_claims(&self, tip: TipIndex) -> impl Iterator<Item = &HeardClaim> + Clone {
-        self.claims.iter().filter(move |heard| heard.tip == tip && self.get_wrong_reply(heard.peer).is_none())
+    pub fn list_claims(&self, tip: TipIndex) -> impl Iterator<Item = &ClaimRecord> + Clone {
+        self.claims
+            .iter()
+            .filter(move |claim| claim.tip == tip && self.peers[claim.peer.0].wrong_reply.is_none())
     }
 
     /// Returns the tips that are not refuted, by descending work. The number of claimants never counts.
     /// Among equals, the stored tip and then a tip with a verified proof come first.
     pub fn rank_tips(&self) -> Vec<TipIndex> {
-        let mut ranking: Vec<_> = (0..self.tips.len())
-            .map(TipIndex)
-            .filter(|tip| self.list_claims(*tip).next().is_some())
-            .collect();
+        let tips = (0..self.tips.len()).map(TipIndex);
+        let mut ranking: Vec<_> = tips.filter(|tip| self.list_claims(*tip).next().is_some()).collect();
         let stored_hash = self.stored.as_ref().map(|stored| stored.proof.tip().hash);
         ranking.sort_by_key(|index| {
             let Tip { block, proof, .. } = self.get_tip(*index);
-            std::cmp::Reverse((block.work, Some(block.hash) == stored_hash, proof.is_some()))
+            Reverse((block.work, Some(block.hash) == stored_hash, proof.is_some()))
         });
         ranking
     }

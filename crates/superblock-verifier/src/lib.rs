@@ -1,42 +1,47 @@
-//! The rule by which a light client adopts a tip. This crate has no I/O, timers or connections.
+//! The trusted core of the light client: the rule by which it adopts a tip. It has no I/O.
 //!
-//! [`Evidence`] collects what peers have sent, and verifies each part as it is added. [`decide`] is a
-//! pure function of that evidence: it adopts a tip, refuses, or lists what it still [`Needs`]. Only it
-//! constructs a [`VerifiedChain`]. The caller authenticates claims, measures time, and reports which
-//! windows have closed and which claims have stalled.
+//! A [`Verifier`] creates each request, validates each reply and judges each timeout. What that shows is
+//! its [`Evidence`], and [`Evidence::check_adoption`] alone constructs a [`VerifiedChain`]. The caller
+//! chooses what to ask, whom and when, and a bad choice can only cause a refusal. It must pass on every
+//! reply, and report truthfully to the [`Timeouts`] what it has sent.
 //!
-//! `docs/security.md` states the rule and proves it. The modules follow its steps:
+//! `docs/security.md` states the rule and proves it.
 //!
-//! | module | steps |
+//! | module | job |
 //! |---|---|
-//! | `evidence`, `tip` | what is accepted as a fact, and what refutes a peer or a tip |
-//! | `hearing` | who must be asked and heard, the quorum and the supporters |
-//! | `rule` | the leader, and when a heavier claim is set aside |
-//! | `leader` | the floors, the proof, the stored chain and the clock |
-//! | `fork`, `dispute`, `audit` | the comparison of the leader with each lighter claim |
+//! | `verifier`, `request`, `replies` | requests, and the replies that answer them |
+//! | `evidence`, `tip` | the facts |
+//! | `timeouts`, `clock` | when a window closes or a claim stalls |
+//! | `check` | the conditions of an adoption |
+//! | `peers` | who must be heard, and who supports a tip |
+//! | `fork`, `audit` | the comparison of a tip with a lighter one |
 //! | `chain` | the stable tip, confirmations and the stored floor |
 
 mod audit;
 mod chain;
+mod check;
 mod clock;
-mod dispute;
 mod evidence;
 mod fork;
-mod hearing;
-mod leader;
-mod needs;
+mod peers;
 mod policy;
 mod reason;
-mod rule;
+mod replies;
+mod request;
 mod timeouts;
 mod tip;
+mod verifier;
 
+pub use audit::{AuditGap, FORK_SAMPLE_COUNT, Requirement};
 pub use chain::{RememberedAudit, StoredChain, StoredTipRelation, VerifiedChain};
+pub use check::Missing;
 pub use clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD};
-pub use evidence::{Claim, Evidence, HeardClaim, Hearing, PeerIndex, Service, TipIndex};
-pub use needs::{Blocker, Decision, Needs, ProofExtent, Query};
-pub use policy::{HEADER_BUDGET, MAXIMUM_ASKED_PEERS, Policy};
+pub use evidence::{Candidate, ClaimRecord, ClaimState, Evidence, Peer, PeerIndex, TipIndex, Window};
+pub use fork::{Fork, compute_work_ratio};
+pub use peers::Support;
+pub use policy::{HEADER_BUDGET, MAXIMUM_ASKED_PEERS, OPTIONAL_HEADER_LIMIT, Policy, WIDE_SAMPLE_SIZE};
 pub use reason::{UndecidedReason, WrongReply};
-pub use rule::decide;
-pub use timeouts::{ATTEMPT_DATAGRAM_COUNT, Endpoint, RequestId, TimeLimit, Timeouts};
+pub use request::{ProofRange, Round};
+pub use timeouts::{ATTEMPT_DATAGRAM_COUNT, ConnectionFailure, Endpoint, RequestId, TimeLimit, Timeouts};
 pub use tip::Tip;
+pub use verifier::Verifier;

@@ -1,10 +1,18 @@
 //! The parameters of the rule.
 
+use std::time::Duration;
+
 use superblock_chain::Work;
+
+use crate::TimeLimit;
 
 /// The limit on the headers of one sync, over all peers.
 pub const HEADER_BUDGET: usize = 999;
-/// The limit on the peers that one sync asks.
+/// Samples that the rule can do without are drawn only while a sync stays within this many headers.
+pub const OPTIONAL_HEADER_LIMIT: usize = 580;
+/// The number of peers in a widened sample.
+pub const WIDE_SAMPLE_SIZE: usize = 32;
+/// The limit on the peers that one sync draws.
 pub const MAXIMUM_ASKED_PEERS: usize = 96;
 
 /// The parameters of the rule. The defaults give the promises in `docs/security.md`.
@@ -27,10 +35,29 @@ pub struct Policy {
     pub close_race_ratio: f64,
     /// The largest accepted difference between the clock and the timestamp of the block k deep.
     pub clock_tolerance_seconds: u64,
+    /// The window in which a machine's claim is awaited.
+    pub claim_timeout: Duration,
+    /// The time for a machine to answer one round.
+    pub request_timeout: Duration,
+    /// Whether the client's transport has UDP.
+    pub uses_datagrams: bool,
 }
 
 impl Policy {
     pub(crate) const MINIMUM_SUPPORTER_COUNT: usize = 12;
+
+    pub(crate) fn get_claim_limit(&self) -> TimeLimit {
+        TimeLimit { window: self.claim_timeout, attempt_duration: self.claim_timeout / 20 * 17 }
+    }
+
+    pub(crate) fn get_round_limit(&self) -> TimeLimit {
+        TimeLimit { window: self.request_timeout, attempt_duration: self.request_timeout }
+    }
+
+    /// Returns the age of a sync from which late claims have no timeouts, once one of them has failed.
+    pub(crate) fn get_late_claim_limit(&self) -> Duration {
+        self.request_timeout.saturating_mul(3)
+    }
 }
 
 impl Default for Policy {
@@ -44,6 +71,9 @@ impl Default for Policy {
             security_bits: 64,
             close_race_ratio: 0.8,
             clock_tolerance_seconds: 86_400,
+            claim_timeout: Duration::from_secs(4),
+            request_timeout: Duration::from_secs(5),
+            uses_datagrams: true,
         }
     }
 }

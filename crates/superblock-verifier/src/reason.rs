@@ -39,8 +39,6 @@ pub enum UndecidedReason {
     HeaderBudget,
     #[error("the deadline passed before a tip was verified")]
     Deadline,
-    #[error("peers gave wrong replies or flooded the link, and no tip was verified within {seconds} s")]
-    Delayed { seconds: u64 },
     #[error("the process was suspended during the sync, so the peers' claims expired")]
     Suspended,
 }
@@ -60,7 +58,7 @@ impl UndecidedReason {
             Self::FutureChain { .. } => "future_chain",
             Self::HeaderBudget => "header_budget",
             Self::Deadline => "deadline",
-            Self::Delayed { .. } => "delayed",
+
             Self::Suspended => "suspended",
         }
     }

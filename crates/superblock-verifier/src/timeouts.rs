@@ -17,8 +17,21 @@ const PROMPT_ANSWER_DURATION: Duration = Duration::from_millis(200);
 /// The time after a failed connection that still counts, and within which the caller should retry.
 const RESET_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Added to that time for each byte that a machine's failed connections have wasted, which bounds a flood.
-const WASTED_BYTE_RETRY_DELAY: Duration = Duration::from_micros(100);
+/// Added to that time for each byte that a machine's failed connections have wasted beyond an allowance,
+/// which bounds a flood of unfinished frames.
+const WASTED_BYTE_RETRY_DELAY: Duration = Duration::from_micros(200);
+const WASTED_BYTE_ALLOWANCE: u32 = 32_768;
+
+/// Why a connection has ended. None of these is authenticated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConnectionFailure {
+    /// Its connect was refused, or had no route.
+    Unreachable,
+    /// It was closed or reset.
+    Reset,
+    /// A frame was too long, or failed authentication. No fault of an honest machine or of a link causes that.
+    Corrupt,
+}
 
 /// One machine of one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,12 +63,13 @@ struct Timer {
     created_at: Duration,
     first_sent_at: Option<Duration>,
     missing_datagram_count: u32,
+    /// The start of the last connection attempt.
+    attempt_start: Duration,
     /// The time until which a connection attempt counts: `Duration::MAX` while one is pending.
     attempt_end: Duration,
     /// The time that has counted, up to `updated_at`.
     counted_duration: Duration,
     updated_at: Duration,
-    has_connected: bool,
     has_expired: bool,
 }
 
@@ -81,6 +95,7 @@ impl Timer {
 #[derive(Debug, Default)]
 struct MachineRecord {
     wasted_byte_count: u32,
+    has_connected: bool,
     /// The counted time that completed connects have restarted.
     restarted_duration: Duration,
 }
@@ -132,10 +147,11 @@ impl Timeouts {
             created_at: self.clock.run_time(),
             first_sent_at: None,
             missing_datagram_count: if uses_datagrams { ATTEMPT_DATAGRAM_COUNT } else { 0 },
+            attempt_start: Duration::ZERO,
             attempt_end: Duration::ZERO,
             counted_duration: Duration::ZERO,
             updated_at: self.clock.now(),
-            has_connected: false,
+
             has_expired: false,
         };
         self.timers.insert(id, timer);
@@ -180,34 +196,40 @@ impl Timeouts {
 
     /// Records that `id` has been queued on a connection that carries no other request.
     pub fn record_attempt(&mut self, id: RequestId) {
-        self.update_timer(id, |timer, _| timer.attempt_end = Duration::MAX);
+        self.update_timer(id, |timer, _| {
+            (timer.attempt_start, timer.attempt_end) = (timer.updated_at, Duration::MAX)
+        });
     }
 
-    /// Records that the connect for `id` has completed. The first restarts its timer, but all restarts
-    /// together give one machine at most one further timeout.
+    /// Records that the connect for `id` has completed. A machine's first restarts the timer, and the duration of
+    /// a later one does not count. Together they give one machine at most one further timeout.
     pub fn record_connect(&mut self, id: RequestId) {
         self.update_timer(id, |timer, machine| {
-            if !std::mem::replace(&mut timer.has_connected, true) {
-                let allowance = timer.limit.attempt_duration.saturating_sub(machine.restarted_duration);
-                let duration = timer.counted_duration.min(allowance);
-                timer.counted_duration -= duration;
-                machine.restarted_duration += duration;
-            }
+            let has_connected = std::mem::replace(&mut machine.has_connected, true);
+            let duration = if has_connected { timer.updated_at - timer.attempt_start } else { Duration::MAX };
+            let allowance = timer.limit.attempt_duration.saturating_sub(machine.restarted_duration);
+            let duration = duration.min(timer.counted_duration).min(allowance);
+            timer.counted_duration -= duration;
+            machine.restarted_duration += duration;
         });
     }
 
     /// Records that the connection of `id` has failed, after `wasted_byte_count` bytes that formed no message.
-    pub fn record_failure(&mut self, id: RequestId, is_unreachable: bool, wasted_byte_count: u32) {
+    pub fn record_failure(&mut self, id: RequestId, failure: ConnectionFailure, wasted_byte_count: u32) {
         self.update_timer(id, |timer, machine| {
             machine.wasted_byte_count = machine.wasted_byte_count.saturating_add(wasted_byte_count);
-            let delay = if is_unreachable { REFUSAL_RETRY_DELAY } else { RESET_RETRY_DELAY }
-                + WASTED_BYTE_RETRY_DELAY * machine.wasted_byte_count;
+            let excess_count = machine.wasted_byte_count.saturating_sub(WASTED_BYTE_ALLOWANCE);
+            let delay = match failure {
+                ConnectionFailure::Unreachable => REFUSAL_RETRY_DELAY,
+                ConnectionFailure::Reset => RESET_RETRY_DELAY + WASTED_BYTE_RETRY_DELAY * excess_count,
+                ConnectionFailure::Corrupt => Duration::MAX,
+            };
             timer.attempt_end = timer.attempt_end.min(timer.updated_at + delay.min(timer.limit.window / 2));
         });
     }
 
     /// Records that the machine has answered `id` with "unknown tip". It is asked once more before it times out.
-    pub fn record_unknown_tip(&mut self, id: RequestId) {
+    pub(crate) fn record_unknown_tip(&mut self, id: RequestId) {
         self.update_timer(id, |timer, _| timer.attempt_end = timer.updated_at + timer.limit.window / 2);
     }
 

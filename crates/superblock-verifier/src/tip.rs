@@ -20,8 +20,6 @@ pub struct Tip {
     header: Header,
     walk: ProofWalk,
     pub(crate) proof: Option<Proof>,
-    /// Whether the proof was fetched before the rule asked for it.
-    pub(crate) is_prefetched: bool,
     /// Whether the history of its stable tip contains the stored tip, once an ancestry proof shows it.
     pub(crate) contains_stored_tip: Option<bool>,
     /// The leaves of its history that have been opened, with genesis and the tip itself.
@@ -45,7 +43,7 @@ impl Tip {
             header,
             walk: ProofWalk::new(consensus, hash),
             proof: None,
-            is_prefetched: false,
+
             contains_stored_tip: None,
             opened_blocks: BTreeMap::from([(0, genesis), (block.height, block)]),
             prefix_roots: BTreeMap::new(),
@@ -86,9 +84,26 @@ impl Tip {
         self.samples.sample_count()
     }
 
-    /// Returns whether it is known if the chain contains the stored tip.
-    pub fn has_ancestry(&self) -> bool {
-        self.contains_stored_tip.is_some()
+    /// Returns the number of samples that are uniform over the work after `start`.
+    pub fn count_samples_after(&self, start: &BlockReference) -> usize {
+        self.samples.count_samples_after(start.work)
+    }
+
+    /// Returns whether the block at `height` has been opened.
+    pub fn has_opened(&self, height: u64) -> bool {
+        self.opened_blocks.contains_key(&height)
+    }
+
+    /// Returns whether the root of the first `size` blocks is known.
+    pub fn has_prefix(&self, size: u64) -> bool {
+        self.prefix_roots.contains_key(&size)
+    }
+
+    /// Returns whether `block` is the tip, or contiguous headers show it to be an ancestor at most k deep.
+    pub(crate) fn has_recent_block(&self, consensus: &Consensus, block: &BlockReference) -> bool {
+        *block == self.block
+            || (block.height >= consensus.get_stable_height(self.block.height)
+                && self.find_ancestor(block.height) == Some(block.hash))
     }
 
     /// Returns whether an answer to `request` would add nothing.
@@ -98,12 +113,15 @@ impl Tip {
             && request.work_points.iter().all(|point| !self.unanswered_points.contains(point))
     }
 
-    /// Returns whether the chain has the named block, if the verified headers are contiguous from
-    /// its height to the tip.
-    pub(crate) fn check_ancestor(&self, (height, short_hash): NamedBlock) -> Option<bool> {
+    /// Returns the hash at `height`, if the verified headers are contiguous from there to the tip.
+    fn find_ancestor(&self, height: u64) -> Option<Hash> {
         let depth = usize::try_from(self.block.height.checked_sub(height)?).ok()?;
-        let ancestor = self.walk.headers().get(depth).filter(|ancestor| ancestor.header.height == height)?;
-        Some(ancestor.hash.0.starts_with(&short_hash))
+        Some(self.walk.headers().get(depth).filter(|ancestor| ancestor.header.height == height)?.hash)
+    }
+
+    /// Returns whether the chain has the named block, if contiguous headers show that.
+    pub(crate) fn check_ancestor(&self, (height, short_hash): NamedBlock) -> Option<bool> {
+        Some(self.find_ancestor(height)?.0.starts_with(&short_hash))
     }
 
     pub(crate) fn to_named_block(&self) -> NamedBlock {
@@ -124,13 +142,16 @@ impl Tip {
         })
     }
 
-    /// Continues the proof with headers that are already known.
-    pub(crate) fn merge_headers(&mut self, consensus: &Consensus, pool: &HeaderPool) {
+    /// Continues the proof with headers that are already known. Returns whether that added a fact.
+    pub(crate) fn merge_headers(&mut self, consensus: &Consensus, pool: &HeaderPool) -> bool {
+        let summarize = |tip: &Self| (tip.walk.headers().len(), tip.contradiction.is_some());
+        let summary = summarize(self);
         if let Err(error) = self.walk.extend_from_pool(consensus, pool) {
             self.contradiction = Some(error.into());
         }
         self.proof = self.proof.take().or_else(|| self.walk.to_proof().ok());
         self.record_contradiction(consensus, &[]);
+        summarize(self) != summary
     }
 
     /// Adds the answer to `request`. An error is the sender's.

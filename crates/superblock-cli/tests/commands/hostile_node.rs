@@ -106,7 +106,6 @@ fn each_valid_fork_wins_without_an_honest_peer_unless_its_ancestors_are_forged()
 }
 
 #[test]
-#[ignore = "the client's report still trusts named ancestors"]
 fn forged_ancestors_do_not_raise_the_reported_fork_point() {
     let options = build_options(Strategy::PrivateFork, Fault::None);
     let (honest_tip, outcomes) = sync_against_each(&[AdversaryOptions {

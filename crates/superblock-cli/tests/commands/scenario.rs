@@ -39,25 +39,21 @@ fn slow_honest_peer_outweighs_eight_fast_hostile_ones() {
 }
 
 #[test]
-#[ignore = "the client does not restart a timeout at the first connect yet"]
 fn distant_honest_peer_outweighs_twelve_hostile_ones() {
     run_small_version("distant-honest-peer.toml", 110_000);
 }
 
 #[test]
-#[ignore = "the client does not reconnect throughout a timeout yet"]
 fn connection_resets_do_not_overrule_the_honest_peer() {
     run_shipped_scenario("connection-resets.toml", 110_000, 0.5);
 }
 
 #[test]
-#[ignore = "the client does not ask for fresh support yet"]
 fn overload_after_a_reorg_gives_no_phone_the_abandoned_branch() {
     run_small_version("reorg-overload.toml", 5000);
 }
 
 #[test]
-#[ignore = "the client does not ask again before a close race yet"]
 fn deep_reorg_with_a_paused_node_is_no_close_race() {
     run_shipped_scenario("paused-node-reorg.toml", 5000, 1.0);
 }

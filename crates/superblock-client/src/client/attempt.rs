@@ -44,8 +44,7 @@ impl Client {
             let report = SyncReport::new_undecided(UndecidedReason::Suspended);
             return Ok(Attempt { report, findings: Findings::default(), proof: None, has_new_list: false });
         }
-        let (mut session, outcome) =
-            self.run_sync(&list.peers, &mut state, call.is_tip_recent, deadline, &mut progress).await;
+        let (mut session, outcome) = self.run_sync(&list.peers, &mut state, deadline, &mut progress).await;
         let decision_time = clock.get_elapsed_time();
 
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);

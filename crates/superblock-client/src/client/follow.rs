@@ -112,7 +112,6 @@ impl<'a> Follower<'a> {
                 blocks: &[],
                 proven_blocks: &proven_blocks,
                 scope: if is_repeated { SearchScope::Sample } else { SearchScope::Waves },
-                is_tip_recent: self.last_tip.is_some() || self.failure_count > 0,
             };
             let result = self.client.run_call(call, self.timeout).await;
             self.next_sync_time = compute_wake_time(&self.client, self.interval);

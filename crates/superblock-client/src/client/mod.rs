@@ -94,8 +94,6 @@ struct Call<'a> {
     /// The results of an earlier call, which need no new proof while their anchors are proof headers.
     proven_blocks: &'a [ProvenBlock],
     scope: SearchScope,
-    /// Whether the stored tip is at most a few blocks old.
-    is_tip_recent: bool,
 }
 
 impl Client {

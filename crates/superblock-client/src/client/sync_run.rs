@@ -37,7 +37,7 @@ impl Client {
         &self,
         list: &[PeerAddress],
         state: &mut State,
-        is_tip_recent: bool,
+
         deadline: Duration,
         progress: &mut Progress,
     ) -> (Session, SyncOutcome) {
@@ -48,8 +48,7 @@ impl Client {
         let mut candidates = session.list_candidates();
         state.peer_memory.annotate_candidates(&mut candidates, unix_time);
         let mut options = self.build_sync_options(deadline);
-        // The stripes would most often be of the stored tip.
-        options.uses_stripes &= !is_tip_recent;
+        options.has_used_datagrams |= state.chain.is_some() && !state.is_udp_blocked;
         if state.is_udp_blocked && environment.select_transport(options.transport) == Transport::Datagrams {
             options.transport = Transport::Streams;
             send_udp_probes(&mut session, candidates.len());

@@ -36,8 +36,8 @@ use crate::{
     DatagramSocket, Environment,
     environment::draw_seed,
     sync::{
-        Action, Candidate, ConnectionId, Endpoint, Input, StateMachine, StoredChain, SyncMachine,
-        SyncOptions, SyncOutcome,
+        Action, Candidate, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine, StoredChain,
+        SyncMachine, SyncOptions, SyncOutcome,
     },
 };
 
@@ -266,16 +266,22 @@ impl Session {
             Some((id, Ok(Some(message)))) => self.events.push_back(Event::Message(id, message)),
             Some((id, Err(error))) => {
                 self.failures.record_error(&error);
-                let is_unreachable = matches!(&error, TransportError::Io(error) if is_unreachable(error));
-                self.fail_connection(id, is_unreachable, error.to_string());
+                let failure = match &error {
+                    TransportError::Io(error) if is_unreachable(error) => ConnectionFailure::Unreachable,
+                    TransportError::MessageTooLong { .. } | TransportError::Authentication => {
+                        ConnectionFailure::Corrupt
+                    }
+                    _ => ConnectionFailure::Reset,
+                };
+                self.fail_connection(id, failure, error.to_string());
             }
             None => {}
         }
     }
 
-    fn fail_connection(&mut self, connection: ConnectionId, is_unreachable: bool, cause: String) {
+    fn fail_connection(&mut self, connection: ConnectionId, failure: ConnectionFailure, cause: String) {
         self.connections.retain(|(id, _)| *id != connection);
-        self.events.push_back(Event::Other(Input::Disconnect { connection, is_unreachable, cause }));
+        self.events.push_back(Event::Other(Input::Disconnect { connection, failure, cause }));
     }
 
     fn finish_lookup(&mut self, LookupResult { peer, added_replica_count, actions }: LookupResult) {
@@ -290,7 +296,7 @@ impl Session {
                 }
                 (Err(error), Action::Connect { connection }) => {
                     self.failures.record_lookup_failure();
-                    self.fail_connection(connection, true, error.to_string());
+                    self.fail_connection(connection, ConnectionFailure::Unreachable, error.to_string());
                 }
                 (Err(_), _) => {}
             }

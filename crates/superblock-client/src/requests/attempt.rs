@@ -38,7 +38,7 @@ impl RequestTable {
             Carrier::Datagram if entry.flight_count == 0 => Some(
                 entry
                     .first_attempt_at
-                    .map_or(Duration::ZERO, |time| time + 2 * self.get_retransmission_timeout()),
+                    .map_or(Duration::ZERO, |time| time + self.get_retransmission_timeout()),
             ),
             Carrier::Datagram => (entry.flight_count < ATTEMPT_DATAGRAM_COUNT || entry.progress_at.is_some())
                 .then(|| self.compute_loss_time(timeouts, id)),

@@ -64,7 +64,7 @@ impl RequestTable {
             let (offset, length) =
                 (range.start, if is_full { range.end - range.start } else { CHUNK_LENGTH });
             send_datagram(Some(*index), &|tag| match part.clone() {
-                Part::Update { rounded_height } => DatagramRequest::Data {
+                Part::Update { rounded_height, .. } => DatagramRequest::Data {
                     tag,
                     tip,
                     range: ByteRange { rounded_height, offset, length },

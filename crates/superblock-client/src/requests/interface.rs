@@ -3,21 +3,7 @@
 
 use std::time::Duration;
 
-use superblock_verifier::Endpoint;
-use superblock_wire::{PublicKey, SigningKey};
-
-/// One peer of the list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Candidate {
-    /// Its identity.
-    pub key: PublicKey,
-    /// The key of its signed claims. Without it, the claim is requested over Noise.
-    pub signing_key: Option<SigningKey>,
-    /// The number of its machines.
-    pub replica_count: usize,
-    /// Whether an earlier sync found it silent or overruled it, so that it is awaited only briefly.
-    pub is_remembered: bool,
-}
+use superblock_verifier::{ConnectionFailure, Endpoint};
 
 /// One Noise connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,8 +40,8 @@ pub enum Input<'a> {
     Connected(ConnectionId),
     /// A message that Noise has authenticated.
     Message(ConnectionId, &'a [u8]),
-    /// `connection` has ended for `cause`. `is_unreachable` if its connect was refused or had no route.
-    Disconnect { connection: ConnectionId, is_unreachable: bool, cause: String },
+    /// `connection` has ended for `cause`, which is of the kind `failure`.
+    Disconnect { connection: ConnectionId, failure: ConnectionFailure, cause: String },
     /// `byte_count` bytes arrived on `connection`, as part of a message or not. `None` stands for a
     /// connection of another state machine on the same link.
     Bytes { connection: Option<ConnectionId>, byte_count: usize },

@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-pub use interface::{Action, Candidate, ConnectionId, Input, StateMachine};
+pub use interface::{Action, ConnectionId, Input, StateMachine};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::{
@@ -57,7 +57,7 @@ pub(crate) trait Protocol {
 /// Data about a tip that one datagram can ask for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Part {
-    Update { rounded_height: u64 },
+    Update { rounded_height: u64, header_limit: u16 },
     Query(Request),
 }
 
@@ -243,8 +243,8 @@ impl RequestTable {
             }
             Input::Connected(connection) => self.record_connect(protocol.timeouts_mut(), connection),
             Input::Message(connection, message) => self.receive_message(protocol, connection, message),
-            Input::Disconnect { connection, is_unreachable, .. } => {
-                self.record_disconnect(protocol.timeouts_mut(), connection, is_unreachable)
+            Input::Disconnect { connection, failure, .. } => {
+                self.record_disconnect(protocol.timeouts_mut(), connection, failure)
             }
             Input::ReplicaCount { .. } | Input::Timeout => {}
         }

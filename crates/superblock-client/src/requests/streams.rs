@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_verifier::{RequestId, Timeouts};
+use superblock_verifier::{ConnectionFailure, RequestId, Timeouts};
 
 use super::{Action, ConnectionId, Entry, Protocol, RequestTable};
 
@@ -16,6 +16,12 @@ pub(super) struct Connection {
     round_trip_count: usize,
     /// The bytes since its last message.
     unconfirmed_byte_count: u32,
+}
+
+impl Entry {
+    fn uses_connection(&self, connection: ConnectionId) -> bool {
+        self.connection.as_ref().is_some_and(|own| own.id == connection)
+    }
 }
 
 impl RequestTable {
@@ -40,9 +46,17 @@ impl RequestTable {
         });
     }
 
+    /// Returns the size limit of the next message on `connection`.
+    pub(crate) fn get_read_limit(&self, protocol: &impl Protocol, connection: ConnectionId) -> usize {
+        let mut entries = self.entries.iter();
+        entries
+            .find(|(_, entry)| entry.uses_connection(connection))
+            .map_or(0, |(id, _)| protocol.get_read_limit(*id))
+    }
+
     fn find_entry(&mut self, connection: ConnectionId) -> Option<(RequestId, &mut Entry)> {
         let mut entries = self.entries.iter_mut().map(|(id, entry)| (*id, entry));
-        entries.find(|(_, entry)| entry.connection.as_ref().is_some_and(|own| own.id == connection))
+        entries.find(|(_, entry)| entry.uses_connection(connection))
     }
 
     fn find_connection(&mut self, connection: ConnectionId) -> Option<(RequestId, &mut Connection)> {
@@ -96,11 +110,11 @@ impl RequestTable {
         &mut self,
         timeouts: &mut Timeouts,
         connection: ConnectionId,
-        is_unreachable: bool,
+        failure: ConnectionFailure,
     ) {
         self.idle_connections.retain(|idle| *idle != connection);
         if let Some((id, state)) = self.end_attempt(connection) {
-            timeouts.record_failure(id, is_unreachable, state.unconfirmed_byte_count);
+            timeouts.record_failure(id, failure, state.unconfirmed_byte_count);
         }
     }
 

@@ -5,11 +5,14 @@ use std::time::Duration;
 use superblock_chain::Work;
 use superblock_verifier::Policy;
 
+/// The circuits of a proxy differ, so a fast peer shows nothing about the others.
+const PROXY_TIMEOUT_FACTOR: u32 = 5;
+
 /// How peers are reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum Transport {
-    /// Datagrams, and Noise connections for disputes and as the fallback.
+    /// Datagrams, and Noise connections as the fallback.
     #[default]
     Datagrams,
     /// Only Noise connections.
@@ -49,9 +52,9 @@ pub struct SyncOptions {
     pub clock_tolerance: Duration,
     /// How peers are reached.
     pub transport: Transport,
-    /// Whether a short update comes with the claims. That saves a round trip, and wastes its bytes if the
-    /// stored tip is still the newest.
-    pub uses_stripes: bool,
+    /// Whether a datagram has been answered on the phone's network before. If not, a connection is tried as
+    /// soon as the first datagrams seem lost.
+    pub has_used_datagrams: bool,
 }
 
 impl Default for SyncOptions {
@@ -64,20 +67,21 @@ impl Default for SyncOptions {
             minimum_work: policy.minimum_work,
             reference_difficulty: policy.reference_difficulty,
             deadline: Duration::from_secs(45),
-            claim_timeout: Duration::from_secs(4),
-            request_timeout: Duration::from_secs(5),
+            claim_timeout: policy.claim_timeout,
+            request_timeout: policy.request_timeout,
             hedge_delay: Duration::from_millis(400),
             security_bits: policy.security_bits,
             close_race_ratio: policy.close_race_ratio,
             clock_tolerance: Duration::from_secs(policy.clock_tolerance_seconds),
             transport: Transport::default(),
-            uses_stripes: true,
+            has_used_datagrams: false,
         }
     }
 }
 
 impl SyncOptions {
     pub(super) fn to_policy(&self) -> Policy {
+        let factor = if self.transport == Transport::Proxy { PROXY_TIMEOUT_FACTOR } else { 1 };
         Policy {
             peer_count: self.peer_count,
             minimum_peers: self.minimum_peers,
@@ -87,6 +91,9 @@ impl SyncOptions {
             security_bits: self.security_bits,
             close_race_ratio: self.close_race_ratio,
             clock_tolerance_seconds: self.clock_tolerance.as_secs(),
+            claim_timeout: self.claim_timeout.saturating_mul(factor),
+            request_timeout: self.request_timeout.saturating_mul(factor),
+            uses_datagrams: self.transport == Transport::Datagrams,
         }
     }
 }

@@ -1,12 +1,22 @@
 //! The result of one sync, with an account of each peer's part in it.
 
+use std::{ops::RangeInclusive, time::Duration};
+
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockReference, Level};
 use superblock_proof::{Proof, Score, compute_score};
-use superblock_verifier::{HeardClaim, Hearing, PeerIndex, Service, UndecidedReason, VerifiedChain};
+use superblock_verifier::{
+    ClaimRecord, ClaimState, Evidence, PeerIndex, UndecidedReason, VerifiedChain, Window,
+};
 use superblock_wire::SigningKey;
 
-use super::SyncMachine;
+use super::state::SyncState;
+
+/// More bytes than this, on connections that then failed, are a flood.
+const FLOOD_BYTE_COUNT: u32 = 8192;
+/// The range of [`SyncOutcome::retry_after`].
+const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(16);
 
 /// How one peer's part in a sync ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,8 +81,7 @@ pub struct PeerReport {
     pub outcome: PeerOutcome,
     /// The cause, for [`PeerOutcome::WrongReply`] and [`PeerOutcome::Silent`].
     pub cause: Option<String>,
-    /// Whether supporters overruled a claim that it did not serve. A newer tip that a timely peer mentioned
-    /// after its window does not count.
+    /// Whether supporters overruled a claim that it did not serve.
     pub is_overruled: bool,
     /// Set if it is to be remembered.
     pub fault: Option<PeerFault>,
@@ -102,115 +111,123 @@ pub struct SyncOutcome {
     /// Whether any claim came in a datagram.
     pub has_datagram_answer: bool,
     /// After a refusal that a later sync can overcome, the randomized time to wait before that sync.
-    pub retry_after: Option<std::time::Duration>,
+    pub retry_after: Option<Duration>,
 }
 
-impl SyncMachine {
-    pub(super) fn build_outcome(&self, result: Result<VerifiedChain, UndecidedReason>) -> SyncOutcome {
-        SyncOutcome {
-            peers: (0..self.contacts.len())
-                .map(|peer| self.build_peer_report(PeerIndex(peer), result.as_ref().ok()))
-                .collect(),
-            result,
-            header_count: self.evidence.count_headers(),
-            round_trip_count: self.round_trip_count,
-            has_datagram_answer: self.has_datagram_answer,
-            retry_after: None,
-        }
+pub(super) fn build_outcome(
+    state: &mut SyncState,
+    result: Result<VerifiedChain, UndecidedReason>,
+) -> SyncOutcome {
+    let asked = state.evidence().list_drawn_peers().filter(|(_, peer)| peer.is_asked);
+    SyncOutcome {
+        peers: asked.map(|(index, _)| build_peer_report(state, index, result.as_ref().ok())).collect(),
+        retry_after: result
+            .as_ref()
+            .is_err_and(UndecidedReason::can_retry)
+            .then(|| state.generator.random_range(RETRY_DELAYS)),
+        result,
+        header_count: state.evidence().count_headers(),
+        round_trip_count: state.table.round_trip_count(),
+        has_datagram_answer: state.has_datagram_answer(),
     }
+}
 
-    fn build_peer_report(&self, peer: PeerIndex, adopted: Option<&VerifiedChain>) -> PeerReport {
-        let (evidence, contact) = (&self.evidence, &self.contacts[peer.0]);
-        let heard = evidence.find_heaviest_claim(peer);
-        let (tip, adopted_tip) =
-            (heard.map(|heard| evidence.get_tip(heard.tip)), adopted.map(VerifiedChain::tip));
-        let common_height =
-            adopted.zip(heard).and_then(|(adopted, heard)| self.find_common_height(adopted.proof(), heard));
-        let is_overruled = adopted.is_some_and(|adopted| adopted.overruled_peers().contains(&peer));
-        let describe_silence = |cause: &str| {
-            let cause = contact
-                .last_error
-                .as_ref()
-                .map_or_else(|| cause.to_owned(), |error| format!("{cause}; last error: {error}"));
-            (PeerOutcome::Silent, Some(cause))
-        };
-        let (outcome, cause) = match (evidence.get_wrong_reply(peer), heard.zip(tip.map(|tip| tip.block()))) {
-            (Some(wrong_reply), _) => (PeerOutcome::WrongReply, Some(wrong_reply.to_string())),
-            (_, None) if evidence.get_hearing(peer) == Hearing::Silent => {
-                describe_silence("it did not answer within its window")
+/// Unless a quorum has answered, silence and delay may be the fault of the phone's own network.
+fn find_fault(state: &SyncState, index: PeerIndex, is_verified: bool) -> Option<PeerFault> {
+    let (evidence, peer) = (state.evidence(), &state.evidence().peers()[index.0]);
+    let has_delayed = |endpoint| state.get_machine(endpoint).longest_delay >= state.get_hedge_delay() / 4;
+    if peer.wrong_reply.is_some() {
+        Some(PeerFault::WrongReply)
+    } else if evidence.list_peer_claims(index).any(|claim| claim.state != ClaimState::Standing) {
+        Some(PeerFault::Stall)
+    } else if state
+        .list_machines(index)
+        .any(|endpoint| state.verifier.timeouts().get_wasted_byte_count(endpoint) > FLOOD_BYTE_COUNT)
+    {
+        Some(PeerFault::Flood)
+    } else if !peer.has_answered() {
+        is_verified.then_some(PeerFault::Silence)
+    } else {
+        (evidence.check_quorum().is_ok() && state.list_machines(index).all(has_delayed))
+            .then_some(PeerFault::Delay)
+    }
+}
+
+fn build_peer_report(state: &SyncState, index: PeerIndex, adopted: Option<&VerifiedChain>) -> PeerReport {
+    let (evidence, peer) = (state.evidence(), &state.evidence().peers()[index.0]);
+    let claim = evidence.list_peer_claims(index).max_by_key(|claim| evidence.get_tip(claim.tip).block().work);
+    let tip = claim.map(|claim| evidence.get_tip(claim.tip));
+    let fork =
+        adopted.zip(claim).and_then(|(adopted, claim)| compare_chains(evidence, adopted.proof(), claim));
+    let is_overruled = adopted.is_some_and(|adopted| adopted.overruled_peers().contains(&index));
+    let describe_silence = |cause: &str| {
+        let last_error =
+            state.list_machines(index).find_map(|endpoint| state.get_machine(endpoint).last_error.as_ref());
+        (
+            PeerOutcome::Silent,
+            Some(
+                last_error.map_or_else(|| cause.to_owned(), |error| format!("{cause}; last error: {error}")),
+            ),
+        )
+    };
+    let (outcome, cause) = match (&peer.wrong_reply, claim.zip(tip.map(|tip| tip.block()))) {
+        (Some(wrong_reply), _) => (PeerOutcome::WrongReply, Some(wrong_reply.to_string())),
+        (_, None) if peer.windows.contains(&Window::Open) => {
+            describe_silence("it had not answered when the sync ended")
+        }
+        (_, None) => describe_silence("it did not answer within its window"),
+        (_, Some((claim, _))) if claim.ready_request.is_none() => (PeerOutcome::Syncing, None),
+        (_, Some((claim, block))) => match adopted.map(VerifiedChain::tip) {
+            None if claim.state == ClaimState::Standing => (PeerOutcome::Undecided, None),
+            Some(adopted_tip) if block == adopted_tip => (PeerOutcome::Agreed, None),
+            Some(_) if fork.is_some_and(|(common_height, _)| common_height == block.height) => {
+                (PeerOutcome::Behind, None)
             }
-            (_, None) => describe_silence("it had not answered when the sync ended"),
-            (_, Some((heard, _))) if !heard.claim.is_ready => (PeerOutcome::Syncing, None),
-            (_, Some((heard, block))) => match adopted_tip {
-                None if heard.service < Service::Stalled => (PeerOutcome::Undecided, None),
-                Some(adopted_tip) if block == adopted_tip => (PeerOutcome::Agreed, None),
-                Some(_) if common_height == Some(block.height) => (PeerOutcome::Behind, None),
-                Some(adopted_tip) if block.work <= adopted_tip.work && !is_overruled => {
-                    (PeerOutcome::Lighter, None)
-                }
-                Some(_) if !is_overruled => (PeerOutcome::Ahead, None),
-                _ => describe_silence("it did not serve its claim in time"),
-            },
-        };
-        PeerReport {
-            peer: peer.0,
-            replica: contact.replica,
-            tip: tip.map(|tip| tip.block()),
-            outcome,
-            cause,
-            fault: match outcome {
-                PeerOutcome::WrongReply => Some(PeerFault::WrongReply),
-                PeerOutcome::Silent if heard.is_some() => Some(PeerFault::Stall),
-                PeerOutcome::Silent => adopted.map(|_| PeerFault::Silence),
-                _ => None,
-            },
-            is_overruled: is_overruled
-                && evidence
-                    .claims()
-                    .iter()
-                    .find(|heard| heard.peer == peer)
-                    .is_some_and(|first| first.service == Service::Stalled),
-            fork: adopted
-                .zip(heard)
-                .zip(common_height)
-                .map(|((adopted, heard), height)| self.build_fork_report(adopted.proof(), heard, height)),
-            sample_count: tip.map_or(0, |tip| tip.sample_count()),
-            header_count: evidence.get_header_count(peer),
-            signing_key: contact.signing_key,
-            list_version: contact.list_version,
-        }
+            Some(adopted_tip) if block.work <= adopted_tip.work && !is_overruled => {
+                (PeerOutcome::Lighter, None)
+            }
+            Some(_) if !is_overruled => (PeerOutcome::Ahead, None),
+            _ => describe_silence("it did not serve its claim in time"),
+        },
+    };
+    PeerReport {
+        peer: index.0,
+        replica: claim.map_or(0, |claim| claim.replica),
+        tip: tip.map(|tip| tip.block()),
+        outcome,
+        cause,
+        is_overruled,
+        fault: find_fault(state, index, adopted.is_some()),
+        fork: fork.map(|(_, report)| report),
+        sample_count: tip.map_or(0, |tip| tip.sample_count()),
+        header_count: peer.header_count,
+        signing_key: peer.stated_signing_key,
+        list_version: peer.list_version,
     }
+}
 
-    /// Returns the highest height known to be on the chain of `proof` and on the different one of `heard`.
-    fn find_common_height(&self, proof: &Proof, heard: &HeardClaim) -> Option<u64> {
-        let (evidence, tip) = (&self.evidence, self.evidence.get_tip(heard.tip));
-        let is_winner = |other: &&HeardClaim| evidence.get_tip(other.tip).block().hash == proof.tip().hash;
-        let winner = evidence.claims().iter().find(is_winner).filter(|winner| winner.tip != heard.tip)?.tip;
-        let is_in_proof = |(height, short_hash): &(u64, [u8; 20])| {
-            proof.find_header(*height).is_some_and(|header| header.hash.0.starts_with(short_hash))
-        };
-        (heard.claim.ancestors.into_iter().filter(is_in_proof).map(|(height, _)| height))
-            .chain(proof.contains_block(&tip.block()).then_some(tip.block().height))
-            .chain(Some(evidence.find_common_height(winner, heard.tip)).filter(|height| *height > 0))
-            .chain(tip.proof().map(|other| proof.find_common_header(other).header.height))
-            .max()
-    }
-
-    fn build_fork_report(&self, proof: &Proof, heard: &HeardClaim, common_height: u64) -> ForkReport {
-        let fork_point = proof.find_at_or_below(common_height).to_reference();
-        let compute_score_after_fork = |proof: &Proof| {
-            let committed_work = proof.tip().header.work.saturating_sub(fork_point.work);
-            compute_score(
-                self.evidence.consensus(),
-                proof.get_headers_after(fork_point.height),
-                committed_work,
-            )
-        };
-        ForkReport {
-            fork_point,
-            fork_level: proof.compute_fork_level(fork_point.height),
-            adopted_score: compute_score_after_fork(proof),
-            peer_score: self.evidence.get_tip(heard.tip).proof().map(compute_score_after_fork),
-        }
-    }
+/// Returns the highest height that is proved to be on the chain of `proof` and on the different one of `claim`,
+/// and the comparison after it. The ancestors that a claim names prove nothing.
+fn compare_chains(evidence: &Evidence, proof: &Proof, claim: &ClaimRecord) -> Option<(u64, ForkReport)> {
+    let tip = evidence.get_tip(claim.tip);
+    let is_winner = |other: &&ClaimRecord| evidence.get_tip(other.tip).block().hash == proof.tip().hash;
+    let winner = evidence.claims().iter().find(is_winner).filter(|winner| winner.tip != claim.tip)?.tip;
+    let heights = [
+        proof.contains_block(&tip.block()).then_some(tip.block().height),
+        Some(evidence.locate_fork(winner, claim.tip).common_height).filter(|height| *height > 0),
+        tip.proof().map(|other| proof.find_common_header(other).header.height),
+    ];
+    let common_height = heights.into_iter().max()??;
+    let fork_point = proof.find_at_or_below(common_height).to_reference();
+    let compute_score_after_fork = |proof: &Proof| {
+        let committed_work = proof.tip().header.work.saturating_sub(fork_point.work);
+        compute_score(evidence.consensus(), proof.get_headers_after(fork_point.height), committed_work)
+    };
+    let report = ForkReport {
+        fork_point,
+        fork_level: proof.compute_fork_level(fork_point.height),
+        adopted_score: compute_score_after_fork(proof),
+        peer_score: tip.proof().map(compute_score_after_fork),
+    };
+    Some((common_height, report))
 }

@@ -37,10 +37,10 @@ async fn sync_new_and_returning(network: &TestNetwork) -> [(usize, u128); 2] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_and_returning_phones_need_one_round_trip_if_the_stripes_hold_their_data() {
+async fn new_and_returning_phones_need_two_round_trips_and_nine_datagrams() {
     let network = create_network();
-    assert_eq!(sync_new_and_returning(&network).await, [(1, ROUND_TRIP.as_millis()); 2]);
-    assert_eq!((network.count_connections(), network.list_datagrams().len()), (0, 16));
+    assert_eq!(sync_new_and_returning(&network).await, [(2, 2 * ROUND_TRIP.as_millis()); 2]);
+    assert_eq!((network.count_connections(), network.list_datagrams().len()), (0, 18));
 }
 
 #[tokio::test(start_paused = true)]

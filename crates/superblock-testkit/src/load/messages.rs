@@ -71,7 +71,11 @@ impl StreamObserver<'_> {
                 }
                 (connection, StreamEvent::Settled)
             }
-            Input::Disconnect { connection, is_unreachable: true, .. } => (connection, StreamEvent::Refused),
+            Input::Disconnect {
+                connection,
+                failure: superblock_client::sync::ConnectionFailure::Unreachable,
+                ..
+            } => (connection, StreamEvent::Refused),
             Input::Disconnect { connection, .. } => (connection, StreamEvent::Reset),
             _ => return,
         };

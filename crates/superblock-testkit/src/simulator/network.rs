@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, iter, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use superblock_client::sync::{self, ConnectionId, Endpoint, Input, StateMachine, SyncMachine};
+use superblock_client::sync::{
+    self, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine, SyncMachine,
+};
 use superblock_wire::{
     ClaimDetails, Request, Response,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
@@ -349,12 +351,15 @@ impl<'a> Network<'a> {
             self.machine
                 .handle_input(now, Input::Bytes { connection: Some(id), byte_count: packet.byte_count });
         }
-        let (is_unreachable, cause) = match packet.content {
-            _ if is_oversized => (false, "the message exceeds the read limit"),
-            Some(Content::Refusal) => (true, "the connection was refused"),
+        let (failure, cause) = match packet.content {
+            _ if is_oversized => (ConnectionFailure::Corrupt, "the message exceeds the read limit"),
+            Some(Content::Refusal) => (ConnectionFailure::Unreachable, "the connection was refused"),
             Some(Content::Failure) => {
                 record.link_reset_count += u32::from(connection.stream.is_reset_by_link());
-                (false, "the connection failed")
+                (
+                    if packet.byte_count > 0 { ConnectionFailure::Corrupt } else { ConnectionFailure::Reset },
+                    "the connection failed",
+                )
             }
             Some(Content::Connected) => {
                 trace!(?now, connection = ?id, "connected");
@@ -387,6 +392,6 @@ impl<'a> Network<'a> {
         trace!(?now, connection = ?id, cause, "disconnected");
         self.close_connection(serial);
         self.machine
-            .handle_input(now, Input::Disconnect { connection: id, is_unreachable, cause: cause.to_owned() });
+            .handle_input(now, Input::Disconnect { connection: id, failure, cause: cause.to_owned() });
     }
 }

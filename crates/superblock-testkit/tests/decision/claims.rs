@@ -68,7 +68,8 @@ fn a_shallow_reorg_needs_no_audit_and_blames_nobody() {
 fn a_wrong_reply_eliminates_the_peer_and_not_its_tip() {
     let impostor = replace_responses(&HONEST, is_data_request, vec![Action::Send(vec![0xff; 9])]);
     let mut peers = outnumber_honest_peer(impostor);
-    peers[7].round_trip *= 2;
+    peers[7] = SimulatedPeer::from_prover(&HONEST).withhold_datagram_data();
+peers[7].round_trip *= 2;
     let record = set_up_new_client(peers).run_sync();
     assert_adopts(&record, &HONEST);
     assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::WrongReply; 7]);

@@ -18,9 +18,7 @@ fn check_fault(fault: Fault) {
         for seed in 0..3 {
             let adversary = build_adversary(strategy, fault, seed);
             let facts = oracle.measure_chain(&**adversary.prover().view());
-            // The first strategy is granted the superblocks of its claim beyond its hash share.
-            let has_higher_score =
-                strategy == Strategy::InflatedSuperblocks || facts.real_work > HONEST.tip().work;
+            let has_higher_score = facts.real_work > HONEST.tip().work;
             for replacement_count in [0, 12] {
                 let first_peers = outnumber_honest_peer(SimulatedPeer::from_adversary(&adversary));
                 let peers = [first_peers, list_peers(&HONEST, replacement_count)].concat();

@@ -125,10 +125,23 @@ fn a_client_that_gets_no_answer_paces_its_requests() {
 }
 
 #[test]
-fn a_remembered_peer_that_has_recovered_prevents_a_lighter_tip() {
-    for (round_trip, hostile_count) in [(100, 7), (100, 19), (150, 7), (150, 19)] {
+fn a_remembered_peer_has_its_whole_window_unless_12_others_support_the_tip() {
+    for (round_trip, hostile_count) in [(100, 7), (100, 11), (600, 7), (1500, 11)] {
         let round_trip = to_duration(round_trip);
         let peer = SimulatedPeer { is_remembered: true, round_trip, ..SimulatedPeer::from_prover(&HONEST) };
-        run_both_clients(oppose_peer(peer, hostile_count)).iter().for_each(assert_adopts_honest_tip);
+        for others in [Vec::new(), list_silent_peers(4), list_peers(&build_fork(2000, 100), 4)] {
+            let peers = [oppose_peer(peer.clone(), hostile_count), others].concat();
+            run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
+        }
     }
+}
+
+#[test]
+fn skipped_peers_count_as_silent_in_the_supporter_quorum() {
+    let remembered = SimulatedPeer { is_remembered: true, ..SimulatedPeer::from_prover(&HONEST) };
+    let run_sync = |count| set_up_new_client([vec![remembered.clone(); count], list_peers(&LIGHTER, 12)].concat()).run_sync();
+    assert_adopts_honest_tip(&run_sync(9));
+    let record = run_sync(8);
+    assert_adopts(&record, &LIGHTER);
+    assert!(record.peers[..8].iter().all(|peer| peer.asked_time.is_none()));
 }

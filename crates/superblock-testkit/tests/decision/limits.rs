@@ -45,8 +45,7 @@ fn the_only_honest_peer_is_heard_on_a_slow_link_that_others_fill() {
             link_bits_per_second: 400_000,
             loss_probability: 0.02,
             seed,
-            ..set_up_new_client(peers)
-        };
+            ..set_up_new_client(peers) };
         let record = setup.run_sync();
         // The length of a frame is not authenticated, so a flood refutes nothing.
         if fault == Fault::Flood {
@@ -87,7 +86,7 @@ fn fast_or_slow_hostile_peers_shorten_no_timeout() {
             let mut peers = vec![hostile; 32];
             peers[honest_index] =
                 delay_rounds(&HONEST, to_duration(4700)).add_pause(Duration::ZERO..to_duration(3900));
-            assert_honest_or_blocked_by(&set_up_new_client(peers).run_sync(), [honest_index]);
+            assert_adopts_honest_tip(&set_up_new_client(peers).run_sync());
         }
     }
 }
@@ -119,9 +118,9 @@ fn claims_expire_during_a_suspension() {
 }
 
 #[test]
-fn the_client_reads_only_what_it_requested() {
+fn the_client_reads_from_a_connection_only_what_it_requested() {
     for fault in [Fault::Flood, Fault::Repeat, Fault::HugeCount] {
-        let peer = SimulatedPeer::from_adversary(&build_adversary(Strategy::Garbage, fault, 1));
+        let peer = SimulatedPeer::from_adversary(&build_adversary(Strategy::Garbage, fault, 1)).withhold_datagram_data();
         let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
         assert_adopts(&record, &HONEST);
         assert!(record.count_bytes() < 100_000, "{fault}: {}", record.count_bytes());

@@ -53,12 +53,12 @@ fn seven_stallers_block_a_list_of_20_with_two_honest_peers_down() {
 }
 
 #[test]
-fn a_supporter_is_ready_and_within_k_blocks() {
+fn a_supporter_is_ready_and_among_the_last_k_blocks() {
     let build_ancestor = |depth| build_branch(&LIGHTER, LIGHTER.tip().height - depth, 0, 0);
     let sibling = build_branch(&LIGHTER, LIGHTER.tip().height - 3, 2, 1);
     for (twelfth, is_supporter) in [
         (SimulatedPeer::from_prover(&build_ancestor(31)), true),
-        (SimulatedPeer::from_prover(&sibling), true),
+        (SimulatedPeer::from_prover(&sibling), false),
         (SimulatedPeer::from_prover(&build_ancestor(33)), false),
         (SimulatedPeer::from_syncing_prover(&LIGHTER), false),
     ] {

@@ -46,11 +46,11 @@ fn replicas_count_once_in_every_quorum() {
 }
 
 #[test]
-fn a_remembered_peer_is_asked_beside_a_substitute_and_not_awaited() {
+fn a_remembered_peer_is_skipped_for_12_supporters() {
     let remembered = SimulatedPeer { is_remembered: true, ..SimulatedPeer::new_silent() };
     let record = set_up_new_client([vec![remembered], list_peers(&HONEST, 19)].concat()).run_sync();
     assert_adopts_honest_tip(&record);
-    assert_eq!(record.count_asked_peers(), 9);
+    assert_eq!(record.count_asked_peers(), 12);
     assert_ends_within(&record, 500);
 }
 
@@ -66,9 +66,7 @@ fn further_addresses_take_no_time_from_a_machine_that_meets_its_timeouts() {
     let distant = SimulatedPeer { round_trip: to_duration(450), ..SimulatedPeer::from_prover(&HONEST) };
     for machine in [distant, delay_rounds(&HONEST, to_duration(1000)), delay_rounds(&HONEST, to_duration(4300))] {
         for replicas in [list_silent_peers(1), list_silent_peers(3), vec![machine.clone()]] {
-            for record in run_both_clients(oppose_peer(SimulatedPeer { replicas, ..machine.clone() }, 19)) {
-                assert_honest_or_blocked_by(&record, [0]);
-            }
+            for record in run_both_clients(oppose_peer(SimulatedPeer { replicas, ..machine.clone() }, 19)) { assert_adopts_honest_tip(&record); }
         }
     }
 }
@@ -81,7 +79,7 @@ fn the_heaviest_replica_is_heard_after_any_number_of_lagging_ones() {
     let record = set_up_new_client(oppose_peer(SimulatedPeer { replicas, ..first }, 7)).run_sync();
     let is_heard = record.peers[0].claims.iter().any(|delivered| delivered.claim.tip == *HONEST.sealed_tip());
     assert!(is_heard, "{:?}", record.peers[0].claims);
-    assert_honest_or_blocked_by(&record, [0]);
+    assert_adopts_honest_tip(&record);
 }
 
 #[test]

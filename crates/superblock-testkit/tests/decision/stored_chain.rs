@@ -11,13 +11,13 @@ use super::setup::*;
 use crate::fixture::*;
 
 #[test]
-fn an_update_takes_two_round_trips_and_a_short_one_comes_with_the_claims() {
+fn an_update_takes_two_round_trips() {
     for offline_blocks in [0, 1, 31, 32, 33, 70, 1000, 4320] {
         let record =
             set_up_returning_client(&build_fork(offline_blocks, 0), list_peers(&HONEST, 8)).run_sync();
         let relation = assert_adopts(&record, &HONEST).stored_tip_relation();
         assert_eq!(relation, Some(StoredTipRelation::Extended));
-        let limit = if offline_blocks <= 70 { CLAIM_ROUND_TRIP_COUNT } else { 2 };
+        let limit = if offline_blocks == 0 { CLAIM_ROUND_TRIP_COUNT } else { 2 };
         assert!(
             record.outcome.round_trip_count <= limit,
             "{offline_blocks}: {}",

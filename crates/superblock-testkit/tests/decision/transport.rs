@@ -130,7 +130,7 @@ fn two_claims_of_one_peer_do_not_use_up_each_others_timeout() {
         let record = SyncSetup::new(&HONEST, oppose_peer(peer, 19)).run_sync();
         assert_ne!(record.peers[0].claims[0].claim, record.peers[0].claims[1].claim);
         if !record.outcome.result.as_ref().is_ok_and(|adopted| adopted.tip() == parent.tip()) {
-            assert_honest_or_blocked_by(&record, [0]);
+            assert_adopts_honest_tip(&record);
         }
     }
 }
@@ -143,9 +143,7 @@ fn a_claim_that_crosses_the_fallback_to_noise_leaves_the_first_round_its_timeout
             .delay_messages(|_, _| to_duration(3000));
         let peer =
             peer.alter_datagrams(move |_, _, actions| [vec![Action::Delay(claim_delay)], actions].concat());
-        run_both_clients(oppose_peer(peer, 19))
-            .iter()
-            .for_each(|record| assert_honest_or_blocked_by(record, [0]));
+        run_both_clients(oppose_peer(peer, 19)).iter().for_each(assert_adopts_honest_tip);
     }
 }
 

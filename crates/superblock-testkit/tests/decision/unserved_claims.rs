@@ -84,7 +84,7 @@ fn a_claimant_is_overruled_only_after_it_has_owed_a_reply_over_noise_for_5_s() {
 fn every_claimant_of_a_tip_is_asked_before_it_is_overruled() {
     let peers = [
         vec![stop_after_claim(&HONEST); 7],
-        vec![delay_rounds(&HONEST, to_duration(2500))],
+        vec![delay_rounds(&HONEST, to_duration(4500))],
         list_peers(&LIGHTER, 24),
     ];
     assert_adopts_honest_tip(&set_up_new_client(peers.concat()).run_sync());
@@ -93,8 +93,7 @@ fn every_claimant_of_a_tip_is_asked_before_it_is_overruled() {
 #[test]
 fn a_claimant_that_meets_its_timeouts_is_never_overruled() {
     let run_syncs = |delay| run_both_clients(oppose_peer(delay_rounds(&HONEST, to_duration(delay)), 31));
-    run_syncs(3000).iter().for_each(assert_adopts_honest_tip);
-    run_syncs(4700).iter().for_each(|record| assert_honest_or_blocked_by(record, [0]));
+    [3000, 4500, 4700].into_iter().flat_map(run_syncs).for_each(|record| assert_adopts_honest_tip(&record));
 }
 
 #[test]
@@ -120,7 +119,7 @@ fn time_in_a_stalled_client_is_not_owed() {
 }
 
 #[test]
-fn a_late_claim_needs_supporters_and_gets_no_allowance() {
+fn a_late_claim_needs_supporters_and_gets_its_whole_timeout() {
     // The second peer keeps the sync running until the first one's claim arrives.
     let late = stop_after_claim(&HONEST).add_pause(Duration::ZERO..to_duration(4600));
     let set_up = |count| {
@@ -131,7 +130,7 @@ fn a_late_claim_needs_supporters_and_gets_no_allowance() {
     };
     let record = set_up(30).run_sync();
     assert_adopts(&record, &LIGHTER);
-    assert!(record.elapsed < record.peers[0].claims[0].time + OWED_TIME, "{:?}", record.elapsed);
+    assert!(record.elapsed >= record.peers[0].claims[0].time + OWED_TIME, "{:?}", record.elapsed);
     assert_blocked_by(&set_up(11).run_sync(), [0, 1]);
 }
 

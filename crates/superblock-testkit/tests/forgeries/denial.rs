@@ -142,6 +142,10 @@ fn lighter_claims_that_stall_delay_a_sync_by_at_most_20_seconds() {
 #[test]
 fn no_datagram_fault_causes_a_refusal() {
     assert_bounded_delays(DatagramFault::value_variants().iter().flat_map(|&fault| {
-        [(Strategy::Impostor, Fault::None, fault), (Strategy::Stall, Fault::ClaimOnly, fault)]
+        [
+            (Strategy::Impostor, Fault::None, fault),
+            (Strategy::Stall, Fault::ClaimOnly, fault),
+            (Strategy::Stall, Fault::ClaimsInTurn, fault),
+        ]
     }));
 }

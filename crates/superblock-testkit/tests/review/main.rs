@@ -10,3 +10,5 @@ mod link_clock;
 mod rising_claims;
 mod slow_link;
 mod timely_peers;
+mod vetoes;
+mod wrong_tips;

@@ -1,0 +1,102 @@
+//! The samples of screens and audits.
+
+use superblock_chain::{BlockReference, Work};
+use superblock_proof::{Proof, compute_score};
+use superblock_verifier::{
+    AuditGap, FORK_SAMPLE_COUNT, OPTIONAL_HEADER_LIMIT, Requirement, Tip, TipIndex, UndecidedReason,
+};
+
+use super::Planner;
+use crate::sync::state::Service;
+
+/// The samples after a fork point that a claim answers before anything larger is downloaded for it.
+pub(super) const SCREEN_SAMPLE_COUNT: usize = 12;
+/// The samples with which a screen starts. They expose most liars.
+pub(super) const FIRST_SAMPLE_COUNT: usize = 4;
+/// The further samples of a leader whose superblocks do not beat a rival's.
+const LOW_SCORE_SAMPLE_COUNT: usize = 64;
+
+/// Returns whether `tip` has answered all its samples, and at least those of one screen.
+pub(in crate::sync) fn has_passed_screen(tip: &Tip) -> bool {
+    tip.sample_count() >= FORK_SAMPLE_COUNT && tip.unanswered_points().is_empty()
+}
+
+impl Planner<'_> {
+    /// Returns whether the block of `tip` at `height` has been opened, and otherwise requests it.
+    pub(super) fn require_block(&mut self, tip: TipIndex, height: u64) -> bool {
+        let is_opened = self.evidence.get_tip(tip).has_opened(height);
+        if !is_opened {
+            self.get_query(tip).round.heights.insert(height);
+        }
+        is_opened
+    }
+
+    /// Returns whether `tip` has answered `count` samples after `start`, and otherwise requests them.
+    pub(super) fn require_samples(&mut self, tip: TipIndex, start: &BlockReference, count: usize) -> bool {
+        let missing_count = count.saturating_sub(self.evidence.get_tip(tip).count_samples_after(start));
+        // A slow claimant gets spare samples, because one that is missing later would cost it a round.
+        let spare_count =
+            if missing_count > 0 && self.state.get_service(tip) > Service::Prompt { count / 4 } else { 0 };
+        let mut gap = AuditGap::default();
+        self.evidence.require_samples(tip, start, missing_count + spare_count, &mut gap);
+        self.request_gap(tip, gap)
+    }
+
+    /// Like [`Self::require_samples`] for a screen. Two thirds of its samples suffice, so that a fork point
+    /// that moves a little costs no further round.
+    pub(super) fn require_screen(&mut self, tip: TipIndex, start: &BlockReference) -> bool {
+        let is_sufficient = self.evidence.get_tip(tip).count_samples_after(start) >= FORK_SAMPLE_COUNT;
+        self.require_samples(tip, start, if is_sufficient { 0 } else { SCREEN_SAMPLE_COUNT })
+    }
+
+    /// Starts the screen of a tip before its fork with `rival` is located. If the rival is honest, a liar has
+    /// invented at least its lead.
+    pub(super) fn start_screen(&mut self, index: TipIndex, rival: TipIndex) {
+        let tip = self.evidence.get_tip(index);
+        if tip.proof().is_none() && tip.sample_count() == 0 {
+            let (work, rival_work) = (tip.block().work, self.get_work(rival));
+            let draws = (rival_work < work)
+                .then_some((rival_work.saturating_sub(work - rival_work), FIRST_SAMPLE_COUNT));
+            self.request_gap(index, AuditGap { heights: Vec::new(), draws: Vec::from_iter(draws) });
+        }
+    }
+
+    /// Returns whether `leader`, whose proof is `proof`, meets `requirement`, and otherwise requests what it lacks.
+    pub(super) fn require_audit(
+        &mut self,
+        leader: TipIndex,
+        proof: &Proof,
+        requirement: &Requirement,
+    ) -> Result<bool, UndecidedReason> {
+        let evidence = self.evidence;
+        let mut gap = evidence.find_audit_gap(leader, proof, requirement).ok_or_else(|| {
+            evidence.find_close_race(leader, requirement).unwrap_or(UndecidedReason::HeaderBudget)
+        })?;
+        let sample_count = evidence.count_missing_samples(leader, requirement);
+        if !gap.draws.is_empty() && sample_count > 0 && self.has_low_score(proof, requirement) {
+            let allowance =
+                OPTIONAL_HEADER_LIMIT.saturating_sub(evidence.estimate_headers(leader, requirement));
+            evidence.require_samples(
+                leader,
+                &requirement.start,
+                sample_count + allowance.min(LOW_SCORE_SAMPLE_COUNT),
+                &mut gap,
+            );
+        }
+        Ok(self.request_gap(leader, gap))
+    }
+
+    /// The comparison at the fork level: returns whether the leader's best argument fails to beat the
+    /// rival's. The rival's committed work caps its score, and stands in for one that is unknown.
+    fn has_low_score(&self, proof: &Proof, requirement: &Requirement) -> bool {
+        let fork_point = proof.find_at_or_below(requirement.start.height).header;
+        let compute_capped_score = |proof: &Proof, work: Work| {
+            compute_score(self.evidence.consensus(), proof.get_headers_after(fork_point.height), work)
+                .get_capped_weight()
+        };
+        let rival_work = requirement.work.saturating_sub(fork_point.work);
+        let rival_proof = requirement.rival.and_then(|(rival, _)| self.evidence.get_tip(rival).proof());
+        compute_capped_score(proof, proof.tip().header.work - fork_point.work)
+            <= rival_proof.map_or(rival_work, |proof| compute_capped_score(proof, rival_work))
+    }
+}

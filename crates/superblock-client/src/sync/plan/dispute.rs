@@ -1,0 +1,220 @@
+//! What to ask about the lighter tips.
+
+use std::cmp::Reverse;
+
+use superblock_verifier::{FORK_SAMPLE_COUNT, Requirement, TipIndex};
+
+use super::{
+    Halt, Planner, ProofExtent, Step,
+    audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT},
+    fork_search::{EXPENSIVE_RATIO, ForkSearch},
+    wait_until,
+};
+use crate::sync::state::Service;
+
+/// The samples that both sides of a close race pass before it causes a refusal.
+const CLOSE_RACE_SAMPLE_COUNT: usize = 48;
+/// Below this share, a rival adds hardly more than the fewest samples of any audit.
+const NEGLIGIBLE_RATIO: f64 = 0.1;
+/// With more rivals than this, their audits could add up to the header budget, so all answer a few samples.
+const UNSCREENED_RIVAL_COUNT: usize = 2;
+
+impl Planner<'_> {
+    /// Returns what the tips among `lighter` require of `leader`, apart from those that stalled before they could say.
+    pub(super) fn list_rival_requirements(
+        &mut self,
+        leader: TipIndex,
+        lighter: &[TipIndex],
+    ) -> Step<Vec<Requirement>> {
+        let evidence = self.evidence;
+        let mut rivals = lighter.to_vec();
+        rivals.retain(|&rival| {
+            !evidence.is_settled(leader, rival)
+                && !evidence.is_audit_remembered(leader, rival)
+                && evidence.find_audited_tip(leader, rival).is_none()
+        });
+        let is_complete = rivals.extract_if(.., |rival| self.request_anchor(leader, *rival)).count() == 0;
+        if self.state.get_service(leader) > Service::Prompt {
+            wait_until(self.screen_against_one(leader, &rivals))?;
+        } else if !rivals.is_empty() {
+            wait_until(!self.request_extension(leader, lighter))?;
+            self.screen_against_one(leader, &rivals);
+        }
+        let rivals: Vec<_> =
+            rivals.into_iter().map(|rival| (rival, self.search_fork(leader, rival))).collect();
+        // A rival is sampled only for a leader that has passed its own screen.
+        let tip = evidence.get_tip(leader);
+        let has_passed_before = tip.proof().is_some()
+            && tip.sample_count() >= SCREEN_SAMPLE_COUNT + tip.unanswered_points().len();
+        wait_until(
+            rivals.iter().filter(|(_, fork)| !self.screen_tip(leader, fork)).count() == 0
+                || has_passed_before,
+        )?;
+        let (mut requirements, mut unresolved, mut race) = (Vec::new(), Vec::new(), None);
+        for (rival, fork) in &rivals {
+            match self.examine_rival(leader, *rival, fork, rivals.len()) {
+                Ok(requirement) => requirements.push(requirement),
+                Err(Halt::Pending) => unresolved.push(*rival),
+                Err(refusal) => race = race.or(Some((*rival, refusal))),
+            }
+        }
+        if let Some((rival, refusal)) = race {
+            // Two forged tips can share their unmined blocks, which only a third tip's fork point exposes.
+            let have_passed = [leader, rival].map(|side| self.screen_against_all(side, lighter));
+            if have_passed == [true; 2] {
+                return self.refresh_race(leader, rival).and(Err(refusal));
+            }
+            wait_until(have_passed[0])?;
+            unresolved.push(rival);
+        }
+        // A rival that has no open question waits for the leader, and is not set aside for that.
+        let is_slow =
+            |rival: &TipIndex| self.state.get_service(*rival) > Service::Prompt && self.is_queried(*rival);
+        let slow: Vec<_> = unresolved.iter().copied().filter(is_slow).collect();
+        if !slow.is_empty() && self.state.get_service(leader) == Service::Prompt {
+            self.record_blockers(leader, &slow);
+        }
+        let have_stalled =
+            slow == unresolved && slow.iter().all(|rival| self.state.get_service(*rival) == Service::Stalled);
+        wait_until(is_complete && have_stalled)?;
+        Ok(requirements)
+    }
+
+    /// Returns the work that `rival` requires the leader to show, or the refusal for a close race.
+    /// A rival whose claim is expensive must first answer samples itself, unless it is slow and
+    /// the leader can afford the audit without that.
+    fn examine_rival(
+        &mut self,
+        leader: TipIndex,
+        rival: TipIndex,
+        fork: &ForkSearch,
+        rival_count: usize,
+    ) -> Step<Requirement> {
+        let requirement = self.evidence.build_requirement(leader, rival);
+        let is_screened = fork.is_bracketed()
+            && match fork.ratio {
+                ratio if ratio > EXPENSIVE_RATIO => self.require_screen(rival, &fork.start),
+                ratio if ratio > NEGLIGIBLE_RATIO && rival_count > UNSCREENED_RIVAL_COUNT => {
+                    let has_samples = self.evidence.get_tip(rival).count_samples_after(&fork.start)
+                        >= FIRST_SAMPLE_COUNT / 2;
+                    self.require_samples(rival, &fork.start, if has_samples { 0 } else { FIRST_SAMPLE_COUNT })
+                }
+                _ => true,
+            };
+        let (is_examined, is_slow) =
+            (is_screened && fork.is_located(), self.state.get_service(rival) > Service::Prompt);
+        if let Some(reason) = self.evidence.find_close_race(leader, &requirement) {
+            if is_slow && fork.is_bracketed() {
+                // Each of its rounds takes seconds, so it gets all its samples in one.
+                self.require_samples(rival, &fork.start, CLOSE_RACE_SAMPLE_COUNT);
+            }
+            wait_until(is_examined && self.require_block(leader, fork.common_height))?;
+            let have_passed =
+                [leader, rival].map(|tip| self.require_samples(tip, &fork.start, CLOSE_RACE_SAMPLE_COUNT));
+            wait_until(have_passed == [true; 2])?;
+            return Err(Halt::Refuse(reason));
+        }
+        wait_until(is_examined || (is_slow && self.evidence.is_affordable(leader, &requirement)))?;
+        Ok(requirement)
+    }
+
+    fn is_queried(&self, tip: TipIndex) -> bool {
+        self.plan.queries.get(&tip).is_some_and(|query| {
+            let point_count = self.evidence.get_tip(tip).unanswered_points().len();
+            query.draw.is_some()
+                || query.round.prefix_sizes.len() + query.round.heights.len() + point_count > 0
+        })
+    }
+
+    /// Returns whether `rival` is being asked for the anchor of a remembered audit, which would replace a new one.
+    fn request_anchor(&mut self, leader: TipIndex, rival: TipIndex) -> bool {
+        self.evidence.find_remembered_audit(leader, rival).is_some_and(|audit| {
+            audit.anchor.height <= self.evidence.get_tip(rival).block().height
+                && self.state.get_service(rival) == Service::Prompt
+                && !self.require_block(rival, audit.anchor.height)
+        })
+    }
+
+    /// Returns false while `tip` lacks the samples that expose most liars before their proof is
+    /// downloaded. It opens the block before them too, so that the pair check bounds the work after it.
+    fn screen_tip(&mut self, tip: TipIndex, fork: &ForkSearch) -> bool {
+        let has_proof = self.evidence.get_tip(tip).proof().is_some();
+        let is_audit_next = has_proof
+            && self.state.first_download.is_some()
+            && self.state.get_service(tip) == Service::Prompt
+            && fork.ratio <= EXPENSIVE_RATIO;
+        is_audit_next
+            || !fork.is_bracketed()
+            || (self.require_block(tip, fork.start.height) || has_proof)
+                & self.require_screen(tip, &fork.start)
+    }
+
+    /// Returns whether `tip` has passed a screen after its fork point with each of `others` that is lighter.
+    fn screen_against_all(&mut self, tip: TipIndex, others: &[TipIndex]) -> bool {
+        let mut has_passed = true;
+        for &other in others {
+            if other != tip
+                && self.get_work(other) <= self.get_work(tip)
+                && !self.evidence.is_settled(tip, other)
+            {
+                let fork = self.search_fork(tip, other);
+                has_passed &= match fork.is_bracketed() {
+                    true => self.require_screen(tip, &fork.start),
+                    false => self.state.get_service(other) == Service::Stalled,
+                };
+            }
+        }
+        has_passed
+    }
+
+    /// Once any peer has misbehaved, screens the tips after the first of `ranking` in parallel, so that
+    /// several liars cost the time of one. It stops at a tip that has shown its last blocks.
+    pub(super) fn screen_lighter_tips(&mut self, ranking: &[TipIndex]) {
+        let (evidence, has_misbehaviour) = (self.evidence, self.has_misbehaviour);
+        let is_unproven =
+            |tip: &&TipIndex| has_misbehaviour && evidence.get_tip(**tip).walk().headers().is_empty();
+        for (rank, &tip) in ranking.iter().take_while(is_unproven).enumerate().skip(1) {
+            let (settled, rivals): (Vec<_>, Vec<_>) =
+                ranking[rank + 1..].iter().partition(|rival| evidence.is_settled(tip, **rival));
+            if !settled.is_empty() {
+                self.request_suffix(tip);
+            }
+            self.screen_against_one(tip, &rivals);
+        }
+    }
+
+    /// Screens a tip that has neither a proof nor a screen against the one of `rivals` that is most likely honest, which
+    /// costs less than a search for each. Returns whether the others can follow.
+    fn screen_against_one(&mut self, index: TipIndex, rivals: &[TipIndex]) -> bool {
+        let (evidence, tip) = (self.evidence, self.evidence.get_tip(index));
+        let rival = rivals.iter().max_by_key(|rival| {
+            (Reverse(self.state.get_service(**rival)), evidence.list_claims(**rival).count())
+        });
+        let is_screened =
+            tip.proof().is_some() || tip.sample_count() >= FORK_SAMPLE_COUNT + tip.unanswered_points().len();
+        let Some(&rival) =
+            rival.filter(|rival| !is_screened && self.state.get_service(**rival) < Service::Stalled)
+        else {
+            return true;
+        };
+        self.start_screen(index, rival);
+        let fork = self.search_fork(index, rival);
+        self.screen_tip(index, &fork) && fork.is_bracketed()
+    }
+
+    /// Returns whether the last blocks of `leader` are being fetched, because they may extend one of `lighter` that
+    /// has been audited.
+    fn request_extension(&mut self, leader: TipIndex, lighter: &[TipIndex]) -> bool {
+        let (evidence, height) = (self.evidence, self.evidence.get_tip(leader).block().height);
+        let heights = evidence.consensus().get_stable_height(height)..height;
+        let mut bases = lighter.iter().map(|tip| evidence.get_tip(*tip));
+        let is_requested = evidence.get_tip(leader).walk().headers().is_empty()
+            && bases.any(|base| {
+                heights.contains(&base.block().height) && base.proof().is_some() && base.sample_count() > 0
+            });
+        if is_requested {
+            self.get_query(leader).extent = Some(ProofExtent::Suffix);
+        }
+        is_requested
+    }
+}

@@ -1,0 +1,270 @@
+//! What to ask next, and when to give up.
+
+mod audit;
+mod dispute;
+mod fork_search;
+mod leader;
+mod peers;
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use superblock_chain::Work;
+use superblock_verifier::{
+    AuditGap, ClaimState, Endpoint, Evidence, Missing, PeerIndex, RequestId, Round, TipIndex,
+    UndecidedReason, VerifiedChain,
+};
+
+pub(super) use self::audit::has_passed_screen;
+use super::state::{Purpose, Service, SyncState};
+
+/// A part of a tip's proof, by ascending size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ProofExtent {
+    /// A few headers, which expose most impostors.
+    Trial,
+    /// The headers down to the block k deep.
+    Suffix,
+    /// A proof of usual length, before it is known to be needed.
+    Prefetch,
+    Whole,
+}
+
+/// What is needed about one tip, besides its unanswered samples.
+#[derive(Debug, Default)]
+pub(super) struct Query {
+    pub(super) round: Round,
+    pub(super) extent: Option<ProofExtent>,
+    /// The work above which samples are to be drawn, and their number.
+    draw: Option<(Work, usize)>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Plan {
+    /// Set once the sync is over.
+    pub(super) result: Option<Result<VerifiedChain, UndecidedReason>>,
+    pub(super) queries: BTreeMap<TipIndex, Query>,
+    /// The machines whose first claims are needed.
+    pub(super) awaited_machines: Vec<Endpoint>,
+    /// The peers whose answers to a request from `fresh_from` on are needed.
+    pub(super) refreshed_peers: Vec<PeerIndex>,
+    pub(super) fresh_from: RequestId,
+    draw_count: usize,
+    /// The rival whose close race is being checked with new claims.
+    race_rival: Option<TipIndex>,
+    /// The refusal for the slow claims that hold up a tip.
+    blocker: Option<UndecidedReason>,
+}
+
+impl Plan {
+    pub(super) fn needs_request(&self, endpoint: Endpoint, purpose: Purpose) -> bool {
+        match purpose {
+            Purpose::Claim { .. } => {
+                self.awaited_machines.contains(&endpoint)
+                    || self.refreshed_peers.contains(&PeerIndex(endpoint.peer))
+            }
+            Purpose::Round { tip, .. } => self.queries.contains_key(&tip),
+            Purpose::Probe => false,
+        }
+    }
+
+    pub(super) fn explain_deadline(&self, state: &SyncState) -> UndecidedReason {
+        let (evidence, has_waited) =
+            (state.evidence(), state.clock().elapsed() >= state.evidence().policy().claim_timeout);
+        match (&self.blocker, evidence.check_quorum()) {
+            (Some(reason), _) => reason.clone(),
+            _ if has_waited && evidence.rank_tips().is_empty() => explain_lack_of_tips(evidence),
+            (_, Err(reason)) if has_waited => reason,
+            _ => UndecidedReason::Deadline,
+        }
+    }
+}
+
+fn explain_lack_of_tips(evidence: &Evidence) -> UndecidedReason {
+    UndecidedReason::NoVerifiableProof {
+        tried_count: evidence.list_drawn_peers().filter(|(_, peer)| peer.is_asked).count(),
+    }
+}
+
+/// Returns the plan, after doing the part of it that needs no reply: drawing peers and samples, and merging proofs.
+pub(super) fn build_plan(state: &mut SyncState) -> Plan {
+    loop {
+        let plan = Planner::new(state).run();
+        let mut has_changed = (0..plan.draw_count).filter_map(|_| state.verifier.draw_peer()).count() > 0;
+        for (&tip, query) in &plan.queries {
+            if let Some((start_work, count)) = query.draw {
+                state.verifier.draw_samples(tip, start_work, count);
+                has_changed = true;
+            }
+            has_changed |=
+                state.evidence().get_tip(tip).proof().is_none() && state.verifier.merge_known_headers(tip);
+        }
+        if !has_changed {
+            state.race_checks.extend(plan.race_rival.map(|rival| (rival, plan.fresh_from)));
+            return plan;
+        }
+    }
+}
+
+/// Why a step of the plan has no result.
+#[derive(Debug)]
+enum Halt {
+    Pending,
+    /// No reply that is still expected can lead to this tip.
+    Refuse(UndecidedReason),
+}
+
+type Step<T> = Result<T, Halt>;
+
+fn wait_until(is_satisfied: bool) -> Step<()> {
+    is_satisfied.then_some(()).ok_or(Halt::Pending)
+}
+
+/// Builds one plan. Each step that lacks evidence records it there.
+struct Planner<'a> {
+    state: &'a SyncState,
+    evidence: &'a Evidence,
+    plan: Plan,
+    /// Whether any peer has been refuted, or any claimant slow.
+    has_misbehaviour: bool,
+    /// The tip that is expected to win.
+    favourite: Option<TipIndex>,
+    asks_skipped_peers: bool,
+}
+
+impl<'a> Planner<'a> {
+    fn new(state: &'a SyncState) -> Self {
+        let evidence = state.evidence();
+        let has_misbehaviour = evidence.list_drawn_peers().any(|(_, peer)| peer.wrong_reply.is_some())
+            || evidence.claims().iter().any(|claim| {
+                claim.state != ClaimState::Standing
+                    || state.get_machine(Endpoint { peer: claim.peer.0, replica: claim.replica }).is_slow
+            });
+        Self {
+            state,
+            evidence,
+            plan: Plan::default(),
+            has_misbehaviour,
+            favourite: None,
+            asks_skipped_peers: false,
+        }
+    }
+
+    fn run(mut self) -> Plan {
+        self.draw_missing_peers();
+        let result = self.select_winner();
+        if let Err(Halt::Refuse(reason)) = &result
+            && !matches!(reason, UndecidedReason::CloseRace { .. } | UndecidedReason::HeaderBudget)
+        {
+            self.widen_sample();
+            (self.favourite, self.asks_skipped_peers) = (None, true);
+        }
+        self.list_awaited_machines();
+        let has_heard_all = self.plan.draw_count == 0 && self.plan.awaited_machines.is_empty();
+        self.plan.result = match (result, self.evidence.check_quorum()) {
+            (Ok(chain), _) => Some(Ok(chain)),
+            _ if self.evidence.is_over_budget() => Some(Err(UndecidedReason::HeaderBudget)),
+            (Err(Halt::Refuse(reason)), _) | (_, Err(reason)) if has_heard_all => Some(Err(reason)),
+            _ => None,
+        };
+        if self.plan.result.is_some() {
+            (self.plan.draw_count, self.plan.queries) = (0, BTreeMap::new());
+        }
+        self.plan
+    }
+
+    /// Examines the tips from the heaviest down, for as long as all heavier ones are slow.
+    fn select_winner(&mut self) -> Step<VerifiedChain> {
+        let (evidence, ranking) = (self.evidence, self.evidence.rank_tips());
+        self.favourite = ranking.first().copied();
+        wait_until(evidence.list_drawn_peers().next().is_some() || evidence.peers().is_empty())?;
+        self.prefetch_proof(&ranking)?;
+        wait_until(!self.is_claim_expected() || (self.has_misbehaviour && !ranking.is_empty()))?;
+        let first_tip = *ranking.first().ok_or_else(|| Halt::Refuse(explain_lack_of_tips(evidence)))?;
+        for (rank, &tip) in ranking.iter().enumerate() {
+            let others = ranking.iter().copied().filter(|other| *other != tip);
+            let (heavier, lighter): (Vec<_>, Vec<_>) =
+                others.partition(|other| self.get_work(*other) > self.get_work(tip));
+            if !heavier.iter().all(|other| evidence.is_recent_ancestor(tip, *other)) {
+                self.widen_sample();
+            }
+            let is_prompt = self.state.get_service(tip) == Service::Prompt;
+            let result = self.examine_tip(tip, &lighter);
+            if result.is_ok() || is_prompt {
+                self.favourite = Some(tip);
+            }
+            match result.map(|()| evidence.check_adoption(tip, self.state.get_unix_time())) {
+                Ok(Ok(chain)) => return Ok(chain),
+                Ok(Err(Missing::Eligibility(reason))) | Err(Halt::Refuse(reason)) => {
+                    return Err(if rank == 0 {
+                        Halt::Refuse(reason)
+                    } else {
+                        self.wait_for_blockers(tip, &ranking[..rank])
+                    });
+                }
+                Ok(Err(Missing::Comparison(unserved))) => {
+                    self.seek_supporters(tip, &unserved);
+                    return Err(self.wait_for_blockers(tip, &unserved));
+                }
+                Ok(Err(Missing::Support { unserved, fresh_from })) => {
+                    self.seek_supporters(tip, &unserved);
+                    wait_until(!unserved.is_empty())?;
+                    let halt = self.wait_for_blockers(tip, &unserved);
+                    return self.refresh_support(tip, &unserved, fresh_from).and(Err(halt));
+                }
+                Ok(Err(_)) => return Err(Halt::Pending),
+                Err(Halt::Pending) if is_prompt => {
+                    self.screen_lighter_tips(&ranking[rank..]);
+                    return Err(Halt::Pending);
+                }
+                Err(Halt::Pending) => {}
+            }
+        }
+        if self.state.get_service(first_tip) == Service::Stalled {
+            self.widen_sample();
+            self.asks_skipped_peers = true;
+        }
+        Err(Halt::Pending)
+    }
+
+    /// Records that the `slow` tips hold up `winner`.
+    fn record_blockers(&mut self, winner: TipIndex, slow: &[TipIndex]) -> UndecidedReason {
+        self.widen_sample();
+        let reason = UndecidedReason::SilentHigherClaim {
+            claimed_work: slow.iter().map(|tip| self.get_work(*tip)).max().unwrap_or(0),
+            work: self.get_work(winner),
+            peers: self.evidence.list_claimants(slow).iter().map(|peer| peer.0).collect(),
+        };
+        self.plan.blocker.insert(reason).clone()
+    }
+
+    /// The sync refuses once the `slow` tips have stalled, and have answered no round for more than two timeouts.
+    fn wait_for_blockers(&mut self, winner: TipIndex, slow: &[TipIndex]) -> Halt {
+        let reason = self.record_blockers(winner, slow);
+        let machines =
+            self.evidence.list_claimants(slow).into_iter().flat_map(|peer| self.state.list_machines(peer));
+        let answered_at =
+            machines.map(|endpoint| self.state.get_machine(endpoint).answered_at).max().unwrap_or_default();
+        let is_final = slow.iter().all(|tip| self.state.get_service(*tip) == Service::Stalled)
+            && self.state.now().saturating_sub(answered_at)
+                >= (self.evidence.policy().request_timeout / 5).saturating_mul(12);
+        if is_final { Halt::Refuse(reason) } else { Halt::Pending }
+    }
+
+    fn get_work(&self, tip: TipIndex) -> Work {
+        self.evidence.get_tip(tip).block().work
+    }
+
+    fn get_query(&mut self, tip: TipIndex) -> &mut Query {
+        self.plan.queries.entry(tip).or_default()
+    }
+
+    /// Requests `gap` of `tip`. Returns whether it is empty, and every sample of the tip has been answered.
+    fn request_gap(&mut self, tip: TipIndex, gap: AuditGap) -> bool {
+        let (is_empty, query) = (gap == AuditGap::default(), self.get_query(tip));
+        query.round.heights.extend(gap.heights);
+        // Samples of a longer span also serve the shorter ones, so the longest is drawn first.
+        query.draw =
+            query.draw.into_iter().chain(gap.draws).min_by_key(|(work, count)| (*work, Reverse(*count)));
+        is_empty && self.evidence.get_tip(tip).unanswered_points().is_empty()
+    }
+}

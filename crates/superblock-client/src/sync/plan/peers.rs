@@ -1,0 +1,133 @@
+//! Which peers to draw, to skip and to ask again.
+
+use superblock_verifier::{Peer, PeerIndex, RequestId, Support, TipIndex, WIDE_SAMPLE_SIZE};
+
+use super::{Planner, Step, wait_until};
+
+/// The most close races of one sync that are checked with new claims.
+const RACE_CHECK_LIMIT: usize = 3;
+
+impl Planner<'_> {
+    /// Returns whether `peer` is replaced as if it were silent, although its window may be open.
+    fn is_overdue(&self, peer: PeerIndex) -> bool {
+        !self.evidence.peers()[peer.0].has_answered()
+            && self.state.list_machines(peer).any(|endpoint| self.state.get_machine(endpoint).is_overdue)
+    }
+
+    /// Returns whether any peer has not answered yet, and is not overdue.
+    pub(super) fn is_claim_expected(&self) -> bool {
+        self.evidence
+            .list_drawn_peers()
+            .any(|(index, peer)| !peer.is_skipped() && !peer.has_answered() && !self.is_overdue(index))
+    }
+
+    fn draw_peers(&mut self, peer_count: usize) {
+        self.plan.draw_count = self.plan.draw_count.max(peer_count.min(self.evidence.count_undrawn_peers()));
+    }
+
+    pub(super) fn widen_sample(&mut self) {
+        self.draw_peers(self.evidence.count_widening_peers());
+    }
+
+    /// A sync that skips a peer needs the supporter quorum, so it draws until that is within reach. If the list
+    /// cannot give it, the skipped peers are asked instead.
+    pub(super) fn draw_missing_peers(&mut self) {
+        let evidence = self.evidence;
+        let drawn_count = evidence.list_drawn_peers().count();
+        if evidence.list_drawn_peers().any(|(_, peer)| peer.is_skipped()) {
+            let mut support = Support::default();
+            let mut peers =
+                evidence.peers()[..drawn_count + evidence.count_widening_peers()].iter().enumerate();
+            let last_index = peers.position(|(index, peer): (usize, &Peer)| {
+                let is_unready =
+                    evidence.list_peer_claims(PeerIndex(index)).all(|claim| claim.ready_request.is_none());
+                if peer.wrong_reply.is_none() && !(peer.has_answered() && is_unready) {
+                    support.sample_size += 1;
+                    support.supporter_count +=
+                        usize::from(!peer.is_skipped() && !self.is_overdue(PeerIndex(index)));
+                }
+                index + 1 >= drawn_count && support.is_quorum(evidence.policy())
+            });
+            match last_index {
+                Some(index) => self.draw_peers(index + 1 - drawn_count),
+                None => return self.asks_skipped_peers = true,
+            }
+        }
+        self.draw_peers(evidence.count_missing_peers(|peer| self.is_overdue(peer)));
+    }
+
+    /// While even stale answers would not make a quorum for `winner`, draws in place of the peers that have left
+    /// the sample, and then asks the skipped ones.
+    pub(super) fn seek_supporters(&mut self, winner: TipIndex, unserved: &[TipIndex]) {
+        let support = self.evidence.count_support(winner, unserved, RequestId::default());
+        if !support.is_quorum(self.evidence.policy()) {
+            self.draw_peers(
+                WIDE_SAMPLE_SIZE.saturating_sub(support.sample_size)
+                    * usize::from(!unserved.is_empty() || !self.is_claim_expected()),
+            );
+            self.asks_skipped_peers |= self.plan.draw_count == 0 && !self.is_claim_expected();
+        }
+    }
+
+    /// Asks the peers whose support for `winner` is missing or stale. Continues once all have had their chance.
+    pub(super) fn refresh_support(
+        &mut self,
+        winner: TipIndex,
+        unserved: &[TipIndex],
+        fresh_from: RequestId,
+    ) -> Step<()> {
+        let evidence = self.evidence;
+        let peers = evidence.list_drawn_peers().filter(|(index, peer)| {
+            let mut claims = evidence.list_peer_claims(*index);
+            peer.is_asked
+                && peer.wrong_reply.is_none()
+                && !claims.any(|claim| {
+                    unserved.contains(&claim.tip) || evidence.is_support(claim, winner, fresh_from)
+                })
+        });
+        self.refresh_claims(peers.map(|(index, _)| index).collect(), fresh_from)
+    }
+
+    /// The claims of a close race may be from before and after a reorg, so both sides are asked again.
+    pub(super) fn refresh_race(&mut self, leader: TipIndex, rival: TipIndex) -> Step<()> {
+        let (evidence, checks) = (self.evidence, &self.state.race_checks);
+        wait_until(evidence.list_awaited_machines(Some(leader)).next().is_none())?;
+        if checks.len() >= RACE_CHECK_LIMIT && !checks.contains_key(&rival) {
+            return Ok(());
+        }
+        let fresh_from = checks.get(&rival).copied().unwrap_or(self.state.verifier.timeouts().next_id());
+        let mut peers = evidence.list_claimants(&[leader, rival]);
+        peers.retain(|peer| evidence.list_peer_claims(*peer).all(|claim| claim.request < fresh_from));
+        self.plan.race_rival = Some(rival);
+        self.refresh_claims(peers, fresh_from)
+    }
+
+    fn refresh_claims(&mut self, peers: Vec<PeerIndex>, fresh_from: RequestId) -> Step<()> {
+        let has_expired = |endpoint| {
+            let request = self.state.get_machine(endpoint).claim_request;
+            request.is_some_and(|(id, _)| id >= fresh_from && self.state.verifier.timeouts().has_expired(id))
+        };
+        let is_complete = peers.iter().all(|peer| {
+            self.evidence.list_peer_claims(*peer).any(|claim| claim.request >= fresh_from)
+                || self.state.list_machines(*peer).all(has_expired)
+        });
+        (self.plan.refreshed_peers, self.plan.fresh_from) = (peers, fresh_from);
+        wait_until(is_complete)
+    }
+
+    /// Until the favourite's headers arrive, a ready peer that is near it is assumed to support it.
+    pub(super) fn list_awaited_machines(&mut self) {
+        let evidence = self.evidence;
+        let unproven = self.favourite.filter(|tip| evidence.get_tip(*tip).proof().is_none());
+        let machines = evidence.list_awaited_machines(self.favourite).filter(|endpoint| {
+            let mut claims = evidence.list_peer_claims(PeerIndex(endpoint.peer));
+            !unproven.is_some_and(|tip| {
+                claims.any(|claim| claim.ready_request.is_some() && evidence.is_near(tip, claim))
+            })
+        });
+        let skipped =
+            evidence.list_drawn_peers().filter(|(_, peer)| self.asks_skipped_peers && peer.is_skipped());
+        self.plan.awaited_machines =
+            machines.chain(skipped.flat_map(|(index, _)| self.state.list_machines(index))).collect();
+    }
+}

@@ -1,0 +1,137 @@
+//! Who must be heard, and who supports a tip. Counting peers can prevent a decision, but never selects a tip.
+
+use crate::{
+    ClaimRecord, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, Peer, PeerIndex, Policy, RequestId, TipIndex,
+    UndecidedReason, WIDE_SAMPLE_SIZE, Window,
+};
+
+/// From this many silent peers on, the sample is widened.
+const WIDENING_SILENT_COUNT: usize = 3;
+
+/// The peers that count for and against a tip.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Support {
+    /// The peers that are ready and on its chain.
+    pub supporter_count: usize,
+    /// The supporters, the silent and the skipped peers, and the ready claimants of the tips to overrule.
+    pub sample_size: usize,
+}
+
+impl Support {
+    /// Returns whether there are enough supporters, and they are three fifths of the sample.
+    pub fn is_quorum(&self, policy: &Policy) -> bool {
+        self.supporter_count >= policy.supporter_count.max(Policy::MINIMUM_SUPPORTER_COUNT)
+            && 5 * self.supporter_count >= 3 * self.sample_size
+    }
+}
+
+impl Peer {
+    /// Returns whether a drawn peer is left out of the sync.
+    pub fn is_skipped(&self) -> bool {
+        self.candidate.is_remembered && !self.is_asked
+    }
+}
+
+impl Evidence {
+    /// Returns whether UDP applies to `peer`.
+    pub fn uses_datagrams(&self, peer: PeerIndex) -> bool {
+        self.policy.uses_datagrams && self.peers[peer.0].candidate.signing_key.is_some()
+    }
+
+    fn list_unskipped_peers(&self) -> impl Iterator<Item = (PeerIndex, &Peer)> + Clone {
+        self.list_drawn_peers().filter(|(_, peer)| !peer.is_skipped())
+    }
+
+    /// Returns the claims of `peer`, refuted or not.
+    pub fn list_peer_claims(&self, peer: PeerIndex) -> impl Iterator<Item = &ClaimRecord> + Clone {
+        self.claims.iter().filter(move |claim| claim.peer == peer)
+    }
+
+    /// Returns the number of peers that can still be drawn.
+    pub fn count_undrawn_peers(&self) -> usize {
+        self.peers.len().min(MAXIMUM_ASKED_PEERS) - self.drawn_count
+    }
+
+    /// Returns the number of peers to draw until the whole list, or 32 of it, has been drawn.
+    pub fn count_widening_peers(&self) -> usize {
+        WIDE_SAMPLE_SIZE
+            .max(self.policy.peer_count)
+            .saturating_sub(self.drawn_count)
+            .min(self.count_undrawn_peers())
+    }
+
+    /// Returns the number of peers to draw: at first, in place of skipped, silent and unready ones, or because
+    /// many are silent. `is_silent` says which of the peers without an answer count as silent.
+    pub fn count_missing_peers(&self, is_silent: impl Fn(PeerIndex) -> bool) -> usize {
+        let peers = self.list_unskipped_peers();
+        let silent_count =
+            peers.clone().filter(|(index, peer)| !peer.has_answered() && is_silent(*index)).count();
+        if silent_count >= WIDENING_SILENT_COUNT {
+            return self.count_widening_peers();
+        }
+        let is_unready = |(index, peer): &(PeerIndex, &Peer)| {
+            peer.has_answered()
+                && peer.wrong_reply.is_none()
+                && self.list_peer_claims(*index).all(|claim| claim.ready_request.is_none())
+        };
+        let useful_count = peers.filter(|peer| !is_unready(peer)).count() - silent_count;
+        self.policy.peer_count.saturating_sub(useful_count).min(self.count_widening_peers())
+    }
+
+    /// Returns the machines whose windows are open. One machine answers for all of its peer's only if it
+    /// supports `winner`.
+    pub fn list_awaited_machines(&self, winner: Option<TipIndex>) -> impl Iterator<Item = Endpoint> {
+        let is_support = move |claim: &ClaimRecord| {
+            winner.is_some_and(|winner| self.is_support(claim, winner, RequestId::default()))
+        };
+        let peers = self.list_unskipped_peers().filter(move |(index, peer)| {
+            peer.windows.contains(&Window::Open)
+                && peer.wrong_reply.is_none()
+                && !self.list_peer_claims(*index).any(is_support)
+        });
+        peers.flat_map(|(PeerIndex(index), peer)| {
+            let replicas = (0..peer.windows.len()).filter(|replica| peer.windows[*replica] == Window::Open);
+            replicas.map(move |replica| Endpoint { peer: index, replica })
+        })
+    }
+
+    /// Checks that more than half of the asked peers have answered.
+    pub fn check_quorum(&self) -> Result<(), UndecidedReason> {
+        let peers = self.list_unskipped_peers();
+        let (tried_count, completed_count) =
+            (peers.clone().count(), peers.filter(|(_, peer)| peer.has_answered()).count());
+        let has_quorum = completed_count >= self.policy.minimum_peers.unwrap_or(tried_count / 2 + 1);
+        has_quorum.then_some(()).ok_or(UndecidedReason::TooFewPeers { completed_count, tried_count })
+    }
+
+    /// Returns whether contiguous headers show that one tip is the other, or among its last k blocks.
+    pub fn is_on_chain(&self, first: TipIndex, second: TipIndex) -> bool {
+        let (first, second) = (self.get_tip(first), self.get_tip(second));
+        first.has_recent_block(&self.consensus, &second.block)
+            || second.has_recent_block(&self.consensus, &first.block)
+    }
+
+    /// Returns whether `claim` is ready and on the chain of `winner`, in an answer to a request from `fresh_from` on.
+    pub fn is_support(&self, claim: &ClaimRecord, winner: TipIndex, fresh_from: RequestId) -> bool {
+        claim.ready_request >= Some(fresh_from) && self.is_on_chain(winner, claim.tip)
+    }
+
+    /// Counts the support for `winner` against the `unserved` tips, by the answers to the requests from
+    /// `fresh_from` on. A peer leaves the sample only if it is refuted, or such an answer shows it to be
+    /// unready or on a third chain.
+    pub fn count_support(&self, winner: TipIndex, unserved: &[TipIndex], fresh_from: RequestId) -> Support {
+        let mut support = Support::default();
+        for (peer, _) in self.list_drawn_peers().filter(|(_, peer)| peer.wrong_reply.is_none()) {
+            let claims = self.list_peer_claims(peer);
+            let mut unserved_claims = claims.clone().filter(|claim| unserved.contains(&claim.tip));
+            let is_supporter = unserved_claims.clone().next().is_none()
+                && claims.clone().any(|claim| self.is_support(claim, winner, fresh_from));
+            let is_silent = claims.clone().all(|claim| claim.request < fresh_from);
+            support.supporter_count += usize::from(is_supporter);
+            support.sample_size += usize::from(
+                is_supporter || is_silent || unserved_claims.any(|claim| claim.ready_request.is_some()),
+            );
+        }
+        support
+    }
+}

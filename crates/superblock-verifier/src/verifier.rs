@@ -1,0 +1,326 @@
+//! Connects the requests with the evidence: a reply adds facts, and a timeout closes a window or stalls a claim.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use superblock_chain::{Consensus, Work};
+use superblock_proof::Update;
+use superblock_wire::{
+    ClaimDetails, Request, Response,
+    datagram::{Nonce, SignedClaim},
+    decode,
+};
+
+use crate::{
+    Candidate, ClaimRecord, ClaimState, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, Policy,
+    RequestId, Round, StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
+    replies::create_unrequested_error,
+    request::{Expected, Question, encode_questions, list_claim_questions},
+};
+
+#[derive(Debug)]
+struct RequestState {
+    endpoint: Endpoint,
+    nonce: Nonce,
+    /// The subject of a round. `None` for a claim.
+    tip: Option<TipIndex>,
+    /// The claim that a round's timeout stalls. It arrived before the round began.
+    claim: Option<usize>,
+    /// The questions that have no answer yet.
+    questions: Vec<Question>,
+    /// The responses that the current attempt over Noise still lacks, with the questions that they answer.
+    pending: VecDeque<(Request, Expected)>,
+    /// The parts of a claim that this attempt has brought.
+    details: ClaimDetails,
+    claimed_tip: Option<TipIndex>,
+    unknown_tip_count: usize,
+}
+
+/// The trusted part of one sync.
+#[derive(Debug)]
+pub struct Verifier {
+    evidence: Evidence,
+    timeouts: Timeouts,
+    requests: BTreeMap<RequestId, RequestState>,
+    /// Draws the nonces and the samples.
+    generator: StdRng,
+}
+
+impl Verifier {
+    /// Starts a sync with `candidates`, the whole list in uniformly random order. `seed` determines the
+    /// nonces and the samples, so no peer may be able to predict it.
+    pub fn new(
+        consensus: Consensus,
+        policy: Policy,
+        candidates: &[Candidate],
+        stored: Option<StoredChain>,
+        seed: [u8; 32],
+    ) -> Self {
+        Self {
+            evidence: Evidence::new(consensus, policy, candidates, stored),
+            timeouts: Timeouts::default(),
+            requests: BTreeMap::new(),
+            generator: StdRng::from_seed(seed),
+        }
+    }
+
+    /// Returns what the sync has learned.
+    pub fn evidence(&self) -> &Evidence {
+        &self.evidence
+    }
+
+    /// Returns the timers of the requests.
+    pub fn timeouts(&self) -> &Timeouts {
+        &self.timeouts
+    }
+
+    /// Returns the timers, to report transmissions and failures.
+    pub fn timeouts_mut(&mut self) -> &mut Timeouts {
+        &mut self.timeouts
+    }
+
+    /// Draws the next candidate, if any is left. It must be heard, unless it is remembered and never asked.
+    pub fn draw_peer(&mut self) -> Option<PeerIndex> {
+        let index = Some(self.evidence.drawn_count)
+            .filter(|index| *index < self.evidence.peers.len().min(MAXIMUM_ASKED_PEERS))?;
+        self.evidence.drawn_count += 1;
+        Some(PeerIndex(index))
+    }
+
+    /// Records that `peer` has `replica_count` machines, if that is more than was known.
+    pub fn add_replicas(&mut self, peer: PeerIndex, replica_count: usize) {
+        let windows = &mut self.evidence.peers[peer.0].windows;
+        windows.resize(replica_count.max(windows.len()), Window::Open);
+    }
+
+    /// Draws `count` samples of `tip` above `start_work`. It cannot be adopted until it has answered them.
+    pub fn draw_samples(&mut self, tip: TipIndex, start_work: Work, count: usize) {
+        let tip = &mut self.evidence.tips[tip.0];
+        tip.unanswered_points.extend(tip.samples.draw_points(start_work, count, &mut self.generator));
+    }
+
+    /// Continues the proof of `tip` with the headers of other proofs. Returns whether that added a fact.
+    pub fn merge_known_headers(&mut self, index: TipIndex) -> bool {
+        let Evidence { consensus, tips, pool, .. } = &mut self.evidence;
+        let has_changed = tips[index.0].merge_headers(consensus, pool);
+        self.evidence.update_tip(index);
+        has_changed
+    }
+
+    fn open_request(
+        &mut self,
+        endpoint: Endpoint,
+        tip: Option<TipIndex>,
+        questions: Vec<Question>,
+        limit: TimeLimit,
+    ) -> RequestId {
+        assert!(endpoint.peer < self.evidence.drawn_count, "{endpoint:?} has not been drawn");
+        let id = self.timeouts.open_request(
+            endpoint,
+            limit,
+            self.evidence.uses_datagrams(PeerIndex(endpoint.peer)),
+        );
+        self.evidence.peers[endpoint.peer].is_asked = true;
+        let state = RequestState {
+            endpoint,
+            nonce: self.generator.random(),
+            tip,
+            claim: tip.and_then(|tip| self.evidence.find_claim(PeerIndex(endpoint.peer), tip)),
+            questions,
+            pending: VecDeque::new(),
+            details: ClaimDetails::default(),
+            claimed_tip: None,
+            unknown_tip_count: 0,
+        };
+        self.requests.insert(id, state);
+        id
+    }
+
+    /// Opens a request for the claim of `endpoint`, a machine of a drawn peer. If it `includes_update`, an
+    /// attempt over Noise asks for the stored chain's update too.
+    pub fn open_claim_request(&mut self, endpoint: Endpoint, includes_update: bool) -> RequestId {
+        let questions = list_claim_questions(self.evidence.get_stored_height().filter(|_| includes_update));
+        self.open_request(endpoint, None, questions, self.evidence.policy.get_claim_limit())
+    }
+
+    /// Opens a request to `endpoint`, a machine of a drawn peer, for what is unknown of `round`, if anything.
+    pub fn open_round(&mut self, endpoint: Endpoint, tip: TipIndex, round: &Round) -> Option<RequestId> {
+        let questions =
+            Some(self.evidence.list_questions(tip, round)).filter(|questions| !questions.is_empty())?;
+        Some(self.open_request(endpoint, Some(tip), questions, self.evidence.policy.get_round_limit()))
+    }
+
+    /// Returns the nonce with which `id` asks for a signed claim.
+    pub fn get_nonce(&self, id: RequestId) -> Nonce {
+        self.requests[&id].nonce
+    }
+
+    /// Returns the unanswered questions of `id`.
+    pub fn list_questions(&self, id: RequestId) -> impl Iterator<Item = &Request> {
+        self.requests[&id].questions.iter().map(|question| &question.request)
+    }
+
+    /// Returns the number of proof headers that are newer than the next segment which `id` expects.
+    pub fn get_proof_position(&self, id: RequestId) -> Option<usize> {
+        let RequestState { questions, pending, .. } = &self.requests[&id];
+        let mut responses = pending
+            .iter()
+            .map(|(_, expected)| expected)
+            .chain(questions.iter().flat_map(|question| &question.responses));
+        responses.find_map(|expected| {
+            if let Expected::Segment(segment) = expected { Some(segment.position) } else { None }
+        })
+    }
+
+    fn get_request_mut(&mut self, id: RequestId) -> &mut RequestState {
+        self.requests.get_mut(&id).expect("this verifier has opened the request")
+    }
+
+    /// Starts an attempt over Noise at the open request `id`, and returns its message.
+    pub fn start_attempt(&mut self, id: RequestId) -> Vec<u8> {
+        let RequestState { questions, pending, .. } = self.get_request_mut(id);
+        pending.clear();
+        for Question { request, responses } in questions {
+            pending.extend(responses.iter().map(|expected| (request.clone(), expected.clone())));
+        }
+        let RequestState { tip, questions, .. } = &self.requests[&id];
+        encode_questions(tip.map(|tip| self.evidence.get_tip(tip)), questions).0
+    }
+
+    /// Returns the size limit of the next response of that attempt, or 0 if it has had all of them.
+    pub fn get_read_limit(&self, id: RequestId) -> usize {
+        let RequestState { tip, pending, .. } = &self.requests[&id];
+        pending
+            .front()
+            .map_or(0, |(_, expected)| expected.compute_byte_limit(tip.map(|tip| self.evidence.get_tip(tip))))
+    }
+
+    fn record_answer(&mut self, id: RequestId, is_answered: impl Fn(&Request) -> bool) {
+        let questions = &mut self.get_request_mut(id).questions;
+        questions.retain(|question| !is_answered(&question.request));
+        if questions.is_empty() {
+            self.timeouts.record_answer(id);
+        }
+    }
+
+    /// Adds the next response of that attempt, which Noise has authenticated. A wrong one refutes its peer.
+    pub fn add_message(&mut self, id: RequestId, message: &[u8]) {
+        if let Err(wrong_reply) = self.add_response(id, message) {
+            self.evidence.refute_peer(PeerIndex(self.requests[&id].endpoint.peer), wrong_reply);
+            self.timeouts.cancel_request(id);
+        }
+    }
+
+    fn add_response(&mut self, id: RequestId, message: &[u8]) -> Result<(), WrongReply> {
+        let (state, evidence) =
+            (self.requests.get_mut(&id).expect("this verifier has opened the request"), &mut self.evidence);
+        let Some((request, expected)) = state.pending.pop_front() else { return Ok(()) };
+        match (&expected, decode(message).map_err(|error| WrongReply::Malformed(error.to_string()))?) {
+            (Expected::Details, Response::Details { details, signing_key }) => {
+                state.details = details;
+                evidence.peers[state.endpoint.peer].stated_signing_key = Some(signing_key);
+            }
+            (Expected::Claim, Response::Claim(claim)) => {
+                state.claimed_tip = Some(evidence.add_claim(state.endpoint, id, &claim, &state.details)?);
+            }
+            (_, Response::UnknownTip { claim, details }) if state.tip.is_some() => {
+                evidence.add_claim(state.endpoint, id, &claim, &details)?;
+                state.pending.clear();
+                state.unknown_tip_count += 1;
+                self.timeouts.record_unknown_tip(id);
+                return Ok(());
+            }
+            (_, response) => {
+                let tip = state.tip.or(state.claimed_tip).ok_or_else(create_unrequested_error)?;
+                if let Some(next) =
+                    evidence.add_response(PeerIndex(state.endpoint.peer), tip, &expected, response)?
+                {
+                    state.pending.push_front((request, next));
+                    return Ok(());
+                }
+            }
+        }
+        // The parts of a claim are about one tip only within one attempt, so they are answered together.
+        let (is_round, is_complete) = (state.tip.is_some(), state.pending.is_empty());
+        self.record_answer(id, |other| is_complete || (is_round && *other == request));
+        Ok(())
+    }
+
+    /// Adds `signed`, and returns true, if it is a valid claim of the machine of `id` for that request's nonce.
+    /// The request may have ended.
+    pub fn add_signed_claim(&mut self, id: RequestId, signed: &SignedClaim) -> bool {
+        let RequestState { endpoint, nonce, tip, .. } = self.requests[&id];
+        let (Candidate { key, signing_key, .. }, genesis) =
+            (self.evidence.peers[endpoint.peer].candidate, self.evidence.consensus.genesis().hash);
+        let verified =
+            signing_key.and_then(|signing_key| signed.verify(&genesis, &key, &signing_key, &nonce));
+        let is_valid = verified
+            .is_some_and(|(claim, details)| self.evidence.add_claim(endpoint, id, &claim, &details).is_ok());
+        self.record_answer(id, |_| is_valid && tip.is_none());
+        is_valid
+    }
+
+    /// Adds the unauthenticated `body`, and returns true, if it answers `request`, a question of the round `id`.
+    pub fn add_body(&mut self, id: RequestId, request: &Request, body: &[u8]) -> bool {
+        let RequestState { endpoint, tip: Some(tip), questions, .. } = &self.requests[&id] else {
+            return false;
+        };
+        let Some(question) = questions.iter().find(|question| question.request == *request) else {
+            return false;
+        };
+        let is_valid = decode::<Vec<Response>>(body).is_ok_and(|responses| {
+            self.evidence.add_body(PeerIndex(endpoint.peer), *tip, &question.responses[0], &responses)
+        });
+        self.record_answer(id, |other| is_valid && other == request);
+        is_valid
+    }
+
+    /// Adds the unauthenticated `body`, and returns true, if it is an update of at most `header_limit`
+    /// headers for the tip of the round `id`. That answers the round's questions for the proof and the ancestry.
+    pub fn add_update(&mut self, id: RequestId, body: &[u8], header_limit: u16) -> bool {
+        let RequestState { endpoint, tip: Some(tip), .. } = self.requests[&id] else { return false };
+        let is_valid = decode(body).is_ok_and(|update: Update| {
+            update.segment.header_count <= header_limit.into()
+                && self.evidence.add_update(PeerIndex(endpoint.peer), tip, update)
+        });
+        self.record_answer(id, |request| is_valid && !matches!(request, Request::Opening(_)));
+        is_valid
+    }
+
+    /// Closes the windows, and stalls the claims, whose time is up.
+    pub fn expire_requests(&mut self) {
+        for id in self.timeouts.expire_requests() {
+            let Some(request) = self.requests.get(&id) else { continue };
+            let (peer, replica) = (&mut self.evidence.peers[request.endpoint.peer], request.endpoint.replica);
+            if let Some(claim) = request.claim {
+                let expired_replicas = &mut self.evidence.claims[claim].expired_replicas;
+                expired_replicas.insert(replica);
+                // A node that has lost an abandoned tip in a restart says so in time for both attempts.
+                peer.has_missed_round |=
+                    expired_replicas.len() == peer.windows.len() && request.unknown_tip_count < 2;
+            } else if request.tip.is_none() && peer.windows[replica] == Window::Open {
+                peer.windows[replica] = Window::Closed;
+            }
+        }
+        self.stall_claims();
+    }
+
+    /// Late claims have the same timeouts as others. But hostile peers could take turns with one late claim after
+    /// another until any deadline, so in an old sync they lose them once their own peer, or any late claim, has failed.
+    fn stall_claims(&mut self) {
+        let Evidence { claims, peers, policy, .. } = &mut self.evidence;
+        let has_expired =
+            |claim: &ClaimRecord| claim.expired_replicas.len() == peers[claim.peer.0].windows.len();
+        let is_old = self.timeouts.clock().now() >= policy.get_late_claim_limit();
+        let has_late_failure = claims
+            .iter()
+            .any(|claim| claim.is_late && (has_expired(claim) || peers[claim.peer.0].wrong_reply.is_some()));
+        for claim in claims.iter_mut().filter(|claim| claim.state == ClaimState::Standing) {
+            if has_expired(claim)
+                || (claim.is_late && is_old && (has_late_failure || peers[claim.peer.0].has_missed_round))
+            {
+                claim.state = ClaimState::Stalled { fresh_from: self.timeouts.next_id() };
+            }
+        }
+    }
+}
