@@ -10,6 +10,7 @@ mod machine_faults;
 mod node;
 mod node_operations;
 mod peer_list;
+mod pool_floods;
 mod scenario;
 mod simulate;
 mod support;

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use superblock_node::duration::deserialize_duration;
 use toml::Spanned;
 
-use super::Scenario;
+use super::{PaymentCheck, PoolFlood, Scenario};
 use crate::{
     checker::REPORT_DEADLINE_US,
     devnet::Damage,
@@ -78,6 +78,10 @@ pub enum Action {
         #[serde(default)]
         slow_count: u64,
     },
+    /// Replaces the flood of transactions, and waits until it has filled the pools.
+    FloodPool(PoolFlood),
+    /// Sends honest payments, and waits until they are mined.
+    CheckPayments(PaymentCheck),
     /// Sets the clocks of `nodes` `offset_seconds` ahead of the system's.
     StepClock { nodes: Vec<usize>, offset_seconds: i64 },
     /// Sets the clocks back to the system's.
@@ -113,6 +117,7 @@ impl Action {
         let scale_count = |count: &mut u64| *count = (*count as f64 * factor).ceil() as u64;
         match self {
             Self::SetRate { rate, .. } => *rate = (*rate * factor).min(MAXIMUM_RATE),
+            Self::FloodPool(flood) => flood.rate = (flood.rate * factor).max(1.0),
             Self::Burst { count, .. } => scale_count(count),
             Self::Flood { idle_count, slow_count, .. } => {
                 [idle_count, slow_count].into_iter().for_each(scale_count)
@@ -219,6 +224,11 @@ impl Event {
                 ensure!(nodes.array_windows().all(|[left, right]| left != right), "a node is on two sides");
                 nodes.iter().try_for_each(check_honest)
             }
+            Action::FloodPool(flood) => {
+                check_nodes(&flood.nodes).and(flood.nodes.iter().flatten().try_for_each(check_honest))?;
+                flood.check_settings()
+            }
+            Action::CheckPayments(check) => check.check_settings(scenario.chain.mining_interval),
             Action::Heal {} => Ok(()),
             Action::Flood { nodes, idle_count, slow_count } => {
                 let count = idle_count.saturating_add(*slow_count);

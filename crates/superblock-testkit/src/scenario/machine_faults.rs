@@ -9,8 +9,15 @@ use crate::{
     recording::{FLIP_BIT_ACTION, FaultRecord, Record, Recorder, get_unix_micros},
 };
 
-/// Prepares the stopped nodes for the faults that the events of `scenario` give them.
+/// Pins the stopped nodes to their cores, and prepares them for the faults that the events of `scenario` give them.
 pub(super) fn enable_machine_faults(scenario: &Scenario, devnet: &mut Devnet) -> anyhow::Result<()> {
+    if let Some(core_count) = scenario.nodes.core_count {
+        let mut cores = (0..std::thread::available_parallelism()?.get()).map(|core| core.to_string()).cycle();
+        for node in &mut devnet.nodes[..scenario.nodes.count_honest()] {
+            let core_list = Vec::from_iter(cores.by_ref().take(core_count)).join(",");
+            node.arguments.splice(0..0, ["taskset".to_owned(), "--cpu-list".to_owned(), core_list]);
+        }
+    }
     for node in scenario.list_affected_nodes(|action| matches!(action, Action::StepClock { .. })) {
         devnet.nodes[node].enable_clock_steps();
     }

@@ -6,6 +6,8 @@ mod file;
 mod flood;
 mod machine_faults;
 mod network;
+mod pool_checks;
+mod pool_flood;
 mod problem_sampler;
 mod timeline;
 
@@ -15,6 +17,8 @@ use anyhow::Context;
 pub use event::{Action, Disk, Event};
 pub use expectation::Bounds;
 pub use file::{ChainSettings, HostileSettings, NodeDelay, NodeSettings, Scenario};
+pub use pool_checks::PaymentCheck;
+pub use pool_flood::{FloodSender, PoolFlood};
 
 use self::{network::Network, timeline::run_timeline};
 use crate::{

@@ -19,6 +19,7 @@ struct Timeline<'a> {
     load: Load,
     sampler: MetricsSampler,
     flood: JoinSet<()>,
+    pool_flood: JoinSet<()>,
 }
 
 /// Runs the clients and the events. Every started client is recorded, even after an error.
@@ -43,7 +44,8 @@ pub(super) fn run_timeline(
         .map(|node| sample_problems(&network.devnet.nodes[node], network.recorder.clone()))
         .collect();
     let load = Load::start(options, &network.recorder, &network.runtime)?;
-    let mut timeline = Timeline { network, groups, load, sampler, flood: JoinSet::new() };
+    let mut timeline =
+        Timeline { network, groups, load, sampler, flood: JoinSet::new(), pool_flood: JoinSet::new() };
     let result = timeline.perform_events(scenario);
     timeline.load.finish(&timeline.network.interrupt)?;
     result
@@ -151,6 +153,11 @@ impl Timeline<'_> {
                 self.network.record_fault(action.into(), &[]);
                 self.network.set_behaviour(*behaviour, &self.resolve_nodes(nodes.as_ref()))?;
             }
+            Action::FloodPool(flood) => {
+                self.pool_flood =
+                    self.network.fill_pools(flood, &self.begin_fault(action, flood.nodes.as_ref()))?
+            }
+            Action::CheckPayments(check) => self.network.check_payments(check)?,
             Action::Flood { nodes, idle_count, slow_count } => {
                 let Network { devnet, runtime, .. } = &*self.network;
                 let nodes = self.begin_fault(action, nodes.as_ref());
