@@ -3,6 +3,8 @@
 use std::{
     collections::BTreeMap,
     fs,
+    net::Ipv4Addr,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -16,7 +18,7 @@ use tokio::task::JoinSet;
 
 use super::{
     network::Network,
-    pool_flood::{PoolFlood, create_random_transaction},
+    pool_flood::{PoolFlood, connect_from, create_random_transaction},
 };
 use crate::{devnet::DevnetNode, load::check_range};
 
@@ -30,7 +32,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(45);
 const STALL_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Honest payments, each from a new wallet at 127.0.0.1, a quarter of a second apart.
+/// Honest payments, each from a new wallet, a quarter of a second apart.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PaymentCheck {
@@ -40,11 +42,13 @@ pub struct PaymentCheck {
     pub transaction_bytes: usize,
     /// Each must be in one of so many blocks after its receipt.
     pub block_limit: u64,
+    /// Gives each wallet its own address. Otherwise all share 127.0.0.1, as behind a NAT.
+    pub distinct_sources: bool,
 }
 
 impl Default for PaymentCheck {
     fn default() -> Self {
-        Self { count: 1, transaction_bytes: 256, block_limit: 3 }
+        Self { count: 1, transaction_bytes: 256, block_limit: 3, distinct_sources: false }
     }
 }
 
@@ -103,7 +107,7 @@ impl Network {
         loop {
             if receipts.len() < check.count {
                 last_send_time = Instant::now();
-                let id = self.send_payment(check.transaction_bytes)?;
+                let id = self.send_payment(check, receipts.len())?;
                 longest_send = longest_send.max(last_send_time.elapsed());
                 receipts.push((id, read_chain()?.tip_height()));
             }
@@ -132,10 +136,19 @@ impl Network {
         }
     }
 
-    fn send_payment(&self, byte_count: usize) -> anyhow::Result<Hash> {
-        let client = Client::new(self.devnet.network.clone(), None, ClientOptions::default())?;
-        let report =
-            self.runtime.block_on(client.send(&create_random_transaction(byte_count).0, SEND_TIMEOUT))?;
+    fn send_payment(&self, check: &PaymentCheck, index: usize) -> anyhow::Result<Hash> {
+        let mut options = ClientOptions::default();
+        if check.distinct_sources {
+            let source = Ipv4Addr::new(127, 254 - (index % 100) as u8, 1 + (index / 100) as u8, 1);
+            options.environment.dialer = Some(Arc::new(move |peer| {
+                let peer = peer.clone();
+                Box::pin(async move { Ok(Box::new(connect_from(source, &peer).await?) as _) })
+            }));
+        }
+        let client = Client::new(self.devnet.network.clone(), None, options)?;
+        let report = self
+            .runtime
+            .block_on(client.send(&create_random_transaction(check.transaction_bytes).0, SEND_TIMEOUT))?;
         ensure!(
             report.accepted_peer_count > 0 && report.refusals.is_empty(),
             "a payment was not accepted: {report:?}"

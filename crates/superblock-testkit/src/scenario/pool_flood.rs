@@ -1,6 +1,6 @@
 //! Floods of the transaction pools of a scenario's own nodes.
 
-use std::{collections::HashMap, convert::Infallible, net::Ipv4Addr, time::Duration};
+use std::{collections::HashMap, convert::Infallible, io, net::Ipv4Addr, time::Duration};
 
 use serde::Deserialize;
 use superblock_chain::{
@@ -12,12 +12,12 @@ use superblock_node::peer::{
     protocol::{Announcement, Hello, MAXIMUM_BATCH_LENGTH, Message, PeerRequest, PeerResponse},
 };
 use superblock_wire::{
-    PeerAddress, Request, encode,
+    PeerAddress, Request, dial, encode,
     message::MAXIMUM_MESSAGE_BYTES,
     transport::{self, ByteCounter},
 };
 use tokio::{
-    net::TcpSocket,
+    net::TcpStream,
     runtime::Handle,
     task::JoinSet,
     time::{Interval, MissedTickBehavior, interval, sleep},
@@ -118,6 +118,11 @@ pub(super) fn create_random_transaction(byte_count: usize) -> Transaction {
     Transaction(bytes)
 }
 
+pub(super) async fn connect_from(source: Ipv4Addr, target: &PeerAddress) -> io::Result<TcpStream> {
+    let socket_address = target.to_socket_address().expect("a devnet lists IP addresses");
+    dial::connect_first(&[socket_address], |socket| socket.bind((source, 0).into())).await
+}
+
 /// One address that floods one node.
 struct FloodSource {
     ip_address: Ipv4Addr,
@@ -147,16 +152,14 @@ impl FloodSource {
     }
 
     async fn offer_batches(&self, ticks: &mut Interval) -> anyhow::Result<Infallible> {
-        let socket_address = self.target.to_socket_address().expect("a devnet lists IP addresses");
         let (claim_request, limit) = (encode(&Request::Claim), MAXIMUM_MESSAGE_BYTES);
         loop {
             let batch = self.wait_for_batch(ticks).await.into_iter();
             let messages = Vec::from_iter(
                 batch.flat_map(|transaction| [encode(&Request::OfferTransaction), transaction.0]),
             );
-            let socket = TcpSocket::new_v4()?;
-            socket.bind((self.ip_address, 0).into())?;
-            let (stream, genesis_hash) = (socket.connect(socket_address).await?, &self.genesis.tip.hash);
+            let (stream, genesis_hash) =
+                (connect_from(self.ip_address, &self.target).await?, &self.genesis.tip.hash);
             let (mut connection, _) = transport::connect(
                 stream,
                 genesis_hash,
