@@ -11,7 +11,8 @@ val bindingsDirectory = file("build/bindings")
 val librariesDirectory = file("build/jniLibs")
 
 android {
-    namespace = "superblock"
+    // The packager requires two segments. The Kotlin package remains `superblock`.
+    namespace = "superblock.android"
     compileSdk = 35
     defaultConfig {
         minSdk = minimumApiLevel
