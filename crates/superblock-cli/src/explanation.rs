@@ -3,10 +3,10 @@
 use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
-use superblock_client::{
-    BlockReference, PeerOutcome, PeerSummary, SyncReport, VerifiedTip, sync::ForkReport,
-};
+use superblock_client::{BlockReference, ForkReport, PeerOutcome, PeerSummary, SyncReport, VerifiedTip};
 use superblock_proof::Score;
+
+use crate::commands::describe_send;
 
 /// What each peer claimed and why it lost, followed by the [`SyncVerdict`].
 pub struct SyncExplanation<'a>(pub &'a SyncReport);
@@ -132,12 +132,15 @@ impl Display for SyncVerdict<'_> {
                 writeln!(formatter, "Verified tip {}", format_block(&verified.tip))?;
             }
             Err(reason) => {
-                let advice =
-                    if reason.can_retry() { "A retry can help." } else { "Check the clock before a retry." };
+                let advice = match report.retry_after {
+                    Some(delay) => format!("A retry can help, after {:.1} s.", delay.as_secs_f64()),
+                    None => "Check the clock before a retry.".to_owned(),
+                };
                 let message = report.describe_refusal().unwrap_or_default();
                 writeln!(formatter, "Cannot decide ({}): {message}. {advice}", reason.get_code())?;
             }
         }
+        report.sends.iter().try_for_each(|send| writeln!(formatter, "{}", describe_send(send)))?;
         writeln!(
             formatter,
             "  {}, {}, {}, {}, {:.1} ms",

@@ -16,6 +16,10 @@ pub enum ClientError {
     Transaction(ValidationError),
     #[error("the network file lists no peers, and none were given")]
     NoPeers,
+    #[error(
+        "the state is full of sends that are not stable (at most {maximum_count}, with {maximum_byte_count} bytes): sync, or withdraw some"
+    )]
+    TooManySends { maximum_count: usize, maximum_byte_count: usize },
     #[error("the state path {} is the network file", path.display())]
     StateIsNetworkFile { path: PathBuf },
     #[error("cannot access state file {}: {cause}", path.display())]

@@ -14,19 +14,20 @@
 //! }
 //! ```
 //!
-//! A wallet needs only [`Client`]. Below it, [`io`] runs a state machine over sockets, and [`sync`] is
-//! the machine of one sync, without I/O.
+//! A wallet needs only [`Client`] and the types on this page. The hidden modules serve the project's own
+//! tools, and can change in any release.
 
 mod client;
 mod environment;
 mod error;
+#[doc(hidden)]
 pub mod io;
 mod peers;
 mod query;
 mod report;
-#[allow(dead_code)]
 mod requests;
 mod state;
+#[doc(hidden)]
 pub mod sync;
 
 pub use client::{Client, ClientOptions, Follower, ProgressListener, Watchlist, compute_transaction_id};
@@ -34,13 +35,14 @@ pub use environment::{
     Clock, DatagramSocket, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock,
 };
 pub use error::ClientError;
-pub use io::NetworkFailure;
+pub use io::{NetworkFailure, dial_tcp};
 pub use report::{
-    BlockCheck, BlockId, BlockStatus, BlocksReport, Confirmation, FollowUpdate, Payment, PaymentEvent,
-    PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport, PeerSummary, Phase, Progress, Refusal,
-    Reorg, SendReport, SyncReport, VerifiedTip,
+    BlockCheck, BlockId, BlockStatus, BlocksReport, Carrier, Confirmation, FollowUpdate, Payment,
+    PaymentEvent, PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport, PeerSummary, Phase,
+    Progress, Refusal, Reorg, SendReport, SendStatus, SentPayment, SyncReport, VerifiedTip,
 };
+#[doc(hidden)]
 pub use state::import_chain;
 pub use superblock_chain::{BlockReference, Hash};
 pub use superblock_wire::{NetworkFile, PeerAddress, SendRefusal, dial::Resolver};
-pub use sync::{PeerOutcome, UndecidedReason};
+pub use sync::{ForkReport, PeerOutcome, SyncOptions, Transport, UndecidedReason};

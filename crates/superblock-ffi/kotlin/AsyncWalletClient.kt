@@ -21,6 +21,12 @@ class AsyncWalletClient(
         timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
     ): SendResult = runCall { client.send(transaction, timeoutMs, it) }
 
+    /** See [WalletClient.listSends]. */
+    suspend fun listSends(): List<SentPayment> = runCall { client.listSends() }
+
+    /** See [WalletClient.withdrawSend]. */
+    suspend fun withdrawSend(transactionId: String): SentPayment? = runCall { client.withdrawSend(transactionId) }
+
     /** See [WalletClient.confirm]. */
     suspend fun confirm(
         transactionId: String,

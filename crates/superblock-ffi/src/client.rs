@@ -2,13 +2,14 @@
 
 use std::{path::Path, sync::Arc};
 
-use superblock_client::{Client, ClientOptions, Environment, sync::SyncOptions};
+use superblock_client::{Client, ClientOptions, Environment, SyncOptions};
 
 use crate::{
     call::{Cancellation, convert_milliseconds, run_call},
     error::{ListenerError, WalletError, parse_argument, parse_arguments},
-    payments::{BlockId, BlocksResult, PaymentResult, PaymentsResult, SendResult},
-    results::{SyncProgress, SyncResult},
+    payments::{BlockId, BlocksResult, PaymentResult, PaymentsResult},
+    results::{SyncProgress, SyncResult, convert_all},
+    sends::{SendResult, SentPayment},
 };
 
 /// The optional settings of a client.
@@ -106,7 +107,8 @@ impl WalletClient {
         run_call(cancellation, self.0.sync(convert_milliseconds(timeout_ms)))
     }
 
-    /// Sends `transaction` to several peers. Sending it again is safe.
+    /// Stores `transaction` and sends it to several peers. Unless its status is "not sent", later calls resend
+    /// it until it is confirmed or withdrawn. Sending the same bytes again is safe.
     #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
     pub fn send(
         &self,
@@ -115,6 +117,18 @@ impl WalletClient {
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SendResult, WalletError> {
         run_call(cancellation, self.0.send(&transaction, convert_milliseconds(timeout_ms)))
+    }
+
+    /// Returns the stored sends as the last call left them, the oldest first, without using the network.
+    pub fn list_sends(&self) -> Result<Vec<SentPayment>, WalletError> {
+        Ok(convert_all(self.0.list_sends()?))
+    }
+
+    /// Stops resending and checking a transaction, and returns its last state if it was stored. A peer that
+    /// has it can still mine it.
+    pub fn withdraw_send(&self, transaction_id: String) -> Result<Option<SentPayment>, WalletError> {
+        let id = parse_argument("transaction_id", &transaction_id)?;
+        run_call(None, async { Ok(self.0.withdraw_send(id).await?.map(SentPayment::from)) })
     }
 
     /// Syncs, then asks the peers for a proof of the transaction with the hexadecimal `transaction_id`.

@@ -4,8 +4,8 @@
 //! descriptor or lock between calls. The directories `kotlin`, `swift` and `python` build each
 //! language's asynchronous calls on these.
 //!
-//! To keep callers compiling, a new field of a record goes last and has a default, an enum never
-//! gains a variant, and a set that can grow is a string code.
+//! To keep callers compiling, a new field of a record goes last and has a default, an enum gains
+//! a variant only with an upgrade step in the changelog, and a set that can grow is a string code.
 
 mod call;
 mod client;
@@ -13,5 +13,6 @@ mod error;
 mod follower;
 mod payments;
 mod results;
+mod sends;
 
 uniffi::setup_scaffolding!("superblock");

@@ -1,62 +1,11 @@
-//! The results of sending, confirming and checking blocks.
+//! The results of confirming and checking blocks.
 
-use superblock_client::{
-    BlockStatus, BlocksReport, PaymentReport, PaymentStatus, PaymentsReport, SendReport,
-};
+use superblock_client::{BlockStatus, BlocksReport, PaymentReport, PaymentStatus, PaymentsReport};
 
 use crate::{
     error::{WalletError, parse_argument},
-    results::{Block, NetworkFailure, SyncResult, convert_all, convert_duration},
+    results::{Block, SyncResult, convert_all},
 };
-
-/// A peer's refusal of a transaction.
-#[derive(uniffi::Record)]
-pub struct Refusal {
-    /// The peer, as `key@host:port`.
-    peer: String,
-    /// The stable, machine-readable reason.
-    reason: String,
-    /// The reason in English.
-    message: String,
-}
-
-/// The result of `send`.
-#[derive(uniffi::Record)]
-pub struct SendResult {
-    /// The transaction id.
-    id: String,
-    /// The peers that were asked.
-    asked_peer_count: u64,
-    /// The peers that claim to have queued the transaction. If 0, send it again.
-    accepted_peer_count: u64,
-    /// The peers that refused it.
-    refusals: Vec<Refusal>,
-    /// Why no peer was reached, if that is known.
-    network_failure: Option<NetworkFailure>,
-    /// The bytes sent to and received from all peers.
-    byte_count: u64,
-    /// The duration of the call inside the library.
-    elapsed_ms: f64,
-}
-
-impl From<SendReport> for SendResult {
-    fn from(report: SendReport) -> Self {
-        let refusals = report.refusals.iter().map(|refusal| Refusal {
-            peer: refusal.peer.to_string(),
-            reason: refusal.reason.get_code().to_owned(),
-            message: refusal.reason.to_string(),
-        });
-        Self {
-            id: report.id.to_string(),
-            asked_peer_count: report.asked_peer_count as u64,
-            accepted_peer_count: report.accepted_peer_count as u64,
-            refusals: refusals.collect(),
-            network_failure: report.network_failure.map(Into::into),
-            byte_count: report.byte_count,
-            elapsed_ms: convert_duration(report.elapsed),
-        }
-    }
-}
 
 /// A transaction that is proved to be in the verified chain.
 #[derive(uniffi::Record)]
@@ -88,6 +37,9 @@ pub enum PaymentStatus {
     NotFound,
     /// The sync was undecided, or too few peers answered. Keep what an earlier call found.
     Unknown,
+    /// A peer says that its pool has it, which nothing proves. Or its block shows too little work for one
+    /// confirmation.
+    Pending,
 }
 
 /// The result of `confirm`.
@@ -97,7 +49,7 @@ pub struct PaymentResult {
     confirmation: Option<Confirmation>,
     /// The sync that the confirmation refers to.
     sync: SyncResult,
-    /// Whether the payment is confirmed, not found or unknown.
+    /// Whether the payment is confirmed, pending, not found or unknown.
     status: PaymentStatus,
 }
 
@@ -113,11 +65,11 @@ impl From<PaymentReport> for PaymentResult {
 pub struct Payment {
     /// The transaction id.
     id: String,
-    /// Whether the payment is confirmed, not found or unknown.
+    /// Whether the payment is confirmed, pending, not found or unknown.
     status: PaymentStatus,
     /// Set if `status` is confirmed.
     confirmation: Option<Confirmation>,
-    /// The peers that were asked about it, and so learned `id`.
+    /// The peers that were selected for it. They are asked in turn, only while it is unproven.
     asked_peer_count: u64,
     /// Those of them that answered.
     answered_peer_count: u64,
@@ -181,7 +133,7 @@ pub enum BlockStatus {
     OnChain,
     /// The verified chain does not contain it. Confirm its payments again.
     Orphaned,
-    /// The sync was undecided, or no peer gave a proof. Keep what an earlier call found.
+    /// The sync was undecided, its tip is lower, or no peer gave a proof. Keep what an earlier call found.
     Unknown,
 }
 

@@ -4,6 +4,17 @@ use std::time::Duration;
 
 use superblock_client::{BlockReference, Phase, Progress, SyncReport};
 
+use crate::sends::SentPayment;
+
+pub(crate) fn convert_delay(delay: Duration) -> u64 {
+    delay.as_millis() as u64
+}
+
+/// Returns the name that `variant` has in the command line's JSON.
+fn get_code(variant: &impl serde::Serialize) -> String {
+    serde_variant::to_variant_name(variant).expect("the caller passes an enum").to_owned()
+}
+
 pub(crate) fn convert_duration(duration: Duration) -> f64 {
     duration.as_secs_f64() * 1e3
 }
@@ -62,6 +73,36 @@ pub struct Undecided {
     message: String,
     /// Whether a later attempt can help. If not, check the clock first.
     can_retry: bool,
+    /// If so, the randomized time to wait before that attempt.
+    #[uniffi(default = None)]
+    retry_after_ms: Option<u64>,
+    /// The peers whose unserved claims caused `silent_higher_claim`, each as `key@host:port`.
+    #[uniffi(default = [])]
+    stalled_peers: Vec<String>,
+}
+
+/// One peer of a sync.
+#[derive(uniffi::Record)]
+pub struct PeerSummary {
+    /// The peer, as `key@host:port`.
+    peer: String,
+    /// `agreed`, `behind`, `ahead`, `lighter`, `wrong_reply`, `silent`, `syncing`, `undecided` or a later one.
+    outcome: String,
+    /// The tip that it claimed, which may be false.
+    tip: Option<Block>,
+    /// Why it counts as wrong or silent, in English.
+    cause: Option<String>,
+}
+
+impl From<superblock_client::PeerSummary> for PeerSummary {
+    fn from(summary: superblock_client::PeerSummary) -> Self {
+        Self {
+            peer: summary.peer.to_string(),
+            outcome: get_code(&summary.outcome),
+            tip: summary.tip.map(Block::from),
+            cause: summary.cause,
+        }
+    }
 }
 
 /// Why no peer was reached.
@@ -106,6 +147,18 @@ pub struct SyncResult {
     /// Set if the sync is undecided because of the device's network.
     #[uniffi(default = None)]
     network_failure: Option<NetworkFailure>,
+    /// Each asked peer's outcome.
+    #[uniffi(default = [])]
+    peers: Vec<PeerSummary>,
+    /// What carried the claims, if any arrived: `udp`, `tcp`, `proxy` or a later one.
+    #[uniffi(default = None)]
+    carrier: Option<String>,
+    /// The version of the signed list from which the peers were drawn, or 0.
+    #[uniffi(default = 0)]
+    list_version: u64,
+    /// The stored sends that this call checked.
+    #[uniffi(default = [])]
+    sends: Vec<SentPayment>,
 }
 
 impl From<SyncReport> for SyncResult {
@@ -125,6 +178,8 @@ impl From<SyncReport> for SyncResult {
                 reason: reason.get_code().to_owned(),
                 message: report.describe_refusal().unwrap_or_default(),
                 can_retry: reason.can_retry(),
+                retry_after_ms: report.retry_after.map(convert_delay),
+                stalled_peers: report.stalled_peers.iter().map(ToString::to_string).collect(),
             }),
             asked_peer_count: report.peers.len() as u64,
             answered_peer_count: report.count_answered_peers() as u64,
@@ -134,6 +189,10 @@ impl From<SyncReport> for SyncResult {
             header_count: report.header_count as u64,
             byte_count: report.byte_count,
             elapsed_ms: convert_duration(report.elapsed),
+            peers: convert_all(report.peers),
+            carrier: report.carrier.as_ref().map(get_code),
+            list_version: report.list_version,
+            sends: convert_all(report.sends),
         }
     }
 }
@@ -160,11 +219,19 @@ pub struct SyncProgress {
     answered_peer_count: u64,
     /// The bytes of their messages.
     received_byte_count: u64,
+    /// The likely cause, while no peer has answered for 5 s.
+    #[uniffi(default = None)]
+    network_failure: Option<NetworkFailure>,
 }
 
 impl From<Progress> for SyncProgress {
     fn from(progress: Progress) -> Self {
-        let Progress { phase, answered_peer_count, received_byte_count } = progress;
-        Self { phase, answered_peer_count: answered_peer_count as u64, received_byte_count }
+        let Progress { phase, answered_peer_count, received_byte_count, network_failure } = progress;
+        Self {
+            phase,
+            answered_peer_count: answered_peer_count as u64,
+            received_byte_count,
+            network_failure: network_failure.map(Into::into),
+        }
     }
 }

@@ -22,6 +22,16 @@ public struct AsyncWalletClient: Sendable {
     try await runCall { try client.send(transaction: transaction, timeoutMs: timeoutMs, cancellation: $0) }
   }
 
+  /// See `WalletClient.listSends`.
+  public func listSends() async throws -> [SentPayment] {
+    try await runCall { _ in try client.listSends() }
+  }
+
+  /// See `WalletClient.withdrawSend`.
+  public func withdrawSend(transactionId: String) async throws -> SentPayment? {
+    try await runCall { _ in try client.withdrawSend(transactionId: transactionId) }
+  }
+
   /// See `WalletClient.confirm`.
   public func confirm(transactionId: String, timeoutMs: UInt32 = defaultTimeoutMs) async throws -> PaymentResult {
     try await runCall { try client.confirm(transactionId: transactionId, timeoutMs: timeoutMs, cancellation: $0) }

@@ -13,6 +13,7 @@ import superblock.Follower
 import superblock.PaymentStatus
 import superblock.Phase
 import superblock.ProgressListener
+import superblock.SendStatus
 import superblock.SyncProgress
 import superblock.WalletClient
 import superblock.WalletOptions
@@ -37,6 +38,7 @@ private suspend fun checkCalls(wallet: AsyncWalletClient) {
     val transaction = "pay from Kotlin".toByteArray()
     val sent = wallet.send(transaction)
     check(sent.id == computeTransactionId(transaction) && sent.acceptedPeerCount > 0u) { "$sent" }
+    checkEqual(SendStatus.PENDING, sent.status)
 
     val update =
         Follower(wallet.client, intervalMs = 100u).use { follower ->
@@ -53,6 +55,11 @@ private suspend fun checkCalls(wallet: AsyncWalletClient) {
     checkEqual(listOf(PaymentStatus.NOT_FOUND, PaymentStatus.CONFIRMED), payments.map { it.status })
     val blocks = wallet.checkBlocks(listOf(block, BlockId(1u, block.hash))).blocks
     checkEqual(listOf(BlockStatus.ON_CHAIN, BlockStatus.ORPHANED), blocks.map { it.status })
+
+    checkEqual(listOf(sent.id to SendStatus.CONFIRMED), update.sync.sends.map { it.id to it.status })
+    checkEqual(listOf("agreed"), update.sync.peers.map { it.outcome })
+    checkEqual(block, wallet.withdrawSend(sent.id)?.block)
+    check(wallet.listSends().isEmpty())
 }
 
 fun main(arguments: Array<String>) =

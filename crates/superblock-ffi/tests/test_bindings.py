@@ -18,9 +18,9 @@ from superblock import (
     PaymentStatus,
     Phase,
     ProgressListener,
+    SendStatus,
     SyncProgress,
     SyncResult,
-    Undecided,
     WalletClient,
     WalletError,
     WalletOptions,
@@ -93,7 +93,9 @@ def test_cancellation_from_another_thread_closes_the_connection(
             with pytest.raises(ConnectionResetError):
                 connection.recv(1000)
         message = "the deadline passed before a tip was verified"
-        assert client.sync(timeout_ms=50).undecided == Undecided(reason="deadline", message=message, can_retry=True)
+        undecided = client.sync(timeout_ms=50).undecided
+        assert undecided and undecided.retry_after_ms is not None
+        assert (undecided.reason, undecided.message, undecided.can_retry) == ("deadline", message, True)
 
 
 def test_forked_children_draw_their_own_nonces(devnet: Devnet, state_path: str) -> None:
@@ -169,6 +171,8 @@ def test_results_describe_the_peers_and_the_network(devnet: Devnet, state_path: 
     result = WalletClient(devnet.network_path, state_path).sync()
     assert (result.asked_peer_count, result.network_failure) == (8, None)
     assert result.answered_peer_count > 4
+    assert [peer.outcome for peer in result.peers].count("agreed") == result.answered_peer_count
+    assert result.carrier == "udp"
     with socket.socket() as closed_port:
         closed_port.bind(("127.0.0.1", 0))
         options = WalletOptions(socks5_proxy=f"127.0.0.1:{closed_port.getsockname()[1]}")
@@ -177,6 +181,7 @@ def test_results_describe_the_peers_and_the_network(devnet: Devnet, state_path: 
     assert (result.answered_peer_count, sent.accepted_peer_count) == (0, 0)
     assert result.network_failure and result.network_failure.reason == "proxy_unreachable"
     assert sent.network_failure == result.network_failure
+    assert (result.carrier, sent.status, client.list_sends()) == (None, SendStatus.NOT_SENT, [])
 
 
 def test_follower_reports_that_a_stored_block_is_orphaned(devnet: Devnet, state_path: str) -> None:

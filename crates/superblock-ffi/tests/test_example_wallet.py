@@ -4,7 +4,6 @@ import random
 import re
 import shutil
 import signal
-import sqlite3
 import subprocess
 import sys
 import time
@@ -15,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from superblock import compute_transaction_id
+from superblock import SendStatus, WalletClient, compute_transaction_id
 from support import CRATE_DIRECTORY, EXECUTABLE, TIMEOUT_SECONDS, Devnet, find_free_port, start_process, wait_until
 
 EXAMPLE_PATH = CRATE_DIRECTORY / "examples/pay.py"
@@ -93,7 +92,7 @@ def has_passed(monotonic_time: float) -> bool:
 
 class Wallet:
     def __init__(self, directory: Path, is_killed: bool) -> None:
-        self.path, self.log_path, self.is_killed = directory / "wallet.db", directory / "wallet.log", is_killed
+        self.path, self.log_path, self.is_killed = directory / "wallet.state", directory / "wallet.log", is_killed
         self.arguments = [str(EXAMPLE_PATH), str(directory / "network.toml"), str(self.path), TRANSACTION]
         self.generator = random.Random(1)
         self.process: subprocess.Popen[bytes] | None = None
@@ -112,12 +111,12 @@ class Wallet:
                 process.kill()
         assert process.returncode in (0, -signal.SIGKILL)
 
-    def run_until(self, pattern: str, payment: tuple[int | None, str | None, bool]) -> None:
-        """Returns once the wallet has printed `pattern`, and its file has the height, hash and finality `payment`."""
+    def run_until(self, pattern: str, block: tuple[int, str] | None, is_final: bool = False) -> None:
+        """Returns once the wallet has printed `pattern`, and its state has the payment in `block`, or else pending."""
+        expected = (TRANSACTION_ID, SendStatus.CONFIRMED if block else SendStatus.PENDING, block, is_final)
 
         def is_done() -> bool:
-            has_printed = re.search(pattern, self.log_path.read_text(), re.DOTALL)
-            return bool(has_printed) and self.read_payments() == [(TRANSACTION_ID, *payment)]
+            return bool(re.search(pattern, self.log_path.read_text(), re.DOTALL)) and self.read_sends() == [expected]
 
         if not self.is_killed:
             self.process = self.process or self.start(0)
@@ -133,9 +132,11 @@ class Wallet:
             self.run_and_kill(0, partial(has_passed, kill_time))
         pytest.fail(f"the wallet did not print {pattern!r}: {self.log_path.read_text()}")
 
-    def read_payments(self) -> list[Any]:
-        with closing(sqlite3.connect(self.path)) as database:
-            return database.execute("SELECT id, height, hash, is_final FROM payments").fetchall()
+    def read_sends(self) -> list[Any]:
+        return [
+            (send.id, send.status, send.block and (send.block.height, send.block.hash), (send.confirmation_count or 0) >= 6)
+            for send in WalletClient(self.arguments[1], str(self.path)).list_sends()
+        ]
 
     def close(self) -> None:
         if self.process:
@@ -149,7 +150,7 @@ def test_payment_reaches_6_confirmations_through_a_reorg(tmp_path: Path, is_kill
     with closing(Wallet(tmp_path, is_killed)) as wallet:
         network.copy_branch("history", "sent")
         with network.start_node("sent", network.address):
-            wallet.run_until("accepted by 1 peers", (None, None, False))
+            wallet.run_until("pending", None)
 
         # The miner stops at a random height, and the payment must not become final on this branch.
         while True:
@@ -160,18 +161,18 @@ def test_payment_reaches_6_confirmations_through_a_reorg(tmp_path: Path, is_kill
             if orphaned_tip["height"] < orphaned_block[0] + 5:
                 break
         with network.start_node("orphaned", network.address):
-            wallet.run_until(f"confirmed at height {orphaned_block[0]}", (*orphaned_block, False))
+            wallet.run_until("confirmed", orphaned_block)
 
         network.copy_branch("history", "final")
         network.mine_privately("final", "50ms", lambda node: int(get_tip(node)["work"]) > int(orphaned_tip["work"]))
         with network.start_node("final", network.address) as node:
             assert list_payment_blocks(node) == []
-            wallet.run_until(f"reorged at height {orphaned_block[0]}.*accepted by 1 peers", (None, None, False))
+            wallet.run_until("confirmed.*pending" if is_killed else "confirmed.*orphaned", None)
 
         with network.start_node("final", network.address, "--mine", "--mining-interval", "300ms") as node:
             wait_until(lambda: list_payment_blocks(node))
             (final_block,) = list_payment_blocks(node)
-            wallet.run_until(f"reorged.*confirmed at height {final_block[0]}", (*final_block, True))
+            wallet.run_until("", final_block, is_final=True)
             assert get_tip(node)["height"] >= final_block[0] + 5
             assert list_payment_blocks(node) == [final_block]
         assert (wallet.process or wallet.start(0)).wait(TIMEOUT_SECONDS) == 0

@@ -2,14 +2,11 @@
 
 use std::{fmt, io, path::Path, str::FromStr, sync::Arc};
 
+use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use hex::FromHex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
-use snow::{
-    params::DHChoice,
-    resolvers::{CryptoResolver, DefaultResolver},
-};
 use zeroize::Zeroizing;
 
 use crate::{FileAccess, FileError, TextFile, atomic_file::create_atomically};
@@ -91,7 +88,8 @@ pub fn parse_keys(text: &str) -> Result<(PublicKey, Option<SigningKey>), ParseKe
     }
 }
 
-/// Erased when the last clone of its [`KeyPair`] is dropped.
+/// Erased when the last clone of its [`KeyPair`] is dropped. Copies on the stack are not. Without the feature
+/// `aws-lc`, which the node has, `snow` also leaves a copy for each accepted handshake.
 struct Secrets {
     private_key: Zeroizing<[u8; 32]>,
     signer: ed25519_dalek::SigningKey,
@@ -117,9 +115,7 @@ impl KeyPair {
     /// Derives the public keys. Any 32 bytes are a valid private key.
     pub fn from_private_key(private_key: [u8; 32]) -> Self {
         let private_key = Zeroizing::new(private_key);
-        let mut exchange = DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("X25519 is compiled in");
-        exchange.set(&*private_key);
-        let public_key = PublicKey(exchange.pubkey().try_into().expect("an X25519 key has 32 bytes"));
+        let public_key = PublicKey(MontgomeryPoint::mul_base_clamped(*private_key).0);
         let hasher = Sha256::new_with_prefix("superblock signing key").chain_update(private_key.as_slice());
         let signer = ed25519_dalek::SigningKey::from_bytes(&Zeroizing::new(hasher.finalize().into()));
         Self {

@@ -76,6 +76,9 @@ fn describe_payment(payment: &Payment, sync: &SyncReport) -> String {
             }
         ),
         None if sync.result.is_err() => "Unknown: there is no verified chain to check against.".to_owned(),
+        None if payment.status == PaymentStatus::Pending => {
+            "Pending: a peer has the transaction in its pool, or in a block with too little work. This is no proof.".to_owned()
+        }
         None if payment.status == PaymentStatus::Unknown => {
             format!(
                 "Unknown: only {} of {} peers answered.",

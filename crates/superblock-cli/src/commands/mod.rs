@@ -26,6 +26,8 @@ mod sync;
 mod verify;
 mod verify_store;
 
+pub use send::describe_send;
+
 use crate::output::{ExitStatus, Output};
 
 #[derive(clap::Subcommand)]

@@ -2,38 +2,91 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
+use indicatif::HumanCount;
 use superblock_chain::payload::MAXIMUM_TRANSACTION_BYTES;
-use superblock_client::SendReport;
+use superblock_client::{Hash, SendReport, SendStatus, SentPayment};
 use superblock_wire::read_bounded_file;
 
 use super::sync::ClientArguments;
 use crate::output::{ExitStatus, Output};
 
-/// Send a transaction to 8 random peers. Sending it again is safe.
+/// Send a transaction to 8 random peers. Sending the same bytes again is safe.
 ///
-/// The exit status is 3 if no peer accepted it.
+/// The exit status is 3 if no peer accepted it. With the status `unknown`, it can be mined all the same.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  superblock send --network net/network.toml --file payment.bin")]
 pub struct Arguments {
-    /// The transaction's bytes, at most 16 KiB.
-    #[arg(long, value_name = "FILE")]
-    file: PathBuf,
+    #[command(flatten)]
+    action: Action,
     #[command(flatten)]
     client: ClientArguments,
 }
 
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Action {
+    /// The transaction's bytes, at most 16 KiB.
+    #[arg(long, value_name = "FILE")]
+    file: Option<PathBuf>,
+    /// Print the sends in --state as the last sync left them.
+    #[arg(long, requires = "state")]
+    list: bool,
+    /// Stop resending this transaction of --state. A peer that has it can still mine it.
+    #[arg(long, value_name = "ID", requires = "state")]
+    withdraw: Option<Hash>,
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
-    let bytes = read_bounded_file(&arguments.file, MAXIMUM_TRANSACTION_BYTES)?;
-    let report = arguments.client.open_client()?.send(&bytes, arguments.client.timeout).await?;
-    output.print_result(&report, describe_report(&report))?;
-    Ok(if report.accepted_peer_count > 0 { ExitStatus::Success } else { ExitStatus::Undecided })
+    let Action { file, withdraw, .. } = arguments.action;
+    let bytes = file.map(|path| read_bounded_file(&path, MAXIMUM_TRANSACTION_BYTES)).transpose()?;
+    let client = arguments.client.open_client()?;
+    if let Some(bytes) = bytes {
+        let report = client.send(&bytes, arguments.client.timeout).await?;
+        output.print_result(&report, describe_report(&report))?;
+        return Ok(if report.accepted_peer_count > 0 { ExitStatus::Success } else { ExitStatus::Undecided });
+    }
+    if let Some(id) = withdraw {
+        let send = client.withdraw_send(id).await?;
+        let send = send.with_context(|| format!("the state has no send with id {id}"))?;
+        output.print_result(&send, format_args!("Withdrew {id}. A peer that has it can still mine it."))?;
+    } else {
+        let sends = client.list_sends()?;
+        let text: String = sends.iter().map(|send| format!("\n{}", describe_send(send))).collect();
+        output.print_result(
+            &serde_json::json!({ "sends": sends }),
+            format_args!("Stored sends: {}{text}", sends.len()),
+        )?;
+    }
+    Ok(ExitStatus::Success)
+}
+
+fn describe_status(status: SendStatus) -> &'static str {
+    match status {
+        SendStatus::NotSent => "Not sent: it did not leave this machine",
+        SendStatus::Unknown => "Unknown: no peer says that it has it, but it can be mined",
+        SendStatus::Pending => "Pending: a peer says that it has it",
+        SendStatus::Confirmed => "Confirmed",
+        SendStatus::Orphaned => "Orphaned: its block was replaced, and it can be mined again",
+    }
+}
+
+/// Returns one line about a stored send.
+pub fn describe_send(send: &SentPayment) -> String {
+    let details = send.block.zip(send.confirmation_count).map_or_else(String::new, |(block, count)| {
+        let stability = if send.is_stable { ", stable" } else { "" };
+        format!(" at height {}{stability}. Confirmations: {}", HumanCount(block.height), HumanCount(count))
+    });
+    format!("Send {}: {}{details}.", send.id, describe_status(send.status))
 }
 
 fn describe_report(report: &SendReport) -> String {
     let SendReport { id, accepted_peer_count, asked_peer_count, .. } = report;
     let mut lines =
         vec![format!("{accepted_peer_count} of {asked_peer_count} peers accepted transaction {id}")];
+    lines.push(format!("{}.", describe_status(report.status)));
+    lines.extend(report.state_recovery.iter().map(|cause| format!("Warning: {cause}.")));
     lines.extend(report.network_failure.map(|failure| format!("Cause: {failure}.")));
     lines.extend(report.refusals.iter().map(|refusal| {
         format!("{}:{} refused it: {}.", refusal.peer.host, refusal.peer.port, refusal.reason)

@@ -1,9 +1,15 @@
 //! `superblock sync`.
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{
+    io::{self, Write},
+    net::SocketAddr,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use superblock_client::{
-    Client, ClientOptions, Environment, Hash, PaymentEventKind, PeerAddress, sync::SyncOptions,
+    Client, ClientOptions, Environment, Hash, PaymentEventKind, PeerAddress, SyncOptions,
 };
 
 use super::confirm::describe_listed_payment;
@@ -44,7 +50,8 @@ pub(super) struct ClientArguments {
     /// A peer, as key@host:port. If given, these replace the network file's address book.
     #[arg(long = "peer", value_name = "PEER")]
     peers: Vec<PeerAddress>,
-    /// Keeps the verified chain between runs, so that a sync is smaller and reports reorgs.
+    /// Keeps the verified chain between runs, so that a sync is smaller and reports reorgs. Also keeps sent
+    /// transactions, which `sync` and `confirm` resend until they are mined.
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
     /// After this time the result is "cannot decide".
@@ -68,6 +75,11 @@ impl ClientArguments {
                 minimum_peers: self.minimum_peers.map(usize::from),
                 ..SyncOptions::default()
             },
+            on_progress: Some(Arc::new(|progress| {
+                if let Some(failure) = progress.network_failure {
+                    let _ = writeln!(io::stderr(), "No peer has answered yet; {failure}.");
+                }
+            })),
             ..ClientOptions::default()
         };
         Ok(Client::open_with_options(&self.network, self.state.as_deref(), options)?)

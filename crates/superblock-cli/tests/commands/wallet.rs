@@ -93,6 +93,24 @@ fn sent_payments_are_followed_and_confirmed_together() {
 }
 
 #[test]
+fn stored_send_is_pending_until_it_is_withdrawn() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_server("devnet --directory net --blocks 3000 --nodes 1 --no-mine");
+    let (send, id) =
+        (SYNC.replace("sync", "send"), superblock_client::compute_transaction_id(b"first").to_string());
+    workspace.write_file("payment", "first");
+    assert_eq!(workspace.run_json(&format!("{send} --file payment"), 0)["payment_status"], "pending");
+    assert_eq!(workspace.run_json(&format!("{send} --file payment --timeout 0s"), 3)["status"], "unknown");
+    let report = workspace.run_json(&format!("confirm --network net/network.toml --transaction {id}"), 3);
+    assert_eq!([&report["status"], &report["payment_status"]], ["unconfirmed", "pending"]);
+    assert!(workspace.run_command(SYNC, 0).stdout.contains(&format!("Send {id}: Pending")));
+    assert_eq!(workspace.run_json(&format!("{send} --list"), 0)["sends"][0]["id"], *id);
+    assert_eq!(workspace.run_json(&format!("{send} --withdraw {id}"), 0)["status"], "pending");
+    assert_eq!(workspace.run_json(SYNC, 0)["sends"], serde_json::json!([]));
+    workspace.assert_error(&format!("{send} --withdraw {id}"), &["no send with id", &id]);
+}
+
+#[test]
 fn state_survives_concurrent_processes_and_kills_during_the_write() {
     let workspace = Workspace::new();
     let (_devnet, manifest) =

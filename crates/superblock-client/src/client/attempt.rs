@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use superblock_proof::Proof;
 
-use super::{Call, Client, Memory, findings::Findings, queries::Queries};
+use super::{Call, Client, Memory, findings::Findings, queries::Queries, stored_sends::select_checked_sends};
 use crate::{
-    ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
+    Carrier, ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
     query::Suspended,
     state::State,
     sync::{SUSPENSION_THRESHOLD, VerifiedChain},
@@ -34,8 +34,12 @@ impl Client {
     ) -> Result<Attempt, ClientError> {
         let clock = &*self.options.environment.clock;
         let start = clock.get_elapsed_time();
-        let mut progress =
-            Progress { phase: Phase::Connecting, answered_peer_count: 0, received_byte_count: 0 };
+        let mut progress = Progress {
+            phase: Phase::Connecting,
+            answered_peer_count: 0,
+            received_byte_count: 0,
+            network_failure: None,
+        };
         self.report_progress(progress);
         memory.load_state(self.state_file.as_deref())?;
         let mut state = memory.state.clone();
@@ -49,23 +53,36 @@ impl Client {
 
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);
         let mut findings = Findings::default();
-        let mut queries = Queries::new(self, &mut session, &outcome.peers, deadline);
+        let mut queries =
+            Queries::new(self, &mut session, &outcome.peers, deadline).with_memory(&state.peer_memory);
+        let checked_sends = select_checked_sends(&self.read_sends()?, outcome.result.as_ref().ok());
+        let payments: Vec<_> = call.payments.iter().copied().chain(checked_sends.clone()).collect();
+        let (call, mut send_result) = (Call { payments: &payments, ..call }, Ok(()));
         let queried = async {
-            report.result = match &outcome.result {
+            report.set_result(match &outcome.result {
                 Ok(verified) => Ok(queries.describe_tip(verified, memory).await?),
                 Err(UndecidedReason::Suspended) => return Err(Suspended),
                 Err(reason) => Err(reason.clone()),
-            };
+            });
+            report.retry_after = outcome.retry_after.or(report.retry_after);
             if let Ok(verified) = &outcome.result
                 && !(call.payments.is_empty() && call.blocks.is_empty())
             {
                 self.report_progress(Progress { phase: Phase::Confirming, ..progress });
                 findings = queries.run_search(verified, call).await?;
             }
+            let has_answer = outcome.peers.iter().any(|peer| peer.tip.is_some());
+            if has_answer && !checked_sends.is_empty() {
+                send_result = queries.track_sends(checked_sends.clone(), findings.clone()).await?;
+            }
             queries.update_list(&mut state, &list, outcome.result.is_ok()).await
         }
         .await;
         let (query_duration, query_round_trip_count) = (queries.duration, queries.round_trip_count);
+        queries.record_slow_peers(&mut state.peer_memory);
+        report.sends = self.list_sends()?;
+        report.sends.retain(|send| checked_sends.contains_key(&send.id));
+        report.list_version = list.version;
         let has_new_list = state.peer_list != memory.state.peer_list;
         report.header_count = outcome.header_count;
         report.byte_count = session.count_bytes();
@@ -75,14 +92,28 @@ impl Client {
             let stalled = outcome.peers.iter().filter(|report| peers.contains(&report.peer));
             report.stalled_peers = stalled.map(|report| PeerSummary::new(report, &session).peer).collect();
         }
-        if outcome.result.is_err() && report.count_answered_peers() == 0 {
-            report.network_failure = session.diagnose_network(decision_time.saturating_sub(start));
+        if report.count_answered_peers() > 0 {
+            report.carrier = Some(match self.options.environment.socks5_proxy {
+                _ if outcome.has_datagram_answer => Carrier::Udp,
+                Some(_) => Carrier::Proxy,
+                None => Carrier::Tcp,
+            });
+        } else {
+            report.network_failure =
+                session.create_monitor().diagnose_network(decision_time.saturating_sub(start));
         }
         drop(session);
 
         let chain = outcome.result.as_ref().ok().map(VerifiedChain::chain);
         memory.state = State { chain: chain.cloned().or(state.chain), ..state };
-        report.save_error = self.save_state(memory, progress).await.err();
+        if self.state_file.is_some() && memory.needs_save() {
+            self.report_progress(Progress { phase: Phase::Saving, ..progress });
+        }
+        // While the sends are unsaved, the file keeps its chain, so that a restart finds the same reorg.
+        report.save_error = match send_result {
+            Ok(()) => self.save_state(memory).await.err(),
+            Err(error) => Some(error.to_string()),
+        };
         let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
         if queried.is_err() || age > MAXIMUM_RESULT_AGE {
             report.discard_result(UndecidedReason::Suspended);
@@ -98,9 +129,8 @@ impl Client {
         }
     }
 
-    async fn save_state(&self, memory: &mut Memory, progress: Progress) -> Result<(), String> {
+    pub(super) async fn save_state(&self, memory: &mut Memory) -> Result<(), String> {
         let Some(state_file) = self.state_file.clone().filter(|_| memory.needs_save()) else { return Ok(()) };
-        self.report_progress(Progress { phase: Phase::Saving, ..progress });
         let (state, base) = (memory.state.clone(), memory.file_state.clone().unwrap_or_default());
         let write = tokio::task::spawn_blocking(move || state_file.save_state(state, &base));
         memory.state = write.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;

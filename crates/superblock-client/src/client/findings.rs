@@ -1,10 +1,10 @@
 //! What a search has proved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use superblock_chain::{BlockReference, Hash};
 
-use crate::{BlockId, BlockStatus, Confirmation, Payment, PaymentStatus};
+use crate::{BlockId, BlockStatus, Confirmation, Payment, PaymentEvent, PaymentEventKind, PaymentStatus};
 
 /// A block of the verified chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,12 +15,14 @@ pub(super) struct ProvenBlock {
 }
 
 /// The result of a search. By default, everything is unknown.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Findings {
-    pub(super) tip_height: Option<u64>,
+    pub(super) stable_height: u64,
     /// By height.
     pub(super) blocks: BTreeMap<u64, ProvenBlock>,
     pub(super) payments: BTreeMap<Hash, Payment>,
+    /// The transactions that a peer says its pool has.
+    pub(super) pooled_ids: BTreeSet<Hash>,
 }
 
 impl Findings {
@@ -28,21 +30,52 @@ impl Findings {
         self.blocks.get(&block.height).filter(|proven| proven.confirmation.block.hash == block.hash).copied()
     }
 
+    /// A block above the verified tip is unknown: that tip may be its ancestor.
     pub(super) fn get_block_status(&self, block: BlockId) -> BlockStatus {
-        let is_above_tip = self.tip_height.is_some_and(|tip_height| block.height > tip_height);
         match self.find_block(block) {
             Some(_) => BlockStatus::OnChain,
-            None if is_above_tip || self.blocks.contains_key(&block.height) => BlockStatus::Orphaned,
+            None if self.blocks.contains_key(&block.height) => BlockStatus::Orphaned,
             None => BlockStatus::Unknown,
         }
     }
 
     pub(super) fn get_payment(&self, id: Hash) -> Payment {
-        let payment = self.payments.get(&id).copied().unwrap_or(Payment::new_unknown(id));
-        let Payment { confirmation, asked_peer_count, answered_peer_count, .. } = payment;
-        Payment {
-            status: PaymentStatus::new(confirmation.is_some(), asked_peer_count, answered_peer_count),
-            ..payment
+        self.describe_payment(self.payments.get(&id).copied().unwrap_or(Payment::new_unknown(id)))
+    }
+
+    /// A block with too little work for one confirmation is cheap to forge, so its payment is only pending.
+    fn describe_payment(&self, payment: Payment) -> Payment {
+        let confirmation = payment.confirmation.filter(|found| found.confirmation_count > 0);
+        let status = match confirmation {
+            Some(_) => PaymentStatus::Confirmed,
+            None if payment.confirmation.is_some() || self.pooled_ids.contains(&payment.id) => {
+                PaymentStatus::Pending
+            }
+            None if 2 * payment.answered_peer_count > payment.asked_peer_count => PaymentStatus::NotFound,
+            None => PaymentStatus::Unknown,
+        };
+        Payment { status, confirmation, ..payment }
+    }
+
+    /// Updates the `stored_block` of the payment with `id`, and returns the payment with its changes.
+    pub(super) fn track_payment(
+        &self,
+        id: Hash,
+        stored_block: &mut Option<BlockId>,
+    ) -> (Payment, Vec<PaymentEvent>) {
+        let (mut payment, mut events) = (self.get_payment(id), Vec::new());
+        if let Some(block) =
+            stored_block.take_if(|block| self.get_block_status(*block) == BlockStatus::Orphaned)
+        {
+            events.push(PaymentEvent { id, kind: PaymentEventKind::Reorged, block });
         }
+        if let Some(block) = *stored_block {
+            let confirmation = self.find_block(block).map(|proven| proven.confirmation);
+            payment = self.describe_payment(Payment { confirmation, ..Payment::new_unknown(id) });
+        } else if let Some(confirmation) = payment.confirmation {
+            let block = *stored_block.insert(confirmation.block.into());
+            events.push(PaymentEvent { id, kind: PaymentEventKind::Confirmed, block });
+        }
+        (payment, events)
     }
 }

@@ -11,8 +11,8 @@ use superblock_wire::{PeerAddress, PublicKey};
 
 use super::{Call, Client, Watchlist, search::SearchScope};
 use crate::{
-    ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SyncReport, environment::create_generator,
-    io::Session,
+    ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport,
+    environment::create_generator, io::Session,
 };
 
 /// Bounds the load that a mistaken interval puts on the peers.
@@ -47,6 +47,8 @@ pub struct Follower<'a> {
     announcer: Option<PublicKey>,
     /// The peers that are not polled, each until a clock reading.
     penalties: HashMap<PublicKey, Duration>,
+    /// The sends of the last sync that it did not find stable.
+    last_sends: Vec<SentPayment>,
     byte_count: u64,
 }
 
@@ -75,6 +77,7 @@ impl<'a> Follower<'a> {
             missed_poll_count: 0,
             announcer: None,
             penalties: HashMap::new(),
+            last_sends: Vec::new(),
             byte_count: 0,
         }
     }
@@ -104,9 +107,10 @@ impl<'a> Follower<'a> {
             let entries = self.watchlist.lock_entries().clone();
             let payments: Vec<_> = entries.iter().map(|(id, entry)| (*id, entry.block)).collect();
             let proven_blocks: Vec<_> = entries.values().filter_map(|entry| entry.proven_block).collect();
-            let is_repeated = entries
-                .values()
-                .all(|entry| entry.block.is_some() || entry.status == Some(PaymentStatus::NotFound));
+            let is_repeated = entries.values().all(|entry| {
+                entry.block.is_some()
+                    || matches!(entry.status, Some(PaymentStatus::NotFound | PaymentStatus::Pending))
+            });
             let call = Call {
                 payments: &payments,
                 blocks: &[],
@@ -123,7 +127,14 @@ impl<'a> Follower<'a> {
                 .as_ref()
                 .map_or(true, |verified| Some(verified.tip) != self.last_tip || verified.reorg.is_some());
             self.schedule_sync(&sync);
-            if has_new_tip || has_new_status || !events.is_empty() || sync.state_recovery.is_some() {
+            let has_changed_send = sync.sends != self.last_sends;
+            self.last_sends = sync.sends.iter().filter(|send| !send.is_stable).copied().collect();
+            if has_new_tip
+                || has_changed_send
+                || has_new_status
+                || !events.is_empty()
+                || sync.state_recovery.is_some()
+            {
                 return Ok(FollowUpdate { sync, payments, events });
             }
         }
@@ -153,6 +164,9 @@ impl<'a> Follower<'a> {
         let needs_polls = delay > self.interval && !self.poll_peers.is_empty();
         self.next_poll_time =
             if needs_polls { compute_wake_time(&self.client, self.interval) } else { Duration::MAX };
+        let retry_time = now.saturating_add(report.retry_after.unwrap_or_default());
+        self.next_sync_time = self.next_sync_time.max(retry_time);
+        self.next_poll_time = self.next_poll_time.max(retry_time);
     }
 
     async fn wait_for_next_sync(&mut self) {
@@ -181,6 +195,9 @@ impl<'a> Follower<'a> {
                 self.missed_poll_count = 0;
                 if self.last_tip.is_none_or(|tip| work > tip.work) {
                     return Some(peer.key);
+                }
+                if client.has_due_resend() {
+                    return None;
                 }
             }
         };

@@ -4,6 +4,7 @@ mod attempt;
 mod explanation;
 mod findings;
 mod follow;
+mod offer;
 mod payment;
 mod peer_list;
 mod poll;
@@ -11,6 +12,7 @@ mod progress;
 mod queries;
 mod search;
 mod send;
+mod stored_sends;
 mod sync_run;
 mod watchlist;
 
@@ -30,7 +32,7 @@ use self::{
 };
 use crate::{
     BlockId, ClientError, Environment, Progress, SyncReport, UndecidedReason,
-    state::{FileContents, State, StateFile},
+    state::{FileContents, Sends, State, StateFile},
     sync::{CLOCK_POLL_INTERVAL, SyncOptions},
 };
 
@@ -82,6 +84,8 @@ pub struct Client {
     options: ClientOptions,
     state_file: Option<Arc<StateFile>>,
     memory: Mutex<Memory>,
+    /// Used only without a state file.
+    unsaved_sends: std::sync::Mutex<Sends>,
     network_change: Notify,
 }
 
@@ -144,11 +148,19 @@ impl Client {
         let mut memory = Memory::default();
         memory.load_state(state_file.as_deref())?;
         memory.reported_proof = memory.state.chain.as_ref().map(|chain| chain.proof.clone());
-        Ok(Self { network, options, state_file, memory: Mutex::new(memory), network_change: Notify::new() })
+        Ok(Self {
+            network,
+            options,
+            state_file,
+            memory: Mutex::new(memory),
+            unsaved_sends: std::sync::Mutex::default(),
+            network_change: Notify::new(),
+        })
     }
 
     /// Asks random peers for their tips and verifies the one with the most work. After `timeout`
-    /// the result is "cannot decide". A suspension restarts the sync.
+    /// the result is "cannot decide". A suspension restarts the sync. Like every call that syncs, it then
+    /// checks the stored sends, and resends those that are due.
     pub async fn sync(&self, timeout: Duration) -> Result<SyncReport, ClientError> {
         Ok(self.run_call(Call::default(), timeout).await?.0)
     }
@@ -171,6 +183,10 @@ impl Client {
 
     fn get_time(&self) -> Duration {
         self.options.environment.clock.get_elapsed_time()
+    }
+
+    fn get_unix_time(&self) -> u64 {
+        self.options.environment.clock.get_unix_time()
     }
 
     /// Sleeps until the clock reading `time`. The runtime's timers do not count suspended time.

@@ -18,21 +18,29 @@ impl Client {
         let call =
             Call { payments: &[(transaction_id, None)], scope: SearchScope::AllPeers, ..Call::default() };
         let (sync, findings) = self.run_call(call, timeout).await?;
-        let Payment { confirmation, asked_peer_count, answered_peer_count, .. } =
+        let Payment { status, confirmation, asked_peer_count, answered_peer_count, .. } =
             findings.get_payment(transaction_id);
-        Ok(PaymentReport { id: transaction_id, confirmation, asked_peer_count, answered_peer_count, sync })
+        Ok(PaymentReport {
+            id: transaction_id,
+            status,
+            confirmation,
+            asked_peer_count,
+            answered_peer_count,
+            sync,
+        })
     }
 
-    /// Syncs once, then asks one peer for proofs of the transactions with `transaction_ids`, and further
-    /// peers only for those that remain unproven. An asked peer learns the ids.
+    /// Syncs once, then asks one peer for the proof of each transaction in `transaction_ids`, and further
+    /// peers only for those that remain unproven. A peer learns the ids that it is asked for.
     pub async fn confirm_many(
         &self,
         transaction_ids: &[Hash],
         timeout: Duration,
     ) -> Result<PaymentsReport, ClientError> {
         let payments: Vec<_> = transaction_ids.iter().map(|id| (*id, None)).collect();
-        let (sync, findings) =
-            self.run_call(Call { payments: &payments, ..Call::default() }, timeout).await?;
+        let (sync, findings) = self
+            .run_call(Call { payments: &payments, scope: SearchScope::Waves, ..Call::default() }, timeout)
+            .await?;
         Ok(PaymentsReport {
             payments: transaction_ids.iter().map(|id| findings.get_payment(*id)).collect(),
             sync,

@@ -6,15 +6,25 @@ use tokio::sync::watch;
 
 use super::{Client, peer_list::Source};
 use crate::{
-    Phase, Progress,
+    NetworkFailure, Phase, Progress,
+    io::NetworkMonitor,
     sync::{Action, ConnectionId, Input, StateMachine, SyncMachine, SyncOutcome},
 };
 
-/// Reports the progress of `machine` after each message.
+/// The time that the first connect gets before the network is diagnosed.
+const CONNECT_ALLOWANCE: Duration = Duration::from_secs(2);
+
+/// Reports the progress of `machine` after each message, and ends it if the call has better use for the time.
 pub(super) struct ProgressMachine<'a> {
     pub(super) client: &'a Client,
     pub(super) machine: SyncMachine,
     pub(super) progress: &'a mut Progress,
+    pub(super) monitor: NetworkMonitor,
+    /// From this time on, the sync ends unless a majority has answered.
+    pub(super) minority_deadline: Duration,
+    pub(super) input_time: Duration,
+    /// The time of the first connect. Before it, silence may only show that the network blocks UDP.
+    pub(super) connect_time: Duration,
     /// Receives the peers that have answered.
     pub(super) answers: watch::Sender<Vec<Source>>,
 }
@@ -27,20 +37,42 @@ impl StateMachine for ProgressMachine<'_> {
             Input::Datagram(bytes) | Input::Message(_, bytes) => bytes.len(),
             _ => 0,
         };
+        if now >= self.minority_deadline
+            && 2 * self.progress.answered_peer_count <= self.client.options.sync.peer_count
+        {
+            self.machine.shorten_deadline(now);
+        }
+        self.input_time = now;
         self.machine.handle_input(now, input);
         self.progress.received_byte_count += byte_count as u64;
         let answers: Vec<_> = self.machine.list_answers().collect();
         if answers.len() > std::mem::replace(&mut self.progress.answered_peer_count, answers.len()) {
             self.answers.send_replace(answers);
         }
-        if byte_count > 0 && self.progress.answered_peer_count > 0 {
-            self.progress.phase = Phase::Verifying;
+        if self.progress.answered_peer_count == 0 {
+            let failure = self
+                .monitor
+                .diagnose_early(now)
+                .filter(|_| now.saturating_sub(self.connect_time) >= CONNECT_ALLOWANCE);
+            // Waiting cannot help until the user signs in. Mere silence can be overload, which ends.
+            if failure == Some(NetworkFailure::CaptivePortal) {
+                self.machine.shorten_deadline(now);
+            }
+            if std::mem::replace(&mut self.progress.network_failure, failure) != failure {
+                self.client.report_progress(*self.progress);
+            }
+        } else if byte_count > 0 {
+            (self.progress.phase, self.progress.network_failure) = (Phase::Verifying, None);
             self.client.report_progress(*self.progress);
         }
     }
 
     fn poll_action(&mut self) -> Option<Action> {
-        self.machine.poll_action()
+        let action = self.machine.poll_action();
+        if matches!(action, Some(Action::Connect { .. })) {
+            self.connect_time = self.connect_time.min(self.input_time);
+        }
+        action
     }
 
     fn poll_timeout(&self) -> Duration {

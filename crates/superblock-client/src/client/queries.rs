@@ -1,6 +1,6 @@
 //! What the client asks the peers of a sync after the decision.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use superblock_chain::Hash;
 use superblock_proof::Proof;
@@ -10,7 +10,8 @@ use super::Client;
 use crate::{
     Reorg,
     io::Session,
-    query::{Query, QueryHandler, QueryLimits, QueryMachine, Step, Suspended},
+    peers::PeerMemory,
+    query::{Exchanges, Query, QueryHandler, QueryLimits, QueryMachine, SimpleHandler, Step, Suspended},
     sync::{Endpoint, PeerOutcome, PeerReport, StoredChain, StoredTipRelation, Transport, VerifiedChain},
 };
 
@@ -32,6 +33,10 @@ pub(super) struct Queries<'a> {
     /// The time and the round trips that the queries have taken.
     pub(super) duration: Duration,
     pub(super) round_trip_count: usize,
+    /// The peers that failed in earlier calls.
+    pub(super) unreliable_peers: BTreeSet<usize>,
+    /// The peers that delayed a request about payments in this call.
+    pub(super) slow_peers: BTreeSet<usize>,
 }
 
 impl<'a> Queries<'a> {
@@ -41,7 +46,29 @@ impl<'a> Queries<'a> {
         peers: &'a [PeerReport],
         deadline: Duration,
     ) -> Self {
-        Self { client, session, peers, deadline, duration: Duration::ZERO, round_trip_count: 0 }
+        Self {
+            client,
+            session,
+            peers,
+            deadline,
+            duration: Duration::ZERO,
+            round_trip_count: 0,
+            unreliable_peers: BTreeSet::new(),
+            slow_peers: BTreeSet::new(),
+        }
+    }
+
+    pub(super) fn with_memory(self, memory: &PeerMemory) -> Self {
+        let unreliable_peers =
+            memory.list_unreliable_peers(&self.session.list_candidates(), self.client.get_unix_time());
+        Self { unreliable_peers, ..self }
+    }
+
+    pub(super) fn record_slow_peers(&self, memory: &mut PeerMemory) {
+        for &peer in &self.slow_peers {
+            let key = self.session.get_address(Endpoint { peer, replica: 0 }).key;
+            memory.record_payment_fault(key, self.client.get_unix_time());
+        }
     }
 
     pub(super) fn create_query(
@@ -50,8 +77,7 @@ impl<'a> Queries<'a> {
         tip: Option<Hash>,
         request: impl Into<Option<Request>>,
     ) -> Query {
-        let requests = request.into().into_iter().collect();
-        Query { endpoint, replica_count: self.session.count_replicas(endpoint.peer), tip, requests }
+        Query { endpoint, tip, request: request.into() }
     }
 
     /// Returns `request` for every peer that may be honest and reachable, whatever tip it claimed.
@@ -74,17 +100,15 @@ impl<'a> Queries<'a> {
         queries: Vec<Query>,
         timeout: Duration,
         response_bytes: usize,
-        mut on_response: impl FnMut(usize, &Claim, Response) -> Step,
+        on_response: impl FnMut(usize, &Claim, Response) -> Step,
     ) -> Result<(), Suspended> {
-        self.run_handler(queries, timeout, response_bytes, usize::MAX, &mut on_response).await
+        self.run_handler(timeout, response_bytes, &mut SimpleHandler { queries, on_response }).await
     }
 
     pub(super) async fn run_handler(
         &mut self,
-        queries: Vec<Query>,
         mut timeout: Duration,
         response_bytes: usize,
-        wave_size: usize,
         handler: &mut impl QueryHandler,
     ) -> Result<(), Suspended> {
         let options = &self.client.options;
@@ -92,10 +116,10 @@ impl<'a> Queries<'a> {
             timeout += PROXY_ALLOWANCE;
         }
         let start = options.environment.clock.get_elapsed_time();
-        let limits =
-            QueryLimits { timeout, deadline: self.deadline.saturating_sub(start), response_bytes, wave_size };
+        let limits = QueryLimits { timeout, deadline: self.deadline.saturating_sub(start), response_bytes };
+        let exchanges = Exchanges::new(self.session.list_candidates(), limits);
         self.round_trip_count +=
-            self.session.run_machine(QueryMachine::new(queries, limits, handler), |_| {}).await?;
+            self.session.run_machine(QueryMachine::new(exchanges, handler), |_| {}).await?;
         self.duration += options.environment.clock.get_elapsed_time().saturating_sub(start);
         Ok(())
     }

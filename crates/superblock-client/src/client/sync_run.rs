@@ -8,7 +8,11 @@ use superblock_wire::{
 };
 use tokio::sync::watch;
 
-use super::{Client, progress::ProgressMachine, queries::Queries};
+use super::{
+    Client,
+    progress::ProgressMachine,
+    queries::{QUERY_TIMEOUT, Queries},
+};
 use crate::{
     Progress,
     environment::create_generator,
@@ -37,7 +41,6 @@ impl Client {
         &self,
         list: &[PeerAddress],
         state: &mut State,
-
         deadline: Duration,
         progress: &mut Progress,
     ) -> (Session, SyncOutcome) {
@@ -54,6 +57,14 @@ impl Client {
             send_udp_probes(&mut session, candidates.len());
         }
 
+        // If the stored list is dead, the shipped peers need time to deliver a newer one.
+        let has_other_peers =
+            state.peer_list.is_some() && self.network.peers.iter().any(|peer| !list.contains(peer));
+        let minority_deadline = if has_other_peers {
+            options.deadline - QUERY_TIMEOUT.min(options.deadline / 4)
+        } else {
+            Duration::MAX
+        };
         let (list_delay, (answers, answer_receiver)) =
             (options.claim_timeout.min(options.deadline / 2), watch::channel(Vec::new()));
         let machine = session.create_sync(options, candidates.clone(), state.chain.clone());
@@ -64,11 +75,21 @@ impl Client {
         };
         let mut list_session = session.create_sibling(&drawn);
         let mut list_queries = Queries::new(self, &mut list_session, &[], deadline);
+        let machine = ProgressMachine {
+            client: self,
+            machine,
+            progress,
+            monitor: session.create_monitor(),
+            minority_deadline,
+            input_time: Duration::ZERO,
+            connect_time: Duration::MAX,
+            answers,
+        };
         let outcome = tokio::select! {
             biased;
             // This comes first, so that the sync sees its bytes in the same poll.
             never = list_queries.watch_list_versions(state, answer_receiver, list_delay) => match never {},
-            outcome = session.run_machine(ProgressMachine { client: self, machine, progress, answers }, on_input) => outcome,
+            outcome = session.run_machine(machine, on_input) => outcome,
         };
 
         if has_reply || (session.has_sent_datagram() && outcome.result.is_ok()) {

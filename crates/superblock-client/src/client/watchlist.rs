@@ -9,7 +9,7 @@ use superblock_chain::Hash;
 use tokio::sync::Notify;
 
 use super::findings::{Findings, ProvenBlock};
-use crate::{BlockId, BlockStatus, Payment, PaymentEvent, PaymentEventKind, PaymentStatus};
+use crate::{BlockId, Payment, PaymentEvent, PaymentStatus};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Entry {
@@ -67,22 +67,13 @@ impl Watchlist {
         for (&id, entry) in
             self.lock_entries().iter_mut().filter(|(id, entry)| searched.get(id) == Some(entry))
         {
-            let mut payment = findings.get_payment(id);
-            if let Some(block) =
-                entry.block.take_if(|block| findings.get_block_status(*block) == BlockStatus::Orphaned)
-            {
-                events.push(PaymentEvent { id, kind: PaymentEventKind::Reorged, block });
-                entry.proven_block = None;
-            }
-            if let Some(confirmation) = payment.confirmation {
-                let block = *entry.block.insert(confirmation.block.into());
-                events.push(PaymentEvent { id, kind: PaymentEventKind::Confirmed, block });
-            }
-            if let Some(proven) = entry.block.and_then(|block| findings.find_block(block)) {
-                entry.proven_block = Some(proven);
-                payment.confirmation.get_or_insert(proven.confirmation);
-                payment.status = PaymentStatus::Confirmed;
-            }
+            let (payment, payment_events) = findings.track_payment(id, &mut entry.block);
+            events.extend(payment_events);
+            let is_stored = |proven: &ProvenBlock| entry.block == Some(proven.confirmation.block.into());
+            entry.proven_block = entry
+                .block
+                .and_then(|block| findings.find_block(block))
+                .or(entry.proven_block.filter(is_stored));
             has_change |= entry.status.replace(payment.status) != Some(payment.status);
             payments.push(payment);
         }

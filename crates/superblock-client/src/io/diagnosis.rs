@@ -1,13 +1,20 @@
 //! Why no peer of a session answered.
 
-use std::{io::ErrorKind, time::Duration};
+use std::{
+    io::ErrorKind,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
 
-use superblock_wire::transport::TransportError;
+use superblock_wire::transport::{ByteCounter, TransportError};
 
 use super::Session;
+use crate::sync::CLOCK_POLL_INTERVAL;
 
 /// A shorter silence can be a slow link.
 const MINIMUM_SILENCE: Duration = Duration::from_secs(2);
+/// A running call names the cause after this time, which exceeds the window of a peer.
+const EARLY_DIAGNOSIS_DELAY: Duration = Duration::from_secs(5);
 
 /// The likely cause of a call in which no peer answered. It is a hint for the user: nothing proves it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +43,8 @@ impl NetworkFailure {
 /// The failed connections of a session.
 #[derive(Default)]
 pub(super) struct FailureCounts {
+    /// Whether Noise has authenticated a peer, which shows that the network works.
+    pub(super) has_message: bool,
     total_count: usize,
     /// The replies that were no Noise message of the peer.
     foreign_reply_count: usize,
@@ -65,21 +74,61 @@ impl FailureCounts {
     }
 }
 
+pub(super) fn lock_counts(counts: &Mutex<FailureCounts>) -> MutexGuard<'_, FailureCounts> {
+    counts.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Diagnoses a session in which no peer has answered, also while it runs.
+pub(crate) struct NetworkMonitor {
+    failures: Arc<Mutex<FailureCounts>>,
+    stream_counter: ByteCounter,
+    has_proxy: bool,
+}
+
 impl Session {
-    /// For a session in which no peer answered within `duration`. Returns `None` if the peers are the
-    /// likelier cause.
+    pub(crate) fn create_monitor(&self) -> NetworkMonitor {
+        NetworkMonitor {
+            failures: self.failures.clone(),
+            stream_counter: self.stream_counter.clone(),
+            has_proxy: self.environment.socks5_proxy.is_some(),
+        }
+    }
+}
+
+impl NetworkMonitor {
+    /// For a session that has ended after `duration`. Returns `None` if the peers are the likelier cause.
     pub(crate) fn diagnose_network(&self, duration: Duration) -> Option<NetworkFailure> {
-        let FailureCounts { total_count, foreign_reply_count, has_refusal, has_unreachable_host } =
-            self.failures;
+        let FailureCounts {
+            has_message,
+            total_count,
+            foreign_reply_count,
+            has_refusal,
+            has_unreachable_host,
+        } = *lock_counts(&self.failures);
         let has_connected = self.stream_counter.count_bytes() > 0;
-        if 2 * foreign_reply_count > total_count {
+        if 2 * foreign_reply_count > total_count && !has_message {
             Some(NetworkFailure::CaptivePortal)
         } else if has_connected || (total_count == 0 && duration < MINIMUM_SILENCE) {
             None
-        } else if self.environment.socks5_proxy.is_some() {
+        } else if self.has_proxy {
             (!has_unreachable_host).then_some(NetworkFailure::ProxyUnreachable)
         } else {
             (!has_refusal).then_some(NetworkFailure::NoNetwork)
+        }
+    }
+
+    /// For a session that has run for `duration`. A proxy that has not refused may still be building a circuit.
+    pub(crate) fn diagnose_early(&self, duration: Duration) -> Option<NetworkFailure> {
+        let is_due =
+            duration >= EARLY_DIAGNOSIS_DELAY && (!self.has_proxy || lock_counts(&self.failures).has_refusal);
+        is_due.then(|| self.diagnose_network(duration)).flatten()
+    }
+
+    /// Returns once [`Self::diagnose_early`] names a cause.
+    pub(crate) async fn wait_for_failure(&self) {
+        tokio::time::sleep(EARLY_DIAGNOSIS_DELAY).await;
+        while self.diagnose_early(EARLY_DIAGNOSIS_DELAY).is_none() {
+            tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr};
 
 use futures_util::future::BoxFuture;
+use rand::Rng;
 use superblock_wire::{
     Host, PeerAddress,
     dial::{connect_first, resolve_host},
@@ -10,7 +11,7 @@ use superblock_wire::{
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_socks::{TargetAddr, tcp::Socks5Stream};
 
-use crate::{Environment, Stream};
+use crate::{Environment, Stream, environment::create_generator};
 
 /// Bounds the bytes that a peer can put on the link before the client reads them. A whole proof fits.
 const RECEIVE_BUFFER_BYTES: u32 = 24 * 1024;
@@ -18,23 +19,38 @@ const RECEIVE_BUFFER_BYTES: u32 = 24 * 1024;
 /// and tunnels drop larger packets without an ICMP message.
 #[cfg(unix)]
 const MAXIMUM_SEGMENT_BYTES: u32 = 1220;
-const PROXY_PASSWORD: &str = "superblock";
+
+/// Returns the SOCKS5 password of one call. Tor then shares no circuit, and so no exit, with another call.
+pub(super) fn draw_proxy_password() -> u128 {
+    create_generator().random()
+}
 
 pub(super) fn open_stream(
     environment: &Environment,
     peer: &PeerAddress,
+    proxy_password: u128,
 ) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
     if let Some(dialer) = &environment.dialer {
         return dialer(peer);
     }
     let (environment, peer) = (environment.clone(), peer.clone());
-    Box::pin(async move { Ok(Box::new(dial_tcp(&environment, &peer).await?) as Box<dyn Stream>) })
+    Box::pin(async move {
+        Ok(Box::new(connect_to_peer(&environment, &peer, proxy_password).await?) as Box<dyn Stream>)
+    })
 }
 
 /// Opens a TCP stream to `peer`. It ignores `environment.dialer`, so a dialer can wrap it.
 pub async fn dial_tcp(environment: &Environment, peer: &PeerAddress) -> io::Result<TcpStream> {
+    connect_to_peer(environment, peer, draw_proxy_password()).await
+}
+
+async fn connect_to_peer(
+    environment: &Environment,
+    peer: &PeerAddress,
+    proxy_password: u128,
+) -> io::Result<TcpStream> {
     match environment.socks5_proxy {
-        Some(proxy) => Box::pin(connect_through_proxy(proxy, peer))
+        Some(proxy) => Box::pin(connect_through_proxy(proxy, peer, proxy_password))
             .await
             .map_err(|cause| io::Error::new(cause.kind(), format!("SOCKS5 proxy {proxy}: {cause}"))),
         None => {
@@ -59,14 +75,19 @@ fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
 
 /// The user name is the peer's key. Tor gives each user name circuits of its own, so that one exit
 /// does not carry all peers. A proxy that needs no credentials does not ask for them.
-async fn connect_through_proxy(proxy: SocketAddr, peer: &PeerAddress) -> io::Result<TcpStream> {
+async fn connect_through_proxy(
+    proxy: SocketAddr,
+    peer: &PeerAddress,
+    password: u128,
+) -> io::Result<TcpStream> {
     use tokio_socks::Error::*;
     let target = match &peer.host {
         Host::Ip(ip_address) => TargetAddr::Ip((*ip_address, peer.port).into()),
         Host::Name(name) => TargetAddr::Domain(name.into(), peer.port),
     };
     let (stream, user_name) = (connect_first(&[proxy], configure_socket).await?, peer.key.to_string());
-    match Socks5Stream::connect_with_password_and_socket(stream, target, &user_name, PROXY_PASSWORD).await {
+    let password = format!("{password:032x}");
+    match Socks5Stream::connect_with_password_and_socket(stream, target, &user_name, &password).await {
         Ok(tunnel) => Ok(tunnel.into_inner()),
         Err(cause @ (ConnectionRefused | HostUnreachable | NetworkUnreachable)) => {
             Err(io::Error::new(io::ErrorKind::HostUnreachable, cause))

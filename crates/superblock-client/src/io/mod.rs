@@ -14,12 +14,14 @@ use std::{
     future::poll_fn,
     io,
     pin::pin,
+    sync::{Arc, Mutex},
     task::{Context, Poll},
     time::Duration,
 };
 
 pub use datagram::UdpSockets;
 pub use diagnosis::NetworkFailure;
+pub(crate) use diagnosis::NetworkMonitor;
 pub use dial::dial_tcp;
 use superblock_chain::Consensus;
 use superblock_wire::{
@@ -29,7 +31,7 @@ use superblock_wire::{
 
 use self::{
     connection::PeerConnection,
-    diagnosis::FailureCounts,
+    diagnosis::{FailureCounts, lock_counts},
     directory::{Directory, LookupResult},
 };
 use crate::{
@@ -61,7 +63,9 @@ pub struct Session {
     /// The bytes of `stream_counter` that an [`Input::Bytes`] has reported.
     reported_byte_count: u64,
     datagram_byte_count: u64,
-    failures: FailureCounts,
+    failures: Arc<Mutex<FailureCounts>>,
+    /// Drawn by the first connect.
+    proxy_password: Option<u128>,
 }
 
 impl Session {
@@ -78,7 +82,8 @@ impl Session {
             stream_counter: ByteCounter::default(),
             reported_byte_count: 0,
             datagram_byte_count: 0,
-            failures: FailureCounts::default(),
+            failures: Arc::default(),
+            proxy_password: None,
         }
     }
 
@@ -94,10 +99,6 @@ impl Session {
 
     pub(crate) fn add_address(&mut self, address: &PeerAddress) -> Endpoint {
         self.directory.add_address(address)
-    }
-
-    pub(crate) fn count_replicas(&self, peer: usize) -> usize {
-        self.directory.count_replicas(peer)
     }
 
     /// Returns the bytes sent and received so far, handshakes included.
@@ -207,7 +208,8 @@ impl Session {
             }
             Some(Action::Connect { connection }) => {
                 let target = self.directory.get_target(connection.endpoint);
-                let stream = dial::open_stream(&self.environment, target);
+                let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
+                let stream = dial::open_stream(&self.environment, target, proxy_password);
                 let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
                 self.connections
                     .push((connection, PeerConnection::new(stream, genesis_hash, target.key, counter)));
@@ -263,9 +265,12 @@ impl Session {
         });
         match message {
             Some((id, Ok(None))) => self.events.push_back(Event::Other(Input::Connected(id))),
-            Some((id, Ok(Some(message)))) => self.events.push_back(Event::Message(id, message)),
+            Some((id, Ok(Some(message)))) => {
+                lock_counts(&self.failures).has_message = true;
+                self.events.push_back(Event::Message(id, message));
+            }
             Some((id, Err(error))) => {
-                self.failures.record_error(&error);
+                lock_counts(&self.failures).record_error(&error);
                 let failure = match &error {
                     TransportError::Io(error) if is_unreachable(error) => ConnectionFailure::Unreachable,
                     TransportError::MessageTooLong { .. } | TransportError::Authentication => {
@@ -295,7 +300,7 @@ impl Session {
                     self.events.push_back(Event::Other(Input::DatagramError(endpoint)));
                 }
                 (Err(error), Action::Connect { connection }) => {
-                    self.failures.record_lookup_failure();
+                    lock_counts(&self.failures).record_lookup_failure();
                     self.fail_connection(connection, ConnectionFailure::Unreachable, error.to_string());
                 }
                 (Err(_), _) => {}

@@ -84,7 +84,6 @@ impl PeerMemory {
     }
 
     /// Returns the indexes of the `candidates` that recently failed in a sync or in a call about payments.
-    #[cfg_attr(not(test), expect(dead_code, reason = "no call records payment faults yet"))]
     pub(crate) fn list_unreliable_peers(&self, candidates: &[Candidate], unix_time: u64) -> BTreeSet<usize> {
         self.select_faulty_peers(candidates, unix_time, |record| [record.sync_fault, record.payment_fault])
     }
@@ -114,7 +113,6 @@ impl PeerMemory {
         update_fault(&mut self.get_record(key).sync_fault, fault == PeerFault::Silence, unix_time);
     }
 
-    #[cfg_attr(not(test), expect(dead_code, reason = "no call records payment faults yet"))]
     pub(crate) fn record_payment_fault(&mut self, key: PublicKey, unix_time: u64) {
         update_fault(&mut self.get_record(key).payment_fault, true, unix_time);
     }

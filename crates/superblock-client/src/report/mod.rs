@@ -9,15 +9,23 @@ pub use payment::{
     BlockCheck, BlockId, BlockStatus, BlocksReport, Confirmation, FollowUpdate, Payment, PaymentEvent,
     PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport,
 };
-pub use send::{Refusal, SendReport};
+use rand::Rng;
+pub use send::{Refusal, SendReport, SendStatus, SentPayment};
 use serde::{Serialize, Serializer};
 use superblock_chain::BlockReference;
 use superblock_wire::PeerAddress;
 
 use crate::{
+    environment::create_generator,
     io::{NetworkFailure, Session},
     sync::{Endpoint, ForkReport, PeerOutcome, PeerReport, UndecidedReason},
 };
+
+/// Returns the delay after a failure for which no sync has chosen one. It is random, so that phones that
+/// failed together do not return together.
+pub(crate) fn draw_retry_delay() -> Duration {
+    Duration::from_millis(create_generator().random_range(1000..4000))
+}
 
 /// A tip that this sync verified. A stored tip is never returned without a new verification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +49,19 @@ pub struct Reorg {
     pub orphaned_tip: BlockReference,
     /// A block that both chains contain, not necessarily the last one.
     pub common_block: BlockReference,
+}
+
+/// What carried the claims of a sync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Carrier {
+    /// At least one claim came in a datagram.
+    Udp,
+    /// All came over direct connections.
+    Tcp,
+    /// All came through the SOCKS5 proxy.
+    Proxy,
 }
 
 /// One contacted peer.
@@ -77,6 +98,14 @@ impl PeerSummary {
 pub struct SyncReport {
     /// The verified tip, or why the client cannot decide.
     pub result: Result<VerifiedTip, UndecidedReason>,
+    /// After a refusal that a later call can overcome, the randomized time to wait before that call.
+    pub retry_after: Option<Duration>,
+    /// The stored sends that this call checked: those that were not stable, or that a reorg reached.
+    pub sends: Vec<SentPayment>,
+    /// `None` if no peer answered.
+    pub carrier: Option<Carrier>,
+    /// The version of the signed list from which the peers were drawn, or 0.
+    pub list_version: u64,
     /// Set if no peer answered and the cause is on this device's side.
     pub network_failure: Option<NetworkFailure>,
     /// Set, with the cause, if the state file was corrupt and has been replaced. Unless this client
@@ -101,7 +130,11 @@ pub struct SyncReport {
 impl SyncReport {
     pub(crate) fn new_undecided(reason: UndecidedReason) -> Self {
         Self {
+            retry_after: reason.can_retry().then(draw_retry_delay),
             result: Err(reason),
+            sends: Vec::new(),
+            carrier: None,
+            list_version: 0,
             network_failure: None,
             state_recovery: None,
             save_error: None,
@@ -114,8 +147,14 @@ impl SyncReport {
         }
     }
 
+    pub(crate) fn set_result(&mut self, result: Result<VerifiedTip, UndecidedReason>) {
+        self.retry_after = result.as_ref().is_err_and(UndecidedReason::can_retry).then(draw_retry_delay);
+        self.result = result;
+    }
+
     pub(crate) fn discard_result(&mut self, reason: UndecidedReason) {
-        (self.result, self.network_failure) = (Err(reason), None);
+        self.set_result(Err(reason));
+        self.network_failure = None;
         self.stalled_peers.clear();
     }
 
@@ -145,6 +184,7 @@ struct SyncJson<'a> {
     reason: Option<&'static str>,
     message: Option<String>,
     can_retry: Option<bool>,
+    retry_after_ms: Option<u64>,
     network_failure: Option<&'static str>,
     stalled_peers: &'a [PeerAddress],
     tip: Option<BlockReference>,
@@ -160,7 +200,10 @@ struct SyncJson<'a> {
     elapsed_ms: f64,
     asked_peer_count: usize,
     answered_peer_count: usize,
+    carrier: Option<Carrier>,
+    list_version: u64,
     peers: &'a [PeerSummary],
+    sends: &'a [SentPayment],
 }
 
 impl Serialize for SyncReport {
@@ -171,6 +214,7 @@ impl Serialize for SyncReport {
             reason: reason.map(UndecidedReason::get_code),
             message: self.describe_refusal(),
             can_retry: reason.map(UndecidedReason::can_retry),
+            retry_after_ms: self.retry_after.map(|delay| delay.as_millis() as u64),
             network_failure: self.network_failure.as_ref().map(NetworkFailure::get_code),
             stalled_peers: &self.stalled_peers,
             tip: verified.map(|verified| verified.tip),
@@ -186,7 +230,10 @@ impl Serialize for SyncReport {
             elapsed_ms: self.elapsed.as_micros() as f64 / 1000.0,
             asked_peer_count: self.peers.len(),
             answered_peer_count: self.count_answered_peers(),
+            carrier: self.carrier,
+            list_version: self.list_version,
             peers: &self.peers,
+            sends: &self.sends,
         };
         json.serialize(serializer)
     }
@@ -201,6 +248,8 @@ pub struct Progress {
     pub answered_peer_count: usize,
     /// The bytes of their messages.
     pub received_byte_count: u64,
+    /// The likely cause, while no peer has answered for 5 s. The call continues, except behind a portal.
+    pub network_failure: Option<NetworkFailure>,
 }
 
 /// The phases of a sync, in order.

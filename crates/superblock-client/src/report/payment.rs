@@ -1,6 +1,6 @@
 //! The results of the calls about payments and blocks.
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use superblock_chain::{BlockReference, Hash};
 
 use super::SyncReport;
@@ -27,6 +27,7 @@ pub struct Confirmation {
 pub struct PaymentReport {
     /// The transaction id.
     pub id: Hash,
+    pub(crate) status: PaymentStatus,
     /// If this is `None`, [`Self::get_status`] tells whether the peers lack the payment or failed.
     pub confirmation: Option<Confirmation>,
     /// The peers that were asked for a proof; 0 if the sync was undecided.
@@ -41,22 +42,15 @@ pub struct PaymentReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentStatus {
-    /// A peer proved it.
+    /// A peer proved it, with at least one confirmation.
     Confirmed,
     /// More than half of the asked peers answered, and none proved it. That is no proof of its absence.
     NotFound,
     /// The sync was undecided, or too few peers answered. Keep what an earlier call found.
     Unknown,
-}
-
-impl PaymentStatus {
-    pub(crate) fn new(is_confirmed: bool, asked_peer_count: usize, answered_peer_count: usize) -> Self {
-        match is_confirmed {
-            true => Self::Confirmed,
-            false if 2 * answered_peer_count > asked_peer_count => Self::NotFound,
-            false => Self::Unknown,
-        }
-    }
+    /// A peer says that its pool has it, which nothing proves. Or its block shows too little work for one
+    /// confirmation.
+    Pending,
 }
 
 impl PaymentReport {
@@ -66,9 +60,9 @@ impl PaymentReport {
         Payment { id, status: self.get_status(), confirmation, asked_peer_count, answered_peer_count }
     }
 
-    /// Returns whether the payment is confirmed, not found or unknown.
+    /// Returns whether the payment is confirmed, pending, not found or unknown.
     pub fn get_status(&self) -> PaymentStatus {
-        PaymentStatus::new(self.confirmation.is_some(), self.asked_peer_count, self.answered_peer_count)
+        self.status
     }
 }
 
@@ -93,7 +87,7 @@ impl Serialize for PaymentReport {
         let payment_status = self.get_status();
         let reason = match (&self.sync.result, payment_status) {
             (_, PaymentStatus::Confirmed) => None,
-            (_, PaymentStatus::NotFound) => Some("no_payment_proof"),
+            (_, PaymentStatus::NotFound | PaymentStatus::Pending) => Some("no_payment_proof"),
             (Ok(_), PaymentStatus::Unknown) => Some("too_few_payment_answers"),
             (Err(reason), PaymentStatus::Unknown) => Some(reason.get_code()),
         };
@@ -125,7 +119,7 @@ pub struct Payment {
     pub status: PaymentStatus,
     /// Set exactly if `status` is [`PaymentStatus::Confirmed`].
     pub confirmation: Option<Confirmation>,
-    /// The peers that were contacted for it. Those of later waves learn its id only while it is unproven.
+    /// The peers that were selected for it. They are asked in turn, only while it is unproven.
     pub asked_peer_count: usize,
     /// The peers that proved it or had no proof.
     pub answered_peer_count: usize,
@@ -182,7 +176,7 @@ pub struct PaymentsReport {
 }
 
 /// What a wallet stores of a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockId {
     /// The block's height.
     pub height: u64,
@@ -202,9 +196,9 @@ impl From<BlockReference> for BlockId {
 pub enum BlockStatus {
     /// It is proved to contain the block.
     OnChain,
-    /// It is proved to have another block at that height, or to end below it.
+    /// It is proved to have another block at that height.
     Orphaned,
-    /// The sync was undecided, or no peer gave a proof. Keep what an earlier call found.
+    /// The sync was undecided, its tip is lower, or no peer gave a proof. Keep what an earlier call found.
     Unknown,
 }
 

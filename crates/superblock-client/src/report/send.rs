@@ -2,11 +2,54 @@
 
 use std::time::Duration;
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use superblock_chain::Hash;
 use superblock_wire::{PeerAddress, SendRefusal};
 
-use crate::NetworkFailure;
+use crate::{BlockId, NetworkFailure};
+
+/// What the wallet knows about a transaction that the app gave to [`Client::send`](crate::Client::send).
+// The state file stores a variant's position, so a new one goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SendStatus {
+    /// It never left the device, and the wallet has discarded it. Only this status rules out that it is mined.
+    NotSent,
+    /// It may have left the device, but no peer says that it has it.
+    Unknown,
+    /// A peer says that it has it, which nothing proves. Or its block shows too little work for one confirmation.
+    Pending,
+    /// It is proved to be in the verified chain.
+    Confirmed,
+    /// The verified chain has replaced its block, and no peer has been seen with it since.
+    Orphaned,
+}
+
+/// One stored send. It is resent while it has no block.
+// The state file stores these fields, so a change needs a new format version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct SentPayment {
+    /// The transaction id.
+    pub id: Hash,
+    /// The last status that a call found. Never [`SendStatus::NotSent`].
+    pub status: SendStatus,
+    /// The block that is proved to contain it.
+    pub block: Option<BlockId>,
+    /// As in [`Confirmation`](crate::Confirmation). Set exactly if `status` is [`SendStatus::Confirmed`].
+    pub confirmation_count: Option<u64>,
+    /// Whether `block` is at or below the stable tip. It is then checked again only after a reorg that deep.
+    pub is_stable: bool,
+    /// The number of times that the wallet has tried to send it.
+    pub attempt_count: u32,
+}
+
+impl SentPayment {
+    pub(crate) fn new(id: Hash) -> Self {
+        let status = SendStatus::Unknown;
+        Self { id, status, block: None, confirmation_count: None, is_stable: false, attempt_count: 0 }
+    }
+}
 
 /// One peer's refusal of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +69,12 @@ pub struct Refusal {
 pub struct SendReport {
     /// The transaction id.
     pub id: Hash,
+    /// The transaction's status after this attempt and all stored ones.
+    pub status: SendStatus,
+    /// If no peer accepted it, the randomized time to wait before the next call.
+    pub retry_after: Option<Duration>,
+    /// Set, with the cause, if the state file was corrupt and has been replaced.
+    pub state_recovery: Option<String>,
     /// The peers that were contacted.
     pub asked_peer_count: usize,
     /// The peers that stated that they have it. Even with 0, it can have reached one.
@@ -50,6 +99,9 @@ struct RefusalJson<'a> {
 #[derive(Serialize)]
 struct SendJson<'a> {
     status: &'static str,
+    payment_status: SendStatus,
+    retry_after_ms: Option<u64>,
+    state_recovery: &'a Option<String>,
     id: Hash,
     accepted_peer_count: usize,
     asked_peer_count: usize,
@@ -67,7 +119,14 @@ impl Serialize for SendReport {
             message: reason.to_string(),
         });
         let json = SendJson {
-            status: if self.accepted_peer_count > 0 { "accepted" } else { "not_accepted" },
+            status: match self.status {
+                _ if self.accepted_peer_count > 0 => "accepted",
+                SendStatus::NotSent => "not_accepted",
+                _ => "unknown",
+            },
+            payment_status: self.status,
+            retry_after_ms: self.retry_after.map(|delay| delay.as_millis() as u64),
+            state_recovery: &self.state_recovery,
             id: self.id,
             accepted_peer_count: self.accepted_peer_count,
             asked_peer_count: self.asked_peer_count,

@@ -162,10 +162,6 @@ impl RequestTable {
         self.cookies.keys().copied()
     }
 
-    pub(crate) fn has_cookie(&self, endpoint: Endpoint) -> bool {
-        self.cookies.contains_key(&endpoint)
-    }
-
     pub(crate) fn has_idle_connection(&self, endpoint: Endpoint) -> bool {
         self.idle_connections.iter().any(|connection| connection.endpoint == endpoint)
     }

@@ -46,12 +46,14 @@ impl RequestTable {
         });
     }
 
+    /// Returns the request that `connection` carries.
+    pub(crate) fn find_request(&self, connection: ConnectionId) -> Option<RequestId> {
+        self.entries.iter().find_map(|(id, entry)| entry.uses_connection(connection).then_some(*id))
+    }
+
     /// Returns the size limit of the next message on `connection`.
     pub(crate) fn get_read_limit(&self, protocol: &impl Protocol, connection: ConnectionId) -> usize {
-        let mut entries = self.entries.iter();
-        entries
-            .find(|(_, entry)| entry.uses_connection(connection))
-            .map_or(0, |(id, _)| protocol.get_read_limit(*id))
+        self.find_request(connection).map_or(0, |id| protocol.get_read_limit(id))
     }
 
     fn find_entry(&mut self, connection: ConnectionId) -> Option<(RequestId, &mut Entry)> {

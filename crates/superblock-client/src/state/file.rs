@@ -12,7 +12,7 @@ use fs4::{FileExt, TryLockError};
 use superblock_chain::Consensus;
 
 use super::{
-    State,
+    Sends, State,
     format::{FORMAT_VERSION, FormatError, decode_state, encode_state},
 };
 use crate::ClientError;
@@ -36,9 +36,16 @@ pub(crate) enum FileContents {
 pub(crate) struct StateFile {
     path: PathBuf,
     consensus: Consensus,
-    /// The last valid bytes read or written, with their state, so that an unchanged file's proof is
-    /// verified only once.
-    cache: Mutex<Option<(Vec<u8>, State)>>,
+    cache: Mutex<Option<Cache>>,
+}
+
+/// The last valid bytes read or written, so that an unchanged file's proof is verified only once, and the
+/// sends survive the loss of the file.
+#[derive(Debug)]
+struct Cache {
+    bytes: Vec<u8>,
+    state: State,
+    sends: Sends,
 }
 
 /// Returns the file that `path` names through any symbolic links, even if it does not exist yet.
@@ -62,26 +69,36 @@ impl StateFile {
     }
 
     pub(crate) fn read_contents(&self) -> Result<FileContents, ClientError> {
+        self.read_into_cache(&mut self.lock_cache())
+    }
+
+    /// The cache stays locked during the read, so that it never returns to older contents.
+    fn read_into_cache(&self, cache: &mut Option<Cache>) -> Result<FileContents, ClientError> {
         let mut bytes = Vec::new();
         match File::open(&self.path).and_then(|file| file.take(MAXIMUM_READ_BYTES).read_to_end(&mut bytes)) {
-            Ok(_) => self.decode_with_cache(bytes),
+            Ok(_) => self.decode_with_cache(bytes, cache),
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(FileContents::Missing),
             Err(cause) => Err(self.create_access_error(cause)),
         }
     }
 
-    fn lock_cache(&self) -> MutexGuard<'_, Option<(Vec<u8>, State)>> {
+    fn lock_cache(&self) -> MutexGuard<'_, Option<Cache>> {
         self.cache.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn decode_with_cache(&self, bytes: Vec<u8>) -> Result<FileContents, ClientError> {
-        let mut cache = self.lock_cache();
-        if let Some((_, state)) = cache.as_ref().filter(|(cached_bytes, _)| *cached_bytes == bytes) {
+    fn decode_with_cache(
+        &self,
+        bytes: Vec<u8>,
+        cache: &mut Option<Cache>,
+    ) -> Result<FileContents, ClientError> {
+        if let Some(Cache { state, .. }) = cache.as_ref().filter(|cache| cache.bytes == bytes) {
             return Ok(FileContents::Valid(state.clone().into()));
         }
         let path = self.path.clone();
         match decode_state(&bytes, &self.consensus) {
-            Ok(state) => Ok(FileContents::Valid(cache.insert((bytes, state)).1.clone().into())),
+            Ok((state, sends)) => {
+                Ok(FileContents::Valid(cache.insert(Cache { bytes, state, sends }).state.clone().into()))
+            }
             Err(FormatError::Corrupt(cause)) => {
                 Ok(FileContents::Corrupt(format!("state file {} was corrupt: {cause}", path.display())))
             }
@@ -95,24 +112,48 @@ impl StateFile {
         }
     }
 
-    /// Replaces the file atomically with `state` and the changes that other processes have made since
-    /// it held `base`, and returns what it wrote. A corrupt file is renamed, in case the path named
-    /// some other file by mistake.
+    pub(crate) fn read_sends(&self) -> Result<Sends, ClientError> {
+        self.read_contents()?;
+        Ok(self.lock_cache().as_ref().map(|cache| cache.sends.clone()).unwrap_or_default())
+    }
+
+    /// Stores `state` with the changes that other processes have made since the file held `base`, and
+    /// returns what it stored.
     pub(crate) fn save_state(&self, mut state: State, base: &State) -> Result<State, ClientError> {
+        self.update_contents(|current, _| {
+            state.merge_changes(base, current);
+            current.clone_from(&state);
+            state
+        })
+    }
+
+    /// Applies `update` to the file's current sends, so that no process can undo another's change.
+    pub(crate) fn update_sends<R>(&self, update: impl FnOnce(&mut Sends) -> R) -> Result<R, ClientError> {
+        self.update_contents(|_, sends| update(sends))
+    }
+
+    /// Applies `update` to the last valid contents under the lock, and replaces the file atomically. A corrupt
+    /// file is renamed, in case the path named some other file by mistake.
+    fn update_contents<R>(&self, update: impl FnOnce(&mut State, &mut Sends) -> R) -> Result<R, ClientError> {
         let create_error = |cause| self.create_access_error(cause);
         let _lock = self.acquire_lock().map_err(create_error)?;
         let permissions = fs::metadata(&self.path).ok().map(|metadata| metadata.permissions());
-        match self.read_contents()? {
-            FileContents::Valid(current) => state.merge_changes(base, &current),
-            FileContents::Corrupt(_) => {
-                fs::rename(&self.path, self.get_sibling("corrupt")).map_err(create_error)?
-            }
-            FileContents::Missing => {}
+        let mut cache = self.lock_cache();
+        let contents = self.read_into_cache(&mut cache)?;
+        if matches!(contents, FileContents::Corrupt(_)) {
+            fs::rename(&self.path, self.get_sibling("corrupt")).map_err(create_error)?;
         }
-        let bytes = encode_state(&state, &self.consensus);
-        self.replace_file(&bytes, permissions).map_err(create_error)?;
-        *self.lock_cache() = Some((bytes, state.clone()));
-        Ok(state)
+        let (mut state, mut sends) =
+            cache.as_ref().map(|cache| (cache.state.clone(), cache.sends.clone())).unwrap_or_default();
+        let result = update(&mut state, &mut sends);
+        let bytes = encode_state(&state, &sends, &self.consensus);
+        if !matches!(contents, FileContents::Valid(_))
+            || cache.as_ref().is_none_or(|cache| cache.bytes != bytes)
+        {
+            self.replace_file(&bytes, permissions).map_err(create_error)?;
+            *cache = Some(Cache { bytes, state, sends });
+        }
+        Ok(result)
     }
 
     /// The lock ends when the returned file is closed, even if the process is killed.
@@ -154,7 +195,7 @@ impl StateFile {
         self.path.with_added_extension(extension)
     }
 
-    fn create_access_error(&self, cause: io::Error) -> ClientError {
+    pub(crate) fn create_access_error(&self, cause: io::Error) -> ClientError {
         ClientError::StateAccess { path: self.path.clone(), cause }
     }
 }

@@ -11,7 +11,7 @@ use superblock_proof::Proof;
 use superblock_wire::{decode, encode};
 
 use super::{
-    SignedList, State,
+    Sends, SignedList, State,
     migration::{convert_version_1, convert_version_2},
 };
 use crate::{
@@ -42,6 +42,7 @@ struct Body {
     peer_memory: PeerMemory,
     peer_list: Option<SignedList>,
     is_udp_blocked: bool,
+    sends: Sends,
 }
 
 /// Version 2 has the same layout.
@@ -65,7 +66,7 @@ impl ChainFields {
     }
 }
 
-pub(super) fn encode_state(state: &State, consensus: &Consensus) -> Vec<u8> {
+pub(super) fn encode_state(state: &State, sends: &Sends, consensus: &Consensus) -> Vec<u8> {
     let chain = state.chain.as_ref().map(|chain| ChainFields {
         proof_file: chain.proof.encode_file(),
         shown_work: chain.shown_work,
@@ -78,18 +79,19 @@ pub(super) fn encode_state(state: &State, consensus: &Consensus) -> Vec<u8> {
         peer_memory: state.peer_memory.clone(),
         peer_list: state.peer_list.clone(),
         is_udp_blocked: state.is_udp_blocked,
+        sends: sends.clone(),
     };
     let content = [MAGIC, &[FORMAT_VERSION], &encode(&body)].concat();
     [&content[..], &Sha256::digest(&content)].concat()
 }
 
-pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<State, FormatError> {
+pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State, Sends), FormatError> {
     let content =
         bytes.split_last_chunk::<32>().filter(|(content, hash)| Sha256::digest(content)[..] == hash[..]);
     match content.and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first()) {
         None => Err(FormatError::Corrupt(format!("its {} bytes have no valid checksum", bytes.len()))),
-        Some((1, body)) => convert_version_1(decode(body)?, consensus),
-        Some((2, body)) => convert_version_2(decode(body)?, consensus),
+        Some((1, body)) => Ok((convert_version_1(decode(body)?, consensus)?, Sends::default())),
+        Some((2, body)) => Ok((convert_version_2(decode(body)?, consensus)?, Sends::default())),
         Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus),
         Some((&version, _)) => Err(FormatError::Version(version)),
     }
@@ -99,9 +101,9 @@ pub(super) fn check_network(genesis_hash: Hash, consensus: &Consensus) -> Result
     if genesis_hash == consensus.genesis().hash { Ok(()) } else { Err(FormatError::Network(genesis_hash)) }
 }
 
-fn convert_body(body: Body, consensus: &Consensus) -> Result<State, FormatError> {
-    let Body { genesis_hash, chain, peer_memory, peer_list, is_udp_blocked } = body;
+fn convert_body(body: Body, consensus: &Consensus) -> Result<(State, Sends), FormatError> {
+    let Body { genesis_hash, chain, peer_memory, peer_list, is_udp_blocked, sends } = body;
     check_network(genesis_hash, consensus)?;
     let chain = chain.map(|fields| fields.verify_chain(consensus)).transpose()?;
-    Ok(State { chain, peer_memory, peer_list, is_udp_blocked })
+    Ok((State { chain, peer_memory, peer_list, is_udp_blocked }, sends))
 }

@@ -3,10 +3,12 @@
 mod file;
 mod format;
 mod migration;
+mod sends;
 
 use std::path::Path;
 
 pub(crate) use file::{FileContents, StateFile};
+pub(crate) use sends::{Sends, StoredSend};
 use serde::{Deserialize, Serialize};
 use superblock_chain::Consensus;
 use superblock_wire::SignedPeerList;

@@ -1,7 +1,7 @@
 use superblock_wire::{NetworkFile, PublicKey, TextFile};
 
 use super::{format::*, *};
-use crate::sync::RememberedAudit;
+use crate::{Hash, SendStatus, sync::RememberedAudit};
 
 /// Written by `superblock sync --state` of release 0.2.0. Never regenerate it.
 const RELEASED_STATE: &[u8] = include_bytes!("../../tests/fixtures/release-0.2.0.state");
@@ -15,7 +15,7 @@ const NETWORK_WITH_PEERS: &str = include_str!("../../tests/fixtures/release-0.3.
 fn open_state(network_text: &str, bytes: &[u8]) -> (NetworkFile, State) {
     let network = NetworkFile::parse(&TextFile::new(Path::new("network.toml"), network_text.to_owned()));
     let network = network.unwrap();
-    let state = decode_state(bytes, &network.consensus).ok().unwrap();
+    let state = decode_state(bytes, &network.consensus).ok().unwrap().0;
     (network, state)
 }
 
@@ -27,7 +27,7 @@ fn open_released_state() -> (Consensus, State) {
 #[test]
 fn version_2_keeps_its_chain_list_signing_key_and_fault() {
     let (network, mut state) = open_state(NETWORK_WITH_PEERS, STATE_WITH_PEERS);
-    let saved_bytes = encode_state(&state, &network.consensus);
+    let saved_bytes = encode_state(&state, &Sends::default(), &network.consensus);
     assert_eq!((STATE_WITH_PEERS[4], saved_bytes[4]), (2, 3));
     assert_eq!(open_state(NETWORK_WITH_PEERS, &saved_bytes).1, state);
     assert_eq!(state.chain.unwrap().proof.tip().header.height, 1500);
@@ -49,7 +49,12 @@ fn released_state_opens_and_every_field_survives_a_save() {
     (chain.reference_difficulty, chain.audit) = (u128::MAX, Some(RememberedAudit { anchor: tip, work: 7 }));
     state.peer_memory.record_list_failure(PublicKey([1; 32]), 5);
     (state.peer_list, state.is_udp_blocked) = (Some(SignedList { version: 9, bytes: vec![1, 2] }), true);
-    assert_eq!(decode_state(&encode_state(&state, &consensus), &consensus).ok(), Some(state));
+    let mut sends = Sends::default();
+    sends.begin_attempt(tip.hash, vec![3], 5).unwrap();
+    assert_eq!(
+        decode_state(&encode_state(&state, &sends, &consensus), &consensus).ok(),
+        Some((state, sends))
+    );
 }
 
 #[test]
@@ -68,4 +73,25 @@ fn merge_takes_only_a_changed_and_heavier_chain_or_newer_list() {
     let mut state = build_state(5);
     state.merge_changes(&build_state(5), &State::default());
     assert_eq!(state, build_state(5));
+}
+
+#[test]
+fn full_state_evicts_only_stable_or_withdrawn_sends() {
+    let (mut sends, bytes) = (Sends::default(), vec![0; 16 * 1024]);
+    (0..128).for_each(|index| sends.begin_attempt(Hash([index; 32]), bytes.clone(), 0).unwrap());
+    let error = sends.begin_attempt(Hash([200; 32]), vec![0], 0).unwrap_err();
+    assert!(matches!(error, ClientError::TooManySends { .. }), "{error}");
+    sends.begin_attempt(Hash([0; 32]), bytes.clone(), 0).unwrap();
+    sends.withdraw_send(Hash([1; 32])).unwrap();
+    sends.iter_mut().nth(1).unwrap().payment.is_stable = true;
+    (200..202).for_each(|index| sends.begin_attempt(Hash([index; 32]), bytes.clone(), 0).unwrap());
+    assert!(sends.iter().map(|send| send.payment.id.0[0]).eq([0].into_iter().chain(3..128).chain(200..202)));
+}
+
+#[test]
+fn send_with_a_concurrent_attempt_is_never_discarded() {
+    let (mut sends, id) = (Sends::default(), Hash::ZERO);
+    (0..2).for_each(|_| sends.begin_attempt(id, vec![0], 0).unwrap());
+    assert_eq!(sends.finish_attempt(id, SendStatus::NotSent), SendStatus::Unknown);
+    assert_eq!(sends.iter().count(), 1);
 }

@@ -11,8 +11,6 @@
 //! | `state` | the open requests, and how each machine has answered |
 
 mod claims;
-mod clock;
-pub use clock::LinkClock;
 mod options;
 mod plan;
 #[cfg(feature = "random-policy")]

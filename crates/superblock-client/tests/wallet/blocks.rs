@@ -1,7 +1,7 @@
 //! Checks of stored blocks.
 
 use superblock_chain::{ChainView, MemoryChain};
-use superblock_client::{BlockId, BlockStatus, Client};
+use superblock_client::{BlockId, BlockStatus, Client, PaymentStatus};
 use superblock_wire::Request;
 
 use crate::support::*;
@@ -25,6 +25,7 @@ async fn blocks_on_both_sides_of_a_fork_have_the_right_status_although_most_peer
     let blocks: Vec<_> = heights.iter().map(|height| read_block(&orphaned, *height)).collect();
     let expected = heights.iter().map(|height| match *height <= 2500 {
         true => (BlockStatus::OnChain, Some(TIP_HEIGHT + 1 - height)),
+        false if *height > TIP_HEIGHT => (BlockStatus::Unknown, None),
         false => (BlockStatus::Orphaned, None),
     });
     assert_eq!(check_blocks(&network.open_client(), &blocks).await, expected.collect::<Vec<_>>());
@@ -83,4 +84,25 @@ async fn no_file_lock_is_held_while_a_call_waits_for_a_peer() {
     let report = client.confirm(build_transaction("main", 1001).compute_id(), TIMEOUT).await.unwrap();
     assert!(report.confirmation.is_some());
     assert_eq!(client.send(b"payment", TIMEOUT).await.unwrap().accepted_peer_count, 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn block_above_the_verified_tip_is_unknown_until_the_chain_reaches_its_height() {
+    let network = TestNetwork::new(8);
+    let blocks = ["main", "orphan"]
+        .map(|branch| read_block(&build_branch(branch, TIP_HEIGHT, TIP_HEIGHT + 1), TIP_HEIGHT + 1));
+    let client = network.open_client();
+    assert_eq!(check_blocks(&client, &blocks).await, [(BlockStatus::Unknown, None); 2]);
+    let mut follower = client.follow(TIMEOUT, TIMEOUT);
+    follower
+        .get_watchlist()
+        .watch_payment(build_transaction("main", TIP_HEIGHT + 1).compute_id(), Some(blocks[0]));
+    let update = follower.wait_for_payments().await.unwrap();
+    assert_eq!((update.payments[0].status, update.events), (PaymentStatus::Unknown, Vec::new()));
+
+    network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+    assert_eq!(
+        check_blocks(&client, &blocks).await,
+        [(BlockStatus::OnChain, Some(1)), (BlockStatus::Orphaned, None)]
+    );
 }

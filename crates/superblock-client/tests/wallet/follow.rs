@@ -54,3 +54,20 @@ async fn follower_syncs_at_once_after_a_suspension_or_a_network_change() {
         assert_eq!(result, Ok(Ok(height)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn follower_sends_nothing_before_the_retry_time_of_a_refusal() {
+    let network = TestNetwork::new(8);
+    network.set_behavior(|_| Reaction::Ignore);
+    let (client, mut delays) = (network.open_client(), Vec::new());
+    for _ in 0..4 {
+        let mut follower = client.follow(Duration::from_millis(100), TIMEOUT);
+        let json = serde_json::to_value(follower.wait_for_update().await.unwrap()).unwrap();
+        let (delay, datagram_count) =
+            (Duration::from_millis(json["retry_after_ms"].as_u64().unwrap()), network.list_datagrams().len());
+        timeout(delay.mul_f64(0.99), follower.wait_for_update()).await.unwrap_err();
+        assert_eq!(network.list_datagrams().len(), datagram_count);
+        delays.push(delay);
+    }
+    assert!(delays.iter().any(|delay| *delay != delays[0]), "{delays:?}");
+}

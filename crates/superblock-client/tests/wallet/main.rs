@@ -3,6 +3,7 @@
 mod blocks;
 mod datagrams;
 mod follow;
+mod hostile_peers;
 mod many_payments;
 mod mock_peer;
 mod network_failure;
@@ -13,6 +14,7 @@ mod phone;
 mod send;
 mod sockets;
 mod state;
+mod stored_sends;
 mod support;
 mod sync;
 mod watchlist;

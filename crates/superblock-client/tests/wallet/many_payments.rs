@@ -132,3 +132,12 @@ async fn payments_are_unknown_if_the_peers_the_sync_or_the_timeout_fail() {
     use PaymentStatus::*;
     assert_eq!(statuses, [[Unknown, Unknown], [Confirmed, Unknown], [Confirmed, NotFound]]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn each_id_is_requested_once_although_the_call_takes_many_seconds() {
+    let (network, ids) = (TestNetwork::new(3), list_ids("main", 1..=TIP_HEIGHT));
+    network.set_round_trip(Duration::from_millis(400));
+    let report = network.open_client().confirm_many(&ids, TIMEOUT).await.unwrap();
+    assert_eq!(list_statuses(&report), vec![PaymentStatus::Confirmed; ids.len()]);
+    assert_eq!(count_id_requests(&network, &ids), ids.len());
+}

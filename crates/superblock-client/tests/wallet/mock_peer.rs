@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_chain::{Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
+use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_client::Stream;
 use superblock_proof::Prover;
 use superblock_wire::{
@@ -51,7 +51,7 @@ pub struct MockPeer {
     /// The requests on streams, with batches unpacked.
     pub requests: Mutex<Vec<Request>>,
     pub datagrams: Mutex<Vec<DatagramRequest>>,
-    /// The offered transactions.
+    /// The offered transactions, which are also its pool.
     pub transactions: Mutex<Vec<Transaction>>,
     pub connection_count: AtomicU64,
     pub open_connection_count: AtomicU64,
@@ -68,6 +68,10 @@ impl TipSource for MockPeer {
             .into_iter()
             .chain([self.get_current_prover()])
             .find(|prover| shorten_hash(&prover.tip().hash) == *tip)
+    }
+
+    fn is_pending(&self, id: &Hash) -> bool {
+        self.transactions.lock().unwrap().iter().any(|transaction| transaction.compute_id() == *id)
     }
 
     fn get_list_version(&self) -> u64 {
@@ -170,7 +174,8 @@ impl MockPeer {
         let (mut messages, mut longest_delay, mut is_stalled) = (Vec::new(), Duration::ZERO, false);
         for request in requests {
             self.requests.lock().unwrap().push(request.clone());
-            let mut responses = match self.transactions.lock().unwrap().last() {
+            let last_transaction = self.transactions.lock().unwrap().last().cloned();
+            let mut responses = match last_transaction {
                 Some(transaction) if request == Request::OfferTransaction => {
                     vec![Response::Receipt(Ok(transaction.compute_id()))]
                 }

@@ -2,8 +2,8 @@
 
 use std::{future::pending, io, sync::Arc, time::Duration};
 
-use superblock_client::{Client, ClientOptions, Dialer, NetworkFailure, Stream, UndecidedReason};
-use tokio::io::AsyncWriteExt;
+use superblock_client::{Client, ClientOptions, Dialer, NetworkFailure, SendStatus, Stream, UndecidedReason};
+use tokio::{io::AsyncWriteExt, sync::mpsc, time::Instant};
 
 use crate::support::*;
 
@@ -47,6 +47,7 @@ async fn each_failure_of_the_network_has_its_own_cause() {
         let client = network.open_with_options(options);
         let report = client.sync(TIMEOUT).await.unwrap();
         assert_eq!((report.network_failure, report.count_answered_peers()), (expected, 0), "case {index}");
+        assert!(expected != Some(CaptivePortal) || report.elapsed < Duration::from_secs(6), "{report:?}");
         assert_eq!(client.send(b"payment", TIMEOUT).await.unwrap().network_failure, expected, "case {index}");
     }
 }
@@ -84,4 +85,44 @@ async fn network_can_be_given_as_bytes() {
         let error = open(bytes).err().unwrap().to_string();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_and_confirm_continue_after_700_ms_without_a_route() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(100));
+    let open_in_outage = || {
+        let (mut options, end) = (network.build_options(), Instant::now() + Duration::from_millis(700));
+        let dialers =
+            [build_failing_dialer(io::ErrorKind::NetworkUnreachable), options.environment.dialer.unwrap()];
+        options.environment.dialer =
+            Some(Arc::new(move |peer| dialers[usize::from(Instant::now() >= end)](peer)));
+        network.open_with_options(options)
+    };
+    let report = open_in_outage().confirm(build_transaction("main", 7).compute_id(), TIMEOUT).await.unwrap();
+    assert_eq!(report.confirmation.unwrap().block.height, 7);
+    assert_eq!(open_in_outage().send(b"payment", TIMEOUT).await.unwrap().accepted_peer_count, 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn app_learns_within_six_seconds_that_all_packets_are_dropped() {
+    let (network, start) = (TestNetwork::new(24), Instant::now());
+    network.set_behavior(|_| Reaction::Ignore);
+    let (mut options, (sender, mut failures)) = (network.build_options(), mpsc::unbounded_channel());
+    options.environment.dialer = Some(Arc::new(|_| Box::pin(pending())));
+    options.on_progress = Some(Arc::new(move |progress| {
+        progress
+            .network_failure
+            .into_iter()
+            .for_each(|failure| sender.send((failure, start.elapsed())).unwrap());
+    }));
+    let client = network.open_with_options(options);
+    assert_eq!(client.sync(TIMEOUT).await.unwrap().network_failure, Some(NetworkFailure::NoNetwork));
+    let (failure, delay) = failures.try_recv().unwrap();
+    assert_eq!((failure, delay.as_secs()), (NetworkFailure::NoNetwork, 5));
+    let report = client.send(b"payment", TIMEOUT).await.unwrap();
+    assert_eq!(
+        (report.status, report.network_failure, report.elapsed.as_secs()),
+        (SendStatus::NotSent, Some(failure), 5)
+    );
 }

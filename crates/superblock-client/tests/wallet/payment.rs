@@ -248,3 +248,73 @@ async fn transaction_id_is_never_in_the_first_message_of_a_handshake() {
         assert!(handshake.windows(32).all(|window| window != id.0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn payment_in_one_pool_is_pending_and_older_nodes_still_give_not_found() {
+    let (network, transaction) = (TestNetwork::new(8), build_transaction("pooled", 1));
+    network.peers[3].transactions.lock().unwrap().push(transaction.clone());
+    let (client, id) = (network.open_client(), transaction.compute_id());
+    let json = serde_json::to_value(client.confirm(id, TIMEOUT).await.unwrap()).unwrap();
+    assert_eq!([&json["status"], &json["payment_status"]], ["unconfirmed", "pending"]);
+    let payments = client.confirm_many(&[id, Hash::ZERO], TIMEOUT).await.unwrap().payments;
+    assert_eq!([payments[0].status, payments[1].status], [PaymentStatus::Pending, PaymentStatus::NotFound]);
+
+    network.set_behavior(|request| match request {
+        Request::Pending { .. } => Reaction::Disconnect,
+        _ => Reaction::Answer,
+    });
+    assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::NotFound);
+}
+
+/// The pause lowers the difficulty, so the payment's block shows too little work.
+#[tokio::test(start_paused = true)]
+async fn payment_after_a_pause_in_mining_is_pending_until_it_has_one_confirmation() {
+    let (network, mut chain) = (TestNetwork::new(8), build_branch("main", TIP_HEIGHT, TIP_HEIGHT));
+    let (client, id) = (network.open_client(), build_transaction("late", 82).compute_id());
+    let restart_time = expect_verified(&client).await.tip_timestamp + 12 * 3600;
+    network.clock.offset_seconds.store(12 * 3600, Ordering::Relaxed);
+    let mut results = Vec::new();
+    for index in 0..90 {
+        chain.mine_block(restart_time + index, vec![build_transaction("late", index)]);
+        // A block's timestamp advances by at most 10 minutes, so the fall takes 80 blocks.
+        if index < 80 {
+            continue;
+        }
+        network.set_prover(&build_prover(chain.clone()));
+        let report = client.confirm(id, TIMEOUT).await.unwrap();
+        results.push((report.get_status(), report.confirmation.map(|found| found.confirmation_count > 0)));
+    }
+    results.dedup();
+    use PaymentStatus::*;
+    assert_eq!(results, [(NotFound, None), (Pending, None), (Confirmed, Some(true))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_of_24_peers_that_withhold_or_delay_payment_answers_delay_at_most_two_calls() {
+    let reactions = [|| Reaction::Ignore, || Reaction::AnswerAfter(Duration::from_secs(7))];
+    for (branch, expected) in [("main", PaymentStatus::Confirmed), ("absent", PaymentStatus::NotFound)] {
+        for react in reactions {
+            let (network, id) =
+                (TestNetwork::new(24), build_transaction(branch, TIP_HEIGHT - 5).compute_id());
+            network.set_round_trip(Duration::from_millis(100));
+            network.peers[..2].iter().for_each(|peer| set_inclusion_reaction(peer, react));
+            let mut slow_call_count = 0;
+            for _ in 0..30 {
+                let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+                assert_eq!(report.get_status(), expected);
+                slow_call_count += usize::from(report.sync.elapsed > Duration::from_secs(1));
+            }
+            assert!((1..=2).contains(&slow_call_count), "{branch}: {slow_call_count}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn remembered_peer_is_asked_for_a_payment_that_fewer_than_12_others_deny() {
+    let (network, id) = (TestNetwork::new(8), build_transaction("main", 5).compute_id());
+    network.peers[1..].iter().for_each(|peer| set_inclusion_proof(peer, None));
+    set_inclusion_reaction(&network.peers[0], || Reaction::Ignore);
+    assert_eq!(find_confirmation(&network, id).await, None);
+    set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(4)));
+    assert_eq!(find_confirmation(&network, id).await.unwrap().block.height, 5);
+}

@@ -1,6 +1,6 @@
 //! Sending a transaction.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use superblock_chain::{Hash, Transaction};
 use superblock_client::{SendRefusal, compute_transaction_id};
@@ -10,14 +10,14 @@ use crate::support::*;
 
 const PAYMENT: &[u8] = b"pay 5 to the bakery";
 
-fn set_receipt(peer: &MockPeer, receipt: Result<Hash, SendRefusal>) {
+pub fn set_receipt(peer: &MockPeer, receipt: Result<Hash, SendRefusal>) {
     peer.set_behavior(move |request| match request {
         Request::OfferTransaction => Reaction::Replace(Response::Receipt(receipt).into()),
         _ => Reaction::Answer,
     });
 }
 
-fn count_holders(network: &TestNetwork, bytes: &[u8]) -> usize {
+pub fn count_holders(network: &TestNetwork, bytes: &[u8]) -> usize {
     let transaction = Transaction(bytes.to_vec());
     network.peers.iter().filter(|peer| peer.transactions.lock().unwrap().contains(&transaction)).count()
 }
@@ -82,4 +82,29 @@ async fn send_does_not_wait_for_a_running_call_and_survives_a_suspension() {
     let (confirmed, sent) = (confirmed.unwrap(), sent.unwrap());
     assert_eq!(sent.accepted_peer_count, 8);
     assert!(sent.elapsed < Duration::from_secs(101) && confirmed.sync.elapsed > Duration::from_secs(108));
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_peer_of_24_is_replaced_by_12_acceptances() {
+    let network = TestNetwork::new(24);
+    network.set_round_trip(Duration::from_millis(100));
+    network.peers[0].set_behavior(|_| Reaction::Ignore);
+    let mut counts = BTreeSet::new();
+    for index in 0..60 {
+        let report = network.open_client().send(&[index], TIMEOUT).await.unwrap();
+        assert!(report.elapsed < Duration::from_secs(1), "{report:?}");
+        counts.insert((report.asked_peer_count, report.accepted_peer_count));
+    }
+    assert_eq!(counts, [(8, 8), (13, 12)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_peer_of_a_short_list_delays_only_the_first_send() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(100));
+    network.peers[0].set_behavior(|_| Reaction::Ignore);
+    for is_slow in [true, false, false] {
+        let report = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+        assert_eq!((report.accepted_peer_count, report.elapsed > Duration::from_secs(1)), (7, is_slow));
+    }
 }

@@ -1,6 +1,7 @@
 //! UDP, host names, IPv6 and SOCKS5 over loopback sockets.
 
 use std::{
+    collections::BTreeSet,
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::{
@@ -10,7 +11,7 @@ use std::{
     },
 };
 
-use superblock_client::{Client, ClientOptions, Environment, PeerOutcome, io::dial_tcp};
+use superblock_client::{Client, ClientOptions, Environment, PeerOutcome, dial_tcp};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream, UdpSocket},
@@ -80,18 +81,18 @@ async fn read_field(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
     stream.read_exact(&mut field).await.map(|_| field)
 }
 
-/// Runs the server's side of a SOCKS5 CONNECT, and returns the user name, the address bytes and the port.
+/// Runs the server's side of a SOCKS5 CONNECT, and returns the credentials, the address bytes and the port.
 async fn accept_socks5(
     stream: &mut TcpStream,
     asks_for_password: bool,
-) -> io::Result<(Vec<u8>, Vec<u8>, u16)> {
+) -> io::Result<([Vec<u8>; 2], Vec<u8>, u16)> {
     let method = if asks_for_password { 2 } else { 0 };
     assert!(stream.read_u8().await? == 5 && read_field(stream).await?.contains(&method));
     stream.write_all(&[5, method]).await?;
-    let mut user_name = Vec::new();
+    let mut credentials = [Vec::new(), Vec::new()];
     if asks_for_password {
         stream.read_u8().await?;
-        (user_name, _) = (read_field(stream).await?, read_field(stream).await?);
+        credentials = [read_field(stream).await?, read_field(stream).await?];
         stream.write_all(&[1, 0]).await?;
     }
     let length = match stream.read_u32().await? {
@@ -103,7 +104,7 @@ async fn accept_socks5(
     stream.read_exact(&mut host).await?;
     let port = stream.read_u16().await?;
     stream.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
-    Ok((user_name, host, port))
+    Ok((credentials, host, port))
 }
 
 #[tokio::test]
@@ -150,14 +151,17 @@ async fn proxy_carries_everything_and_its_failure_causes_no_direct_connection() 
     let (options, names) = build_socket_options(&network, Some(proxy.local_addr().unwrap()));
     let client = network.open_with_options(options);
 
+    let mut passwords = BTreeSet::new();
     let serve_proxy = async {
         for asks_for_password in [true, true, false].into_iter().cycle() {
             let mut stream = proxy.accept().await.unwrap().0;
-            let Ok((user_name, host, requested_port)) = accept_socks5(&mut stream, asks_for_password).await
+            let Ok(([user_name, password], host, requested_port)) =
+                accept_socks5(&mut stream, asks_for_password).await
             else {
                 continue;
             };
             assert_eq!(requested_port, port);
+            passwords.extend(asks_for_password.then_some(password));
             let index =
                 [&b"node.test"[..], &[127, 0, 0, 1]].iter().position(|expected| *expected == host).unwrap();
             // Tor isolates streams by this name.
@@ -177,6 +181,7 @@ async fn proxy_carries_everything_and_its_failure_causes_no_direct_connection() 
         () = serve_proxy => unreachable!(),
     };
     assert!(report.confirmation.is_some() && report.asked_peer_count == 2);
+    assert_eq!(passwords.len(), 2, "each call has one password of its own");
 
     let refuse_connections = async { while proxy.accept().await.is_ok() {} };
     tokio::select! {
@@ -220,6 +225,7 @@ async fn name_with_a_dead_address_answers_at_its_other_one() {
         let client = Client::new(network.network_file.clone(), None, options.clone()).unwrap();
         let report = client.confirm(build_transaction("main", 7).compute_id(), TIMEOUT).await.unwrap();
         assert!(report.confirmation.is_some(), "{report:?}");
+        assert_eq!(client.send(b"payment", TIMEOUT).await.unwrap().accepted_peer_count, 1);
     }
     assert!(network.list_datagrams().len() >= 8);
 }

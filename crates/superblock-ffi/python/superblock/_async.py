@@ -3,7 +3,7 @@
 from functools import partial
 
 from ._threads import DEFAULT_TIMEOUT_MS, run_async
-from .superblock import BlockId, BlocksResult, PaymentResult, PaymentsResult, SendResult, SyncResult, WalletClient
+from .superblock import BlockId, BlocksResult, PaymentResult, PaymentsResult, SendResult, SentPayment, SyncResult, WalletClient
 
 
 class AsyncWalletClient:
@@ -17,8 +17,16 @@ class AsyncWalletClient:
         return await run_async(partial(self.client.sync, timeout_ms))
 
     async def send(self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> SendResult:
-        """Sends `transaction` to several peers. Sending it again is safe."""
+        """Stores `transaction` and sends it to several peers. Sending it again is safe."""
         return await run_async(partial(self.client.send, transaction, timeout_ms))
+
+    async def list_sends(self) -> list[SentPayment]:
+        """Returns the stored sends, without using the network."""
+        return await run_async(lambda _: self.client.list_sends())
+
+    async def withdraw_send(self, transaction_id: str) -> SentPayment | None:
+        """Stops resending and checking the transaction. A peer that has it can still mine it."""
+        return await run_async(lambda _: self.client.withdraw_send(transaction_id))
 
     async def confirm(self, transaction_id: str, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> PaymentResult:
         """Syncs, then asks the peers for a proof of the transaction."""

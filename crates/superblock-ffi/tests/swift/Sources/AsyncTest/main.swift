@@ -41,6 +41,12 @@ precondition(many.payments.map(\.status) == [.notFound, .confirmed], "\(many)")
 let checked = try await wallet.checkBlocks(blocks: [block, BlockId(height: 1, hash: block.hash)])
 precondition(checked.blocks.map(\.status) == [.onChain, .orphaned], "\(checked)")
 
+precondition(sent.status == .pending && update.sync.sends.map(\.status) == [.confirmed], "\(update)")
+precondition(update.sync.peers.map(\.outcome) == ["agreed"], "\(update)")
+let withdrawn = try await wallet.withdrawSend(transactionId: sent.id)
+let remaining = try await wallet.listSends()
+precondition(withdrawn?.block == block && remaining.isEmpty, "\(remaining)")
+
 let listener = SignallingListener()
 let options = WalletOptions(peers: [arguments[3]], progressListener: listener)
 let stalledClient = try WalletClient(networkPath: arguments[1], statePath: arguments[2], options: options)

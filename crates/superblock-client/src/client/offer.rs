@@ -1,0 +1,184 @@
+//! Offers transactions to peers until an honest one is likely to have them.
+//!
+//! A hostile peer can accept a transaction at once and drop it, so the first acceptances end nothing. A late
+//! peer is awaited until its timeout, unless as many others accept as a sync needs to overrule a peer.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use superblock_chain::{Hash, Transaction};
+use superblock_wire::{Response, SendRefusal};
+
+use super::queries::{MAXIMUM_RESPONSE_BYTES, Queries};
+use crate::{
+    query::{Answer, ExchangeState, Exchanges, Query, QueryHandler, Suspended},
+    sync::Endpoint,
+};
+
+/// Allows three round trips of 2 s.
+const SEND_TIMEOUT: Duration = Duration::from_secs(6);
+/// The time to upload one byte at 16 kbit/s, with its packet's overhead.
+const BYTE_DURATION: Duration = Duration::from_micros(600);
+/// The groups of peers that one offer tries.
+const MAXIMUM_GROUP_COUNT: usize = 4;
+/// A peer is late after 1.5 times the majority's time, and at least this much later.
+const MINIMUM_LATENESS: Duration = Duration::from_millis(100);
+
+/// Transactions and their receipts. It outlives a restart of the call.
+pub(super) struct Offer {
+    transactions: Vec<Transaction>,
+    ids: Vec<Hash>,
+    awaits_every_peer: bool,
+    /// By peer, in the order of `transactions`.
+    pub(super) receipts: BTreeMap<usize, Vec<Result<(), SendRefusal>>>,
+    pub(super) asked_peers: BTreeSet<usize>,
+    /// Whether a connection has been given the transactions.
+    pub(super) is_transmitted: bool,
+}
+
+impl Offer {
+    pub(super) fn new(transactions: Vec<Transaction>, awaits_every_peer: bool) -> Self {
+        Self {
+            ids: transactions.iter().map(Transaction::compute_id).collect(),
+            transactions,
+            awaits_every_peer,
+            receipts: BTreeMap::new(),
+            asked_peers: BTreeSet::new(),
+            is_transmitted: false,
+        }
+    }
+
+    /// Returns the number of peers that accepted every transaction.
+    pub(super) fn count_acceptances(&self) -> usize {
+        self.receipts.values().filter(|receipts| receipts.iter().flatten().count() == self.ids.len()).count()
+    }
+
+    /// Returns the transactions that any peer accepted.
+    pub(super) fn list_accepted_ids(&self) -> BTreeSet<Hash> {
+        let receipts = self.receipts.values().flat_map(|receipts| receipts.iter().zip(&self.ids));
+        receipts.filter_map(|(receipt, id)| receipt.is_ok().then_some(*id)).collect()
+    }
+
+    fn list_unanswered(&self, peer: usize) -> &[Transaction] {
+        &self.transactions[self.receipts.get(&peer).map_or(0, Vec::len)..]
+    }
+}
+
+struct OfferRun<'a> {
+    offer: &'a mut Offer,
+    group_size: usize,
+    supporter_count: usize,
+    /// These are asked last, and not awaited once they are late.
+    unreliable_peers: BTreeSet<usize>,
+    unasked_peers: VecDeque<usize>,
+    /// The peers that owe a receipt, each with the time at which it was contacted.
+    start_times: BTreeMap<usize, Duration>,
+    /// Known once more than half of a group have accepted.
+    late_delay: Option<Duration>,
+    timed_out_peers: Vec<usize>,
+}
+
+impl OfferRun<'_> {
+    fn contact_peers(&mut self, exchanges: &mut Exchanges, peer_count: usize) {
+        for peer in self.unasked_peers.drain(..peer_count.min(self.unasked_peers.len())) {
+            exchanges.open(Query { endpoint: Endpoint { peer, replica: 0 }, tip: None, request: None });
+            self.start_times.insert(peer, exchanges.get_time());
+            self.offer.asked_peers.insert(peer);
+        }
+    }
+
+    fn transmit_transactions(&mut self, exchanges: &mut Exchanges) {
+        self.start_times.retain(|&peer, _| {
+            match (exchanges.get_state(peer), self.offer.list_unanswered(peer)) {
+                (ExchangeState::Idle(_), []) => exchanges.close(peer),
+                (ExchangeState::Idle(_), transactions) => {
+                    exchanges.offer_transactions(peer, transactions);
+                    self.offer.is_transmitted = true;
+                }
+                (ExchangeState::TimedOut, _) => self.timed_out_peers.push(peer),
+                _ => {}
+            }
+            exchanges.get_state(peer) == ExchangeState::Busy
+        });
+    }
+}
+
+impl QueryHandler for OfferRun<'_> {
+    fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { peer, response, .. }: Answer) {
+        let expected_id = self.offer.ids[self.offer.receipts.get(&peer).map_or(0, Vec::len)];
+        match response {
+            Response::Receipt(receipt) if receipt.ok().is_none_or(|id| id == expected_id) => {
+                self.offer.receipts.entry(peer).or_default().push(receipt.map(drop));
+            }
+            _ => exchanges.close(peer),
+        }
+    }
+
+    fn advance(&mut self, exchanges: &mut Exchanges) {
+        self.transmit_transactions(exchanges);
+        let (accepted_count, now) = (self.offer.count_acceptances(), exchanges.get_time());
+        if 2 * accepted_count <= self.group_size {
+            if self.start_times.is_empty() {
+                self.contact_peers(exchanges, self.group_size);
+            }
+            return;
+        }
+        if self.offer.awaits_every_peer {
+            return;
+        }
+        let late_delay = *self.late_delay.get_or_insert(now + MINIMUM_LATENESS.max(now / 2));
+        let (mut timely_count, mut has_late_peer) = (0, false);
+        for (peer, start_time) in &self.start_times {
+            if now < *start_time + late_delay {
+                exchanges.set_timer(*start_time + late_delay);
+                timely_count += 1;
+            } else if self.unreliable_peers.contains(peer) {
+                exchanges.close(*peer);
+            } else {
+                has_late_peer = true;
+            }
+        }
+        let quorum = self.supporter_count.max((3 * self.offer.asked_peers.len()).div_ceil(5));
+        let missing_count = quorum.saturating_sub(accepted_count + timely_count);
+        if accepted_count >= quorum {
+            exchanges.close_all();
+        } else if has_late_peer && missing_count <= self.unasked_peers.len() {
+            self.contact_peers(exchanges, missing_count);
+            exchanges.set_timer(now + late_delay);
+        }
+    }
+}
+
+impl Queries<'_> {
+    /// Offers to the session's peers in the order of their draw.
+    pub(super) async fn run_offer(&mut self, offer: &mut Offer) -> Result<(), Suspended> {
+        let (options, list_length) = (&self.client.options.sync, self.session.list_candidates().len());
+        let group_size = options.peer_count.max(1).min(list_length);
+        let unreliable_peers =
+            if offer.awaits_every_peer { BTreeSet::new() } else { self.unreliable_peers.clone() };
+        let mut peers: Vec<_> = (0..list_length).collect();
+        peers.sort_by_key(|peer| unreliable_peers.contains(peer));
+        peers.truncate(MAXIMUM_GROUP_COUNT * group_size);
+        peers.retain(|peer| !offer.list_unanswered(*peer).is_empty());
+        let byte_count: usize = offer.transactions.iter().map(|transaction| transaction.0.len()).sum();
+        let mut run = OfferRun {
+            offer,
+            group_size,
+            supporter_count: options.supporter_count,
+            unreliable_peers,
+            unasked_peers: peers.into(),
+            start_times: BTreeMap::new(),
+            late_delay: None,
+            timed_out_peers: Vec::new(),
+        };
+        let timeout = SEND_TIMEOUT + BYTE_DURATION * (byte_count * group_size) as u32;
+        self.run_handler(timeout, MAXIMUM_RESPONSE_BYTES, &mut run).await?;
+        // Otherwise the device's own network may be at fault.
+        if 2 * run.offer.receipts.len() > group_size {
+            self.slow_peers.extend(run.timed_out_peers);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! The search for proofs of payments and stored blocks.
+
+mod proofs;
+mod schedule;
+
+use rand::seq::SliceRandom;
+use superblock_chain::Hash;
+
+use self::{
+    proofs::{Item, Proofs},
+    schedule::Schedule,
+};
+use super::{
+    Call,
+    findings::Findings,
+    queries::{MAXIMUM_RESPONSE_BYTES, QUERY_TIMEOUT, Queries},
+};
+use crate::{
+    BlockId, BlockStatus, Payment,
+    environment::create_generator,
+    query::{Query, Suspended},
+    sync::{Endpoint, VerifiedChain},
+};
+
+/// The peers of [`SearchScope::Sample`].
+const SAMPLE_SIZE: usize = 3;
+
+/// The peers that are asked for payments.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum SearchScope {
+    /// All at once, until a block k deep is proved: a hostile miner can repeat a transaction in a later block.
+    AllPeers,
+    /// In waves, each for the payments that are still unproven.
+    Waves,
+    /// Waves of a few random peers, for payments that every call looks for.
+    #[default]
+    Sample,
+}
+
+impl Queries<'_> {
+    /// Checks the blocks of `call`, and then looks for its payments that have no block on the chain.
+    pub(super) async fn run_search(
+        &mut self,
+        verified: &VerifiedChain,
+        call: Call<'_>,
+    ) -> Result<Findings, Suspended> {
+        let (proof, mut proofs) = (verified.proof(), Proofs::new(&self.client.network.consensus, verified));
+        for block in call.payments.iter().filter_map(|(_, block)| block.as_ref()).chain(call.blocks) {
+            if let Some(header) = proof.find_header(block.height) {
+                proofs.record_proof_header(header);
+            } else if block.height < verified.tip().height {
+                proofs.unproven.insert(Item::Height(block.height));
+            }
+        }
+        for known in call.proven_blocks.iter().filter(|known| proof.contains_block(&known.anchor)) {
+            proofs.record_block(known.confirmation.block, known.confirmation.block_timestamp, known.anchor);
+        }
+        self.ask_peers(verified, &mut proofs).await?;
+
+        let lacks_block = |(_, block): &&(Hash, Option<BlockId>)| {
+            block.is_none_or(|block| proofs.findings.get_block_status(block) == BlockStatus::Orphaned)
+        };
+        let payments: Vec<_> = call.payments.iter().filter(lacks_block).collect();
+        let has_reorged_payment = payments.iter().any(|(_, block)| block.is_some());
+        if call.scope != SearchScope::Sample || !has_reorged_payment {
+            proofs.scope = call.scope;
+        }
+        proofs.unproven = payments.iter().map(|(id, _)| Item::Payment(*id)).collect();
+        let asked_peer_count = self.ask_peers(verified, &mut proofs).await?;
+        for (id, _) in payments {
+            proofs.findings.payments.entry(*id).or_insert(Payment::new_unknown(*id)).asked_peer_count =
+                asked_peer_count;
+        }
+        Ok(proofs.findings)
+    }
+
+    /// Returns the number of peers that an item goes to while it is unproven.
+    ///
+    /// As in a sync, an unreliable peer is skipped only if a supporter quorum of others has answered, or if
+    /// everything has a proof. It may be the only honest one.
+    async fn ask_peers(
+        &mut self,
+        verified: &VerifiedChain,
+        proofs: &mut Proofs<'_>,
+    ) -> Result<usize, Suspended> {
+        if proofs.unproven.is_empty() {
+            return Ok(0);
+        }
+        let mut queries = self.address_answering_peers(verified, None);
+        let is_unreliable = |query: &Query| self.unreliable_peers.contains(&query.endpoint.peer);
+        if proofs.scope == SearchScope::Sample {
+            queries.shuffle(&mut create_generator());
+            queries.sort_by_key(is_unreliable);
+            queries.truncate(SAMPLE_SIZE);
+        }
+        let (skipped, mut queries): (Vec<_>, Vec<_>) = queries.into_iter().partition(is_unreliable);
+        let quorum = self.client.options.sync.supporter_count;
+        if !skipped.is_empty() {
+            let is_unasked = |peer: &usize| self.peers.iter().all(|report| report.peer != *peer);
+            let unasked = (0..self.session.list_candidates().len()).filter(is_unasked).map(|peer| {
+                self.create_query(Endpoint { peer, replica: 0 }, Some(verified.tip().hash), None)
+            });
+            let missing_count = quorum.saturating_sub(queries.len());
+            let further: Vec<_> = unasked.filter(|query| !is_unreliable(query)).take(missing_count).collect();
+            if further.len() == missing_count {
+                queries.extend(further);
+            }
+        }
+        let mut peer_count = queries.len();
+        if self.run_schedule(proofs, queries).await? < quorum && proofs.lacks_proof() {
+            peer_count += skipped.len();
+            self.run_schedule(proofs, skipped).await?;
+        }
+        Ok(peer_count)
+    }
+
+    /// Returns the number of peers that answered about every unproven item.
+    async fn run_schedule(
+        &mut self,
+        proofs: &mut Proofs<'_>,
+        queries: Vec<Query>,
+    ) -> Result<usize, Suspended> {
+        let (peer_count, mut schedule) = (queries.len(), Schedule::new(proofs, queries));
+        self.run_handler(QUERY_TIMEOUT, MAXIMUM_RESPONSE_BYTES, &mut schedule).await?;
+        // Otherwise the device's own network may be at fault.
+        if 2 * schedule.slow_peers.len() < peer_count {
+            self.slow_peers.extend(schedule.slow_peers);
+        }
+        Ok(schedule.finished_peer_count)
+    }
+}

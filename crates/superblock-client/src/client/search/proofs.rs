@@ -1,0 +1,247 @@
+//! Requests and verifies the proofs of payments and blocks.
+//!
+//! A block's confirmations are limited by the work of the headers that commit to it. So a block that is
+//! no proof header is opened together with the first proof header above it, its anchor. A peer first
+//! locates the payments, and then opens many blocks at once, which share their history nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use superblock_chain::{
+    BlockReference, Consensus, Hash, Header, interlink::compute_content_hash, payload::compute_path_root,
+};
+use superblock_proof::{
+    BlockLocation, InclusionProof, MAXIMUM_OPENED_BLOCKS, Opening, OpeningRequest, ProofHeader,
+};
+use superblock_wire::{Claim, Request, encode};
+
+use super::SearchScope;
+use crate::{
+    Confirmation, Payment,
+    client::findings::{Findings, ProvenBlock},
+    sync::VerifiedChain,
+};
+
+/// What a search looks for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Item {
+    /// The block at this height.
+    Height(u64),
+    Payment(Hash),
+}
+
+/// A peer's statement that a transaction is in a block that must be opened.
+struct Location {
+    id: Hash,
+    /// The root that the peer's path from the transaction leads to.
+    payload_root: Hash,
+    byte_count: usize,
+}
+
+pub(super) struct Proofs<'a> {
+    consensus: &'a Consensus,
+    verified: &'a VerifiedChain,
+    pub(super) scope: SearchScope,
+    pub(super) findings: Findings,
+    pub(super) unproven: BTreeSet<Item>,
+    /// What each peer still has to prove, by peer and height.
+    locations: BTreeMap<(usize, u64), Vec<Location>>,
+}
+
+impl<'a> Proofs<'a> {
+    pub(super) fn new(consensus: &'a Consensus, verified: &'a VerifiedChain) -> Self {
+        Self {
+            consensus,
+            verified,
+            scope: SearchScope::Waves,
+            findings: Findings { stable_height: verified.stable_tip().height, ..Findings::default() },
+            unproven: BTreeSet::new(),
+            locations: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the first proof header at or above `height`.
+    fn find_anchor(&self, height: u64) -> Option<&'a ProofHeader> {
+        let proof = self.verified.proof();
+        proof.find_header(height).or_else(|| proof.get_headers_after(height).first())
+    }
+
+    pub(super) fn record_block(
+        &mut self,
+        block: BlockReference,
+        block_timestamp: u64,
+        anchor: BlockReference,
+    ) -> Confirmation {
+        let confirmation_count =
+            self.verified.count_confirmations(self.consensus, block.height, anchor.height);
+        let confirmation = Confirmation { block, block_timestamp, confirmation_count, proof_byte_count: 0 };
+        self.findings.blocks.insert(block.height, ProvenBlock { confirmation, anchor });
+        self.unproven.remove(&Item::Height(block.height));
+        confirmation
+    }
+
+    pub(super) fn record_proof_header(&mut self, header: &ProofHeader) -> Confirmation {
+        self.record_block(header.to_reference(), header.header.timestamp, header.to_reference())
+    }
+
+    /// Counts one peer's answer about `id`, and keeps the most confirmations.
+    fn record_answer(&mut self, id: Hash, confirmation: Option<Confirmation>) {
+        let payment = self.findings.payments.entry(id).or_insert(Payment::new_unknown(id));
+        payment.answered_peer_count += 1;
+        let Some(confirmation) = confirmation else { return };
+        if payment.confirmation.is_none_or(|best| confirmation.confirmation_count > best.confirmation_count) {
+            payment.confirmation = Some(confirmation);
+        }
+        let stable_height = self.consensus.get_stable_height(self.verified.tip().height);
+        if self.scope != SearchScope::AllPeers || confirmation.block.height <= stable_height {
+            self.unproven.remove(&Item::Payment(id));
+        }
+    }
+
+    /// A proof that fails blames no peer: an honest one may hold the transaction on another branch.
+    pub(super) fn handle_inclusion(
+        &mut self,
+        peer: usize,
+        claim: &Claim,
+        id: Hash,
+        inclusion: Option<InclusionProof>,
+    ) {
+        let byte_count = encode(&inclusion).len();
+        let Some(InclusionProof { payload_path, location: BlockLocation::Suffix { height, history_root } }) =
+            inclusion
+        else {
+            return self.record_answer(id, None);
+        };
+        let payload_root = compute_path_root(&id, &payload_path);
+        let header = self.verified.proof().find_header(height);
+        if let Some((header, content_hash)) = header.zip(header.and_then(ProofHeader::get_content_hash)) {
+            let confirmation = (content_hash == compute_content_hash(&payload_root, &history_root))
+                .then(|| Confirmation { proof_byte_count: byte_count, ..self.record_proof_header(header) });
+            self.record_answer(id, confirmation);
+        } else if self.can_open(claim, height) {
+            self.locations.entry((peer, height)).or_default().push(Location { id, payload_root, byte_count });
+        } else {
+            self.record_answer(id, None);
+        }
+    }
+
+    /// A peer that is far behind or on a deep fork can still open an anchor that it shares. So the other
+    /// peers cannot hide a payment that it has.
+    fn can_open(&self, claim: &Claim, height: u64) -> bool {
+        self.find_anchor(height).is_some_and(|anchor| anchor.header.height <= claim.tip.header.height)
+    }
+
+    /// Returns the opened blocks and the tip of `claim` by height, each with its hash and payload root.
+    fn verify_opening(
+        &self,
+        claim: &Claim,
+        request: &OpeningRequest,
+        opening: &Opening,
+    ) -> Option<BTreeMap<u64, (Header, Hash, Hash)>> {
+        let (tip_header, tip_hash) = (claim.tip.header, claim.tip.compute_hash());
+        self.consensus.check_header(&tip_header, &tip_hash).ok().filter(|()| tip_header.height > 0)?;
+        let blocks = opening.verify(self.consensus, &tip_header, tip_hash, request).ok()?.blocks;
+        let contents = opening.blocks.iter().map(|block| &block.content).chain([&opening.tip]);
+        let blocks = blocks.into_iter().chain([(tip_header, tip_hash)]).zip(contents);
+        Some(
+            blocks
+                .map(|((header, hash), content)| (header.height, (header, hash, content.payload_root)))
+                .collect(),
+        )
+    }
+
+    /// An opened block's hash covers the tree before it, so an anchor's hash fixes the blocks below it,
+    /// whichever tip the peer answers for.
+    pub(super) fn handle_opening(
+        &mut self,
+        peer: usize,
+        claim: &Claim,
+        request: &OpeningRequest,
+        opening: &Opening,
+    ) -> Option<()> {
+        let blocks = self.verify_opening(claim, request, opening)?;
+        let locations: Vec<_> = request
+            .heights
+            .iter()
+            .map(|height| (*height, self.locations.remove(&(peer, *height)).unwrap_or_default()))
+            .collect();
+        let location_count: usize = locations.iter().map(|(_, locations)| locations.len()).sum();
+        let shared_byte_count = encode(opening).len() / location_count.max(1);
+        for (height, locations) in locations {
+            // A false location ends the peer's exchange, because its other openings would cost bytes.
+            let opened_root = blocks.get(&height).map(|(.., payload_root)| *payload_root);
+            locations.iter().all(|location| Some(location.payload_root) == opened_root).then_some(())?;
+            let anchor = self.find_anchor(height)?.to_reference();
+            let has_anchor = blocks.get(&anchor.height).is_some_and(|(_, hash, _)| *hash == anchor.hash);
+            let block = (blocks.get(&height).filter(|_| has_anchor)).map(|(header, hash, _)| {
+                self.record_block(header.to_reference(*hash), header.timestamp, anchor)
+            });
+            for Location { id, byte_count, .. } in locations {
+                let confirmation = block
+                    .map(|found| Confirmation { proof_byte_count: byte_count + shared_byte_count, ..found });
+                self.record_answer(id, confirmation);
+            }
+        }
+        Some(())
+    }
+
+    /// With `stable_height` 0, a response has the block's height and no history path.
+    pub(super) fn build_inclusions(&self, batch: &[Item]) -> Vec<Request> {
+        let build_request = |item: &Item| match *item {
+            Item::Payment(id) if self.unproven.contains(item) => {
+                Some(Request::Inclusion { id, stable_height: 0 })
+            }
+            _ => None,
+        };
+        batch.iter().filter_map(build_request).collect()
+    }
+
+    /// Returns the openings of the unproven heights of `batch` and of the payments that `peer` has located,
+    /// each with the anchors of its blocks.
+    pub(super) fn build_openings(&self, peer: usize, claim: &Claim, batch: &[Item]) -> Vec<Request> {
+        let mut heights = BTreeSet::new();
+        heights.extend(batch.iter().filter_map(|item| match *item {
+            Item::Height(height) if self.unproven.contains(item) && self.can_open(claim, height) => {
+                Some(height)
+            }
+            _ => None,
+        }));
+        for ((_, height), locations) in self.locations.range((peer, 0)..=(peer, u64::MAX)) {
+            if locations.iter().any(|location| self.unproven.contains(&Item::Payment(location.id))) {
+                heights.insert(*height);
+            }
+        }
+        let mut groups: Vec<BTreeSet<u64>> = Vec::new();
+        for height in heights {
+            let pair = [height, self.find_anchor(height).map_or(height, |anchor| anchor.header.height)];
+            match groups.last_mut().filter(|group| group.len() + pair.len() <= MAXIMUM_OPENED_BLOCKS) {
+                Some(group) => group.extend(pair),
+                None => groups.push(pair.into()),
+            }
+        }
+        let build_request = |group: BTreeSet<u64>| {
+            Request::Opening(OpeningRequest {
+                heights: group.into_iter().collect(),
+                ..OpeningRequest::default()
+            })
+        };
+        groups.into_iter().map(build_request).collect()
+    }
+
+    fn has_block(&self, id: &Hash) -> bool {
+        self.findings.payments.get(id).is_some_and(|payment| payment.confirmation.is_some())
+    }
+
+    /// Returns false if further peers could only prove earlier blocks of repeated transactions.
+    pub(super) fn lacks_proof(&self) -> bool {
+        self.unproven.iter().any(|item| !matches!(item, Item::Payment(id) if self.has_block(id)))
+    }
+
+    /// Returns the payments that no peer has in a block or in its pool.
+    pub(super) fn list_unseen_ids(&self) -> Vec<Hash> {
+        let select_id = |item: &Item| match item {
+            Item::Payment(id) if !self.has_block(id) && !self.findings.pooled_ids.contains(id) => Some(*id),
+            _ => None,
+        };
+        self.unproven.iter().filter_map(select_id).collect()
+    }
+}

@@ -1,0 +1,167 @@
+//! Hostile peers against the draw and the memory, across syncs.
+
+use std::{collections::BTreeSet, fs, ops::Range, time::Duration};
+
+use superblock_client::{BlockStatus, Client, PeerOutcome};
+use superblock_wire::{Request, Response, datagram::DatagramRequest};
+
+use crate::support::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const HONEST_HEIGHT: u64 = TIP_HEIGHT + 400;
+const FORK_HEIGHT: u64 = TIP_HEIGHT + 150;
+
+fn create_network(peer_count: u8) -> TestNetwork {
+    let network = TestNetwork::new(peer_count);
+    network.set_round_trip(ROUND_TRIP);
+    network
+}
+
+/// Lets the peers at `honest_indexes` serve the heavier chain with `round_trip`, and the others a lighter fork.
+fn split_network(network: &TestNetwork, honest_indexes: Range<usize>, round_trip: Duration) {
+    network.set_behavior(|_| Reaction::Answer);
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, FORK_HEIGHT)));
+    let honest_prover = build_main_prover(HONEST_HEIGHT);
+    for peer in &network.peers[honest_indexes] {
+        peer.set_prover(&honest_prover);
+        *peer.round_trip.lock().unwrap() = round_trip;
+    }
+}
+
+/// Lists the first `shared_count` peers in one /16, and each other one in its own. The mocks route by port.
+fn assign_prefixes(network: &mut TestNetwork, shared_count: usize) {
+    for (index, peer) in network.network_file.peers.iter_mut().enumerate() {
+        let prefix = if index < shared_count { 0 } else { index };
+        peer.host = format!("240.{prefix}.{index}.1").parse().unwrap();
+    }
+}
+
+/// Returns the heights that `sync_count` syncs adopt, each from the current state file.
+async fn list_adopted_heights(network: &TestNetwork, sync_count: usize) -> BTreeSet<u64> {
+    let (state, mut heights) = (fs::read(network.get_state_path()).unwrap(), BTreeSet::new());
+    for _ in 0..sync_count {
+        heights.insert(expect_verified(&network.open_client()).await.tip.height);
+        fs::write(network.get_state_path(), &state).unwrap();
+    }
+    heights
+}
+
+/// Makes `peer` answer claims, and over Noise also the requests for which `is_served` holds.
+fn withhold_data(peer: &MockPeer, is_served: fn(&Request) -> bool) {
+    peer.set_datagram_filter(|request, reply| {
+        matches!(request, DatagramRequest::Claim { .. }).then_some(reply)
+    });
+    peer.set_behavior(move |request| {
+        match matches!(request, Request::Claim | Request::Details) || is_served(request) {
+            true => Reaction::Answer,
+            false => Reaction::Ignore,
+        }
+    });
+}
+
+async fn is_sync_slow(client: &Client) -> bool {
+    let report = client.sync(TIMEOUT).await.unwrap();
+    assert_eq!(report.result.as_ref().map(|verified| verified.tip.height), Ok(TIP_HEIGHT), "{report:?}");
+    report.elapsed > Duration::from_secs(1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_honest_peers_win_although_they_were_down_in_the_last_sync() {
+    let network = create_network(8);
+    network.peers[..2].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
+    expect_verified(&network.open_client()).await;
+    for (honest_count, expected_height) in [(2, HONEST_HEIGHT), (0, FORK_HEIGHT)] {
+        split_network(&network, 0..honest_count, 6 * ROUND_TRIP);
+        assert_eq!(list_adopted_heights(&network, 20).await, [expected_height].into());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn third_of_the_peers_gain_nothing_from_prefixes_of_their_own() {
+    for (shared_count, stopped_count) in [(17, 0), (16, 2)] {
+        let mut network = create_network(24);
+        assign_prefixes(&mut network, shared_count);
+        expect_verified(&network.open_client()).await;
+        split_network(&network, 0..16, ROUND_TRIP);
+        network.peers[..stopped_count].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
+        assert_eq!(list_adopted_heights(&network, 40).await, [HONEST_HEIGHT].into());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn third_of_the_peers_gain_nothing_from_six_remembered_honest_ones() {
+    let mut network = create_network(24);
+    assign_prefixes(&mut network, 16);
+    network.peers[..6].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
+    let mut options = network.build_options();
+    options.sync.peer_count = 24;
+    let report = network.open_with_options(options).sync(TIMEOUT).await.unwrap();
+    let silent_count = report.peers.iter().filter(|peer| peer.outcome == PeerOutcome::Silent).count();
+    assert_eq!((report.result.err(), silent_count), (None, 6));
+    split_network(&network, 0..16, 6 * ROUND_TRIP);
+    assert_eq!(list_adopted_heights(&network, 40).await, [HONEST_HEIGHT].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_peer_that_stalls_after_its_first_round_delays_at_most_one_sync() {
+    let (network, mut slow_count) = (create_network(20), 0);
+    let heavier = build_prover(build_branch("fork", TIP_HEIGHT - 1000, TIP_HEIGHT + 1000));
+    for peer in &network.peers[..7] {
+        peer.set_prover(&heavier);
+        withhold_data(peer, |request| match request {
+            Request::Opening(opening) => opening.work_points.is_empty(),
+            Request::Proof { header_limit, .. } => *header_limit < u16::MAX,
+            _ => false,
+        });
+    }
+    for _ in 0..50 {
+        slow_count += usize::from(is_sync_slow(&network.open_client()).await);
+    }
+    assert!((1..=7).contains(&slow_count), "{slow_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_peer_that_stalls_in_alternate_syncs_delays_at_most_one_sync() {
+    let (network, mut slow_count) = (create_network(20), 0);
+    let provers = [
+        build_main_prover(TIP_HEIGHT),
+        build_prover(build_branch("fork", TIP_HEIGHT - 100, TIP_HEIGHT + 100)),
+    ];
+    network.peers[..7].iter().for_each(|peer| withhold_data(peer, |_| false));
+    for sync_index in 0..50 {
+        (0..7).for_each(|index| network.peers[index].set_prover(&provers[(sync_index + index) % 2]));
+        slow_count += usize::from(is_sync_slow(&network.open_client()).await);
+    }
+    assert!((1..=7).contains(&slow_count), "{slow_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_with_a_wrong_reply_is_skipped_after_a_restart() {
+    let (network, mut outcomes) = (TestNetwork::new(13), Vec::new());
+    network.peers[0].set_behavior(|_| Reaction::Replace(Response::Inclusion(None).into()));
+    for _ in 0..30 {
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert_eq!(report.result.unwrap().tip.height, TIP_HEIGHT);
+        outcomes.extend(report.peers.iter().filter(|peer| peer.peer.port == 1).map(|peer| peer.outcome));
+    }
+    assert_eq!(outcomes, [PeerOutcome::WrongReply]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fast_lagging_peer_cannot_orphan_the_tip_of_seven_slow_ones() {
+    let network = create_network(8);
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 1));
+    for peer in &network.peers[1..] {
+        peer.set_behavior(|request| match request {
+            Request::Claim | Request::Details => Reaction::Answer,
+            _ => Reaction::AnswerAfter(Duration::from_secs(2)),
+        });
+    }
+    let block = build_main_prover(TIP_HEIGHT).tip().into();
+    let report = network.open_client().check_blocks(&[block], TIMEOUT).await.unwrap();
+    let has_adopted_parent = report.sync.result.unwrap().tip.height < TIP_HEIGHT;
+    assert_eq!(
+        report.blocks[0].status,
+        if has_adopted_parent { BlockStatus::Unknown } else { BlockStatus::OnChain }
+    );
+}

@@ -1,0 +1,191 @@
+//! The state of a send, from its first attempt until it is stable. Each step opens the state file anew.
+
+use std::{fs, sync::atomic::Ordering, time::Duration};
+
+use superblock_chain::ChainView;
+use superblock_client::{Client, ClientError, SendRefusal, SendStatus, SentPayment, compute_transaction_id};
+use superblock_wire::Request;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    send::{count_holders, set_receipt},
+    support::*,
+};
+
+const PAYMENT: &[u8] = b"pay 5 to the bakery";
+const MINUTE: Duration = Duration::from_secs(60);
+
+async fn sync_sends(network: &TestNetwork) -> Vec<SentPayment> {
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert_eq!((report.result.err(), report.save_error), (None, None));
+    report.sends
+}
+
+/// Returns the only send's status, confirmations and stability after a sync.
+async fn sync_send(network: &TestNetwork) -> (SendStatus, Option<u64>, bool) {
+    let [send] = sync_sends(network).await[..] else { panic!("expected one send") };
+    (send.status, send.confirmation_count, send.is_stable)
+}
+
+fn clear_pools(network: &TestNetwork) {
+    network.peers.iter().for_each(|peer| peer.transactions.lock().unwrap().clear());
+}
+
+fn withhold_receipts(network: &TestNetwork) {
+    network.set_behavior(|request| match request {
+        Request::OfferTransaction => Reaction::Ignore,
+        _ => Reaction::Answer,
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_is_not_sent_only_if_no_peer_can_have_it() {
+    let mut results = Vec::new();
+    for milliseconds in (0..400).step_by(25) {
+        let network = TestNetwork::new(8);
+        network.set_round_trip(Duration::from_millis(100));
+        let report = network.open_client().send(PAYMENT, Duration::from_millis(milliseconds)).await.unwrap();
+        sleep(MINUTE).await;
+        let is_stored = !sync_sends(&network).await.is_empty();
+        let json = serde_json::to_value(&report).unwrap();
+        assert_eq!(json["retry_after_ms"].is_u64(), report.accepted_peer_count == 0);
+        results.push((
+            format!("{} {}", json["status"], json["payment_status"]),
+            is_stored,
+            count_holders(&network, PAYMENT),
+        ));
+    }
+    results.dedup();
+    let expected = [
+        (r#""not_accepted" "not_sent""#, false, 0),
+        (r#""unknown" "unknown""#, true, 8),
+        (r#""accepted" "pending""#, true, 8),
+    ];
+    assert_eq!(results, expected.map(|(text, is_stored, count)| (text.to_owned(), is_stored, count)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_that_has_left_is_never_reported_as_not_sent() {
+    let network = TestNetwork::new(8);
+    withhold_receipts(&network);
+    assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, SendStatus::Unknown);
+    for _ in 0..2 {
+        let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
+        assert_eq!(report.status, SendStatus::Unknown);
+        network.open_client().withdraw_send(report.id).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_leaves_before_the_transaction_is_saved() {
+    let network = TestNetwork::new(8);
+    fs::create_dir(network.get_state_path().with_added_extension("tmp")).unwrap();
+    let client = network.open_client();
+    let error = client.send(PAYMENT, TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, ClientError::StateAccess { .. }), "{error}");
+    assert_eq!((network.count_connections(), client.list_sends().unwrap()), (0, Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_or_refused_send_is_resent_after_a_restart() {
+    for is_cancelled in [true, false] {
+        let network = TestNetwork::new(8);
+        network.set_round_trip(Duration::from_millis(100));
+        network.peers.iter().for_each(|peer| set_receipt(peer, Err(SendRefusal::PoolFull)));
+        let limit = if is_cancelled { Duration::from_millis(50) } else { TIMEOUT };
+        let result = timeout(limit, network.open_client().send(PAYMENT, TIMEOUT)).await;
+        assert_eq!(
+            result.ok().map(|report| report.unwrap().status),
+            (!is_cancelled).then_some(SendStatus::Unknown)
+        );
+        clear_pools(&network);
+        network.set_behavior(|_| Reaction::Answer);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(sync_send(&network).await, (SendStatus::Pending, None, false));
+        assert_eq!(count_holders(&network, PAYMENT), 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_is_followed_through_a_shallow_and_a_deep_reorg() {
+    use SendStatus::*;
+    let (network, transaction) = (TestNetwork::new(8), build_transaction("main", TIP_HEIGHT + 1));
+    assert_eq!(network.open_client().send(&transaction.0, TIMEOUT).await.unwrap().status, Pending);
+    assert_eq!(sync_send(&network).await, (Pending, None, false));
+    network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+    clear_pools(&network);
+    assert_eq!(sync_send(&network).await, (Confirmed, Some(1), false));
+
+    let mut fork = build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 2);
+    network.set_prover(&build_prover(fork.clone()));
+    assert_eq!(sync_send(&network).await, (Orphaned, None, false));
+    assert_eq!(count_holders(&network, &transaction.0), 8);
+    assert_eq!(sync_send(&network).await, (Pending, None, false));
+
+    fork.mine_block(fork.read_tip().unwrap().header.timestamp + 60, vec![transaction.clone()]);
+    clear_pools(&network);
+    for (depth, is_stable) in [(SUFFIX_LENGTH, false), (SUFFIX_LENGTH + 1, true)] {
+        extend_chain(&mut fork, "fork", TIP_HEIGHT + 2 + depth);
+        network.set_prover(&build_prover(fork.clone()));
+        sleep(20 * MINUTE).await;
+        assert_eq!(sync_send(&network).await, (Confirmed, Some(depth), is_stable));
+    }
+    assert_eq!((sync_sends(&network).await, count_holders(&network, &transaction.0)), (Vec::new(), 0));
+    assert!(network.open_client().list_sends().unwrap()[0].is_stable);
+
+    network.set_prover(&build_prover(build_branch("deep", TIP_HEIGHT, TIP_HEIGHT + 200)));
+    assert_eq!(sync_send(&network).await, (Orphaned, None, false));
+    assert_eq!(count_holders(&network, &transaction.0), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_resends_with_backoff_until_the_app_withdraws() {
+    let network = TestNetwork::new(8);
+    let client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
+    let id = client.send(PAYMENT, TIMEOUT).await.unwrap().id;
+    let mut follower = client.follow(Duration::from_secs(5), TIMEOUT);
+    let mut count_copies_after = async |duration| {
+        let follow = async { while follower.wait_for_update().await.is_ok() {} };
+        timeout(duration, follow).await.unwrap_err();
+        network.peers[0].transactions.lock().unwrap().len()
+    };
+    // After 0, 1, 3, 7, 15, 30 and 45 minutes.
+    assert_eq!(count_copies_after(50 * MINUTE).await, 7);
+    assert_eq!(client.withdraw_send(id).await.unwrap().unwrap().attempt_count, 7);
+    assert_eq!(count_copies_after(30 * MINUTE).await, 7);
+    assert_eq!((client.list_sends().unwrap(), client.withdraw_send(id).await.unwrap()), (Vec::new(), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn resends_reach_a_slow_peer_behind_12_fast_ones_that_never_mine() {
+    let network = TestNetwork::new(13);
+    *network.peers[0].round_trip.lock().unwrap() = Duration::from_millis(1500);
+    assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, SendStatus::Pending);
+    assert!(network.peers[0].transactions.lock().unwrap().is_empty());
+    for _ in 0..20 {
+        network.clock.offset_seconds.fetch_add(900, Ordering::Relaxed);
+        sync_sends(&network).await;
+    }
+    assert!(!network.peers[0].transactions.lock().unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_on_one_file_lose_no_send_and_resend_them_together() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(100));
+    let (app, extension) = (network.open_client(), network.open_client());
+    let (first, second, _) =
+        tokio::join!(app.send(b"first", TIMEOUT), extension.send(b"second", TIMEOUT), expect_verified(&app));
+    assert_eq!(
+        [first.unwrap().id, second.unwrap().id],
+        [&b"first"[..], b"second"].map(compute_transaction_id)
+    );
+    clear_pools(&network);
+    sleep(Duration::from_secs(2)).await;
+    let sends = sync_sends(&network).await;
+    assert_eq!(
+        sends.iter().map(|send| (send.status, send.attempt_count)).collect::<Vec<_>>(),
+        [(SendStatus::Pending, 2); 2]
+    );
+    assert_eq!([count_holders(&network, b"first"), count_holders(&network, b"second")], [8, 8]);
+}

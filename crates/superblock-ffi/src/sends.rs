@@ -1,0 +1,113 @@
+//! The results of sending.
+
+use superblock_client::{SendReport, SendStatus};
+
+use crate::{
+    payments::BlockId,
+    results::{NetworkFailure, convert_delay, convert_duration},
+};
+
+/// A peer's refusal of a transaction.
+#[derive(uniffi::Record)]
+pub struct Refusal {
+    /// The peer, as `key@host:port`.
+    peer: String,
+    /// The stable, machine-readable reason.
+    reason: String,
+    /// The reason in English.
+    message: String,
+}
+
+/// What the wallet knows about a transaction that the app gave to `send`.
+#[uniffi::remote(Enum)]
+pub enum SendStatus {
+    /// It never left the device, and the wallet has discarded it. Only this status rules out that it is mined.
+    NotSent,
+    /// It may have left the device, but no peer says that it has it.
+    Unknown,
+    /// A peer says that it has it, which nothing proves.
+    Pending,
+    /// It is proved to be in the verified chain.
+    Confirmed,
+    /// The verified chain has replaced its block, and no peer has been seen with it since.
+    Orphaned,
+}
+
+/// One stored send. It is resent while it has no block.
+#[derive(uniffi::Record)]
+pub struct SentPayment {
+    /// The transaction id.
+    id: String,
+    /// The last status that a call found.
+    status: SendStatus,
+    /// The block that is proved to contain it.
+    block: Option<BlockId>,
+    /// Set if `status` is confirmed.
+    confirmation_count: Option<u64>,
+    /// Whether `block` is at or below the stable tip.
+    is_stable: bool,
+    /// The number of times that the wallet has tried to send it.
+    attempt_count: u32,
+}
+
+impl From<superblock_client::SentPayment> for SentPayment {
+    fn from(payment: superblock_client::SentPayment) -> Self {
+        Self {
+            id: payment.id.to_string(),
+            status: payment.status,
+            block: payment.block.map(Into::into),
+            confirmation_count: payment.confirmation_count,
+            is_stable: payment.is_stable,
+            attempt_count: payment.attempt_count,
+        }
+    }
+}
+
+/// The result of `send`.
+#[derive(uniffi::Record)]
+pub struct SendResult {
+    /// The transaction id.
+    id: String,
+    /// The peers that were asked.
+    asked_peer_count: u64,
+    /// The peers that claim to have queued the transaction.
+    accepted_peer_count: u64,
+    /// The peers that refused it.
+    refusals: Vec<Refusal>,
+    /// Why no peer was reached, if that is known.
+    network_failure: Option<NetworkFailure>,
+    /// The bytes sent to and received from all peers.
+    byte_count: u64,
+    /// The duration of the call inside the library.
+    elapsed_ms: f64,
+    /// The transaction's status after this attempt and all stored ones.
+    status: SendStatus,
+    /// If no peer accepted it, the randomized time to wait before the next call.
+    #[uniffi(default = None)]
+    retry_after_ms: Option<u64>,
+    /// Set, with the cause, if the state file was corrupt and has been replaced.
+    #[uniffi(default = None)]
+    state_recovery: Option<String>,
+}
+
+impl From<SendReport> for SendResult {
+    fn from(report: SendReport) -> Self {
+        let refusals = report.refusals.iter().map(|refusal| Refusal {
+            peer: refusal.peer.to_string(),
+            reason: refusal.reason.get_code().to_owned(),
+            message: refusal.reason.to_string(),
+        });
+        Self {
+            id: report.id.to_string(),
+            asked_peer_count: report.asked_peer_count as u64,
+            accepted_peer_count: report.accepted_peer_count as u64,
+            refusals: refusals.collect(),
+            network_failure: report.network_failure.map(Into::into),
+            byte_count: report.byte_count,
+            elapsed_ms: convert_duration(report.elapsed),
+            status: report.status,
+            retry_after_ms: report.retry_after.map(convert_delay),
+            state_recovery: report.state_recovery,
+        }
+    }
+}
