@@ -234,7 +234,7 @@ impl Population<'_> {
                 phone.connections.remove(id)?;
                 Input::Disconnect {
                     connection: *id,
-                    is_unreachable: false,
+                    failure: superblock_client::sync::ConnectionFailure::Reset,
                     cause: "the connection was reset".to_owned(),
                 }
             }
