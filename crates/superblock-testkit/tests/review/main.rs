@@ -1,14 +1,18 @@
 //! Counterexamples from reviews of the client, on the simulator.
 
+mod changing_claims;
 mod cheap_chains;
 mod confirmations;
+mod extreme_options;
 #[path = "../decision/fixture.rs"]
 #[expect(dead_code, reason = "these tests use a part of the decision tests' fixture")]
 mod fixture;
 mod header_budget;
+mod late_claims;
 mod link_clock;
 mod rising_claims;
 mod slow_link;
 mod timely_peers;
+mod uplink;
 mod vetoes;
 mod wrong_tips;
