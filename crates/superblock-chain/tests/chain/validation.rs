@@ -134,3 +134,17 @@ fn the_suffix_follows_from_m_and_k() {
         assert_eq!(tip_heights.map(|height| consensus.get_stable_height(height)), [0, 0, 1, 100]);
     }
 }
+
+#[test]
+fn every_nonce_below_the_mined_one_fails_the_puzzle() {
+    let chain = extend_chain(create_chain(), 20, 1);
+    for height in 1..=20 {
+        let mut state = ChainState::load(&chain, height - 1).unwrap();
+        let mined = chain.read_record(height).unwrap().to_compact_header();
+        for nonce in 0..mined.nonce {
+            let result = state.connect_header(&CompactHeader { nonce, ..mined }, None);
+            assert!(matches!(result, Err(ValidationError::Puzzle { .. })), "nonce {nonce}: {result:?}");
+        }
+        assert_eq!(state.connect_header(&mined, None).unwrap().record.header.height, height);
+    }
+}

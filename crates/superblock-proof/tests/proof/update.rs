@@ -129,12 +129,13 @@ fn a_window_outside_the_contiguous_stored_headers_is_rejected() {
     }
 }
 
-/// Invalid fields give each integer its longest encoding, and each level has a full window.
+/// Invalid fields give each integer its longest encoding. Each level has a full window, and the
+/// blocks of level 0 make each header encode a gap.
 #[test]
 fn an_update_with_the_longest_header_encodings_fits_the_limit() {
     let mut chain = create_chain(64, 1);
     let consensus = chain.consensus().clone();
-    for level in (0..10).rev().flat_map(|level| [level; 192]) {
+    for level in (1..12).rev().flat_map(|level| [level, 0].repeat(192)) {
         let mut template = chain.state().build_template(1 << 63, Hash::ZERO);
         let work = u128::MAX - u128::from(template.header.height);
         template.header = Header { work, parent_timestamp: 0, ..template.header };
