@@ -115,6 +115,11 @@ impl Environment {
         }
     }
 
+    /// Returns the system's environment with a `datagram_socket`, so that UDP stays in use beside a `dialer`.
+    pub fn with_udp_sockets() -> Self {
+        Self { datagram_socket: Some(Arc::new(|| Box::new(UdpSockets::default()))), ..Self::default() }
+    }
+
     /// Returns whether connections go straight to the peers, so that no proxy hides the phone.
     pub(crate) fn is_direct(&self) -> bool {
         self.socks5_proxy.is_none() && self.dialer.is_none()

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use superblock_chain::Hash;
 
-use crate::{KeyPair, PeerAddress, SigningKey, encode};
+use crate::{KeyPair, PeerAddress, SigningKey, encode, text_file::find_line_number};
 
 /// The size limit of a signed list: about 300 peers.
 pub const MAXIMUM_PEER_LIST_BYTES: usize = 50_000;
@@ -142,8 +142,11 @@ impl SignedPeerList {
         if bytes.len() > MAXIMUM_PEER_LIST_BYTES {
             return Err(PeerListError::TooLarge(bytes.len()));
         }
-        let list: Self =
-            toml::from_slice(bytes).map_err(|cause| PeerListError::Malformed(cause.message().to_owned()))?;
+        let list: Self = toml::from_slice(bytes).map_err(|cause| {
+            let offset = cause.span().map(|span| span.start).filter(|offset| *offset > 0);
+            let line = offset.map(|offset| format!("line {}: ", find_line_number(bytes, offset)));
+            PeerListError::Malformed(line.unwrap_or_default() + cause.message())
+        })?;
         list.check_values().map(|()| list)
     }
 

@@ -43,6 +43,10 @@ pub fn read_bounded_file(path: &Path, byte_limit: usize) -> Result<Vec<u8>, File
     Err(FileError::Read { path: path.to_owned(), cause })
 }
 
+pub(crate) fn find_line_number(bytes: &[u8], offset: usize) -> usize {
+    1 + bytes.iter().take(offset).filter(|byte| **byte == b'\n').count()
+}
+
 /// The contents of a UTF-8 file.
 pub struct TextFile {
     path: PathBuf,
@@ -77,7 +81,7 @@ impl TextFile {
 
     /// Returns an error about the value at the byte offsets `span`, as [`toml::Spanned`] gives them.
     pub fn create_error(&self, span: Range<usize>, cause: impl fmt::Display) -> FileError {
-        let line_number = 1 + self.text.bytes().take(span.start).filter(|byte| *byte == b'\n').count();
+        let line_number = find_line_number(self.text.as_bytes(), span.start);
         FileError::Invalid { path: self.path.clone(), line_number, cause: cause.to_string() }
     }
 }

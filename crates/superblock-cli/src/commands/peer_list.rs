@@ -1,5 +1,7 @@
 //! `superblock peer-list`.
 
+mod check;
+mod probe;
 mod sign;
 
 use std::path::Path;
@@ -23,6 +25,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     Sign(sign::Arguments),
+    Check(check::Arguments),
 }
 
 /// Returns the list in `bytes` and its signer, if a new wallet with `network` accepts it.
@@ -48,5 +51,6 @@ pub(super) fn read_list(path: &Path, network: &NetworkFile) -> anyhow::Result<(P
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     match arguments.action {
         Action::Sign(arguments) => sign::run(arguments, output),
+        Action::Check(arguments) => check::run(arguments, output),
     }
 }

@@ -4,7 +4,10 @@ use rustix::process::Signal;
 use serde_json::Value;
 use superblock_wire::{KeyPair, NetworkFile, PeerList, SignedPeerList};
 
-use crate::support::{Workspace, fetch_body, wait_until};
+use crate::{
+    list_network::wait_for_list_version,
+    support::{Workspace, fetch_body, wait_until},
+};
 
 /// Writes `network.toml`, which names `publisher.key`, and returns the public keys of `node.key`.
 fn create_network(workspace: &Workspace) -> String {
@@ -256,11 +259,4 @@ fn sighup_replaces_the_publisher_even_if_the_list_file_has_the_old_one() {
     fs::remove_file(workspace.get_path("peers.toml")).unwrap();
     workspace.run_command(&format!("{command} --key-file node.key --version 3"), 0);
     reload_node(3);
-}
-
-pub fn wait_for_list_version(node: &Value, expected_version: u64) {
-    wait_until(&format!("the node has list version {expected_version}"), || {
-        let status: Value = serde_json::from_slice(&fetch_body(node, "/v1/status")?).unwrap();
-        (status["peer_list_version"] == expected_version).then_some(())
-    });
 }

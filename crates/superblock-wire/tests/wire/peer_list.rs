@@ -112,3 +112,10 @@ fn a_list_outside_the_limits_is_not_signed() {
         assert_eq!(list.sign(GENESIS_HASH, &create_key_pair(1)), Err(expected));
     }
 }
+
+#[test]
+fn a_malformed_list_names_the_line_and_the_cause() {
+    let text = String::from_utf8(sign_twice_rotated_list().to_toml()).unwrap().replace(":9", ":0");
+    let message = SignedPeerList::parse(text.as_bytes()).unwrap_err().to_string();
+    assert!(message.contains("line 2: peer has the invalid port"), "{message}");
+}

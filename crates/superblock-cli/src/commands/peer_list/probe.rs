@@ -1,0 +1,167 @@
+//! What one machine gives a wallet, by UDP and by TCP.
+
+use std::{io, sync::Arc, time::Duration};
+
+use serde::Serialize;
+use superblock_client::{
+    BlockCheck, BlockId, BlockReference, BlockStatus, Client, ClientOptions, Environment, Hash,
+    PaymentStatus, PeerOutcome, SyncReport, Transport, UndecidedReason,
+};
+use superblock_wire::{
+    NetworkFile, PeerAddress, Request, Response, decode, encode,
+    message::MAXIMUM_MESSAGE_BYTES,
+    transport::{self, ByteCounter},
+};
+
+/// The most severe comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub(super) enum MachineStatus {
+    WrongReply,
+    Forked,
+    WrongSigningKey,
+    Unready,
+    Lagging,
+    Stalling,
+    Dead,
+    Healthy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub(super) struct Finding {
+    pub(super) status: MachineStatus,
+    pub(super) cause: Option<String>,
+}
+
+#[derive(Serialize)]
+pub(super) struct MachineReport {
+    pub(super) peer: PeerAddress,
+    #[serde(flatten)]
+    pub(super) finding: Finding,
+    udp: Finding,
+    tcp: Finding,
+    /// The tip that a sync with only this machine verified.
+    pub(super) tip: Option<BlockReference>,
+    pub(super) list_version: Option<u64>,
+}
+
+impl Finding {
+    pub(super) fn new(status: MachineStatus, cause: impl ToString) -> Self {
+        Self { status, cause: Some(cause.to_string()) }
+    }
+
+    /// Classifies a sync with one machine.
+    fn from_sync(report: &SyncReport) -> Self {
+        let Err(reason) = &report.result else { return Self { status: MachineStatus::Healthy, cause: None } };
+        let peer = report.peers.first();
+        let status = match (peer.map(|peer| peer.outcome), reason) {
+            (Some(PeerOutcome::WrongReply), _) => MachineStatus::WrongReply,
+            (Some(PeerOutcome::Syncing), _) => {
+                return Self::new(MachineStatus::Unready, "its claims say that it is not ready");
+            }
+            _ if report.count_answered_peers() == 0 => MachineStatus::Dead,
+            (_, UndecidedReason::StaleChain { .. } | UndecidedReason::BelowMinimumWork { .. }) => {
+                MachineStatus::Lagging
+            }
+            (_, UndecidedReason::FutureChain { .. }) => MachineStatus::Forked,
+            _ => MachineStatus::Stalling,
+        };
+        Self { status, cause: peer.and_then(|peer| peer.cause.clone()).or_else(|| report.describe_refusal()) }
+    }
+}
+
+pub(super) struct Prober<'a> {
+    pub(super) network: &'a NetworkFile,
+    pub(super) timeout: Duration,
+}
+
+impl Prober<'_> {
+    /// Returns the response of `peer` on a new connection, or `None` after any failure.
+    pub(super) async fn send_request(&self, peer: &PeerAddress, request: Request) -> Option<Response> {
+        let (genesis_hash, request) = (self.network.genesis_hash(), encode(&request));
+        let exchange = async {
+            let (stream, counter) = (peer.connect_tcp().await.ok()?, ByteCounter::default());
+            let handshake = transport::connect(
+                stream,
+                &genesis_hash,
+                &peer.key,
+                &request,
+                MAXIMUM_MESSAGE_BYTES,
+                counter,
+            );
+            decode(&handshake.await.ok()?.1).ok()
+        };
+        tokio::time::timeout(self.timeout, exchange).await.ok()?
+    }
+
+    /// Syncs, asks for a transaction that does not exist, and has two old blocks opened, as an audit does.
+    async fn probe_tcp(&self, peer: &PeerAddress) -> anyhow::Result<(Finding, SyncReport)> {
+        let mut options = ClientOptions { peers: vec![peer.clone()], ..ClientOptions::default() };
+        options.sync.transport = Transport::Streams;
+        let client = Client::new(self.network.clone(), None, options)?;
+        let report = client.confirm(Hash(rand::random()), self.timeout).await?;
+        if let Ok(verified) = &report.sync.result {
+            let blocks =
+                [2, 3].map(|divisor| BlockId { height: verified.tip.height / divisor, hash: report.id });
+            let is_unknown = |check: &BlockCheck| check.status == BlockStatus::Unknown;
+            if report.get_status() == PaymentStatus::Unknown
+                || client.check_blocks(&blocks, self.timeout).await?.blocks.iter().any(is_unknown)
+            {
+                let cause = "it gave no valid answer about a payment or an old block";
+                return Ok((Finding::new(MachineStatus::Stalling, cause), report.sync));
+            }
+        }
+        Ok((Finding::from_sync(&report.sync), report.sync))
+    }
+
+    /// Syncs with no fallback to TCP.
+    async fn probe_udp(&self, peer: PeerAddress) -> anyhow::Result<SyncReport> {
+        let environment = Environment {
+            dialer: Some(Arc::new(|_| Box::pin(async { Err(io::Error::other("only UDP was tried")) }))),
+            ..Environment::with_udp_sockets()
+        };
+        let options = ClientOptions { peers: vec![peer], environment, ..ClientOptions::default() };
+        Ok(Client::new(self.network.clone(), None, options)?.sync(self.timeout).await?)
+    }
+
+    /// Finds every fault that shows without a comparison with other machines.
+    pub(super) async fn probe_machine(&self, peer: &PeerAddress) -> anyhow::Result<MachineReport> {
+        let udp_probe = async {
+            let (list_version, signing_key) = match self.send_request(peer, Request::Details).await {
+                Some(Response::Details { details, signing_key }) => {
+                    (Some(details.list_version), Some(signing_key))
+                }
+                _ => (None, peer.signing_key),
+            };
+            anyhow::Ok((
+                list_version,
+                signing_key,
+                self.probe_udp(PeerAddress { signing_key, ..peer.clone() }).await?,
+            ))
+        };
+        let ((list_version, signing_key, udp_sync), (tcp, tcp_sync)) =
+            tokio::try_join!(udp_probe, self.probe_tcp(peer))?;
+        let udp = Finding::from_sync(&udp_sync);
+        let (transport, worst) = match udp.status.cmp(&tcp.status) {
+            std::cmp::Ordering::Less => ("UDP", &udp),
+            std::cmp::Ordering::Equal => ("UDP and TCP", &tcp),
+            std::cmp::Ordering::Greater => ("TCP", &tcp),
+        };
+        let mut finding = Finding {
+            status: worst.status,
+            cause: worst.cause.as_ref().map(|cause| format!("by {transport}, {cause}")),
+        };
+        if let Some((listed_key, key)) = peer.signing_key.zip(signing_key)
+            && listed_key != key
+            && finding.status > MachineStatus::WrongSigningKey
+        {
+            finding = Finding::new(
+                MachineStatus::WrongSigningKey,
+                format_args!("it signs with {key}, but {listed_key} is listed"),
+            );
+        }
+        let tip = udp_sync.result.or(tcp_sync.result).ok().map(|verified| verified.tip);
+        Ok(MachineReport { peer: peer.clone(), finding, udp, tcp, tip, list_version })
+    }
+}
