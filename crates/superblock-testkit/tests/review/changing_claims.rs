@@ -61,6 +61,13 @@ fn assert_no_refusal(provers: Vec<Arc<Prover>>) {
 }
 
 #[test]
+fn changing_forks_of_one_block_cause_no_refusal() {
+    assert_no_refusal(
+        (0..140).map(|index| build_fork((60.0 * 1.04_f64.powi(index * 37 % 140)) as u64, 1)).collect(),
+    );
+}
+
+#[test]
 fn changing_false_claims_cause_no_refusal() {
     assert_no_refusal((0..140).map(|index| build_false_claim(&HONEST, 3000 + 10 * index, 2.0)).collect());
 }

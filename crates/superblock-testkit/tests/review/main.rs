@@ -3,13 +3,16 @@
 mod changing_claims;
 mod cheap_chains;
 mod confirmations;
+mod connect_allowance;
 mod extreme_options;
 #[path = "../decision/fixture.rs"]
 #[expect(dead_code, reason = "these tests use a part of the decision tests' fixture")]
 mod fixture;
 mod header_budget;
+mod inherited_audit;
 mod late_claims;
 mod link_clock;
+mod paused_client;
 mod rising_claims;
 mod slow_link;
 mod timely_peers;
