@@ -144,7 +144,7 @@ impl Evidence {
                 && tip.contradiction.is_none()
                 && tip.block.work >= self.get_tip(rival).block.work
                 && Some(self.build_requirement(index, rival)).is_some_and(|requirement| {
-                    self.find_close_race(index, &requirement).is_none()
+                    self.find_close_race(leader, &requirement).is_none()
                         && self.meets_requirement(index, &requirement)
                 })
         })

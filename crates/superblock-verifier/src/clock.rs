@@ -74,9 +74,13 @@ impl LinkClock {
     pub fn advance_to(&mut self, elapsed: Duration) {
         let elapsed = elapsed.max(self.elapsed);
         let lateness = elapsed.saturating_sub(self.wake_time.max(self.elapsed));
-        let pause = if lateness > SCHEDULING_TOLERANCE { lateness } else { Duration::ZERO };
-        self.is_suspended |= pause > SUSPENSION_THRESHOLD;
-        self.run_time += elapsed - self.elapsed - pause;
+        self.is_suspended |= lateness > SUSPENSION_THRESHOLD;
+        if lateness > SCHEDULING_TOLERANCE {
+            // The pause may have begun at the last input, and the replies that wait in the sockets take time to read.
+            self.busy_duration = (self.busy_duration + SCHEDULING_TOLERANCE).min(self.run_time);
+        } else {
+            self.run_time += elapsed - self.elapsed;
+        }
         self.elapsed = elapsed;
     }
 

@@ -229,6 +229,11 @@ impl Evidence {
             tip.contains_stored_tip.or_else(|| self.updates.iter().find_map(verify_update));
     }
 
+    /// Returns whether every machine of the claimant has let a round for `claim` time out.
+    pub fn has_expired(&self, claim: &ClaimRecord) -> bool {
+        claim.expired_replicas.len() == self.peers[claim.peer.0].windows.len()
+    }
+
     pub(crate) fn find_claim(&self, peer: PeerIndex, tip: TipIndex) -> Option<usize> {
         self.claims.iter().position(|claim| claim.peer == peer && claim.tip == tip)
     }

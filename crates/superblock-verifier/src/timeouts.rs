@@ -63,13 +63,14 @@ struct Timer {
     created_at: Duration,
     first_sent_at: Option<Duration>,
     missing_datagram_count: u32,
-    /// The start of the last connection attempt.
-    attempt_start: Duration,
+
     /// The time until which a connection attempt counts: `Duration::MAX` while one is pending.
     attempt_end: Duration,
     /// The time that has counted, up to `updated_at`.
     counted_duration: Duration,
     updated_at: Duration,
+    /// The counted time that its restart has removed. `None` while it can be restarted.
+    restarted_duration: Option<Duration>,
     has_expired: bool,
 }
 
@@ -95,9 +96,8 @@ impl Timer {
 #[derive(Debug, Default)]
 struct MachineRecord {
     wasted_byte_count: u32,
-    has_connected: bool,
-    /// The counted time that completed connects have restarted.
-    restarted_duration: Duration,
+    /// The time beyond their limits that its answers have taken, thanks to restarts.
+    overtime: Duration,
 }
 
 /// The timers of the open requests. All times are link times. An event for a closed request has no effect.
@@ -147,7 +147,7 @@ impl Timeouts {
             created_at: self.clock.run_time(),
             first_sent_at: None,
             missing_datagram_count: if uses_datagrams { ATTEMPT_DATAGRAM_COUNT } else { 0 },
-            attempt_start: Duration::ZERO,
+            restarted_duration: None,
             attempt_end: Duration::ZERO,
             counted_duration: Duration::ZERO,
             updated_at: self.clock.now(),
@@ -196,21 +196,19 @@ impl Timeouts {
 
     /// Records that `id` has been queued on a connection that carries no other request.
     pub fn record_attempt(&mut self, id: RequestId) {
-        self.update_timer(id, |timer, _| {
-            (timer.attempt_start, timer.attempt_end) = (timer.updated_at, Duration::MAX)
-        });
+        self.update_timer(id, |timer, _| timer.attempt_end = Duration::MAX);
     }
 
-    /// Records that the connect for `id` has completed. A machine's first restarts the timer, and the duration of
-    /// a later one does not count. Together they give one machine at most one further timeout.
+    /// Records that the connect for `id` has completed. The first restarts its timer, until the machine's answers
+    /// have together taken one whole timeout more than their limits.
     pub fn record_connect(&mut self, id: RequestId) {
         self.update_timer(id, |timer, machine| {
-            let has_connected = std::mem::replace(&mut machine.has_connected, true);
-            let duration = if has_connected { timer.updated_at - timer.attempt_start } else { Duration::MAX };
-            let allowance = timer.limit.attempt_duration.saturating_sub(machine.restarted_duration);
-            let duration = duration.min(timer.counted_duration).min(allowance);
-            timer.counted_duration -= duration;
-            machine.restarted_duration += duration;
+            if timer.restarted_duration.is_none() {
+                let duration =
+                    timer.counted_duration.min(timer.limit.window.saturating_sub(machine.overtime));
+                timer.counted_duration -= duration;
+                timer.restarted_duration = Some(duration);
+            }
         });
     }
 
@@ -228,9 +226,11 @@ impl Timeouts {
         });
     }
 
-    /// Records that the machine has answered `id` with "unknown tip". It is asked once more before it times out.
-    pub(crate) fn record_unknown_tip(&mut self, id: RequestId) {
-        self.update_timer(id, |timer, _| timer.attempt_end = timer.updated_at + timer.limit.window / 2);
+    /// Records that the machine has answered `id` with "unknown tip". Its timer runs on without a further attempt.
+    /// Returns whether that answer came within half of the timeout.
+    pub(crate) fn record_unknown_tip(&mut self, id: RequestId) -> bool {
+        self.update_timer(id, |_, _| {});
+        self.timers.get(&id).is_some_and(|timer| timer.counted_duration <= timer.limit.window / 2)
     }
 
     /// Returns the time at which `id` needs its next connection attempt, so that its timer keeps running.
@@ -249,7 +249,12 @@ impl Timeouts {
     /// modest flood could stop it for good. A prompt answer shows that the flood has built no queue.
     pub fn record_answer(&mut self, id: RequestId) {
         let limit = PROMPT_ANSWER_DURATION.max(2 * self.round_trip.unwrap_or_default());
-        if self.timers.remove(&id).is_some_and(|timer| self.clock.run_time() - timer.created_at <= limit) {
+        let Some(mut timer) = self.timers.remove(&id) else { return };
+        timer.update_count(self.clock.now());
+        let unused_duration = timer.limit.attempt_duration.saturating_sub(timer.counted_duration);
+        self.machines.entry(timer.endpoint).or_default().overtime +=
+            timer.restarted_duration.unwrap_or_default().saturating_sub(unused_duration);
+        if self.clock.run_time() - timer.created_at <= limit {
             self.clock.refund_time(limit);
         }
     }

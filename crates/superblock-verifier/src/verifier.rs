@@ -12,8 +12,8 @@ use superblock_wire::{
 };
 
 use crate::{
-    Candidate, ClaimRecord, ClaimState, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, Policy,
-    RequestId, Round, StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
+    Candidate, ClaimState, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, Policy, RequestId, Round,
+    StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
     replies::create_unrequested_error,
     request::{Expected, Question, encode_questions, list_claim_questions},
 };
@@ -33,7 +33,8 @@ struct RequestState {
     /// The parts of a claim that this attempt has brought.
     details: ClaimDetails,
     claimed_tip: Option<TipIndex>,
-    unknown_tip_count: usize,
+    /// Whether the machine has said promptly that it lacks the tip.
+    is_tip_lost: bool,
 }
 
 /// The trusted part of one sync.
@@ -130,7 +131,7 @@ impl Verifier {
             pending: VecDeque::new(),
             details: ClaimDetails::default(),
             claimed_tip: None,
-            unknown_tip_count: 0,
+            is_tip_lost: false,
         };
         self.requests.insert(id, state);
         id
@@ -226,8 +227,7 @@ impl Verifier {
             (_, Response::UnknownTip { claim, details }) if state.tip.is_some() => {
                 evidence.add_claim(state.endpoint, id, &claim, &details)?;
                 state.pending.clear();
-                state.unknown_tip_count += 1;
-                self.timeouts.record_unknown_tip(id);
+                state.is_tip_lost = self.timeouts.record_unknown_tip(id);
                 return Ok(());
             }
             (_, response) => {
@@ -295,9 +295,8 @@ impl Verifier {
             if let Some(claim) = request.claim {
                 let expired_replicas = &mut self.evidence.claims[claim].expired_replicas;
                 expired_replicas.insert(replica);
-                // A node that has lost an abandoned tip in a restart says so in time for both attempts.
-                peer.has_missed_round |=
-                    expired_replicas.len() == peer.windows.len() && request.unknown_tip_count < 2;
+                // An honest node can lose an abandoned tip in a restart.
+                peer.has_missed_round |= expired_replicas.len() == peer.windows.len() && !request.is_tip_lost;
             } else if request.tip.is_none() && peer.windows[replica] == Window::Open {
                 peer.windows[replica] = Window::Closed;
             }
@@ -308,19 +307,22 @@ impl Verifier {
     /// Late claims have the same timeouts as others. But hostile peers could take turns with one late claim after
     /// another until any deadline, so in an old sync they lose them once their own peer, or any late claim, has failed.
     fn stall_claims(&mut self) {
-        let Evidence { claims, peers, policy, .. } = &mut self.evidence;
-        let has_expired =
-            |claim: &ClaimRecord| claim.expired_replicas.len() == peers[claim.peer.0].windows.len();
-        let is_old = self.timeouts.clock().now() >= policy.get_late_claim_limit();
-        let has_late_failure = claims
-            .iter()
-            .any(|claim| claim.is_late && (has_expired(claim) || peers[claim.peer.0].wrong_reply.is_some()));
-        for claim in claims.iter_mut().filter(|claim| claim.state == ClaimState::Standing) {
-            if has_expired(claim)
-                || (claim.is_late && is_old && (has_late_failure || peers[claim.peer.0].has_missed_round))
+        let (evidence, fresh_from) = (&mut self.evidence, self.timeouts.next_id());
+        let is_old = self.timeouts.clock().now() >= evidence.policy.get_late_claim_limit();
+        let mut late_claims = evidence.claims.iter().filter(|claim| claim.is_late);
+        let has_late_failure = late_claims
+            .any(|claim| evidence.has_expired(claim) || evidence.peers[claim.peer.0].wrong_reply.is_some());
+        for index in 0..evidence.claims.len() {
+            let claim = &evidence.claims[index];
+            let lacks_timeouts = claim.is_late
+                && is_old
+                && (has_late_failure || evidence.peers[claim.peer.0].has_missed_round);
+            evidence.claims[index].state = match (lacks_timeouts || evidence.has_expired(claim), claim.state)
             {
-                claim.state = ClaimState::Stalled { fresh_from: self.timeouts.next_id() };
-            }
+                (false, _) => ClaimState::Standing,
+                (true, ClaimState::Standing) => ClaimState::Stalled { fresh_from },
+                (true, stalled) => stalled,
+            };
         }
     }
 }

@@ -138,7 +138,7 @@ fn find_fault(state: &SyncState, index: PeerIndex, is_verified: bool) -> Option<
     let has_delayed = |endpoint| state.get_machine(endpoint).longest_delay >= state.get_hedge_delay() / 4;
     if peer.wrong_reply.is_some() {
         Some(PeerFault::WrongReply)
-    } else if evidence.list_peer_claims(index).any(|claim| claim.state != ClaimState::Standing) {
+    } else if evidence.list_peer_claims(index).any(|claim| evidence.has_expired(claim)) {
         Some(PeerFault::Stall)
     } else if state
         .list_machines(index)

@@ -171,11 +171,11 @@ impl SyncState {
     /// Returns the best service of the claimants of `tip`.
     pub(super) fn get_service(&self, tip: TipIndex) -> Service {
         let services = self.evidence().list_claims(tip).map(|claim| match claim.state {
-            ClaimState::Stalled { .. } => Service::Stalled,
-            _ if self.list_machines(claim.peer).all(|endpoint| self.get_machine(endpoint).is_slow) => {
-                Service::Slow
+            _ if self.list_machines(claim.peer).any(|endpoint| !self.get_machine(endpoint).is_slow) => {
+                Service::Prompt
             }
-            _ => Service::Prompt,
+            ClaimState::Standing => Service::Slow,
+            ClaimState::Stalled { .. } => Service::Stalled,
         });
         services.min().unwrap_or(Service::Stalled)
     }

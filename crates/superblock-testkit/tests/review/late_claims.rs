@@ -42,7 +42,7 @@ fn an_honest_majority_that_changes_its_tip_in_an_old_sync_wins() {
 }
 
 #[test]
-fn stallers_with_slow_connects_delay_a_sync_by_at_most_20_seconds() {
+fn stallers_with_slow_connects_cause_no_refusal() {
     let delay_connect = |peer, delay| SimulatedPeer { connect_delay: to_duration(delay), ..peer };
     let mut peers = Vec::from([0, 4000].map(|time| delay_connect(claim_false_tip_from(time), 4700)));
     peers[0].response_delay = to_duration(3500);
@@ -50,11 +50,11 @@ fn stallers_with_slow_connects_delay_a_sync_by_at_most_20_seconds() {
     peers[1].round_trip = to_duration(50);
     let record = SyncSetup::new(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
-    assert_ends_within(&record, 20_000);
+    assert_ends_within(&record, 26_000);
 }
 
 #[test]
-fn stallers_that_claim_at_the_end_of_their_windows_delay_a_sync_by_at_most_20_seconds() {
+fn stallers_that_claim_at_the_end_of_their_windows_cause_no_refusal() {
     let delay_claim = |depth| SimulatedPeer {
         connect_delay: to_duration(3300),
         response_delay: to_duration(6700),
@@ -69,5 +69,5 @@ fn stallers_that_claim_at_the_end_of_their_windows_delay_a_sync_by_at_most_20_se
     };
     let record = SyncSetup::new(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
-    assert_ends_within(&record, 20_000);
+    assert_ends_within(&record, 34_000);
 }
