@@ -14,7 +14,9 @@ use superblock_testkit::{
         experiments::{
             audit_bound::run_audit_bound,
             delay::{DelayRow, run_delay},
+            denial::{DenialRow, run_denial},
             forks::{ForksOptions, is_preferred_by_plain_rule, run_forks},
+            many_forks::{ManyForksRow, run_many_forks},
             partition::{PartitionRow, run_partition},
             population::{PopulationCase, PopulationOptions, run_population},
             proof_size::run_proof_size,
@@ -25,9 +27,14 @@ use superblock_testkit::{
 };
 
 #[test]
-#[ignore = "the scheduler of 0.3.0 fails this"]
 fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
-    let options = ForksOptions { seed: 1, trial_count: 256, syncs_per_trial: 10, maximum_depth: 5000 };
+    let options = ForksOptions {
+        seed: 1,
+        trial_count: 256,
+        syncs_per_trial: 10,
+        maximum_depth: 5000,
+        uses_random_policy: false,
+    };
     let report = run_forks(&options, &ProgressBar::hidden());
     let total = report.sum_syncs();
     assert_eq!(report.count_violations(), 0, "{report}");
@@ -40,9 +47,29 @@ fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
 }
 
 #[test]
+fn a_random_policy_adopts_tips_and_no_wrong_one() {
+    let options = ForksOptions {
+        seed: 1,
+        trial_count: 57,
+        syncs_per_trial: 10,
+        maximum_depth: 500,
+        uses_random_policy: true,
+    };
+    let report = run_forks(&options, &ProgressBar::hidden());
+    assert_eq!(report.count_violations(), 0, "{report}");
+    assert!(report.sum_syncs().get_count(Judgement::HonestTip) > 100, "{report}");
+}
+
+#[test]
 fn a_report_depends_on_the_seed_and_not_on_the_threads() {
     let run_on_threads = |seed, thread_count| {
-        let options = ForksOptions { seed, trial_count: 16, syncs_per_trial: 3, maximum_depth: 500 };
+        let options = ForksOptions {
+            seed,
+            trial_count: 16,
+            syncs_per_trial: 3,
+            maximum_depth: 500,
+            uses_random_policy: false,
+        };
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
         pool.install(|| run_forks(&options, &ProgressBar::hidden()))
     };
@@ -124,7 +151,6 @@ fn build_fork_trial() -> Trial {
 }
 
 #[test]
-#[ignore = "the scheduler of 0.3.0 fails this"]
 fn the_judge_finds_a_planted_lighter_tip_under_either_promise() {
     let trial = build_fork_trial();
     let overload = Some(HonestFault {
@@ -148,6 +174,16 @@ fn the_judge_finds_a_planted_lighter_tip_under_either_promise() {
         );
         assert_eq!(sync.judge_adoption(&record, trial.honest.facts.tip), Judgement::HonestTip);
     }
+
+    let sync = plant_lighter_tip(&trial, overload, 12, 0);
+    let mut record = sync.setup.run_sync();
+    assert_eq!(sync.judge_sync(&record), Judgement::OverruledClaim);
+    for exchange in &mut record.peers[0].exchanges {
+        (exchange.end_time, exchange.is_answered) = (exchange.start_time + Duration::from_secs(4), true);
+    }
+    assert_eq!(sync.judge_sync(&record), Judgement::EarlyOverruling);
+    record.peers[1].claims.retain(|delivered| delivered.request_time < Duration::from_secs(5));
+    assert_eq!(sync.judge_sync(&record), Judgement::UnsupportedTip, "one supporter is not fresh");
 }
 
 #[test]
@@ -282,10 +318,22 @@ fn the_network_applies_round_trips_bandwidth_loss_and_outages() {
 }
 
 #[test]
-#[ignore = "the scheduler of 0.3.0 fails this"]
 fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
     let report = run_delay(1, 100, &ProgressBar::hidden());
     assert!(!report.rows.iter().any(DelayRow::is_violation), "{report}");
+}
+
+#[test]
+fn seven_hostile_peers_of_twenty_cause_no_refusal_and_delay_only_a_phones_first_syncs() {
+    let report = run_denial(1, 4, &ProgressBar::hidden());
+    assert!(!report.rows.iter().any(DenialRow::is_violation), "{report}");
+    assert!(report.rows.iter().map(|row| row.later_seconds.sync_count).sum::<usize>() > 1000, "{report}");
+}
+
+#[test]
+fn a_third_of_100_peers_with_distinct_forks_cost_at_most_600_headers_in_99_percent_of_the_syncs() {
+    let report = run_many_forks(1, 30_000, 100, &ProgressBar::hidden());
+    assert!(!report.rows.iter().any(ManyForksRow::is_violation), "{report}");
 }
 
 #[test]

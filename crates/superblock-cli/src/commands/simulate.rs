@@ -13,7 +13,7 @@ use superblock_testkit::simulator::experiments::{
     audit_bound::{AUDIT_CASES, AuditRow, run_audit_bound},
     delay::{DELAY_CASES, DelayRow, run_delay},
     denial::{DenialRow, list_attacks, run_denial},
-    forks::{ForksOptions, run_forks},
+    forks::{ForksOptions, ForksReport, run_forks},
     many_forks::{MANY_FORKS_ROW_COUNT, ManyForksRow, run_many_forks},
     partition::{PARTITION_ROW_COUNT, PartitionRow, run_partition},
     population::{PopulationCase, PopulationOptions, PopulationRow, run_population},
@@ -56,6 +56,26 @@ struct DepthArguments {
 }
 
 #[derive(clap::Args)]
+struct TrialArguments {
+    /// The number of honest histories, each with its own forks.
+    #[arg(long = "trials", value_name = "N", default_value_t = 1000, value_parser = create_count_parser())]
+    trial_count: u64,
+    /// The number of syncs in each trial.
+    #[arg(long, value_name = "N", default_value_t = 42, value_parser = create_count_parser())]
+    syncs_per_trial: u64,
+    #[command(flatten)]
+    depth: DepthArguments,
+}
+
+impl TrialArguments {
+    fn run_trials(self, seed: u64, uses_random_policy: bool) -> ForksReport {
+        let Self { trial_count, syncs_per_trial, depth: DepthArguments { maximum_depth } } = self;
+        let options = ForksOptions { seed, trial_count, syncs_per_trial, maximum_depth, uses_random_policy };
+        run_forks(&options, &ProgressBar::new(trial_count))
+    }
+}
+
+#[derive(clap::Args)]
 struct LengthArguments {
     /// The chain's length. A run needs 200 bytes of memory per block.
     #[arg(long = "blocks", value_name = "N", default_value_t = 4_000_000, value_parser = value_parser!(u64).range(10_000..=40_000_000))]
@@ -66,18 +86,14 @@ struct LengthArguments {
 enum Experiment {
     /// Count wrong tips and refusals against every strategy, beside the plain best-argument rule.
     Forks {
-        /// The number of honest histories, each with its own forks.
-        #[arg(long = "trials", value_name = "N", default_value_t = 1000, value_parser = create_count_parser())]
-        trial_count: u64,
-        /// The number of syncs in each trial.
-        #[arg(long, value_name = "N", default_value_t = 42, value_parser = create_count_parser())]
-        syncs_per_trial: u64,
         #[command(flatten)]
-        depth: DepthArguments,
+        trials: TrialArguments,
         /// Write an SVG plot to this file.
         #[arg(long, value_name = "FILE")]
         plot: Option<PathBuf>,
     },
+    /// Like `forks`, with clients that plan and retry at random. They may refuse, and must adopt no wrong tip.
+    RandomPolicy(TrialArguments),
     /// Repeat one sync and describe its peers and its outcome. RUST_LOG=trace adds its packets.
     Replay {
         /// The trial's index, or the row's.
@@ -203,11 +219,15 @@ fn write_plot(path: Option<&Path>, draw_plot: impl FnOnce() -> anyhow::Result<St
 /// Prints the experiment's report and returns whether it shows a violation.
 fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::Result<bool> {
     match experiment {
-        Experiment::Forks { trial_count, syncs_per_trial, depth: DepthArguments { maximum_depth }, plot } => {
-            let options = ForksOptions { seed, trial_count, syncs_per_trial, maximum_depth };
-            let report = run_forks(&options, &ProgressBar::new(trial_count));
+        Experiment::Forks { trials, plot } => {
+            let report = trials.run_trials(seed, false);
             output.print_result(&report, &report)?;
             write_plot(plot.as_deref(), || report.draw_plot())?;
+            Ok(report.count_violations() > 0)
+        }
+        Experiment::RandomPolicy(trials) => {
+            let report = trials.run_trials(seed, true);
+            output.print_result(&report, &report)?;
             Ok(report.count_violations() > 0)
         }
         Experiment::Replay { trial, sync, experiment, depth, length } => {

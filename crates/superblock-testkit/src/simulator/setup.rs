@@ -39,6 +39,8 @@ pub struct SyncSetup {
     pub peers: Vec<SimulatedPeer>,
     /// The client's settings.
     pub options: SyncOptions,
+    /// Whether the client plans and retries at random, so that only its verifier prevents a wrong tip.
+    pub uses_random_policy: bool,
     /// The state of a returning client.
     pub stored: Option<StoredChain>,
     /// The true Unix time at the start.
@@ -70,6 +72,7 @@ impl SyncSetup {
             consensus: honest.view().consensus().clone(),
             peers,
             options: SyncOptions::default(),
+            uses_random_policy: false,
             stored: None,
             unix_time: honest.proof().tip().header.timestamp,
             clock_offset_seconds: 0,
@@ -100,14 +103,9 @@ impl SyncSetup {
         random: &mut impl Rng,
     ) -> SyncMachine {
         let unix_time = self.unix_time.saturating_add_signed(self.clock_offset_seconds);
-        SyncMachine::new(
-            self.consensus.clone(),
-            self.options.clone(),
-            candidates,
-            stored,
-            unix_time,
-            random.random(),
-        )
+        let create =
+            if self.uses_random_policy { SyncMachine::new_with_random_policy } else { SyncMachine::new };
+        create(self.consensus.clone(), self.options.clone(), candidates, stored, unix_time, random.random())
     }
 
     pub(super) fn list_candidates(&self) -> Vec<Candidate> {

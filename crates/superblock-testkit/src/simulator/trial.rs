@@ -79,6 +79,8 @@ pub struct Trial {
     pub stored_chains: Vec<MeasuredChain>,
     /// The adversaries.
     pub adversaries: Vec<MeasuredAdversary>,
+    /// [`SyncSetup::uses_random_policy`](super::SyncSetup::uses_random_policy) of its syncs; false by default.
+    pub uses_random_policy: bool,
     /// All of the chains above.
     pub chains: Arc<KnownChains>,
 }
@@ -168,7 +170,16 @@ impl Trial {
             chains.insert_chain(&chain.prover, chain.facts);
         }
         let chains = Arc::new(chains);
-        Self { seed: random.random(), strategy, honest, honest_variants, stored_chains, adversaries, chains }
+        Self {
+            seed: random.random(),
+            strategy,
+            honest,
+            honest_variants,
+            stored_chains,
+            adversaries,
+            uses_random_policy: false,
+            chains,
+        }
     }
 
     /// Runs the syncs from `first_index` on. Each has the same result whatever `first_index` is.

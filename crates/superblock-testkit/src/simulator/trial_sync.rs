@@ -175,6 +175,7 @@ impl Trial {
         let suspension = suspension_start..suspension_start + draw_log_duration(random, 100..=20_000);
         let mut setup = SyncSetup {
             stored: stored.map(|stored| build_stored_chain(&stored.prover)),
+            uses_random_policy: self.uses_random_policy,
             clock_offset_seconds: random.random_range(-3600..=3600),
             link_bits_per_second: if is_slow_link {
                 400_000

@@ -26,6 +26,8 @@ pub struct ForksOptions {
     pub syncs_per_trial: u64,
     /// The deepest fork, in honest blocks.
     pub maximum_depth: u64,
+    /// Whether clients plan and retry at random. Their needless refusals are counted, and not listed.
+    pub uses_random_policy: bool,
 }
 
 /// Counts over a set of forks.
@@ -205,7 +207,8 @@ impl ForksReport {
         if tally.blamed_honest_count > 0 {
             self.add_findings("blamed_honest_peer".to_owned(), [finding.clone()]);
         }
-        if judgement.is_violation() || judgement == Judgement::NeedlessRefusal {
+        if judgement.is_violation() || (judgement == Judgement::NeedlessRefusal && !trial.uses_random_policy)
+        {
             self.add_findings(kind, [finding]);
         }
         self.syncs.entry(trial.strategy).or_default().add_tally(&tally);
@@ -215,6 +218,7 @@ impl ForksReport {
 
 fn run_trial(options: &ForksOptions, trial_index: u64) -> ForksReport {
     let trial = Trial::build(options.seed, trial_index, options.maximum_depth);
+    let trial = Trial { uses_random_policy: options.uses_random_policy, ..trial };
     let mut report = ForksReport::default();
     let mut wrong_tips = Vec::new();
     for (sync_index, (sync, record)) in (0..options.syncs_per_trial).zip(trial.run_syncs(0)) {

@@ -176,7 +176,7 @@ impl fmt::Display for ForksReport {
         }
         writeln!(
             formatter,
-            "One sync, with this run's options: RUST_LOG=trace superblock simulate replay TRIAL SYNC"
+            "One sync, with this run's options: RUST_LOG=trace superblock simulate replay [--experiment random-policy] TRIAL SYNC"
         )
     }
 }

@@ -21,6 +21,7 @@ use crate::simulator::{PeerRole, SyncPlan, SyncRecord, Trial, build_history};
 #[expect(missing_docs, reason = "each variant is the subcommand of its name")]
 pub enum ReplayedExperiment {
     Forks,
+    RandomPolicy,
     Delay,
     Denial,
     ManyForks,
@@ -52,8 +53,10 @@ fn select_row<T: Copy>(rows: &[T], index: u64) -> anyhow::Result<T> {
 fn build_plan(options: ReplayOptions) -> anyhow::Result<SyncPlan> {
     let ReplayOptions { seed, block_count, trial_index, sync_index, .. } = options;
     Ok(match options.experiment {
-        ReplayedExperiment::Forks => {
-            let trial = Trial::build(seed, trial_index, options.maximum_depth);
+        ReplayedExperiment::Forks | ReplayedExperiment::RandomPolicy => {
+            let uses_random_policy = options.experiment == ReplayedExperiment::RandomPolicy;
+            let trial =
+                Trial { uses_random_policy, ..Trial::build(seed, trial_index, options.maximum_depth) };
             trial.run_syncs(sync_index).next().expect("a trial's syncs are endless").0
         }
         ReplayedExperiment::Delay => {

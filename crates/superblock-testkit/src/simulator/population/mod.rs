@@ -11,7 +11,7 @@ use std::{
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 use superblock_chain::BlockReference;
-use superblock_client::sync::{Action, ConnectionId, Input, StateMachine, SyncMachine};
+use superblock_client::sync::{Action, ConnectionFailure, ConnectionId, Input, StateMachine, SyncMachine};
 
 use self::node::Core;
 use super::{Responder, SimulatedPeer, SyncSetup};
@@ -234,7 +234,7 @@ impl Population<'_> {
                 phone.connections.remove(id)?;
                 Input::Disconnect {
                     connection: *id,
-                    failure: superblock_client::sync::ConnectionFailure::Reset,
+                    failure: ConnectionFailure::Reset,
                     cause: "the connection was reset".to_owned(),
                 }
             }
