@@ -167,7 +167,7 @@ fn select_proof_range(
     let (after_height, header_limit) = match (extent, download_count) {
         (ProofExtent::Suffix, _) => (0, suffix_length),
         (ProofExtent::Trial, _) => (0, TRIAL_HEADER_COUNT),
-        (_, 0) if (1..before_height - 1).contains(&after_height) => (after_height, whole_limit),
+        (_, 0) if (1..before_height.saturating_sub(1)).contains(&after_height) => (after_height, whole_limit),
         (_, 0 | 1) if after_height > 0 => (0, MERGE_RETRY_HEADER_COUNT),
         _ => (0, whole_limit),
     };
