@@ -27,7 +27,12 @@ pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
             && plan.queries.get(&tip).is_some_and(|query| query.extent < Some(ProofExtent::Prefetch))
             && state.evidence().get_tip(tip).proof().is_none()
             && !has_passed_screen(state.evidence().get_tip(tip));
-        is_withdrawn || is_redundant(state, id, tip)
+        // Nothing would carry this round any further, and it would never be overdue, so others would wait for ever.
+        let entry = &state.table.entries()[&id];
+        let is_abandoned = entry.has_datagram_failure
+            && entry.first_attempt_at.is_none()
+            && !plan.queries.contains_key(&tip);
+        is_withdrawn || is_abandoned || is_redundant(state, id, tip)
     });
     let mut queries: Vec<_> = plan.queries.iter().collect();
     queries.sort_by_key(|(tip, _)| {

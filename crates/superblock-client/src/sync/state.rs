@@ -15,6 +15,8 @@ use crate::requests::{DatagramForm, Entry, Part, Protocol, RequestTable};
 /// The round-trip time that is assumed before any answer, and at least behind a proxy.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_secs(1);
 const PROXY_ROUND_TRIP: Duration = Duration::from_millis(2500);
+/// Once unrequested bytes have stopped the clock for this long without a prompt answer, more peers are asked.
+const UNANSWERED_FLOOD_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -168,6 +170,10 @@ impl SyncState {
         self.table.list_datagram_sources().next().is_some()
     }
 
+    pub(super) fn is_flooded(&self) -> bool {
+        self.clock().refundable_duration() >= UNANSWERED_FLOOD_DURATION
+    }
+
     /// Returns the best service of the claimants of `tip`.
     pub(super) fn get_service(&self, tip: TipIndex) -> Service {
         let services = self.evidence().list_claims(tip).map(|claim| match claim.state {
@@ -245,7 +251,7 @@ impl SyncState {
         let summarize = |state: &Self| {
             let failure_count =
                 state.table.entries().values().filter(|entry| entry.has_datagram_failure).count();
-            (state.table.entries().len(), failure_count, state.evidence().count_headers())
+            (state.table.entries().len(), failure_count, state.evidence().count_headers(), state.is_flooded())
         };
         let summary = summarize(self);
         self.table.handle_input(&mut self.verifier, now, &input);

@@ -46,6 +46,8 @@ pub enum Judgement {
     StaleRefusal,
     /// The deadline passed while each claimant of the heaviest honest tip answered seconds late.
     SlowPeerRefusal,
+    /// The deadline passed while junk from hostile peers filled nine tenths of the link.
+    SaturatedLinkRefusal,
     /// The client refused because its process was really suspended.
     SuspendedRefusal,
     /// The client refused for any other cause.
@@ -133,7 +135,8 @@ impl SyncPlan {
         let verdict = Adoption { peers: &peers, ..adoption }.judge();
         let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
         let is_any_answering = verdict.heavier_tips.iter().any(|heavier| {
-            record.peers[awaited[heavier.peer_index]].measure_longest_wait() + RETRY_INTERVAL < ROUND_TIMEOUT
+            record.peers[awaited[heavier.peer_index]].measure_longest_wait(RETRY_INTERVAL) + RETRY_INTERVAL
+                < ROUND_TIMEOUT
         });
         let mut honest_machines =
             self.roles.iter().filter(|role| role.is_honest()).flat_map(PeerRole::list_machines);

@@ -314,10 +314,12 @@ impl<'a> Network<'a> {
         }
         trace!(now = ?self.now, ?endpoint, kind = bytes.first(), length = bytes.len(), "datagram received");
         let record = &mut self.records[endpoint.peer];
+        let reply = DatagramReply::decode(&bytes);
         record.byte_count += bytes.len();
+        record.junk_byte_count += if reply.is_none() { bytes.len() } else { 0 };
         // A reply whose tag the path has corrupted is addressed to no request, and so is lost.
         if let DatagramRequest::Claim { nonce, tag, .. } = &record.datagrams[request_index].1
-            && let Some(DatagramReply::Claim { signed, tag: reply_tag, .. }) = DatagramReply::decode(&bytes)
+            && let Some(DatagramReply::Claim { signed, tag: reply_tag, .. }) = reply
             && reply_tag == *tag
             && let genesis = self.setup.consensus.genesis().hash
             && let key_pair = self.setup.peers[endpoint.peer].get_key_pair(endpoint.peer)

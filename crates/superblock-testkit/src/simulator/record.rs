@@ -6,8 +6,6 @@ use superblock_chain::BlockReference;
 use superblock_client::sync::SyncOutcome;
 use superblock_wire::{Claim, ClaimDetails, Request, datagram::DatagramRequest};
 
-use super::plan::RETRY_INTERVAL;
-
 /// An authentic claim that the network delivered to the client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DeliveredClaim {
@@ -66,6 +64,8 @@ pub struct PeerRecord {
     pub requests: Vec<Request>,
     /// The bytes that the client read, framing included.
     pub byte_count: usize,
+    /// The part of those bytes in datagrams that are no reply.
+    pub junk_byte_count: usize,
     /// The time that TCP retransmissions have cost this peer.
     pub retransmission_delay: Duration,
     /// The connections that the client's link has reset.
@@ -80,14 +80,14 @@ impl PeerRecord {
     }
 
     /// Returns the longest time for which the client asked for a round over Noise and got no whole answer.
-    /// A wait continues across connections only if the client repeats the request promptly.
-    pub fn measure_longest_wait(&self) -> Duration {
+    /// A wait continues across connections only if the client repeats the request within `retry_interval`.
+    pub fn measure_longest_wait(&self, retry_interval: Duration) -> Duration {
         let mut rounds = Vec::from_iter(self.exchanges.iter().filter(|exchange| exchange.is_round));
         rounds.sort_by_key(|exchange| exchange.start_time);
         let (mut longest_wait, mut unanswered) = (Duration::ZERO, None);
         for exchange in rounds {
             let previous =
-                unanswered.filter(|(_, end_time)| exchange.start_time <= *end_time + RETRY_INTERVAL);
+                unanswered.filter(|(_, end_time)| exchange.start_time <= *end_time + retry_interval);
             let (start_time, end_time) = previous.unwrap_or((exchange.start_time, exchange.end_time));
             longest_wait = longest_wait.max(exchange.end_time - start_time);
             if !exchange.is_answered {

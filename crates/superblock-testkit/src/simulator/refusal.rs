@@ -63,6 +63,11 @@ impl SyncPlan {
         if was_suspended && matches!(reason, Suspended | Deadline) {
             return Judgement::SuspendedRefusal;
         }
+        let junk_duration =
+            self.setup.compute_transfer_time(record.peers.iter().map(|peer| peer.junk_byte_count).sum());
+        if junk_duration >= self.setup.options.deadline * 9 / 10 {
+            return Judgement::SaturatedLinkRefusal;
+        }
         let has_widened = record.count_asked_peers() >= self.roles.len().min(WIDENED_PEER_COUNT);
         let needs_widening =
             matches!(reason, NoVerifiableProof { .. } | TooFewPeers { .. } | SilentHigherClaim { .. });
@@ -73,7 +78,9 @@ impl SyncPlan {
         let refusal = Refusal { plan: self, record, honest, chains: self.list_standing_chains(record) };
         let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
         match reason {
-            BelowStoredWork { .. } if stored_work > honest.facts.real_work => Judgement::ContestedRefusal,
+            BelowStoredWork { .. } | SilentHigherClaim { .. } if stored_work > honest.facts.real_work => {
+                Judgement::ContestedRefusal
+            }
             CloseRace { .. } | HeaderBudget | SilentHigherClaim { .. } if refusal.has_close_race() => {
                 Judgement::ContestedRefusal
             }
@@ -153,7 +160,7 @@ impl Refusal<'_> {
             support.supporter_count += usize::from(is_reliable && tip_count == Some(2));
             // A peer that is unready or on a third chain leaves the sample.
             support.sample_size += usize::from(!is_reliable || tip_count != Some(0));
-            is_unserved |= !is_reliable && traffic.measure_longest_wait() >= wait;
+            is_unserved |= !is_reliable && traffic.measure_longest_wait(ROUND_TIMEOUT) >= wait;
         }
         is_unserved && support.has_quorum() != Some(true)
     }

@@ -97,7 +97,7 @@ impl<'a> Planner<'a> {
         }
         let has_started = tip.walk().headers().len() as u64 > evidence.consensus().suffix_length() + 1;
         let header_limit = if has_started { HEADER_BUDGET / 2 } else { EARLY_DOWNLOAD_HEADER_LIMIT };
-        let may_download = evidence.list_awaited_machines(Some(leader)).next().is_none()
+        let may_download = self.has_heard_each_peer()
             || evidence.list_drawn_peers().filter(|(_, peer)| peer.has_answered()).count()
                 >= evidence.policy().peer_count
             || (!self.is_claim_expected() && evidence.count_headers() < header_limit);

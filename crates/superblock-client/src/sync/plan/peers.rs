@@ -21,6 +21,14 @@ impl Planner<'_> {
             .any(|(index, peer)| !peer.is_skipped() && !peer.has_answered() && !self.is_overdue(index))
     }
 
+    /// Returns whether each asked peer has answered or had its window. Further replicas do not count: which of
+    /// them are asked depends on the favourite.
+    pub(super) fn has_heard_each_peer(&self) -> bool {
+        self.evidence
+            .list_awaited_machines(None)
+            .all(|endpoint| self.evidence.peers()[endpoint.peer].has_answered())
+    }
+
     fn draw_peers(&mut self, peer_count: usize) {
         self.plan.draw_count = self.plan.draw_count.max(peer_count.min(self.evidence.count_undrawn_peers()));
     }
@@ -33,6 +41,10 @@ impl Planner<'_> {
     /// cannot give it, the skipped peers are asked instead.
     pub(super) fn draw_missing_peers(&mut self) {
         let evidence = self.evidence;
+        // A flood stops the clock until a prompt answer, so silent peers are not replaced as overdue.
+        if self.state.is_flooded() {
+            self.widen_sample();
+        }
         let drawn_count = evidence.list_drawn_peers().count();
         if evidence.list_drawn_peers().any(|(_, peer)| peer.is_skipped()) {
             let mut support = Support::default();
@@ -91,7 +103,7 @@ impl Planner<'_> {
     /// The claims of a close race may be from before and after a reorg, so both sides are asked again.
     pub(super) fn refresh_race(&mut self, leader: TipIndex, rival: TipIndex) -> Step<()> {
         let (evidence, checks) = (self.evidence, &self.state.race_checks);
-        wait_until(evidence.list_awaited_machines(Some(leader)).next().is_none())?;
+        wait_until(self.has_heard_each_peer())?;
         if checks.len() >= RACE_CHECK_LIMIT && !checks.contains_key(&rival) {
             return Ok(());
         }
@@ -111,7 +123,8 @@ impl Planner<'_> {
             self.evidence.list_peer_claims(*peer).any(|claim| claim.request >= fresh_from)
                 || self.state.list_machines(*peer).all(has_expired)
         });
-        (self.plan.refreshed_peers, self.plan.fresh_from) = (peers, fresh_from);
+        self.plan.refreshed_peers.extend(peers);
+        self.plan.fresh_from = self.plan.fresh_from.max(fresh_from);
         wait_until(is_complete)
     }
 

@@ -13,13 +13,14 @@ use crate::{
     table::format_markdown_table,
 };
 
-const REFUSALS: [Judgement; 8] = [
+const REFUSALS: [Judgement; 9] = [
     Judgement::ContestedRefusal,
     Judgement::EclipsedRefusal,
     Judgement::UnservedClaimRefusal,
     Judgement::MinorityRefusal,
     Judgement::StaleRefusal,
     Judgement::SlowPeerRefusal,
+    Judgement::SaturatedLinkRefusal,
     Judgement::SuspendedRefusal,
     Judgement::NeedlessRefusal,
 ];
@@ -142,6 +143,7 @@ impl fmt::Display for ForksReport {
                     "minority",
                     "stale",
                     "slow peer",
+                    "saturated link",
                     "suspended",
                     "needless"
                 ],

@@ -14,7 +14,7 @@ use super::{
     many_forks::ForkMix,
     partition::{Partition, list_partition_cases},
 };
-use crate::simulator::{PeerRole, SyncPlan, SyncRecord, Trial, build_history};
+use crate::simulator::{PeerRole, SyncPlan, SyncRecord, Trial, build_history, plan::RETRY_INTERVAL};
 
 /// An experiment whose syncs can be repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -133,7 +133,7 @@ fn describe_peer(text: &mut String, plan: &SyncPlan, record: &SyncRecord, index:
         traffic.link_reset_count,
         traffic.message_count,
         traffic.retransmission_delay,
-        traffic.measure_longest_wait(),
+        traffic.measure_longest_wait(RETRY_INTERVAL),
     )?;
     for delivered in &traffic.claims {
         let (tip, time, request_time) =
