@@ -15,7 +15,9 @@ use serde::Deserialize;
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_node::{AdoptListError, MinerConfig, Node, NodeConfig, NodeHandle, PeerConfig, Problem};
-use superblock_wire::{MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, TextFile, read_bounded_file};
+use superblock_wire::{
+    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, SignedPeerList, TextFile, read_bounded_file,
+};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{
@@ -190,8 +192,10 @@ async fn follow_clock_offset(path: PathBuf, node: NodeHandle) {
 /// A file that is older than the node's list is no error, because other nodes pass on newer ones.
 fn adopt_peer_list(settings: &Settings, node: &NodeHandle) -> anyhow::Result<()> {
     let Some(path) = &settings.peer_list else { return Ok(()) };
-    match node.peer_list().adopt_list(read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?) {
-        Err(AdoptListError::Stale { version, current_version }) if version == current_version => {}
+    let bytes = read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?;
+    let unnamed_bytes = SignedPeerList::parse(&bytes).ok().map(|list| list.to_unnamed().to_toml());
+    match node.peer_list().adopt_list(bytes) {
+        Err(AdoptListError::Stale { .. }) if unnamed_bytes == node.peer_list().get_bytes() => {}
         Err(error @ AdoptListError::Stale { .. }) => tracing::warn!(path = %path.display(), "{error}"),
         result => result.with_context(|| format!("cannot use --peer-list {}", path.display()))?,
     }

@@ -260,3 +260,24 @@ fn sighup_replaces_the_publisher_even_if_the_list_file_has_the_old_one() {
     workspace.run_command(&format!("{command} --key-file node.key --version 3"), 0);
     reload_node(3);
 }
+
+#[test]
+fn a_node_warns_about_another_list_with_its_own_version() {
+    let workspace = Workspace::new();
+    let command = format!(
+        "peer-list sign --key-file publisher.key --version 9 --peer {}@a.example",
+        create_network(&workspace)
+    );
+    workspace.run_command(&format!("{command}:1 --output history/peer-list.toml"), 0);
+    workspace.run_command(&format!("{command}:2 --output peers.toml"), 0);
+    for (path, expects_warning) in [("history/peer-list.toml", false), ("peers.toml", true)] {
+        let command = format!(
+            "node --network network.toml --data-directory history --listen 127.0.0.1:0 --peer-list {path}"
+        );
+        let (mut process, _) =
+            workspace.start_logged_server(&command, workspace.create_file("node.log").into());
+        assert!(process.stop_with_signal(Signal::TERM).success());
+        let log = fs::read_to_string(workspace.get_path("node.log")).unwrap();
+        assert_eq!(log.contains("has version 9, but the node has version 9"), expects_warning, "{log}");
+    }
+}
