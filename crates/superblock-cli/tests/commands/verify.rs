@@ -56,6 +56,7 @@ fn shallow_forks_and_ancestors_lose_exactly_in_any_order() {
     let fixture = Fixture::new();
     fixture.write_fork("fork", Strategy::PrivateFork, 6);
     fixture.write_prefix("ancestor", BLOCK_COUNT - 10);
+    assert_eq!(fixture.run_verify("fork ancestor", 0)["winner"], "fork");
     let expected_tip = json!(fixture.honest.read_tip().unwrap().to_reference());
     for files in ["honest", "honest honest", "fork ancestor honest", "honest fork"] {
         let report = fixture.run_verify(files, 0);
@@ -78,6 +79,7 @@ fn svg_without_a_file_name_does_not_replace_a_proof() {
 fn superblock_fork_loses_with_the_security_bits_reached() {
     let fixture = Fixture::new();
     fixture.write_fork("<fork>", Strategy::SuperblockFork, 5000);
+    assert_eq!(fixture.run_verify("<fork>", 0)["winner"], "<fork>");
     let report = fixture.run_verify("<fork> honest --svg proofs.svg", 3);
     assert_eq!((&report["winner"], &report["tip"]), (&json!("honest"), &Value::Null));
     assert_eq!(report["reason"], "too_few_security_bits");
