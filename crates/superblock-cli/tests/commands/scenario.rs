@@ -50,7 +50,7 @@ fn connection_resets_do_not_overrule_the_honest_peer() {
 
 #[test]
 fn overload_after_a_reorg_gives_no_phone_the_abandoned_branch() {
-    run_small_version("reorg-overload.toml", 5000);
+    run_shipped_scenario("reorg-overload.toml", 5000, 0.5);
 }
 
 #[test]

@@ -192,8 +192,8 @@ impl SyncChecker<'_> {
 fn is_timely(contact: &ContactRecord, end_us: u64) -> bool {
     let is_within = |wait_us, timeout| Duration::from_micros(wait_us) < timeout - TIMER_TOLERANCE;
     // The waits of version 0.3 end at a reset.
-    let is_down = if contact.claims.is_some() { contact.is_port_closed } else { contact.has_failed };
-    !is_down
+    let has_complete_waits = contact.claims.is_some() || !contact.has_failed;
+    has_complete_waits
         && match contact.answered_us {
             Some(_) => is_within(contact.longest_wait_us, ROUND_TIMEOUT),
             None => {

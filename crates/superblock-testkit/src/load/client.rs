@@ -124,6 +124,7 @@ impl GroupContext {
             minimum_work: network.minimum_work,
             reference_difficulty: network.reference_difficulty,
             deadline: self.settings.timeout,
+            has_used_datagrams: stored.is_some() && !self.settings.link.blocks_udp,
             ..Default::default()
         };
         let traffic = Arc::new(SyncTraffic::new(address_book.indexes.clone(), observer.clone()));

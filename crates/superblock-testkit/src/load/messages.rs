@@ -71,11 +71,6 @@ impl StreamObserver<'_> {
                 }
                 (connection, StreamEvent::Settled)
             }
-            Input::Disconnect {
-                connection,
-                failure: superblock_client::sync::ConnectionFailure::Unreachable,
-                ..
-            } => (connection, StreamEvent::Refused),
             Input::Disconnect { connection, .. } => (connection, StreamEvent::Reset),
             _ => return,
         };

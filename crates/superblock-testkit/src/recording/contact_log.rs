@@ -22,10 +22,8 @@ pub enum StreamEvent {
     ConnectedIdle,
     /// The connection has no outstanding response, or the client closed it.
     Settled,
-    /// The peer or the link ended the connection.
+    /// The peer or the link refused or ended the connection.
     Reset,
-    /// The connect was refused or had no route.
-    Refused,
 }
 
 #[derive(Default)]
@@ -97,7 +95,6 @@ impl ContactLog {
         match event {
             StreamEvent::Requested => {}
             StreamEvent::Connected | StreamEvent::ConnectedIdle => {
-                contact.record.is_port_closed = false;
                 if !std::mem::replace(&mut contact.has_connected, true) {
                     contact.wait_us = 0;
                 }
@@ -107,9 +104,8 @@ impl ContactLog {
                     (contact.wait_us, contact.retry_deadline_us) = (0, 0);
                 }
             }
-            StreamEvent::Reset | StreamEvent::Refused => {
-                (contact.record.has_failed, contact.record.is_port_closed) =
-                    (true, event == StreamEvent::Refused);
+            StreamEvent::Reset => {
+                contact.record.has_failed = true;
                 if was_pending {
                     contact.retry_deadline_us = time_us + RETRY_ALLOWANCE_US;
                 }

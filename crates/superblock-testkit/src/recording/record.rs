@@ -94,9 +94,6 @@ pub struct ContactRecord {
     pub longest_wait_us: u64,
     /// Whether a port was closed, or the peer or the link ended a stream.
     pub has_failed: bool,
-    /// Whether the last connect was refused or had no route.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_port_closed: bool,
     /// Each authentic claim: its [`ReplyRecord`], and the microseconds from `asked_us` until its request
     /// first left and until it arrived. `None` in a history of version 0.3.
     #[serde(default)]

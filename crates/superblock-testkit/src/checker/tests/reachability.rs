@@ -48,24 +48,23 @@ fn peer_that_the_client_omits_from_its_report_is_checked_by_its_log() {
 }
 
 #[test]
-fn peer_without_an_answer_is_excused_only_after_a_full_attempt_or_a_closed_port() {
-    let end_sync = |run: &mut Run, end_ms: u64, wait_ms: u64, is_port_closed| {
+fn peer_without_an_answer_is_excused_only_after_a_full_attempt() {
+    let end_sync = |run: &mut Run, end_ms: u64, wait_ms: u64, has_failed| {
         run.overrule_honest_peer(8);
         (run.sync.peers[0].replies, run.sync.end_us) = (Vec::new(), end_ms * 1000);
         run.sync.contacts[0] =
-            ContactRecord { longest_wait_us: wait_ms * 1000, is_port_closed, ..create_contact(1, &[], 0) };
+            ContactRecord { longest_wait_us: wait_ms * 1000, has_failed, ..create_contact(1, &[], 0) };
     };
     assert_violations(|run| end_sync(run, 3400, 3400, false), FIRST_PROMISE);
     assert_violations(|run| end_sync(run, 9000, 3000, false), FIRST_PROMISE);
-    assert_violations(|run| end_sync(run, 3000, 0, true), &[]);
+    assert_violations(|run| end_sync(run, 3000, 0, true), FIRST_PROMISE);
     assert_violations(|run| end_sync(run, 4000, 3400, false), &[]);
 }
 
 #[test]
-fn claim_of_a_stalled_or_closed_peer_needs_twelve_supporters() {
-    let impairments: [fn(&mut [ContactRecord]); 3] = [
+fn claim_of_a_stalled_peer_needs_twelve_supporters() {
+    let impairments: [fn(&mut [ContactRecord]); 2] = [
         |contacts| contacts[0].longest_wait_us = 5 * SECOND_US,
-        |contacts| contacts[0].is_port_closed = true,
         // A reset in a history of version 0.3.
         |contacts| {
             contacts.iter_mut().for_each(|contact| (contact.has_failed, contact.claims) = (true, None))
