@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use superblock_chain::{Consensus, Hash, SealedHeader};
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Segment};
 
-use crate::SigningKey;
+use crate::{
+    SigningKey,
+    relay::{RelayRequest, RelayedClaims},
+};
 
 /// The size limit of an encoded message.
 pub const MAXIMUM_MESSAGE_BYTES: usize = 60_000;
@@ -89,6 +92,8 @@ pub enum Request {
         /// At most [`MAXIMUM_PENDING_IDS`] transaction ids.
         ids: Vec<Hash>,
     },
+    /// Answered by [`Response::RelayedClaims`].
+    Relay(RelayRequest),
 }
 
 /// A node's message.
@@ -129,6 +134,8 @@ pub enum Response {
     Receipt(Result<Hash, SendRefusal>),
     /// For each id, whether the node's pool has that transaction now. Nothing proves it.
     Pending(Vec<bool>),
+    /// The claims that the node has fetched from the named peers.
+    RelayedClaims(RelayedClaims),
 }
 
 /// Why a node refused a transaction.

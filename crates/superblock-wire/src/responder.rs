@@ -112,6 +112,7 @@ pub fn build_responses(
         | Request::OfferPeerList
         | Request::OfferTransaction
         | Request::Pending { .. }
+        | Request::Relay(_)
         | Request::JoinPeerNetwork
         | Request::Batch { .. } => {
             return Err(RespondError::NotAClientRequest);
@@ -187,6 +188,7 @@ impl StreamResponder {
         match request {
             Request::PeerList => Ok(vec![Response::PeerList(source.get_peer_list())]),
             Request::NamedPeerList => Ok(vec![Response::PeerList(source.get_named_peer_list())]),
+            Request::Relay(request) => Ok(vec![Response::RelayedClaims(source.relay_claims(request))]),
             Request::Pending { ids } => {
                 Ok(vec![Response::Pending(ids.iter().map(|id| source.is_pending(id)).collect())])
             }

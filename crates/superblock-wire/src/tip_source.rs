@@ -10,6 +10,7 @@ use crate::{
     datagram::encode_query_body,
     encode,
     message::{ShortHash, shorten_hash},
+    relay::{RelayRequest, RelayedClaims},
 };
 
 /// The tips that a node serves. An `Arc<Prover>` is a ready node that serves one tip.
@@ -45,6 +46,11 @@ pub trait TipSource {
     /// Returns whether the node's pool has the transaction with this id.
     fn is_pending(&self, _id: &Hash) -> bool {
         false
+    }
+
+    /// Returns the claims of the named peers. A source that cannot answer at once handles such requests itself.
+    fn relay_claims(&self, _request: &RelayRequest) -> RelayedClaims {
+        RelayedClaims::default()
     }
 
     /// Returns the claim for the node's tip.

@@ -26,6 +26,10 @@ pub enum Transport {
 pub struct SyncOptions {
     /// The number of peers to draw.
     pub peer_count: usize,
+    /// The drawn peers that are asked directly at first; the claims of the others are relayed. With 1, nodes carry
+    /// nearly twice the syncs, but a sync takes longer, above all when that peer is dead or hostile. That suits syncs
+    /// which a push message triggers. See `journal/relayed-claims.md`.
+    pub direct_peer_count: usize,
     /// The answers that make a quorum. By default, more than half of the asked peers.
     pub minimum_peers: Option<usize>,
     /// The supporters without which no unserved claim is overruled: at least 12, or `usize::MAX` for never.
@@ -62,6 +66,7 @@ impl Default for SyncOptions {
         let policy = Policy::default();
         Self {
             peer_count: policy.peer_count,
+            direct_peer_count: policy.peer_count,
             minimum_peers: policy.minimum_peers,
             supporter_count: policy.supporter_count,
             minimum_work: policy.minimum_work,

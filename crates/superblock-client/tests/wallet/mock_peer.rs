@@ -134,6 +134,7 @@ impl MockPeer {
             DatagramRequest::Claim { .. } => Request::Claim,
             DatagramRequest::Data { range, .. } => Request::Update { stored_height: range.rounded_height },
             DatagramRequest::Query { ref request, .. } => request.clone(),
+            DatagramRequest::Relay { ref request, .. } => Request::Relay(request.clone()),
         }) {
             Reaction::Answer => {}
             Reaction::AnswerAfter(delay) => sleep(delay).await,

@@ -80,6 +80,7 @@ fn get_request_label(request: &Request) -> &'static str {
         Request::OfferTransaction => "offer_transaction",
         Request::Pending { .. } => "pending",
         Request::Details => "details",
+        Request::Relay(_) => "relay",
         Request::JoinPeerNetwork => "join_peer_network",
         Request::Batch { .. } => "batch",
     }

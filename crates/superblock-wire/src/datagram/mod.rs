@@ -12,10 +12,12 @@ use serde::{Deserialize, Serialize};
 
 pub use cookie::{COOKIE_EPOCH, Cookie};
 pub use responder::{DatagramResponder, encode_query_body, is_query_request, split_body};
+pub(crate) use signed_claim::ClaimSignature;
 pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, Nonce, SignedClaim};
 pub use superblock_proof::MAXIMUM_UPDATE_LENGTH;
 
 use crate::message::{Request, ShortHash};
+use crate::relay::{MAXIMUM_RELAYED_PEERS, RelayRequest};
 
 /// The size limit of a datagram, which fits any IPv6 path.
 pub const MAXIMUM_DATAGRAM_SIZE: usize = 1200;
@@ -42,6 +44,7 @@ pub const MAXIMUM_BODY_LENGTH: u32 = 32 * CHUNK_LENGTH;
 const CLAIM_REQUEST: u8 = 0x11;
 const DATA_REQUEST: u8 = 0x12;
 const QUERY_REQUEST: u8 = 0x13;
+const RELAY_REQUEST: u8 = 0x14;
 const CLAIM_REPLY: u8 = 0x91;
 const DATA_REPLY: u8 = 0x92;
 const UNAVAILABLE_REPLY: u8 = 0x93;
@@ -126,6 +129,16 @@ pub enum DatagramRequest {
         /// [`Request::Opening`], [`Request::Proof`] or [`Request::Ancestry`].
         request: Request,
     },
+    /// Answered by the [`DatagramReply::Data`] of an encoded [`RelayedClaims`](crate::relay::RelayedClaims), or by
+    /// [`DatagramReply::Unavailable`].
+    Relay {
+        /// Echoed in the replies.
+        tag: Tag,
+        /// From a recent claim of the same machine to the same address.
+        cookie: Cookie,
+        /// The nonce and the peers.
+        request: RelayRequest,
+    },
 }
 
 /// A node's datagram.
@@ -181,7 +194,10 @@ pub fn read_session(datagram: &[u8]) -> Option<u32> {
 impl DatagramRequest {
     /// Returns the tag that the replies echo.
     pub fn get_tag(&self) -> Tag {
-        let (Self::Claim { tag, .. } | Self::Data { tag, .. } | Self::Query { tag, .. }) = self;
+        let (Self::Claim { tag, .. }
+        | Self::Data { tag, .. }
+        | Self::Query { tag, .. }
+        | Self::Relay { tag, .. }) = self;
         *tag
     }
 
@@ -189,7 +205,9 @@ impl DatagramRequest {
     pub fn get_cookie(&self) -> Option<Cookie> {
         match self {
             Self::Claim { .. } => None,
-            Self::Data { cookie, .. } | Self::Query { cookie, .. } => Some(*cookie),
+            Self::Data { cookie, .. } | Self::Query { cookie, .. } | Self::Relay { cookie, .. } => {
+                Some(*cookie)
+            }
         }
     }
 
@@ -200,7 +218,7 @@ impl DatagramRequest {
                 CLAIM_REPLY_SIZE
                     + stripe.map_or(0, |range| CHUNK_OVERHEAD + range.length.min(STRIPE_LENGTH) as usize)
             }
-            Self::Data { .. } | Self::Query { .. } => HEADER_SIZE,
+            Self::Data { .. } | Self::Query { .. } | Self::Relay { .. } => HEADER_SIZE,
         };
         reply_size.div_ceil(AMPLIFICATION_LIMIT)
     }
@@ -211,6 +229,9 @@ impl DatagramRequest {
             Self::Claim { tag, nonce, stripe } => encode_datagram(CLAIM_REQUEST, tag, &(nonce, stripe)),
             Self::Data { tag, tip, range, cookie } => {
                 encode_datagram(DATA_REQUEST, tag, &(Some(tip), range, Some(cookie)))
+            }
+            Self::Relay { tag, cookie, ref request } => {
+                encode_datagram(RELAY_REQUEST, tag, &(cookie, request))
             }
             Self::Query { tag, tip, cookie, offset, length, ref request } => {
                 encode_datagram(QUERY_REQUEST, tag, &(tip, cookie, offset, length, request))
@@ -234,6 +255,14 @@ impl DatagramRequest {
             (QUERY_REQUEST, tag, fields) => {
                 let (tip, cookie, offset, length, request) = postcard::from_bytes(fields).ok()?;
                 Self::Query { tag, tip, cookie, offset, length, request }
+            }
+            (RELAY_REQUEST, tag, fields) => {
+                let (cookie, request): (_, RelayRequest) = postcard::from_bytes(fields).ok()?;
+                (request.peers.len() <= MAXIMUM_RELAYED_PEERS).then_some(Self::Relay {
+                    tag,
+                    cookie,
+                    request,
+                })?
             }
             _ => return None,
         };

@@ -105,10 +105,15 @@ impl DatagramResponder {
                     let cookie = Cookie::create(&self.cookie_secret, address, now);
                     send_reply(index, DatagramReply::Claim { tag, signed, cookie, stripe });
                 }
-                DatagramRequest::Data { cookie, .. } | DatagramRequest::Query { cookie, .. }
+                DatagramRequest::Data { cookie, .. }
+                | DatagramRequest::Query { cookie, .. }
+                | DatagramRequest::Relay { cookie, .. }
                     if !self.verify_cookie(cookie, address, now) =>
                 {
                     send_reply(index, DatagramReply::Unavailable { tag });
+                }
+                DatagramRequest::Relay { ref request, .. } => {
+                    send_body(Some(&encode(&source.relay_claims(request))), 0, MAXIMUM_BODY_LENGTH)
                 }
                 DatagramRequest::Data { tip, range, .. } => {
                     let update = source.find_update(&tip, range.rounded_height);

@@ -1,30 +1,27 @@
 //! One signature for a batch of claims: it covers the root of a Merkle tree of the clients' nonces.
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
+
 use superblock_chain::Hash;
 
-use crate::{Claim, ClaimDetails, KeyPair, PublicKey, SigningKey, encode, transport::PROTOCOL_VERSION};
+use crate::{
+    Claim, ClaimDetails, KeyPair, PublicKey, SigningKey, encode,
+    nonce_tree::{NoncePath, NonceTree},
+    transport::PROTOCOL_VERSION,
+};
 
 const MAXIMUM_DEPTH: usize = 5;
 /// The most nonces under one signature.
 pub const MAXIMUM_SIGNED_BATCH_LENGTH: usize = 1 << MAXIMUM_DEPTH;
 
 const LEAF_DOMAIN: u8 = 0x10;
-const INNER_DOMAIN: u8 = 0x11;
+
 const SIGNATURE_DOMAIN: &[u8] = b"superblock claim\0";
 
 /// Random bytes that make a claim newer than its request.
 pub type Nonce = [u8; 16];
 
-/// A truncated SHA-256 digest. A replay needs a path from a fresh nonce to a signed root, which is
-/// a preimage and not a collision, so 160 bits suffice.
 type TreeNode = [u8; 20];
-
-fn compute_node(domain: u8, left: &[u8], right: &[u8]) -> TreeNode {
-    let digest = Sha256::new_with_prefix([domain]).chain_update(left).chain_update(right).finalize();
-    std::array::from_fn(|index| digest[index])
-}
 
 fn encode_signed_message(
     genesis: &Hash,
@@ -39,19 +36,21 @@ fn encode_signed_message(
 /// A claim that nobody has verified yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedClaim {
-    claim: Claim,
-    details: ClaimDetails,
+    pub(crate) claim: Claim,
+    pub(crate) details: ClaimDetails,
+    pub(crate) signature: ClaimSignature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClaimSignature {
     /// In two halves, because serde encodes no longer array without a length.
-    signature: [[u8; 32]; 2],
-    /// The index of the nonce's leaf.
-    index: u8,
-    /// The siblings from the leaf up.
-    path: Vec<TreeNode>,
+    halves: [[u8; 32]; 2],
+    path: NoncePath<TreeNode>,
 }
 
 impl SignedClaim {
     /// The claim, its details, the signature, the index and the path, with the longest integers.
-    pub(super) const MAXIMUM_SIZE: usize = 132 + 70 + 64 + 1 + (1 + MAXIMUM_DEPTH * size_of::<TreeNode>());
+    pub(crate) const MAXIMUM_SIZE: usize = 132 + 70 + 64 + 1 + (1 + MAXIMUM_DEPTH * size_of::<TreeNode>());
 
     /// Returns the claim for each of `nonces`, with one signature per [`MAXIMUM_SIGNED_BATCH_LENGTH`].
     pub fn sign_batch(
@@ -63,22 +62,18 @@ impl SignedClaim {
     ) -> Vec<Self> {
         let mut signed_claims = Vec::with_capacity(nonces.len());
         for nonces in nonces.chunks(MAXIMUM_SIGNED_BATCH_LENGTH) {
-            // The root is at 1, and the children of node `i` are at `2 i` and `2 i + 1`.
-            let width = nonces.len().next_power_of_two();
-            let mut tree = [TreeNode::default(); 2 * MAXIMUM_SIGNED_BATCH_LENGTH];
-            for (leaf, nonce) in tree[width..].iter_mut().zip(nonces) {
-                *leaf = compute_node(LEAF_DOMAIN, nonce, &[]);
-            }
-            for index in (1..width).rev() {
-                tree[index] = compute_node(INNER_DOMAIN, &tree[2 * index], &tree[2 * index + 1]);
-            }
-            let message = encode_signed_message(genesis, &key_pair.public_key(), &tree[1], &claim, &details);
-            let signature = key_pair.sign_message(&message);
-            let signature = std::array::from_fn(|half| signature.as_chunks().0[half]);
-            signed_claims.extend((0..nonces.len()).map(|index| {
-                let path = (0..width.ilog2()).map(|depth| tree[((width + index) >> depth) ^ 1]).collect();
-                Self { claim, details, signature, index: index as u8, path }
-            }));
+            let tree = NonceTree::new(LEAF_DOMAIN, nonces);
+            let signature = key_pair.sign_message(&encode_signed_message(
+                genesis,
+                &key_pair.public_key(),
+                &tree.root(),
+                &claim,
+                &details,
+            ));
+            let halves = std::array::from_fn(|half| signature.as_chunks().0[half]);
+            let signatures =
+                (0..nonces.len()).map(|index| ClaimSignature { halves, path: tree.build_path(index) });
+            signed_claims.extend(signatures.map(|signature| Self { claim, details, signature }));
         }
         signed_claims
     }
@@ -92,18 +87,9 @@ impl SignedClaim {
         signing_key: &SigningKey,
         nonce: &Nonce,
     ) -> Option<(Claim, ClaimDetails)> {
-        if self.path.len() > MAXIMUM_DEPTH || self.index >> self.path.len() != 0 {
-            return None;
-        }
-        let leaf = compute_node(LEAF_DOMAIN, nonce, &[]);
-        let root = self.path.iter().enumerate().fold(leaf, |node, (depth, sibling)| {
-            match (self.index >> depth) & 1 {
-                0 => compute_node(INNER_DOMAIN, &node, sibling),
-                _ => compute_node(INNER_DOMAIN, sibling, &node),
-            }
-        });
+        let root = self.signature.path.compute_root(LEAF_DOMAIN, MAXIMUM_DEPTH, nonce)?;
         let message = encode_signed_message(genesis, key, &root, &self.claim, &self.details);
-        let signature = self.signature.as_flattened().try_into().ok()?;
+        let signature = self.signature.halves.as_flattened().try_into().ok()?;
         signing_key.verify_signature(&message, signature).then_some((self.claim, self.details))
     }
 

@@ -1,0 +1,106 @@
+//! Relayed claims: one node fetches the signed claims of others for many clients at once.
+//!
+//! The relay puts its clients' nonces into a Merkle tree, and asks each named peer for a claim with the root as
+//! its nonce. A client checks the path from its own nonce to that root, and then each claim like a direct one, so
+//! the relay can only omit claims.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Claim, ClaimDetails, PublicKey,
+    datagram::{ClaimSignature, Nonce, SignedClaim},
+    nonce_tree::{NoncePath, NonceTree},
+};
+
+/// The most peers that one request names.
+pub const MAXIMUM_RELAYED_PEERS: usize = 32;
+const MAXIMUM_DEPTH: usize = 10;
+/// The most nonces in a [`RelayBatch`].
+pub const MAXIMUM_RELAY_BATCH_LENGTH: usize = 1 << MAXIMUM_DEPTH;
+/// The size limit of an encoded [`Response::RelayedClaims`](crate::Response::RelayedClaims).
+pub const MAXIMUM_RELAYED_CLAIMS_BYTES: usize =
+    8 + MAXIMUM_DEPTH * size_of::<Nonce>() + MAXIMUM_RELAYED_PEERS * (SignedClaim::MAXIMUM_SIZE + 2);
+const LEAF_DOMAIN: u8 = 0x12;
+
+/// The first bytes of a peer's key. Two keys that share them can only cause an omission.
+pub type KeyPrefix = [u8; 8];
+
+/// Returns the name of the peer with `key` in a [`RelayRequest`].
+pub fn shorten_key(key: &PublicKey) -> KeyPrefix {
+    std::array::from_fn(|index| key.0[index])
+}
+
+/// A client's request for the claims of other peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayRequest {
+    /// Fresh for each request.
+    pub nonce: Nonce,
+    /// At most [`MAXIMUM_RELAYED_PEERS`]. They may include the relay itself.
+    pub peers: Vec<KeyPrefix>,
+}
+
+/// Equal claims, with each signer's position in [`RelayRequest::peers`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct ClaimGroup {
+    claim: Claim,
+    details: ClaimDetails,
+    signatures: Vec<(u8, ClaimSignature)>,
+}
+
+/// The answer to a [`RelayRequest`], which nobody has verified yet. The default omits every claim.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayedClaims {
+    path: NoncePath<Nonce>,
+    groups: Vec<ClaimGroup>,
+}
+
+impl RelayedClaims {
+    /// Returns the nonce for which the claims must be signed, if the request had `nonce`.
+    pub fn compute_root(&self, nonce: &Nonce) -> Option<Nonce> {
+        self.path.compute_root(LEAF_DOMAIN, MAXIMUM_DEPTH, nonce)
+    }
+
+    /// Returns at most [`MAXIMUM_RELAYED_PEERS`] claims, each with its signer's position in the request.
+    pub fn list_claims(&self) -> impl Iterator<Item = (usize, SignedClaim)> {
+        let claims = self.groups.iter().flat_map(|&ClaimGroup { claim, details, ref signatures }| {
+            signatures.iter().map(move |(position, signature)| {
+                (usize::from(*position), SignedClaim { claim, details, signature: signature.clone() })
+            })
+        });
+        claims.take(MAXIMUM_RELAYED_PEERS)
+    }
+}
+
+/// The requests for which a relay asks each peer once.
+#[derive(Clone, Debug)]
+pub struct RelayBatch(NonceTree<Nonce>);
+
+impl RelayBatch {
+    /// Takes the nonces of 1 to [`MAXIMUM_RELAY_BATCH_LENGTH`] requests.
+    pub fn new(nonces: &[Nonce]) -> Self {
+        Self(NonceTree::new(LEAF_DOMAIN, nonces))
+    }
+
+    /// Returns the nonce with which the relay asks the peers.
+    pub fn root(&self) -> Nonce {
+        self.0.root()
+    }
+
+    /// Returns the answer to the request with the nonce at `index`. `claims` has the peers' answers to
+    /// [`Self::root`], each with that peer's position in the request.
+    pub fn build_reply<'a>(
+        &self,
+        index: usize,
+        claims: impl IntoIterator<Item = (usize, &'a SignedClaim)>,
+    ) -> RelayedClaims {
+        let mut groups: Vec<ClaimGroup> = Vec::new();
+        for (position, SignedClaim { claim, details, signature }) in claims {
+            let entry = (position as u8, signature.clone());
+            match groups.iter_mut().find(|group| (&group.claim, &group.details) == (claim, details)) {
+                Some(group) => group.signatures.push(entry),
+                None => groups.push(ClaimGroup { claim: *claim, details: *details, signatures: vec![entry] }),
+            }
+        }
+        RelayedClaims { path: self.0.build_path(index), groups }
+    }
+}
