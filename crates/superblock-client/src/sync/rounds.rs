@@ -46,8 +46,13 @@ fn is_redundant(state: &SyncState, id: RequestId, index: TipIndex) -> bool {
     let (evidence, tip) = (state.evidence(), state.evidence().get_tip(index));
     let mut questions = state.verifier.list_questions(id).peekable();
     if matches!(questions.peek(), Some(Request::Proof { .. })) {
-        return tip.proof().is_some()
-            || state.verifier.get_proof_position(id) < Some(tip.walk().headers().len());
+        // The supplier of a merged update is about to send the ancestry, which another round would repeat.
+        let is_update = matches!(questions.next(), Some(Request::Proof { after_height: 1.., .. }));
+        let owes_ancestry = is_update && questions.next().is_some() && evidence.lacks_ancestry(index);
+        return match tip.proof() {
+            Some(_) => !owes_ancestry,
+            None => state.verifier.get_proof_position(id) < Some(tip.walk().headers().len()),
+        };
     }
     questions.all(|request| match request {
         Request::Opening(request) => tip.has_answered(request),
