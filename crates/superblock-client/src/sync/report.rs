@@ -133,9 +133,19 @@ pub(super) fn build_outcome(
 }
 
 /// Unless a quorum has answered, silence and delay may be the fault of the phone's own network.
-fn find_fault(state: &SyncState, index: PeerIndex, is_verified: bool) -> Option<PeerFault> {
+fn find_fault(
+    state: &SyncState,
+    index: PeerIndex,
+    outcome: PeerOutcome,
+    is_verified: bool,
+) -> Option<PeerFault> {
     let (evidence, peer) = (state.evidence(), &state.evidence().peers()[index.0]);
-    let has_delayed = |endpoint| state.get_machine(endpoint).longest_delay >= state.get_hedge_delay() / 4;
+    // The sync goes on without a slow peer of another tip, which thus never gets as far as a connection.
+    let has_other_tip = matches!(outcome, PeerOutcome::Lighter | PeerOutcome::Ahead);
+    let has_delayed = |endpoint| {
+        let machine = state.get_machine(endpoint);
+        machine.longest_delay >= state.get_hedge_delay() / 4 || (has_other_tip && machine.is_slow)
+    };
     if peer.wrong_reply.is_some() {
         Some(PeerFault::WrongReply)
     } else if evidence.list_peer_claims(index).any(|claim| evidence.has_expired(claim)) {
@@ -197,7 +207,7 @@ fn build_peer_report(state: &SyncState, index: PeerIndex, adopted: Option<&Verif
         outcome,
         cause,
         is_overruled,
-        fault: find_fault(state, index, adopted.is_some()),
+        fault: find_fault(state, index, outcome, adopted.is_some()),
         fork: fork.map(|(_, report)| report),
         sample_count: tip.map_or(0, |tip| tip.sample_count()),
         header_count: peer.header_count,

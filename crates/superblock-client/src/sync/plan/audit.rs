@@ -61,6 +61,16 @@ impl Planner<'_> {
         }
     }
 
+    /// Starts the screen of a slow `rival` before its fork is located. In a close race, it has at least four times
+    /// the lead of `leader` after the fork.
+    pub(super) fn start_rival_screen(&mut self, rival: TipIndex, leader: TipIndex) {
+        let (work, lead) = (self.get_work(rival), self.get_work(leader) - self.get_work(rival));
+        if lead > 0 && work > 0 && self.evidence.get_tip(rival).sample_count() == 0 {
+            let draws = vec![(work.saturating_sub(lead.saturating_mul(4)), FIRST_SAMPLE_COUNT)];
+            self.request_gap(rival, AuditGap { heights: Vec::new(), draws });
+        }
+    }
+
     /// Returns whether `leader`, whose proof is `proof`, meets `requirement`, and otherwise requests what it lacks.
     pub(super) fn require_audit(
         &mut self,

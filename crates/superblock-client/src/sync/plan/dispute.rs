@@ -18,6 +18,8 @@ const CLOSE_RACE_SAMPLE_COUNT: usize = 48;
 const NEGLIGIBLE_RATIO: f64 = 0.1;
 /// With more rivals than this, their audits could add up to the header budget, so all answer a few samples.
 const UNSCREENED_RIVAL_COUNT: usize = 2;
+/// Among more rivals than that, the most samples that the leader answers to save the wait for a slow one.
+const SLOW_RIVAL_SAMPLE_LIMIT: usize = 128;
 
 impl Planner<'_> {
     /// Returns what the tips among `lighter` require of `leader`, apart from those that stalled before they could say.
@@ -38,7 +40,11 @@ impl Planner<'_> {
             wait_until(self.screen_against_one(leader, &rivals))?;
         } else if !rivals.is_empty() {
             wait_until(!self.request_extension(leader, lighter))?;
-            self.screen_against_one(leader, &rivals);
+            // Among many rivals, a probable liar answers the samples for one before those for all the others.
+            let is_suspect = self.has_misbehaviour
+                && rivals.len() > UNSCREENED_RIVAL_COUNT
+                && self.find_common_tip().is_some_and(|tip| rivals.contains(&tip));
+            wait_until(self.screen_against_one(leader, &rivals) || !is_suspect)?;
         }
         let rivals: Vec<_> =
             rivals.into_iter().map(|rival| (rival, self.search_fork(leader, rival))).collect();
@@ -104,7 +110,9 @@ impl Planner<'_> {
         let (is_examined, is_slow) =
             (is_screened && fork.is_located(), self.state.get_service(rival) > Service::Prompt);
         if let Some(reason) = self.evidence.find_close_race(leader, &requirement) {
-            if is_slow && fork.is_bracketed() {
+            if is_slow && !fork.is_bracketed() {
+                self.start_rival_screen(rival, leader);
+            } else if is_slow && fork.is_bracketed() {
                 // Each of its rounds takes seconds, so it gets all its samples in one.
                 self.require_samples(rival, &fork.start, CLOSE_RACE_SAMPLE_COUNT);
             }
@@ -114,7 +122,10 @@ impl Planner<'_> {
             wait_until(have_passed == [true; 2])?;
             return Err(Halt::Refuse(reason));
         }
-        wait_until(is_examined || (is_slow && self.evidence.is_affordable(leader, &requirement)))?;
+        let is_cheap = self.evidence.is_affordable(leader, &requirement)
+            && (rival_count <= UNSCREENED_RIVAL_COUNT
+                || self.evidence.count_missing_samples(leader, &requirement) <= SLOW_RIVAL_SAMPLE_LIMIT);
+        wait_until(is_examined || (is_slow && is_cheap))?;
         Ok(requirement)
     }
 
@@ -168,12 +179,16 @@ impl Planner<'_> {
     }
 
     /// Once any peer has misbehaved, screens the tips after the first of `ranking` in parallel, so that
-    /// several liars cost the time of one. It stops at a tip that has shown its last blocks.
+    /// several liars cost the time of one. It stops at a tip that has shown its last blocks, or after the
+    /// one with the most claimants.
     pub(super) fn screen_lighter_tips(&mut self, ranking: &[TipIndex]) {
         let (evidence, has_misbehaviour) = (self.evidence, self.has_misbehaviour);
         let is_unproven =
             |tip: &&TipIndex| has_misbehaviour && evidence.get_tip(**tip).walk().headers().is_empty();
-        for (rank, &tip) in ranking.iter().take_while(is_unproven).enumerate().skip(1) {
+        let common_tip = self.find_common_tip();
+        let tip_count =
+            ranking.iter().position(|tip| Some(*tip) == common_tip).map_or(ranking.len(), |index| index + 1);
+        for (rank, &tip) in ranking[..tip_count].iter().take_while(is_unproven).enumerate().skip(1) {
             let (settled, rivals): (Vec<_>, Vec<_>) =
                 ranking[rank + 1..].iter().partition(|rival| evidence.is_settled(tip, **rival));
             if !settled.is_empty() {

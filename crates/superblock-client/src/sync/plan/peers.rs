@@ -3,6 +3,7 @@
 use superblock_verifier::{Peer, PeerIndex, RequestId, Support, TipIndex, WIDE_SAMPLE_SIZE};
 
 use super::{Planner, Step, wait_until};
+use crate::sync::state::Service;
 
 /// The most close races of one sync that are checked with new claims.
 const RACE_CHECK_LIMIT: usize = 3;
@@ -29,6 +30,17 @@ impl Planner<'_> {
             .all(|endpoint| self.evidence.peers()[endpoint.peer].has_answered())
     }
 
+    /// Returns the prompt tip with the most claimants, if it has several. It is only a guess at the winner.
+    pub(super) fn find_common_tip(&self) -> Option<TipIndex> {
+        let counts = self
+            .evidence
+            .rank_tips()
+            .into_iter()
+            .filter(|tip| self.state.get_service(*tip) == Service::Prompt)
+            .map(|tip| (self.evidence.list_claims(tip).count(), tip));
+        counts.max_by_key(|(count, _)| *count).filter(|(count, _)| *count > 1).map(|(_, tip)| tip)
+    }
+
     fn draw_peers(&mut self, peer_count: usize) {
         self.plan.draw_count = self.plan.draw_count.max(peer_count.min(self.evidence.count_undrawn_peers()));
     }
@@ -47,13 +59,14 @@ impl Planner<'_> {
         }
         let drawn_count = evidence.list_drawn_peers().count();
         if evidence.list_drawn_peers().any(|(_, peer)| peer.is_skipped()) {
-            let mut support = Support::default();
+            let (mut support, common_tip) = (Support::default(), self.find_common_tip());
             let mut peers =
                 evidence.peers()[..drawn_count + evidence.count_widening_peers()].iter().enumerate();
             let last_index = peers.position(|(index, peer): (usize, &Peer)| {
-                let is_unready =
-                    evidence.list_peer_claims(PeerIndex(index)).all(|claim| claim.ready_request.is_none());
-                if peer.wrong_reply.is_none() && !(peer.has_answered() && is_unready) {
+                let may_support = evidence.list_peer_claims(PeerIndex(index)).any(|claim| {
+                    claim.ready_request.is_some() && common_tip.is_none_or(|tip| evidence.is_near(tip, claim))
+                });
+                if peer.wrong_reply.is_none() && (may_support || !peer.has_answered()) {
                     support.sample_size += 1;
                     support.supporter_count +=
                         usize::from(!peer.is_skipped() && !self.is_overdue(PeerIndex(index)));

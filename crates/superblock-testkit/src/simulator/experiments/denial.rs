@@ -1,6 +1,6 @@
 //! Phones that sync many times with 13 honest and 7 hostile peers on 100 ms links.
 
-use std::{fmt, iter};
+use std::{fmt, iter, mem};
 
 use indicatif::ProgressBar;
 use rand::Rng;
@@ -83,17 +83,18 @@ pub(super) fn run_phone(pool: &HostilePool, attack: Attack, index: u64) -> impl 
     })
 }
 
-/// Returns each sync of a phone, and whether it had met every hostile peer: asked it while it attacked.
+/// Returns each sync of a phone, and whether it had met every hostile peer before: it had asked each while that
+/// attacked, and finds no first fault of one in this sync. A peer can hide its fault from any number of syncs.
 fn measure_phone(pool: &HostilePool, attack: Attack, phone_index: u64) -> Vec<(Outcome, bool)> {
-    let mut is_met = [false; HOSTILE_COUNT];
+    let (mut is_asked, mut has_fault) = ([false; HOSTILE_COUNT], [false; HOSTILE_COUNT]);
     let measure_sync = |(index, run): (usize, SyncRun)| {
-        let is_later = !is_met.contains(&false);
-        let (plan, record) = &run;
-        for (peer, traffic) in record.iter().flat_map(|record| record.peers.iter().enumerate()) {
+        let (mut is_later, (plan, record)) = (!is_asked.contains(&false), &run);
+        for report in record.iter().flat_map(|record| &record.outcome.peers) {
             if let (PeerRole::Hostile(..), Some(key_index)) =
-                (&plan.roles[peer], plan.setup.peers[peer].key_index)
+                (&plan.roles[report.peer], plan.setup.peers[report.peer].key_index)
             {
-                is_met[key_index] |= traffic.asked_time.is_some();
+                is_asked[key_index] = true;
+                is_later &= report.fault.is_none() || mem::replace(&mut has_fault[key_index], true);
             }
         }
         (Outcome::new(index, &run, |record| record.elapsed.as_secs_f64()), is_later)
@@ -109,7 +110,7 @@ fn measure_phone(pool: &HostilePool, attack: Attack, phone_index: u64) -> Vec<(O
 pub struct DenialRow {
     /// The hostile chains, their timing and their schedule.
     pub attack: String,
-    /// The syncs up to the one in which a phone met its last hostile peer, measured in seconds.
+    /// The syncs until a phone has asked every hostile peer, and those with the first fault of one, measured in seconds.
     pub first_seconds: OutcomeSummary,
     /// The later syncs, measured in seconds.
     pub later_seconds: OutcomeSummary,
