@@ -348,7 +348,14 @@ fn a_deep_partition_costs_at_most_600_headers_in_99_percent_of_the_syncs() {
 #[test]
 fn a_population_is_served_below_the_capacity_of_its_nodes_and_no_faster_above_it() {
     let run_phase = |cases, phase| {
-        let options = PopulationOptions { seed: 1, cases, phases: vec![phase], scale: 100 };
+        let options = PopulationOptions {
+            seed: 1,
+            cases,
+            phases: vec![phase],
+            scale: 100,
+            has_relays: true,
+            direct_peer_count: 8,
+        };
         run_population(&options, &ProgressBar::hidden())
     };
     let light =

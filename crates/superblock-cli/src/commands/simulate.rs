@@ -141,7 +141,12 @@ enum Experiment {
     /// Run thousands of phones on one clock against 20 nodes of finite capacity. 99% must verify a tip.
     Population {
         /// What happens to the network.
-        #[arg(long, value_enum, value_delimiter = ',', default_value = "steady,overload,power-loss,fork")]
+        #[arg(
+            long,
+            value_enum,
+            value_delimiter = ',',
+            default_value = "steady,overload,burst,power-loss,fork,hostile-sources"
+        )]
         cases: Vec<PopulationCase>,
         /// The syncs per second and the length of each phase [default: by case].
         #[arg(long, value_name = "RATE:SECONDS", value_delimiter = ',', value_parser = parse_phase)]
@@ -149,6 +154,12 @@ enum Experiment {
         /// One simulated phone stands for this many, and nodes are that much slower.
         #[arg(long, value_name = "N", default_value_t = 50, value_parser = value_parser!(u32).range(1..=1000))]
         scale: u32,
+        /// Let every node omit all relayed claims, as a control.
+        #[arg(long)]
+        no_relays: bool,
+        /// The peers that a phone asks directly at first.
+        #[arg(long = "direct-peers", value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(1..=8))]
+        direct_peer_count: u8,
     },
     /// Compare a liar's pass rate with the audit's bound, at lowered security levels.
     AuditBound {
@@ -266,7 +277,7 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
             output.print_result(&report, &report)?;
             Ok(report.rows.iter().any(PartitionRow::is_violation))
         }
-        Experiment::Population { cases, phases, scale } => {
+        Experiment::Population { cases, phases, scale, no_relays, direct_peer_count } => {
             let counts = cases.iter().map(|case| {
                 let phases = if phases.is_empty() { case.list_phases() } else { &phases };
                 phases.iter().map(|(rate, seconds)| u64::from(rate * seconds / scale)).sum::<u64>()
@@ -277,7 +288,9 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
                 "a case has {phone_count} phones, expected at most {PHONE_LIMIT}: raise --scale"
             );
             let progress = ProgressBar::new(cases.len() as u64);
-            let report = run_population(&PopulationOptions { seed, cases, phases, scale }, &progress);
+            let (has_relays, direct_peer_count) = (!no_relays, direct_peer_count.into());
+            let options = PopulationOptions { seed, cases, phases, scale, has_relays, direct_peer_count };
+            let report = run_population(&options, &progress);
             output.print_result(&report, &report)?;
             Ok(report.rows.iter().any(PopulationRow::is_violation))
         }

@@ -191,6 +191,9 @@ impl HostileSource {
                 _ => {}
             }
         }
+        if matches!(request, DatagramRequest::Relay { .. }) {
+            delays = Vec::from_iter(self.get_relay_delay());
+        }
         // A constant address and time make every cookie of this node valid.
         let responder =
             DatagramResponder::new(self.adversary().honest.consensus().genesis().hash, key_pair, [0; 16]);

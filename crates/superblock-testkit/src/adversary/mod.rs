@@ -22,6 +22,7 @@ mod node;
 mod options;
 mod padded_forks;
 mod query;
+mod relay_fault;
 mod session;
 mod sewn_forks;
 mod sewn_view;
@@ -34,6 +35,7 @@ mod valid_forks;
 
 use std::sync::Arc;
 
+use strum::VariantArray;
 use superblock_chain::{BlockReference, ChainView, ReadError};
 use superblock_proof::Prover;
 
@@ -46,6 +48,7 @@ pub use self::{
     miner::HashMeter,
     node::{HostileNodeOptions, run_hostile_node},
     options::{AdversaryOptions, BuildError, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE},
+    relay_fault::RelayFault,
     session::Session,
     strategy::Strategy,
     suppression::build_suppression_filter,
@@ -182,6 +185,11 @@ impl Adversary {
     /// Returns what this adversary does with datagrams, and with the streams that follow them.
     pub fn datagram_fault(&self) -> DatagramFault {
         self.behaviour.datagram_fault
+    }
+
+    /// Returns what this adversary does with requests for relayed claims, which its seed selects.
+    pub fn relay_fault(&self) -> RelayFault {
+        RelayFault::VARIANTS[(self.options.seed % RelayFault::VARIANTS.len() as u64) as usize]
     }
 
     /// Returns false if the TCP port is closed.

@@ -171,6 +171,9 @@ impl Session {
                 context.is_refuting = is_refuting;
                 actions.extend(fault.build_actions(response, std::mem::take(&mut is_first), &mut context));
             } else {
+                if matches!(response, Response::RelayedClaims(_)) {
+                    actions.push(self.source.get_relay_delay().map_or(Action::StaySilent, Action::Delay));
+                }
                 actions.push(Action::Send(encode(&response)));
             }
         }

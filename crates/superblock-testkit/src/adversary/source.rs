@@ -1,12 +1,15 @@
 //! An adversary's tips as the source of the honest responders.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use superblock_chain::Hash;
 use superblock_proof::{Prover, Update};
 use superblock_wire::{
-    Claim, ClaimDetails, TipSource, encode,
+    Claim, ClaimDetails, KeyPair, TipSource,
+    datagram::SignedClaim,
+    encode,
     message::{ShortHash, shorten_hash},
+    relay::{RelayRequest, RelayedClaims, shorten_key},
 };
 
 use super::{Adversary, DatagramFault, Fault, hostile_tip::HostileTip};
@@ -17,15 +20,24 @@ pub(super) struct HostileSource {
     adversaries: Vec<Arc<Adversary>>,
     /// The claimed tip of the current adversary.
     pub tip_index: usize,
+    /// The keys of a real node. Without them it omits every relayed claim, and the simulator applies its fault.
+    pub relay_key_pair: Option<Arc<KeyPair>>,
 }
 
 impl HostileSource {
     pub fn new(adversaries: Vec<Arc<Adversary>>) -> Self {
-        Self { adversaries, tip_index: 0 }
+        Self { adversaries, tip_index: 0, relay_key_pair: None }
     }
 
     pub fn adversary(&self) -> &Arc<Adversary> {
         &self.adversaries[0]
+    }
+
+    /// Returns the wait before its relayed claims, or `None` if it sends none.
+    pub fn get_relay_delay(&self) -> Option<Duration> {
+        self.relay_key_pair
+            .as_ref()
+            .map_or(Some(Duration::ZERO), |_| self.adversary().relay_fault().get_delay())
     }
 
     pub fn get_claimed_tip(&self) -> &Arc<HostileTip> {
@@ -68,6 +80,18 @@ impl TipSource for HostileSource {
 
     fn get_claim(&self) -> (Claim, ClaimDetails) {
         self.get_claimed_tip().claim
+    }
+
+    /// A hostile node has no links to other nodes, so the only claim that it can fetch is its own.
+    fn relay_claims(&self, request: &RelayRequest) -> RelayedClaims {
+        let Some(key_pair) = &self.relay_key_pair else { return RelayedClaims::default() };
+        let ((claim, details), genesis) =
+            (self.get_claim(), self.adversary().honest.consensus().genesis().hash);
+        self.adversary().relay_fault().build_reply(request, |position, nonce| {
+            let is_own = position
+                .is_none_or(|position| request.peers[position] == shorten_key(&key_pair.public_key()));
+            is_own.then(|| SignedClaim::sign_batch(&genesis, key_pair, claim, details, &[nonce]).remove(0))
+        })
     }
 
     fn find_update(&self, hash: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {

@@ -157,7 +157,10 @@ impl SimulatedPeer {
     /// Returns this peer without proof data in its datagrams, so that all data is requested over Noise.
     /// It says "unavailable" without the waits of a later [`Self::delay_messages`].
     pub fn withhold_datagram_data(self) -> Self {
-        self.alter_datagrams(|_, _, actions| remove_datagram_data(actions))
+        self.alter_datagrams(|_, request, actions| match request {
+            DatagramRequest::Relay { .. } => actions,
+            _ => remove_datagram_data(actions),
+        })
     }
 
     /// Returns this peer, which from `start` on sends its claims and is silent to any other request.

@@ -31,6 +31,7 @@ mod population;
 mod random;
 mod record;
 mod refusal;
+mod relay;
 mod setup;
 mod stream;
 mod timing;

@@ -12,12 +12,14 @@ use superblock_wire::{
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
     decode,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash},
+    relay::RelayRequest,
 };
 use tracing::trace;
 
 use super::{
     DatagramService, DeliveredClaim, Exchange, PeerContext, PeerRecord, SimulatedPeer, SyncRecord, SyncSetup,
     alteration::unpack_requests,
+    relay::{Relays, find_relay_request},
     setup::skip_ranges,
     stream::{Content, Loss, Stream},
 };
@@ -51,8 +53,8 @@ struct Connection<'a> {
     details: Option<ClaimDetails>,
     /// The time of the connect, until the first message.
     start_time: Option<Duration>,
-    /// The indexes in [`PeerRecord::exchanges`] of its messages.
-    exchange_indexes: Vec<usize>,
+    /// The indexes in [`PeerRecord::exchanges`] of its messages, each with its request for relayed claims.
+    exchanges: BTreeMap<usize, Option<RelayRequest>>,
 }
 
 /// What the client's link delivers next.
@@ -77,13 +79,14 @@ struct Network<'a> {
     /// The open connections, by serial.
     connections: BTreeMap<u32, Connection<'a>>,
     records: Vec<PeerRecord>,
+    relays: Relays<'a>,
     /// By peer.
     queries: Vec<Vec<Query>>,
 }
 
 pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
     let mut random = Pcg64Mcg::seed_from_u64(setup.seed);
-    let machine = setup.create_machine(setup.list_candidates(), setup.stored.clone(), &mut random);
+    let machine = setup.create_machine(setup.list_candidates(), true, &mut random);
     let mut network = Network {
         setup,
         machine,
@@ -95,6 +98,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         reply_count: 0,
         filtered_count: 0,
         connections: BTreeMap::new(),
+        relays: Relays::new(setup),
         queries: vec![Vec::new(); setup.peers.len()],
         records: vec![PeerRecord::default(); setup.peers.len()],
     };
@@ -140,15 +144,7 @@ impl<'a> Network<'a> {
     }
 
     fn draw_context(&mut self, endpoint: Endpoint, now: Duration, index: usize) -> PeerContext {
-        let restart_count = self.setup.peers[endpoint.peer].get_replica(endpoint.replica).count_restarts(now);
-        PeerContext {
-            now,
-            index,
-            query_round_index: 0,
-            restart_count,
-            seed: self.random.random(),
-            key_pair: self.setup.peers[endpoint.peer].get_key_pair(endpoint.peer),
-        }
+        self.setup.build_context(endpoint, now, index, self.random.random())
     }
 
     /// Draws no random number for a `probability` of 0.
@@ -167,15 +163,24 @@ impl<'a> Network<'a> {
         let request_index = self.records[endpoint.peer].datagrams.len();
         trace!(now = ?self.now, ?endpoint, ?request, "datagram sent");
         let query_round_index = self.record_query(endpoint.peer, &request);
-        self.records[endpoint.peer].datagrams.push((self.now, request));
+        if let DatagramRequest::Relay { request, .. } = &request {
+            self.relays.record_request(&mut self.records, self.now, request);
+        }
+        self.records[endpoint.peer].datagrams.push((self.now, request.clone()));
         let arrival_time = self.occupy_uplink(datagram.len()) + peer.round_trip / 2;
-        let is_reachable = !peer.is_down(arrival_time) && !peer.is_partitioned(arrival_time);
-        if self.is_datagram_lost() || peer.datagrams != DatagramService::Answered || !is_reachable {
+        if self.is_datagram_lost()
+            || peer.datagrams != DatagramService::Answered
+            || !peer.is_reachable(arrival_time)
+        {
             return;
         }
         let mut time = peer.draw_service_time(arrival_time, &mut self.random);
         let context = PeerContext { query_round_index, ..self.draw_context(endpoint, time, request_index) };
-        for action in (peer.answer_datagram)(context, datagram) {
+        let mut actions = (peer.answer_datagram)(context, datagram);
+        if let DatagramRequest::Relay { request, .. } = &request {
+            actions = self.relays.complete_datagrams(endpoint, time, request, actions);
+        }
+        for action in actions {
             match action {
                 Action::Delay(delay) => time += delay,
                 Action::Send(bytes) | Action::SendRaw(bytes) => {
@@ -218,20 +223,15 @@ impl<'a> Network<'a> {
             stream.schedule_link_reset(peer.round_trip.mul_f64(self.random.random_range(0.0..1.5)));
         }
         trace!(now = ?self.now, connection = ?id, "connect started");
-        let connection = Connection {
-            id,
-            stream,
-            details: None,
-            start_time: Some(self.now),
-            exchange_indexes: Vec::new(),
-        };
+        let connection =
+            Connection { id, stream, details: None, start_time: Some(self.now), exchanges: BTreeMap::new() };
         let replaced = self.connections.insert(id.serial, connection);
         assert!(replaced.is_none(), "the client reused the connection serial {}", id.serial);
     }
 
     fn close_connection(&mut self, serial: u32) {
         let Some(connection) = self.connections.remove(&serial) else { return };
-        for index in connection.exchange_indexes {
+        for index in connection.exchanges.into_keys() {
             let exchange = &mut self.records[connection.id.endpoint.peer].exchanges[index];
             if !exchange.is_answered {
                 exchange.end_time = self.now;
@@ -246,12 +246,15 @@ impl<'a> Network<'a> {
             message.len()
         );
         let request: Request = decode(message).expect("the client encodes valid requests");
-        let time = self.occupy_uplink(message.len());
+        let (time, relay_request) = (self.occupy_uplink(message.len()), find_relay_request(&request));
+        relay_request
+            .iter()
+            .for_each(|request| self.relays.record_request(&mut self.records, self.now, request));
         let connection =
             self.connections.get_mut(&id.serial).expect("the client sends only on open connections");
         let record = &mut self.records[id.endpoint.peer];
         let exchange_index = record.exchanges.len();
-        connection.exchange_indexes.push(exchange_index);
+        connection.exchanges.insert(exchange_index, relay_request.clone());
         record.exchanges.push(Exchange {
             replica: id.endpoint.replica,
             is_round: matches!(request, Request::Batch { tip: Some(_), .. }),
@@ -259,12 +262,12 @@ impl<'a> Network<'a> {
             end_time: self.now,
             is_answered: false,
         });
-        connection.stream.send_request(
-            time,
-            &request,
-            exchange_index,
-            Loss::new(self.setup, &mut self.random, record),
-        );
+        let complete_actions = |now, actions| match &relay_request {
+            Some(request) => self.relays.complete_messages(id.endpoint, now, request, actions),
+            None => actions,
+        };
+        let loss = Loss::new(self.setup, &mut self.random, record);
+        connection.stream.send_request(time, &request, exchange_index, complete_actions, loss);
         trace!(now = ?self.now, connection = ?id, requests = ?unpack_requests(&request), "message sent");
         record.message_count += 1;
         record.requests.extend(unpack_requests(&request));
@@ -319,12 +322,9 @@ impl<'a> Network<'a> {
         record.junk_byte_count += if reply.is_none() { bytes.len() } else { 0 };
         // A reply whose tag the path has corrupted is addressed to no request, and so is lost.
         if let DatagramRequest::Claim { nonce, tag, .. } = &record.datagrams[request_index].1
-            && let Some(DatagramReply::Claim { signed, tag: reply_tag, .. }) = reply
-            && reply_tag == *tag
-            && let genesis = self.setup.consensus.genesis().hash
-            && let key_pair = self.setup.peers[endpoint.peer].get_key_pair(endpoint.peer)
-            && let Some((claim, details)) =
-                signed.verify(&genesis, &key_pair.public_key(), &key_pair.signing_key(), nonce)
+            && let Some(DatagramReply::Claim { signed, tag: reply_tag, .. }) = &reply
+            && reply_tag == tag
+            && let Some((claim, details)) = self.setup.verify_claim(endpoint.peer, signed, nonce)
         {
             let first_request = record.datagrams.iter().find(
                 |(_, request)| matches!(request, DatagramRequest::Claim { nonce: other, .. } if other == nonce),
@@ -336,6 +336,12 @@ impl<'a> Network<'a> {
                 claim,
                 details: Some(details),
             });
+        } else if let DatagramRequest::Relay { tag, request, .. } = &record.datagrams[request_index].1
+            && let Some(DatagramReply::Data { tag: reply_tag, chunk }) = reply
+            && reply_tag == *tag
+        {
+            let request = request.clone();
+            self.relays.record_chunk(&mut self.records, self.now, &request, chunk);
         }
         self.machine.handle_input(self.now, Input::Datagram(&bytes));
     }
@@ -371,7 +377,15 @@ impl<'a> Network<'a> {
                 trace!(?now, connection = ?id, kind = message.first(), length = message.len(), "message received");
                 let exchange = &mut record.exchanges[exchange_index];
                 (exchange.end_time, exchange.is_answered) = (now, is_last);
+                let request_time = exchange.start_time;
                 let claimed = match decode(&message) {
+                    Ok(Response::RelayedClaims(reply)) => {
+                        let request = connection.exchanges[&exchange_index].as_ref();
+                        request.inspect(|request| {
+                            self.relays.record_reply(&mut self.records, now, request, &reply)
+                        });
+                        None
+                    }
                     Ok(Response::Details { details, .. }) => {
                         connection.details = Some(details);
                         None
@@ -380,12 +394,8 @@ impl<'a> Network<'a> {
                     Ok(Response::UnknownTip { claim, details }) => Some((claim, Some(details))),
                     _ => None,
                 };
-                record.claims.extend(claimed.map(|(claim, details)| DeliveredClaim {
-                    time: now,
-                    request_time: exchange.start_time,
-                    replica: id.endpoint.replica,
-                    claim,
-                    details,
+                self.records[id.endpoint.peer].claims.extend(claimed.map(|(claim, details)| {
+                    DeliveredClaim { time: now, request_time, replica: id.endpoint.replica, claim, details }
                 }));
                 return self.machine.handle_input(now, Input::Message(id, &message));
             }

@@ -11,7 +11,7 @@ use superblock_client::sync::Candidate;
 use superblock_wire::{KeyPair, Request};
 
 use super::setup::skip_ranges;
-use crate::adversary::{Action, Adversary, Session};
+use crate::adversary::{Action, Adversary, RelayFault, Session};
 
 /// A time after the end of every sync.
 pub const FOREVER: Duration = Duration::from_secs(1 << 30);
@@ -59,6 +59,8 @@ pub struct SimulatedPeer {
     pub answer_datagram: Arc<DatagramHandler>,
     /// What happens to datagrams; they are answered by default.
     pub datagrams: DatagramService,
+    /// How it relays claims; properly by default.
+    pub relay_fault: RelayFault,
     /// Whether its TCP port is open; true by default.
     pub accepts_streams: bool,
     /// The time for which it holds back its answer to each connect.
@@ -102,6 +104,7 @@ impl SimulatedPeer {
             accept_connection: Arc::new(accept_connection),
             answer_datagram: Arc::new(answer_datagram),
             datagrams: DatagramService::Answered,
+            relay_fault: RelayFault::None,
             accepts_streams: true,
             connect_delay: Duration::ZERO,
             round_trip: Duration::from_millis(100),
@@ -132,7 +135,7 @@ impl SimulatedPeer {
                 Action::schedule_datagrams(replies)
             },
         );
-        Self { accepts_streams: adversary.accepts_streams(), ..peer }
+        Self { accepts_streams: adversary.accepts_streams(), relay_fault: adversary.relay_fault(), ..peer }
     }
 
     /// Returns a peer that never sends, like a machine that is off.
@@ -189,6 +192,10 @@ impl SimulatedPeer {
 
     pub(super) fn is_partitioned(&self, time: Duration) -> bool {
         self.partitions.iter().any(|partition| partition.contains(&time))
+    }
+
+    pub(super) fn is_reachable(&self, time: Duration) -> bool {
+        !self.is_down(time) && !self.is_partitioned(time)
     }
 
     pub(super) fn count_restarts(&self, time: Duration) -> usize {

@@ -4,10 +4,14 @@ use std::{ops::Range, time::Duration};
 
 use rand::Rng;
 use superblock_chain::Consensus;
-use superblock_client::sync::{Candidate, StoredChain, SyncMachine, SyncOptions};
+use superblock_client::sync::{Candidate, Endpoint, StoredChain, SyncMachine, SyncOptions};
 use superblock_proof::Prover;
+use superblock_wire::{
+    Claim, ClaimDetails,
+    datagram::{Nonce, SignedClaim},
+};
 
-use super::{SimulatedPeer, SyncRecord, network::run_network};
+use super::{PeerContext, SimulatedPeer, SyncRecord, network::run_network};
 
 /// Which of the datagrams that reach the client's network are passed on to the client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,20 +100,55 @@ impl SyncSetup {
         run_network(self)
     }
 
+    /// Unless it `is_returning`, the client knows nothing from earlier syncs, whatever this setup says.
     pub(super) fn create_machine(
         &self,
         candidates: Vec<Candidate>,
-        stored: Option<StoredChain>,
+        is_returning: bool,
         random: &mut impl Rng,
     ) -> SyncMachine {
         let unix_time = self.unix_time.saturating_add_signed(self.clock_offset_seconds);
         let create =
             if self.uses_random_policy { SyncMachine::new_with_random_policy } else { SyncMachine::new };
-        create(self.consensus.clone(), self.options.clone(), candidates, stored, unix_time, random.random())
+        let options = SyncOptions {
+            has_used_datagrams: self.options.has_used_datagrams && is_returning,
+            ..self.options.clone()
+        };
+        let stored = self.stored.as_ref().filter(|_| is_returning).cloned();
+        create(self.consensus.clone(), options, candidates, stored, unix_time, random.random())
     }
 
     pub(super) fn list_candidates(&self) -> Vec<Candidate> {
         self.peers.iter().enumerate().map(|(index, peer)| peer.build_candidate(index)).collect()
+    }
+
+    pub(super) fn build_context(
+        &self,
+        endpoint: Endpoint,
+        now: Duration,
+        index: usize,
+        seed: u64,
+    ) -> PeerContext {
+        let peer = &self.peers[endpoint.peer];
+        let restart_count = peer.get_replica(endpoint.replica).count_restarts(now);
+        PeerContext {
+            now,
+            index,
+            query_round_index: 0,
+            restart_count,
+            seed,
+            key_pair: peer.get_key_pair(endpoint.peer),
+        }
+    }
+
+    pub(super) fn verify_claim(
+        &self,
+        peer: usize,
+        signed: &SignedClaim,
+        nonce: &Nonce,
+    ) -> Option<(Claim, ClaimDetails)> {
+        let key_pair = self.peers[peer].get_key_pair(peer);
+        signed.verify(&self.consensus.genesis().hash, &key_pair.public_key(), &key_pair.signing_key(), nonce)
     }
 
     /// Returns the time that `byte_count` bytes occupy the client's link.

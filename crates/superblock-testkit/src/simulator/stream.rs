@@ -156,12 +156,14 @@ impl<'a> Stream<'a> {
         loss.draw_delay(1, self.peer.round_trip + RETRANSMISSION_DELAY)
     }
 
-    /// Queues the answer to a request that leaves the client's link at `now`.
+    /// Queues the answer to a request that leaves the client's link at `now`. `complete_actions` gets the
+    /// peer's time and script.
     pub fn send_request(
         &mut self,
         now: Duration,
         request: &Request,
         exchange_index: usize,
+        complete_actions: impl FnOnce(Duration, Vec<Action>) -> Vec<Action>,
         mut loss: Loss<impl Rng>,
     ) {
         if self.has_ended {
@@ -172,7 +174,7 @@ impl<'a> Stream<'a> {
         let arrival_time = send_time + self.draw_loss_delay(&mut loss) + one_way;
         let now = self.peer.draw_service_time(arrival_time, loss.random);
         self.script_time = self.script_time.max(now + one_way);
-        let actions = (self.responder)(PeerContext { now, ..self.context }, request);
+        let actions = complete_actions(now, (self.responder)(PeerContext { now, ..self.context }, request));
         let is_whole_answer = !actions.iter().any(|action| action.is_final() || action.is_unknown_tip());
         let last_index = actions.iter().rposition(|action| action.get_message().is_some());
         for (index, action) in actions.into_iter().enumerate() {

@@ -11,7 +11,7 @@ use super::{
     random::{draw_duration, draw_element},
 };
 use crate::{
-    adversary::Action,
+    adversary::{Action, RelayFault},
     checker::adoption::{CLAIM_WINDOW, ROUND_TIMEOUT},
 };
 
@@ -44,6 +44,8 @@ pub struct Timing {
     /// Its reaction to datagrams that ask for data.
     datagram_reaction: Reaction,
     sample_reaction: Reaction,
+    /// Replaces its own.
+    relay_fault: Option<RelayFault>,
     /// Whether unrequested datagrams follow the client's first one.
     has_flood: bool,
 }
@@ -93,6 +95,7 @@ impl TimingKind {
                 prompt_count: draw_element(random, &[0, 0, 0, 1, 2]),
                 datagram_reaction: draw_element(random, Reaction::VARIANTS),
                 sample_reaction: draw_element(random, Reaction::VARIANTS),
+                relay_fault: Some(draw_element(random, RelayFault::VARIANTS)),
                 has_flood: false,
             },
             Self::StallOnSamples => staller,
@@ -111,6 +114,7 @@ impl TimingKind {
 impl Timing {
     pub(super) fn apply_to(self, mut peer: SimulatedPeer) -> SimulatedPeer {
         peer.connect_delay += self.connect_delay;
+        peer.relay_fault = self.relay_fault.unwrap_or(peer.relay_fault);
         if self.datagram_reaction != Reaction::Answer {
             peer = peer.withhold_datagram_data();
         }

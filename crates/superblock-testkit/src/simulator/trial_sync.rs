@@ -3,6 +3,7 @@
 use std::{mem, time::Duration};
 
 use rand::{Rng, seq::SliceRandom};
+use strum::VariantArray;
 use superblock_client::sync::Transport;
 
 use super::{
@@ -12,6 +13,7 @@ use super::{
     random::{derive_random, draw_duration, draw_element, draw_log_duration, draw_log_uniform},
     trial::HONEST_STORED_COUNT,
 };
+use crate::adversary::RelayFault;
 
 pub(super) const LIST_LENGTHS: [usize; 9] = [8, 12, 16, 20, 24, 24, 32, 32, 100];
 /// The hostile share of the list after its first eight peers.
@@ -167,6 +169,11 @@ impl Trial {
         random: &mut impl Rng,
     ) -> SyncPlan {
         let (mut peers, roles): (Vec<_>, Vec<_>) = list.into_iter().unzip();
+        let common_relay_fault = random.random_bool(0.5).then(|| draw_element(random, RelayFault::VARIANTS));
+        for (peer, _) in peers.iter_mut().zip(&roles).filter(|(_, role)| !role.is_honest()) {
+            peer.relay_fault =
+                common_relay_fault.unwrap_or_else(|| draw_element(random, RelayFault::VARIANTS));
+        }
         let is_slow_link = random.random_bool(0.15);
         peers.iter_mut().for_each(|peer| draw_route(peer, is_slow_link, random));
         let stored = &self.stored_chains[random.random_range(0..self.stored_chains.len())];
@@ -199,6 +206,8 @@ impl Trial {
             seed: random.random(),
             ..SyncSetup::new(&self.honest.prover, peers)
         };
+        setup.options.has_used_datagrams = stored.is_some() && random.random_bool(0.8);
+        setup.options.direct_peer_count = draw_element(random, &[1, 3, 8, 8, 8, 8]);
         setup.options.transport = match random.random_range(0..10) {
             0 => Transport::Streams,
             1 => Transport::Proxy,

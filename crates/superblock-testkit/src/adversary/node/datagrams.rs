@@ -11,7 +11,9 @@ pub(super) async fn serve_datagrams(socket: UdpSocket, key_pair: Arc<KeyPair>, r
     let (socket, mut buffer) = (Arc::new(socket), [0; MAXIMUM_DATAGRAM_SIZE]);
     for seed in 0.. {
         let Ok((length, client)) = socket.recv_from(&mut buffer).await else { continue };
-        for (delay, reply) in create_source(&recent).respond_to_datagram(&key_pair, &buffer[..length], seed) {
+        for (delay, reply) in
+            create_source(&recent, &key_pair).respond_to_datagram(&key_pair, &buffer[..length], seed)
+        {
             let socket = socket.clone();
             let send_reply = async move {
                 if let Err(error) = socket.send_to(&reply, client).await {

@@ -93,8 +93,10 @@ pub async fn run_hostile_node(mut options: HostileNodeOptions) -> anyhow::Result
     }
 }
 
-fn create_source(recent: &RecentAdversaries) -> HostileSource {
-    HostileSource::new(recent.borrow().iter().cloned().collect())
+fn create_source(recent: &RecentAdversaries, key_pair: &Arc<KeyPair>) -> HostileSource {
+    let mut source = HostileSource::new(recent.borrow().iter().cloned().collect());
+    source.relay_key_pair = Some(key_pair.clone());
+    source
 }
 
 async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {

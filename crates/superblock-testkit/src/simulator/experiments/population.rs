@@ -1,16 +1,17 @@
 //! Phones that arrive in an open loop at 20 nodes of one core each.
 
-use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::Range, sync::Arc, time::Duration};
 
 use indicatif::ProgressBar;
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
 use superblock_chain::BlockReference;
+use superblock_proof::Prover;
 
 use super::{compute_fraction, hostile_pool::SHORT_BLOCK_COUNT};
 use crate::{
-    adversary::{Adversary, AdversaryOptions, Fault, Strategy},
+    adversary::{Adversary, AdversaryOptions, Fault, RelayFault, Strategy},
     client_state::OFFLINE_BLOCK_COUNT,
     percentile::compute_percentiles,
     simulator::{
@@ -37,12 +38,16 @@ const VERIFIED_SHARE_TARGET: f64 = 0.99;
 pub enum PopulationCase {
     /// A load below the capacity.
     Steady,
-    /// Twice the capacity for 20 s, between two phases of low load.
+    /// 1.5 times the capacity for 20 s, between two phases of low load.
     Overload,
+    /// Five times the capacity for 2 s, between two phases of low load.
+    Burst,
     /// During the second phase, a random node loses power for 5 s, every 2 to 3 s.
     PowerLoss,
     /// 7 nodes of unlimited capacity serve a superblock fork.
     Fork,
+    /// 7 nodes of unlimited capacity claim the honest tip first, omit every relayed claim and send no data.
+    HostileSources,
 }
 
 impl PopulationCase {
@@ -50,9 +55,10 @@ impl PopulationCase {
     pub fn list_phases(self) -> &'static [(u32, u32)] {
         match self {
             Self::Steady => &[(10_000, 20)],
-            Self::Overload => &[(5000, 5), (40_000, 20), (5000, 40)],
+            Self::Overload => &[(5000, 5), (30_000, 20), (5000, 30)],
+            Self::Burst => &[(5000, 5), (100_000, 2), (5000, 30)],
             Self::PowerLoss => &[(10_000, 5), (10_000, 30), (10_000, 30)],
-            Self::Fork => &[(10_000, 20)],
+            Self::Fork | Self::HostileSources => &[(10_000, 20)],
         }
     }
 }
@@ -68,6 +74,10 @@ pub struct PopulationOptions {
     pub phases: Vec<(u32, u32)>,
     /// One simulated phone stands for this many: nodes are that much slower, and arrivals that much rarer.
     pub scale: u32,
+    /// If not, every node omits all relayed claims.
+    pub has_relays: bool,
+    /// The peers that a phone asks directly at first.
+    pub direct_peer_count: usize,
 }
 
 /// One phase of one case. Rates are multiplied by the scale.
@@ -158,6 +168,27 @@ fn draw_times(range: &Range<Duration>, mut draw_interval: impl FnMut() -> Durati
     times.skip(1).take_while(|time| range.contains(time)).collect()
 }
 
+fn build_hostile_peer(case: PopulationCase, honest: &Arc<Prover>, seed: u64) -> Option<SimulatedPeer> {
+    match case {
+        PopulationCase::Fork => {
+            let options = AdversaryOptions {
+                fork_depth: FORK_DEPTH,
+                fault: Some(Fault::None),
+                has_forged_ancestors: Some(false),
+                ..AdversaryOptions::new(Strategy::SuperblockFork, seed)
+            };
+            Some(SimulatedPeer::from_adversary(
+                &Adversary::build(options, honest.view().clone()).expect("the options are in range"),
+            ))
+        }
+        PopulationCase::HostileSources => {
+            let peer = SimulatedPeer::from_prover(honest).withhold_data_from(Duration::ZERO);
+            Some(SimulatedPeer { round_trip: peer.round_trip * 9 / 10, ..peer })
+        }
+        _ => None,
+    }
+}
+
 fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<PopulationRow> {
     let (honest, random) =
         (build_history(SHORT_BLOCK_COUNT, options.seed), &mut derive_random(options.seed, 0));
@@ -174,18 +205,12 @@ fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<Population
         start_times
             .extend(draw_times(times, || mean_interval.mul_f64(-libm::log1p(-random.random::<f64>()))));
     }
-    let mut peers = vec![SimulatedPeer::from_prover(&honest); NODE_COUNT];
+    let relay_fault = if options.has_relays { RelayFault::None } else { RelayFault::OmitAll };
+    let mut peers = vec![SimulatedPeer { relay_fault, ..SimulatedPeer::from_prover(&honest) }; NODE_COUNT];
     let mut cost_factors =
         [(); NODE_COUNT].map(|()| f64::from(options.scale) * random.random_range(COST_FACTORS)).to_vec();
-    if case == PopulationCase::Fork {
-        let options = AdversaryOptions {
-            fork_depth: FORK_DEPTH,
-            fault: Some(Fault::None),
-            has_forged_ancestors: Some(false),
-            ..AdversaryOptions::new(Strategy::SuperblockFork, options.seed)
-        };
-        let adversary = Adversary::build(options, honest.view().clone()).expect("the options are in range");
-        peers[..HOSTILE_COUNT].fill(SimulatedPeer::from_adversary(&adversary));
+    if let Some(peer) = build_hostile_peer(case, &honest, options.seed) {
+        peers[..HOSTILE_COUNT].fill(SimulatedPeer { relay_fault: RelayFault::OmitAll, ..peer });
         cost_factors[..HOSTILE_COUNT].fill(0.0);
     }
     if let (PopulationCase::PowerLoss, [_, (_, times), ..] | [(_, times)]) = (case, &phases[..]) {
@@ -194,8 +219,10 @@ fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<Population
         }
     }
     let stored = build_stored_chain(&build_branch(&honest, SHORT_BLOCK_COUNT - OFFLINE_BLOCK_COUNT, 0, 0));
-    let sync = SyncSetup { stored: Some(stored), seed: random.random(), ..SyncSetup::new(&honest, peers) };
-    let results = PopulationSetup { sync, cost_factors, start_times }.run_syncs();
+    let mut sync =
+        SyncSetup { stored: Some(stored), seed: random.random(), ..SyncSetup::new(&honest, peers) };
+    (sync.options.has_used_datagrams, sync.options.direct_peer_count) = (true, options.direct_peer_count);
+    let results = PopulationSetup { sync, scale: options.scale, cost_factors, start_times }.run_syncs();
     phases
         .iter()
         .map(|phase| PopulationRow::new(case, phase, options.scale, &results, honest.tip()))

@@ -103,8 +103,8 @@ fn describe_peer(text: &mut String, plan: &SyncPlan, record: &SyncRecord, index:
     };
     writeln!(
         text,
-        "peer {index}: {name}, remembered {}, signing key known {}",
-        peer.is_remembered, peer.is_signing_key_known
+        "peer {index}: {name}, remembered {}, signing key known {}, relay fault {}",
+        peer.is_remembered, peer.is_signing_key_known, peer.relay_fault
     )?;
     for replica in 0..=peer.replicas.len() {
         let route = peer.get_replica(replica);
@@ -180,8 +180,9 @@ pub fn describe_sync(options: ReplayOptions) -> anyhow::Result<String> {
         setup.stored.as_ref().map(|stored| describe_tip(&plan, stored.proof.tip().to_reference()));
     writeln!(
         text,
-        "client: {:?}, suspensions {:?}, list of {}, skipped {}, stored {stored_tip:?}",
+        "client: {:?}, {} direct peers, suspensions {:?}, list of {}, skipped {}, stored {stored_tip:?}",
         setup.options.transport,
+        setup.options.direct_peer_count,
         setup.suspensions,
         setup.peers.len(),
         plan.count_skipped_peers(&record)

@@ -1,6 +1,7 @@
 //! Many phones on one virtual clock, against nodes of finite capacity. Links have a delay, and no other limit.
 
 mod node;
+mod relay;
 mod service;
 
 use std::{
@@ -13,7 +14,10 @@ use rand_pcg::Pcg64Mcg;
 use superblock_chain::BlockReference;
 use superblock_client::sync::{Action, ConnectionFailure, ConnectionId, Input, StateMachine, SyncMachine};
 
-use self::node::Core;
+use self::{
+    node::Core,
+    relay::{Relay, RelayEvent},
+};
 use super::{Responder, SimulatedPeer, SyncSetup};
 
 /// The share of the phones that have no stored chain.
@@ -25,6 +29,8 @@ pub(super) struct PopulationSetup {
     pub sync: SyncSetup,
     /// By node, the multiple of each cost that it pays. A node with 0 has no limit.
     pub cost_factors: Vec<f64>,
+    /// The real phones that one simulated phone stands for, which is a factor of each of `cost_factors`.
+    pub scale: u32,
     /// When each phone starts its one sync.
     pub start_times: Vec<Duration>,
 }
@@ -80,6 +86,10 @@ enum Event {
     Work {
         node: usize,
     },
+    Relay {
+        node: usize,
+        event: RelayEvent,
+    },
     PowerLoss {
         node: usize,
     },
@@ -111,6 +121,7 @@ struct Phone {
 
 struct Node {
     core: Core<service::Job>,
+    relay: Relay,
     has_work_event: bool,
 }
 
@@ -125,6 +136,7 @@ struct EventQueue<'a> {
 struct Population<'a> {
     setup: &'a SyncSetup,
     queue: EventQueue<'a>,
+    scale: u32,
     random: Pcg64Mcg,
     nodes: Vec<Node>,
     /// The phones whose sync is running.
@@ -148,11 +160,16 @@ impl PopulationSetup {
         let mut population = Population {
             setup: &self.sync,
             queue,
+            scale: self.scale,
             random: Pcg64Mcg::seed_from_u64(self.sync.seed),
             nodes: self
                 .cost_factors
                 .iter()
-                .map(|factor| Node { core: Core::new(*factor), has_work_event: false })
+                .map(|factor| Node {
+                    core: Core::new(*factor),
+                    relay: Relay::default(),
+                    has_work_event: false,
+                })
                 .collect(),
             phones: HashMap::new(),
             results: Vec::new(),
@@ -189,7 +206,11 @@ impl Population<'_> {
                 self.receive_packet(phone, node, packet, loss_count)
             }
             Event::Work { node } => self.run_job(node),
-            Event::PowerLoss { node } => self.nodes[node].core.clear_jobs(),
+            Event::Relay { node, event } => self.handle_relay_event(node, event),
+            Event::PowerLoss { node } => {
+                self.nodes[node].core.clear_jobs();
+                self.nodes[node].relay = Relay::default();
+            }
         }
     }
 
@@ -197,8 +218,8 @@ impl Population<'_> {
         let mut nodes = Vec::from_iter(0..self.nodes.len());
         nodes.shuffle(&mut self.random);
         let candidates = nodes.iter().map(|node| self.setup.peers[*node].build_candidate(*node)).collect();
-        let stored = self.setup.stored.as_ref().filter(|_| !self.random.random_bool(NEW_PHONE_SHARE));
-        let machine = self.setup.create_machine(candidates, stored.cloned(), &mut self.random);
+        let is_returning = !self.random.random_bool(NEW_PHONE_SHARE);
+        let machine = self.setup.create_machine(candidates, is_returning, &mut self.random);
         let (timer, connections, request_count, connection_count) = Default::default();
         let start_time = self.queue.now;
         self.phones.insert(

@@ -17,6 +17,8 @@ const ADMITTED_WEIGHT: f64 = 6.0;
 /// What a job is, as far as the order of work depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum JobKind {
+    /// The request of another node's relay.
+    Peer,
     Claim,
     Handshake,
     /// A datagram with a cookie.
@@ -38,6 +40,7 @@ pub(super) struct Core<J> {
     ring_free_time: Duration,
     /// When those packets and the current job will be done.
     pub free_time: Duration,
+    peer_jobs: VecDeque<J>,
     /// The jobs of answered phones. Each phone has one address and few requests, so their order is fair.
     admitted_jobs: VecDeque<QueuedJob<J>>,
     new_jobs: VecDeque<QueuedJob<J>>,
@@ -64,6 +67,7 @@ impl<J> Core<J> {
             Default::default();
         Self {
             cost_factor,
+            peer_jobs: VecDeque::new(),
             ring_free_time,
             free_time,
             admitted_jobs,
@@ -81,7 +85,7 @@ impl<J> Core<J> {
     /// Charges one packet, which interrupts the current job. Returns false if the ring was full.
     pub fn receive_packet(&mut self, now: Duration) -> bool {
         let cost = PACKET_COST.mul_f64(self.cost_factor);
-        let is_received = self.ring_free_time <= now + RING_LENGTH * cost;
+        let is_received = !self.is_ring_full(now);
         if is_received {
             self.ring_free_time = self.ring_free_time.max(now) + cost;
             self.free_time = self.free_time.max(now) + cost;
@@ -89,15 +93,22 @@ impl<J> Core<J> {
         is_received
     }
 
+    pub fn is_ring_full(&self, now: Duration) -> bool {
+        self.ring_free_time > now + RING_LENGTH * PACKET_COST.mul_f64(self.cost_factor)
+    }
+
     pub fn is_backlog_full(&self) -> bool {
         self.handshake_count >= BACKLOG_LENGTH
     }
 
     pub fn has_jobs(&self) -> bool {
-        !self.admitted_jobs.is_empty() || !self.new_jobs.is_empty()
+        !self.peer_jobs.is_empty() || !self.admitted_jobs.is_empty() || !self.new_jobs.is_empty()
     }
 
     pub fn queue_job(&mut self, now: Duration, kind: JobKind, job: J) {
+        if kind == JobKind::Peer {
+            return self.peer_jobs.push_back(job);
+        }
         self.handshake_count += usize::from(kind == JobKind::Handshake);
         let jobs = if kind.is_admitted() { &mut self.admitted_jobs } else { &mut self.new_jobs };
         if jobs.len() == jobs.capacity() {
@@ -107,8 +118,11 @@ impl<J> Core<J> {
         jobs.push_back(QueuedJob { kind, arrival_time: now, job });
     }
 
-    /// Removes the next job: the oldest of an answered phone, or the newest of a new one.
+    /// Removes the next job: another node's, the oldest of an answered phone, or the newest of a new one.
     pub fn take_job(&mut self, now: Duration) -> Option<(JobKind, J)> {
+        if let Some(job) = self.peer_jobs.pop_front() {
+            return Some((JobKind::Peer, job));
+        }
         loop {
             let queued = match self.new_jobs.is_empty() || self.admitted_lead <= 0.0 {
                 true => self.admitted_jobs.pop_front().or_else(|| self.new_jobs.pop_back()),
@@ -124,6 +138,9 @@ impl<J> Core<J> {
     /// Charges the `cost` of a job that starts at `now`.
     pub fn charge_job(&mut self, now: Duration, kind: JobKind, cost: Duration) {
         self.free_time = self.free_time.max(now) + cost.mul_f64(self.cost_factor);
+        if kind == JobKind::Peer {
+            return;
+        }
         let (weight, other_jobs) =
             if kind.is_admitted() { (1.0, &self.new_jobs) } else { (-ADMITTED_WEIGHT, &self.admitted_jobs) };
         self.admitted_lead =

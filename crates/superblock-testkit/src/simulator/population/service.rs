@@ -3,17 +3,23 @@
 use std::time::Duration;
 
 use rand::Rng;
-use superblock_client::sync::ConnectionId;
-use superblock_wire::{datagram::DatagramRequest, decode};
+use superblock_client::sync::{ConnectionId, Endpoint};
+use superblock_wire::{
+    datagram::{DatagramReply, DatagramRequest, Nonce},
+    decode,
+    relay::RelayRequest,
+};
 
 use super::{
     Connection, Event, Packet, Population, Reply,
     node::{JobKind, PACKET_COST},
+    relay::Route,
 };
 use crate::{
-    adversary::Action,
+    adversary::{Action, RelayFault},
     simulator::{
         PeerContext,
+        relay::find_relay_request,
         stream::{CONNECT_RETRANSMISSION_DELAY, PACKET_BYTES, RETRANSMISSION_DELAY},
     },
 };
@@ -23,8 +29,26 @@ const REQUEST_COST: Duration = Duration::from_micros(15);
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
 
 pub(super) enum Job {
-    Datagram { phone: usize, datagram: Vec<u8> },
-    Message { phone: usize, id: ConnectionId, index: usize },
+    Datagram {
+        phone: usize,
+        datagram: Vec<u8>,
+    },
+    Message {
+        phone: usize,
+        id: ConnectionId,
+        index: usize,
+    },
+    /// The request of the relay `origin`.
+    Peer {
+        origin: usize,
+        root: Nonce,
+    },
+    /// A reply with relayed claims, on the connection `id` or by datagram.
+    Reply {
+        phone: usize,
+        id: Option<ConnectionId>,
+        actions: Vec<Action>,
+    },
 }
 
 impl Population<'_> {
@@ -32,17 +56,8 @@ impl Population<'_> {
         self.phones.get_mut(&phone)?.connections.get_mut(&id)
     }
 
-    fn draw_context(&mut self, node: usize) -> PeerContext {
-        let (peer, now) = (&self.setup.peers[node], self.queue.now);
-        let (restart_count, key_pair) = (peer.count_restarts(now), peer.get_key_pair(node));
-        PeerContext {
-            now,
-            index: 0,
-            query_round_index: 0,
-            restart_count,
-            seed: self.random.random(),
-            key_pair,
-        }
+    pub(super) fn draw_context(&mut self, node: usize) -> PeerContext {
+        self.setup.build_context(Endpoint { peer: node, replica: 0 }, self.queue.now, 0, self.random.random())
     }
 
     fn send_reply(&mut self, phone: usize, node: usize, time: Duration, reply: Reply) {
@@ -93,7 +108,7 @@ impl Population<'_> {
         }
     }
 
-    fn schedule_work(&mut self, index: usize) {
+    pub(super) fn schedule_work(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         if node.core.has_jobs() && !node.has_work_event {
             node.has_work_event = true;
@@ -101,17 +116,50 @@ impl Population<'_> {
         }
     }
 
-    /// Returns the script for a message, or `None` if its connection has been closed.
-    fn answer_message(
+    /// Takes over the last of `actions`, which omits every claim, if `node` relays properly.
+    fn defer_relayed_claims(
         &mut self,
-        context: PeerContext,
+        node: usize,
         phone: usize,
-        id: ConnectionId,
-        index: usize,
-    ) -> Option<Vec<Action>> {
-        let connection = self.find_connection(phone, id)?;
-        let request = decode(&connection.messages[index]).expect("the client encodes valid requests");
-        Some(connection.responder.as_mut()?.0(context, &request))
+        route: Route,
+        request: &RelayRequest,
+        actions: &mut Vec<Action>,
+    ) {
+        if self.setup.peers[node].relay_fault == RelayFault::None {
+            actions.pop();
+            self.queue_relay_request(node, phone, route, request);
+        }
+    }
+
+    /// Returns the phone, the connection and the script of the reply to `job`, if it has one.
+    fn answer_job(&mut self, node: usize, job: Job) -> Option<(usize, Option<ConnectionId>, Vec<Action>)> {
+        let context = self.draw_context(node);
+        match job {
+            Job::Datagram { phone, datagram } => {
+                let mut actions = (self.setup.peers[node].answer_datagram)(context, &datagram);
+                if let Some(DatagramRequest::Relay { tag, request, .. }) = DatagramRequest::decode(&datagram)
+                    && let Some(DatagramReply::Data { .. }) =
+                        DatagramReply::decode(actions.last()?.get_message()?)
+                {
+                    self.defer_relayed_claims(node, phone, Route::Datagram(tag), &request, &mut actions);
+                }
+                Some((phone, None, actions))
+            }
+            Job::Message { phone, id, index } => {
+                let connection = self.find_connection(phone, id)?;
+                let request = decode(&connection.messages[index]).expect("the client encodes valid requests");
+                let mut actions = connection.responder.as_mut()?.0(context, &request);
+                if let Some(request) = find_relay_request(&request) {
+                    self.defer_relayed_claims(node, phone, Route::Stream(id), &request, &mut actions);
+                }
+                Some((phone, Some(id), actions))
+            }
+            Job::Peer { origin, root } => {
+                self.answer_relay(node, origin, root);
+                None
+            }
+            Job::Reply { phone, id, actions } => Some((phone, id, actions)),
+        }
     }
 
     /// Runs the next job of `node`, if it is free. Of a script, only messages and a close have an effect.
@@ -120,19 +168,16 @@ impl Population<'_> {
         if core.free_time <= now
             && let Some((kind, job)) = core.take_job(now)
         {
-            let context = self.draw_context(node);
-            let (phone, id, actions) = match job {
-                Job::Datagram { phone, datagram } => {
-                    (phone, None, (self.setup.peers[node].answer_datagram)(context, &datagram))
-                }
-                Job::Message { phone, id, index } => {
-                    (phone, Some(id), self.answer_message(context, phone, id, index).unwrap_or_default())
-                }
-            };
+            let (phone, id, actions) = self.answer_job(node, job).unwrap_or_default();
             let lengths = actions.iter().filter_map(Action::get_message).map(<[u8]>::len);
             let packet_count =
                 if id.is_some() { lengths.sum::<usize>().div_ceil(PACKET_BYTES) } else { lengths.count() };
-            let cost = if kind == JobKind::Handshake { HANDSHAKE_COST } else { REQUEST_COST };
+            let cost = match kind {
+                JobKind::Handshake => HANDSHAKE_COST,
+                // Both sides of the exchange. The number of batches does not fall with that of the phones.
+                JobKind::Peer => (REQUEST_COST + 4 * PACKET_COST) / self.scale,
+                _ => REQUEST_COST,
+            };
             self.nodes[node].core.charge_job(now, kind, cost + packet_count as u32 * PACKET_COST);
             for action in actions {
                 let reply = match (action, id) {
