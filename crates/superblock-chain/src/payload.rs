@@ -78,19 +78,45 @@ pub fn check_payload(transactions: &[Transaction], expected_root: Hash) -> Resul
     (root == expected_root).then_some(()).ok_or(ValidationError::WrongPayload { root, expected_root })
 }
 
+/// The Merkle tree of one block's transactions.
+#[derive(Clone, Debug)]
+pub struct PayloadTree {
+    /// From the leaves to the root.
+    rows: Vec<Vec<Hash>>,
+}
+
+impl PayloadTree {
+    /// Hashes `transactions`.
+    pub fn new(transactions: &[Transaction]) -> Self {
+        let compute_next_row = |row: &Vec<Hash>| (row.len() > 1).then(|| compute_parent_row(row));
+        Self { rows: std::iter::successors(Some(compute_leaf_row(transactions)), compute_next_row).collect() }
+    }
+
+    /// Returns the memory that the tree occupies.
+    pub fn count_bytes(&self) -> usize {
+        self.rows.iter().map(|row| size_of_val(row) + size_of_val(row.as_slice())).sum()
+    }
+
+    /// Returns the first index of the transaction with `id`.
+    pub fn find_index(&self, id: &Hash) -> Option<usize> {
+        let expected_leaf = compute_leaf(id);
+        self.rows[0].iter().position(|leaf| *leaf == expected_leaf)
+    }
+
+    /// Returns the path of the transaction with `id`, or `None` if the block lacks it.
+    pub fn build_path(&self, id: &Hash) -> Option<Vec<PathStep>> {
+        let leaf_index = self.find_index(id)?;
+        let steps = self.rows.iter().enumerate().filter_map(|(depth, row)| {
+            let index = leaf_index >> depth;
+            row.get(index ^ 1).copied().map(if index % 2 == 0 { PathStep::Right } else { PathStep::Left })
+        });
+        Some(steps.collect())
+    }
+}
+
 /// Returns the path of the transaction with `id`, or `None` if `transactions` lack it.
 pub fn build_path(transactions: &[Transaction], id: &Hash) -> Option<Vec<PathStep>> {
-    let mut row = compute_leaf_row(transactions);
-    let expected_leaf = compute_leaf(id);
-    let mut index = row.iter().position(|leaf| *leaf == expected_leaf)?;
-    let mut path = Vec::new();
-    while row.len() > 1 {
-        let make_step = if index % 2 == 0 { PathStep::Right } else { PathStep::Left };
-        path.extend(row.get(index ^ 1).copied().map(make_step));
-        row = compute_parent_row(&row);
-        index /= 2;
-    }
-    Some(path)
+    PayloadTree::new(transactions).build_path(id)
 }
 
 /// Returns the payload root that `path` leads to from the transaction with `id`.

@@ -1,9 +1,12 @@
 //! Read access to one chain.
 
+use std::sync::Arc;
+
 use crate::{
     BlockReference, CompactHeader, Consensus, Hash, Header, SealedHeader, Transaction, Work,
     history::NodePosition,
     interlink::{InterlinkEntry, Witness},
+    payload::PayloadTree,
 };
 
 /// What a prover needs to know about one block.
@@ -76,6 +79,16 @@ pub trait ChainView: Send + Sync {
     /// Announces reads of the nodes at `positions`, so that their cache misses can overlap. A leaf
     /// stands for its block's record. It has no effect on any result.
     fn preload_nodes(&self, _positions: &mut dyn Iterator<Item = NodePosition>) {}
+
+    /// Returns the hash and the `higher_level_height` of the block at `height`.
+    fn read_link(&self, height: u64) -> Result<(Hash, u64), ReadError> {
+        self.read_record(height).map(|record| (record.hash, record.higher_level_height))
+    }
+
+    /// Returns the tree of the transactions of the block at `height`.
+    fn read_payload_tree(&self, height: u64) -> Result<Arc<PayloadTree>, ReadError> {
+        Ok(Arc::new(PayloadTree::new(&self.read_transactions(height)?)))
+    }
 
     /// Returns the tip.
     fn read_tip(&self) -> Result<BlockRecord, ReadError> {

@@ -198,7 +198,7 @@ impl InclusionProof {
     /// chain of `view` lacks the transaction with `id`.
     pub fn build(view: &dyn ChainView, id: &Hash, stable_height: u64) -> Result<Option<Self>, ReadError> {
         let Some(height) = view.find_transaction(id)? else { return Ok(None) };
-        let Some(payload_path) = payload::build_path(&view.read_transactions(height)?, id) else {
+        let Some(payload_path) = view.read_payload_tree(height)?.build_path(id) else {
             return Ok(None);
         };
         let root_height = stable_height.min(view.tip_height());

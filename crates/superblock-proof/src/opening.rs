@@ -119,9 +119,9 @@ impl OpenedBlock {
             walks.retain(|(height, preceding_height, _)| height > preceding_height);
             view.preload_nodes(&mut walks.iter().map(|(height, ..)| NodePosition::from_height(*height)));
             for (height, _, interlink) in &mut walks {
-                let record = view.read_record(*height)?;
-                interlink.push(record.hash);
-                *height = record.higher_level_height.min(*height - 1);
+                let (hash, higher_level_height) = view.read_link(*height)?;
+                interlink.push(hash);
+                *height = higher_level_height.min(*height - 1);
             }
         }
         Ok(blocks)

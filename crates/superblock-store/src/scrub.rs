@@ -13,6 +13,13 @@ pub struct ScrubCursor {
     position: Option<(u64, ScrubPosition)>,
 }
 
+impl ScrubCursor {
+    /// Returns whether the next step on `view` verifies the log, during which commits wait.
+    pub fn is_at_log(&self, view: &crate::StoreView) -> bool {
+        view.find_segment(self.height).is_none()
+    }
+}
+
 /// The result of [`Store::scrub_next`].
 #[derive(Clone, Copy, Debug)]
 pub struct ScrubStep {

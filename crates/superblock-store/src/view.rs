@@ -140,6 +140,17 @@ impl StoreView {
         self.segments.iter().rev().find_map(|segment| segment.find_height(hash).transpose()).transpose()
     }
 
+    /// Like [`ChainView::find_transaction`], but `contains_id` decides for each sealed block that the index names.
+    pub fn find_transaction_with(
+        &self,
+        id: &Hash,
+        contains_id: impl Fn(u64) -> Result<bool, ReadError>,
+    ) -> Result<Option<u64>, ReadError> {
+        let search_segment = |segment: &Segment| segment.find_transaction(id, &contains_id).transpose();
+        let sealed_height = self.index.find_candidates(id, &self.segments).find_map(search_segment);
+        Ok(sealed_height.transpose()?.or_else(|| self.tail.find_transaction(id)))
+    }
+
     /// Returns the block at `height` with its history nodes and transactions.
     pub fn read_block(&self, height: u64) -> Result<Block, ReadError> {
         match self.locate_height(height)? {
@@ -271,11 +282,9 @@ impl ChainView for StoreView {
     }
 
     fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
-        let sealed_height = self
-            .index
-            .find_candidates(id, &self.segments)
-            .find_map(|segment| segment.find_transaction(id).transpose());
-        Ok(sealed_height.transpose()?.or_else(|| self.tail.find_transaction(id)))
+        self.find_transaction_with(id, |height| {
+            Ok(self.read_transactions(height)?.iter().any(|transaction| transaction.compute_id() == *id))
+        })
     }
 
     fn find_height_by_work(&self, work: Work) -> Result<u64, ReadError> {

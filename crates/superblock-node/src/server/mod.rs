@@ -7,6 +7,7 @@
 //! - The connection table bounds connections and unsent bytes.
 
 mod cache;
+mod cached_view;
 mod connection;
 pub(crate) mod connection_table;
 mod datagram_socket;
@@ -145,7 +146,12 @@ async fn remove_expired(server: &Arc<Server>) {
         let server = server.clone();
         run_blocking(move || {
             server.scheduler.remove_expired(Instant::now());
-            server.tips.remove_expired(&server.node.load_snapshot(), Instant::now());
+            let snapshot = server.node.load_snapshot();
+            server.tips.remove_expired(&snapshot, Instant::now());
+            server
+                .tips
+                .refresh_caches(&snapshot)
+                .unwrap_or_else(|error| server.node.report_read_error(&error));
         })
         .await;
     }

@@ -15,7 +15,7 @@ use super::{Server, cache::Cache, metrics::Event};
 use crate::Snapshot;
 
 /// Returning phones keep the history of this many recent blocks in the page cache.
-const RECENT_BLOCK_COUNT: u64 = 1 << 16;
+pub(super) const RECENT_BLOCK_COUNT: u64 = 1 << 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct UpdateKey {
@@ -40,14 +40,15 @@ impl Default for Caches {
 pub(super) struct NodeSource {
     server: Arc<Server>,
     snapshot: Arc<Snapshot>,
+    prover: Arc<Prover>,
 }
 
 impl NodeSource {
     /// Takes the current snapshot, and retains its tip for the clients that hear of it.
     pub(super) fn load(server: &Arc<Server>) -> Self {
         let snapshot = server.node.load_snapshot();
-        server.tips.retain_prover(snapshot.shared_prover(), Instant::now());
-        Self { server: server.clone(), snapshot }
+        let prover = server.tips.retain_tip(&snapshot, Instant::now());
+        Self { server: server.clone(), snapshot, prover }
     }
 
     pub(super) fn get_current_tip(&self) -> ShortHash {
@@ -99,7 +100,7 @@ impl NodeSource {
 
 impl TipSource for NodeSource {
     fn get_current_prover(&self) -> Arc<Prover> {
-        self.snapshot.shared_prover().clone()
+        self.prover.clone()
     }
 
     fn find_prover(&self, tip: &ShortHash) -> Option<Arc<Prover>> {

@@ -2,15 +2,17 @@
 
 use std::{
     collections::HashMap,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use superblock_chain::{ChainView, ReadError};
 use superblock_proof::Prover;
+use superblock_store::StoreView;
 use superblock_wire::message::{ShortHash, shorten_hash};
 
+use super::cached_view::ViewCaches;
 use crate::Snapshot;
 
 /// The number of tips that are kept besides the last 2k blocks.
@@ -26,6 +28,9 @@ pub(super) struct TipCache {
     /// Makes concurrent requests for one block wait for one build.
     build_lock: Mutex<()>,
     retention: Duration,
+    view_caches: Arc<ViewCaches>,
+    /// The latest snapshot's prover, and the same proof on a cached view.
+    current: Mutex<(Weak<Prover>, Weak<Prover>)>,
 }
 
 fn count_served_ancestors(view: &dyn ChainView) -> u64 {
@@ -33,7 +38,7 @@ fn count_served_ancestors(view: &dyn ChainView) -> u64 {
 }
 
 /// Returns the chain of `snapshot` up to `tip`, if that is one of its served ancestors.
-fn find_prefix(snapshot: &Snapshot, tip: &ShortHash) -> Result<Option<Arc<dyn ChainView>>, ReadError> {
+fn find_prefix(snapshot: &Snapshot, tip: &ShortHash) -> Result<Option<Arc<StoreView>>, ReadError> {
     let view = snapshot.view();
     for height in (view.tip_height().saturating_sub(count_served_ancestors(&**view))..view.tip_height()).rev()
     {
@@ -46,11 +51,39 @@ fn find_prefix(snapshot: &Snapshot, tip: &ShortHash) -> Result<Option<Arc<dyn Ch
 
 impl TipCache {
     pub(super) fn new(retention: Duration) -> Self {
-        Self { entries: Mutex::default(), build_lock: Mutex::default(), retention }
+        Self {
+            entries: Mutex::default(),
+            build_lock: Mutex::default(),
+            retention,
+            view_caches: Arc::default(),
+            current: Mutex::default(),
+        }
     }
 
-    /// Keeps `prover` for the retention time. It must precede the sending of its claim.
-    pub(super) fn retain_prover(&self, prover: &Arc<Prover>, now: Instant) {
+    /// Returns the prover of the tip of `snapshot`, and keeps it for the retention time. This must precede the
+    /// sending of its claim.
+    pub(super) fn retain_tip(&self, snapshot: &Snapshot, now: Instant) -> Arc<Prover> {
+        let (original, mut current) = (snapshot.shared_prover(), self.current.lock());
+        let prover = current.1.upgrade().filter(|_| current.0.as_ptr() == Arc::as_ptr(original));
+        let prover = prover.unwrap_or_else(|| {
+            let prover = original.with_view(self.view_caches.wrap_view(snapshot.view().clone()));
+            let prover = prover.map_or_else(|| original.clone(), Arc::new);
+            *current = (Arc::downgrade(original), Arc::downgrade(&prover));
+            prover
+        });
+        self.retain_prover(&prover, now);
+        prover
+    }
+
+    /// Updates the caches for the chain of `snapshot`. It can wait for the disk.
+    pub(super) fn refresh_caches(&self, snapshot: &Snapshot) -> Result<(), ReadError> {
+        if self.view_caches.refresh_history(snapshot.view())? {
+            *self.current.lock() = Default::default();
+        }
+        Ok(())
+    }
+
+    fn retain_prover(&self, prover: &Arc<Prover>, now: Instant) {
         let mut entries = self.entries.lock();
         entries.insert(shorten_hash(&prover.tip().hash), Entry { prover: prover.clone(), renewed_at: now });
         if entries.len() as u64 > RETAINED_TIP_LIMIT + count_served_ancestors(&**prover.view()) {
@@ -76,7 +109,10 @@ impl TipCache {
         if let Some(prover) = self.find_prover(tip) {
             return Ok(Some(prover));
         }
-        let prover = Arc::new(Prover::with_known_proof(prefix, snapshot.prover().proof())?);
+        let prover = Arc::new(Prover::with_known_proof(
+            self.view_caches.wrap_view(prefix),
+            snapshot.prover().proof(),
+        )?);
         self.retain_prover(&prover, Instant::now());
         report_build();
         Ok(Some(prover))
@@ -91,8 +127,10 @@ impl TipCache {
             .map(|(tip, entry)| (*tip, entry.prover.clone()))
             .collect();
         for (tip, prover) in &expired {
-            if let Some(prover) =
-                find_prefix(snapshot, tip).ok().flatten().and_then(|view| prover.with_view(view))
+            if let Some(prover) = find_prefix(snapshot, tip)
+                .ok()
+                .flatten()
+                .and_then(|view| prover.with_view(self.view_caches.wrap_view(view)))
             {
                 self.retain_prover(&Arc::new(prover), now);
             }

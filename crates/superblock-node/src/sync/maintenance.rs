@@ -13,6 +13,7 @@ use super::{SyncContext, repair::repair_segments};
 use crate::{
     Problem,
     chain_service::{ChainService, run_blocking},
+    priority::run_on_idle_time,
 };
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -108,8 +109,12 @@ async fn scrub_store(chain: &Arc<ChainService>) {
     let (mut cursor, mut bytes_per_second) = (ScrubCursor::default(), FIRST_SCRUB_BYTES_PER_SECOND);
     loop {
         let start_time = Instant::now();
-        let scrub_next =
-            move |chain: &ChainService| Ok((chain.store.scrub_next(&mut cursor, SCRUB_STEP_BYTES)?, cursor));
+        let scrub_next = move |chain: &ChainService| {
+            let is_at_log = cursor.is_at_log(&chain.store.view());
+            let mut run_step = || chain.store.scrub_next(&mut cursor, SCRUB_STEP_BYTES);
+            let step = if is_at_log { run_step() } else { run_on_idle_time(run_step) }?;
+            Ok((step, cursor))
+        };
         // The store has failed, which stops the node.
         let Some((step, next_cursor)) = run_job(chain, scrub_next).await else { return };
         cursor = next_cursor;

@@ -91,10 +91,11 @@ pub(super) fn encode_file_header() -> Vec<u8> {
     [b"SBSEGMNT".as_slice(), &FORMAT_VERSION.to_le_bytes()].concat()
 }
 
+/// Unlike `Buf::copy_to_slice`, this compiles to one move and no call.
 fn decode_hash(bytes: &mut &[u8]) -> Hash {
-    let mut hash = Hash::ZERO;
-    bytes.copy_to_slice(&mut hash.0);
-    hash
+    let (hash, rest) = bytes.split_first_chunk().expect("the entry has a fixed length");
+    *bytes = rest;
+    Hash(*hash)
 }
 
 /// A block record with the location of its payload.

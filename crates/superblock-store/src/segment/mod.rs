@@ -123,11 +123,13 @@ impl Segment {
             .map_err(|problem| self.make_error(height, offset, problem))
     }
 
+    #[inline(always)]
     fn read_stored_record(&self, height: u64) -> Result<StoredRecord, ReadError> {
         let entry = self.read_entry::<RECORD_LENGTH>(height, self.descriptor.get_record_offset(height))?;
         Ok(StoredRecord::decode(height, &entry))
     }
 
+    #[inline]
     pub(crate) fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
         Ok(self.read_stored_record(height)?.record)
     }
@@ -194,10 +196,12 @@ impl Segment {
         })
     }
 
-    pub(crate) fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
-        self.search_index(self.descriptor.transaction_index, id, |height| {
-            Ok(self.read_transactions(height)?.iter().any(|transaction| transaction.compute_id() == *id))
-        })
+    pub(crate) fn find_transaction(
+        &self,
+        id: &Hash,
+        contains_id: impl Fn(u64) -> Result<bool, ReadError>,
+    ) -> Result<Option<u64>, ReadError> {
+        self.search_index(self.descriptor.transaction_index, id, contains_id)
     }
 
     fn read_bucket(&self, index: IndexLocation, bucket_index: u32) -> Result<[u8; BUCKET_LENGTH], ReadError> {
