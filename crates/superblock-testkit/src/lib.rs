@@ -15,6 +15,7 @@ pub mod percentile;
 pub mod plot;
 pub mod recording;
 pub mod reorg;
+pub mod request_flood;
 pub mod scenario;
 pub mod simulator;
 mod table;

@@ -13,6 +13,7 @@ use crate::{
     devnet::Damage,
     hostile_peer::Behaviour,
     load::{MAXIMUM_RATE, check_range, find_group},
+    request_flood::FloodKind,
 };
 
 const MAXIMUM_FLOOD_CONNECTIONS: u64 = 100_000;
@@ -82,6 +83,9 @@ pub enum Action {
     FloodPool(PoolFlood),
     /// Sends honest payments, and waits until they are mined.
     CheckPayments(PaymentCheck),
+    /// Replaces the flood of requests: `socket_count` connections or UDP sockets, spread over `address_count`
+    /// loopback addresses and the nodes, send requests of `kind` as fast as they can.
+    RequestFlood { nodes: Option<Vec<usize>>, kind: FloodKind, address_count: u32, socket_count: u64 },
     /// Sets the clocks of `nodes` `offset_seconds` ahead of the system's.
     StepClock { nodes: Vec<usize>, offset_seconds: i64 },
     /// Sets the clocks back to the system's.
@@ -118,7 +122,7 @@ impl Action {
         match self {
             Self::SetRate { rate, .. } => *rate = (*rate * factor).min(MAXIMUM_RATE),
             Self::FloodPool(flood) => flood.rate = (flood.rate * factor).max(1.0),
-            Self::Burst { count, .. } => scale_count(count),
+            Self::Burst { count, .. } | Self::RequestFlood { socket_count: count, .. } => scale_count(count),
             Self::Flood { idle_count, slow_count, .. } => {
                 [idle_count, slow_count].into_iter().for_each(scale_count)
             }
@@ -230,6 +234,14 @@ impl Event {
             }
             Action::CheckPayments(check) => check.check_settings(scenario.chain.mining_interval),
             Action::Heal {} => Ok(()),
+            Action::RequestFlood { nodes, address_count, socket_count, .. } => {
+                check_range("address_count", *address_count, 1..=MAXIMUM_FLOOD_CONNECTIONS as u32)?;
+                check_nodes(nodes).and(check_range(
+                    "socket_count",
+                    *socket_count,
+                    0..=MAXIMUM_FLOOD_CONNECTIONS,
+                ))
+            }
             Action::Flood { nodes, idle_count, slow_count } => {
                 let count = idle_count.saturating_add(*slow_count);
                 check_nodes(nodes).and(check_range(

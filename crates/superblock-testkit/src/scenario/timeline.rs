@@ -11,6 +11,7 @@ use super::{Action, Scenario, flood::start_flood, network::Network, problem_samp
 use crate::{
     load::{ClientGroup, Load, LoadOptions, LoadPeer, MetricsSampler, find_group},
     recording::{PhaseRecord, Record, get_unix_micros},
+    request_flood::{FloodOptions, RequestFlood},
 };
 
 struct Timeline<'a> {
@@ -20,6 +21,7 @@ struct Timeline<'a> {
     sampler: MetricsSampler,
     flood: JoinSet<()>,
     pool_flood: JoinSet<()>,
+    request_flood: Option<RequestFlood>,
 }
 
 /// Runs the clients and the events. Every started client is recorded, even after an error.
@@ -44,8 +46,15 @@ pub(super) fn run_timeline(
         .map(|node| sample_problems(&network.devnet.nodes[node], network.recorder.clone()))
         .collect();
     let load = Load::start(options, &network.recorder, &network.runtime)?;
-    let mut timeline =
-        Timeline { network, groups, load, sampler, flood: JoinSet::new(), pool_flood: JoinSet::new() };
+    let mut timeline = Timeline {
+        network,
+        groups,
+        load,
+        sampler,
+        flood: JoinSet::new(),
+        pool_flood: JoinSet::new(),
+        request_flood: None,
+    };
     let result = timeline.perform_events(scenario);
     timeline.load.finish(&timeline.network.interrupt)?;
     result
@@ -158,6 +167,13 @@ impl Timeline<'_> {
                     self.network.fill_pools(flood, &self.begin_fault(action, flood.nodes.as_ref()))?
             }
             Action::CheckPayments(check) => self.network.check_payments(check)?,
+            &Action::RequestFlood { ref nodes, kind, address_count, socket_count } => {
+                let Network { devnet, initial_chain, .. } = &*self.network;
+                let nodes = self.begin_fault(action, nodes.as_ref());
+                let targets: Vec<_> = nodes.iter().map(|node| devnet.network.peers[*node].clone()).collect();
+                let options = FloodOptions { kind, address_count, socket_count, thread_count: 1 };
+                self.request_flood = Some(RequestFlood::start(options, &targets, &**initial_chain)?);
+            }
             Action::Flood { nodes, idle_count, slow_count } => {
                 let Network { devnet, runtime, .. } = &*self.network;
                 let nodes = self.begin_fault(action, nodes.as_ref());
