@@ -88,6 +88,8 @@ impl Network {
         devnet.nodes[0]
             .arguments
             .extend(["--json", "--mine", "--mining-interval", "500ms"].map(String::from));
+        // Without seeds, the miner stays ready while the target is paused.
+        devnet.nodes[0].peers.clear();
         let core_list = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
         devnet.nodes[1].arguments.splice(..0, ["taskset".into(), "-c".into(), core_list]);
         devnet.nodes[1].arguments.push("--json".into());

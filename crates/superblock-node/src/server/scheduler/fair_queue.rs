@@ -1,48 +1,47 @@
 //! A queue that shares time equally between sources. This module performs no I/O and reads no clock.
 //!
-//! The *virtual time* is what each source would have received by now under equal sharing. A source that
-//! has been charged beyond it is in debt, and is served only when no other source waits.
+//! Each source has a *finish time*, which grows by what the source is charged, and the least is served first.
+//! A new source starts at the *virtual time*, which grows at half of one source's share. Sources that use
+//! their whole share therefore move ahead of it, by up to [`BURST_DURATION`], and wait behind new ones.
 
 use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap, HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeMap, HashMap, VecDeque},
     net::IpAddr,
     time::Duration,
 };
 
-/// A debt lasts no longer than if this many sources shared the time. That bounds the accounts, and leaves a
-/// carrier's NAT some share among any number of forged addresses.
-const MAXIMUM_SHARE_COUNT: usize = 1024;
-/// The time that a source can make up after waiting behind longer items of others.
-const MAXIMUM_CREDIT: Duration = Duration::from_millis(1);
+/// The time that a new source can use before the flooding ones. A sync with an audit and a payment needs less.
+const BURST_DURATION: Duration = Duration::from_millis(5);
+/// The virtual time grows no slower than if this many sources shared the time. That bounds the accounts, and
+/// leaves a carrier's NAT some share among any number of forged addresses.
+const MAXIMUM_SHARE_COUNT: usize = 512;
 
-/// The order within one source, and among the sources that are not in debt.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Order {
     OldestFirst,
+    /// Within one source, and also among the sources that are not ahead of the virtual time.
     NewestFirst,
 }
 
+/// A finish time, and a unique number that grows with each change.
+type Rank = (Duration, u64);
+
 struct Account<T> {
     items: VecDeque<T>,
-    /// The virtual time at which its debt ends.
-    finish_time: Duration,
-    /// Its key in `eligible`, unless it is in `debtors`.
-    sequence: u64,
+    rank: Rank,
 }
 
 pub(super) struct FairQueue<T> {
     order: Order,
     length: usize,
     length_limit: usize,
-    /// Each is either in `eligible` or in `debtors`.
     accounts: HashMap<IpAddr, Account<T>>,
-    /// Each has an item.
-    eligible: BTreeMap<u64, IpAddr>,
-    /// By a lower bound of the finish time.
-    debtors: BinaryHeap<Reverse<(Duration, IpAddr)>>,
+    /// The accounts that have an item.
+    waiting_sources: BTreeMap<Rank, IpAddr>,
+    /// The other accounts. They are kept until the virtual time reaches them.
+    idle_sources: BTreeMap<Rank, IpAddr>,
     virtual_time: Duration,
-    last_sequence: u64,
+    change_count: u64,
     last_displaced_source: Option<IpAddr>,
 }
 
@@ -53,123 +52,105 @@ impl<T> FairQueue<T> {
             length: 0,
             length_limit,
             accounts: HashMap::new(),
-            eligible: BTreeMap::new(),
-            debtors: BinaryHeap::new(),
+            waiting_sources: BTreeMap::new(),
+            idle_sources: BTreeMap::new(),
             virtual_time: Duration::ZERO,
-            last_sequence: 0,
+            change_count: 0,
             last_displaced_source: None,
         }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.length == 0
-    }
-
-    /// Returns the number of sources that have an item or a debt.
-    pub(super) fn count_sources(&self) -> usize {
-        self.accounts.len()
+    pub(super) fn count_waiting_sources(&self) -> usize {
+        self.waiting_sources.len()
     }
 
     /// Returns the item that `item` displaces from a full queue.
     pub(super) fn push_item(&mut self, source: IpAddr, item: T) -> Option<T> {
-        self.last_sequence += 1;
+        let create_account = || Account { items: VecDeque::with_capacity(1), rank: Rank::default() };
+        let account = self.accounts.entry(source).or_insert_with(create_account);
+        account.items.push_back(item);
         self.length += 1;
-        let sequence = self.last_sequence;
-        match self.accounts.entry(source) {
-            Entry::Vacant(entry) => {
-                entry.insert(Account { items: [item].into(), finish_time: self.virtual_time, sequence });
-                self.eligible.insert(sequence, source);
-            }
-            Entry::Occupied(mut entry) => {
-                let account = entry.get_mut();
-                account.items.push_back(item);
-                if self.order == Order::NewestFirst
-                    && self.eligible.remove(&std::mem::replace(&mut account.sequence, sequence)).is_some()
-                {
-                    self.eligible.insert(sequence, source);
-                }
-            }
+        if account.items.len() == 1
+            || (self.order == Order::NewestFirst && account.rank.0 <= self.virtual_time)
+        {
+            self.raise_rank(source, Duration::ZERO);
         }
         (self.length > self.length_limit).then(|| self.displace_item(source))?
+    }
+
+    fn raise_rank(&mut self, source: IpAddr, cost: Duration) {
+        let account =
+            self.accounts.entry(source).or_insert(Account { items: VecDeque::new(), rank: Rank::default() });
+        self.waiting_sources.remove(&account.rank).or_else(|| self.idle_sources.remove(&account.rank));
+        self.change_count += 1;
+        account.rank = (account.rank.0.max(self.virtual_time) + cost, self.change_count);
+        let sources =
+            if account.items.is_empty() { &mut self.idle_sources } else { &mut self.waiting_sources };
+        sources.insert(account.rank, source);
+    }
+
+    fn remove_item(
+        &mut self,
+        source: IpAddr,
+        pop_item: impl FnOnce(&mut VecDeque<T>) -> Option<T>,
+    ) -> Option<T> {
+        let account = self.accounts.get_mut(&source)?;
+        let item = pop_item(&mut account.items)?;
+        self.length -= 1;
+        if account.items.is_empty() {
+            self.waiting_sources.remove(&account.rank);
+            match account.rank.0 > self.virtual_time {
+                true => drop(self.idle_sources.insert(account.rank, source)),
+                false => drop(self.accounts.remove(&source)),
+            }
+        }
+        Some(item)
     }
 
     /// Removes the oldest item of the longest of three sources, the last of equal ones. Every flooding
     /// source is `pushing_source` in turn, so the longest is found without an index.
     fn displace_item(&mut self, pushing_source: IpAddr) -> Option<T> {
         let candidates =
-            [Some(pushing_source), self.last_displaced_source, self.eligible.values().next().copied()];
+            [Some(pushing_source), self.last_displaced_source, self.waiting_sources.values().next().copied()];
         let count_items = |source: &IpAddr| self.accounts.get(source).map(|account| account.items.len());
-        let source = candidates.into_iter().flatten().max_by_key(count_items)?;
-        self.last_displaced_source = Some(source);
-        self.length -= 1;
-        let account = self.accounts.get_mut(&source)?;
-        let item = account.items.pop_front();
-        if account.items.is_empty() && self.eligible.remove(&account.sequence).is_some() {
-            self.accounts.remove(&source);
-        }
-        item
+        self.last_displaced_source = candidates.into_iter().flatten().max_by_key(count_items);
+        self.remove_item(self.last_displaced_source?, VecDeque::pop_front)
     }
 
     /// Returns the next item. Its cost must go to [`Self::charge_source`].
     pub(super) fn pop_item(&mut self) -> Option<T> {
-        self.release_debtors();
-        let (_, source) = match self.order {
-            Order::OldestFirst => self.eligible.pop_first(),
-            Order::NewestFirst => self.eligible.pop_last(),
-        }?;
-        let account = self.accounts.get_mut(&source).expect("an eligible source has an account");
-        self.debtors.push(Reverse((account.finish_time, source)));
-        self.length -= 1;
+        let (&(least_time, _), &least_source) = self.waiting_sources.first_key_value()?;
+        self.virtual_time = self.virtual_time.max(least_time.saturating_sub(BURST_DURATION));
         match self.order {
-            Order::OldestFirst => account.items.pop_front(),
-            Order::NewestFirst => account.items.pop_back(),
+            Order::OldestFirst => self.remove_item(least_source, VecDeque::pop_front),
+            Order::NewestFirst => {
+                let newest = self.waiting_sources.range(..=(self.virtual_time, u64::MAX)).next_back();
+                self.remove_item(newest.map_or(least_source, |(_, source)| *source), VecDeque::pop_back)
+            }
         }
     }
 
-    /// Ends the debts that the virtual time has reached, and advances it until a source is eligible.
-    fn release_debtors(&mut self) {
-        while let Some(&Reverse((time, source))) = self.debtors.peek()
-            && (time <= self.virtual_time || self.eligible.is_empty())
-        {
-            self.debtors.pop();
-            let Entry::Occupied(mut entry) = self.accounts.entry(source) else { continue };
-            let account = entry.get_mut();
-            if account.finish_time > time {
-                self.debtors.push(Reverse((account.finish_time, source)));
-                continue;
-            }
-            self.virtual_time = self.virtual_time.max(time);
-            if account.items.is_empty() {
-                entry.remove();
-                continue;
-            }
-            if self.order == Order::OldestFirst {
-                self.last_sequence += 1;
-                account.sequence = self.last_sequence;
-            }
-            self.eligible.insert(account.sequence, source);
-        }
-    }
-
+    /// Without contention, it forgets all charges instead.
     pub(super) fn charge_source(&mut self, source: IpAddr, cost: Duration) {
-        let start_time = self.virtual_time;
-        let account = self.accounts.entry(source).or_insert_with(|| {
-            self.debtors.push(Reverse((start_time, source)));
-            Account { items: VecDeque::new(), finish_time: start_time, sequence: 0 }
-        });
-        account.finish_time = account.finish_time.max(start_time.saturating_sub(MAXIMUM_CREDIT)) + cost;
-        self.virtual_time += cost / self.accounts.len().min(MAXIMUM_SHARE_COUNT) as u32;
+        if self.length > 0 {
+            self.raise_rank(source, cost);
+            self.virtual_time += cost / (2 * self.waiting_sources.len().min(MAXIMUM_SHARE_COUNT) as u32);
+        }
+        while let Some(entry) = self.idle_sources.first_entry()
+            && (entry.key().0 <= self.virtual_time || self.length == 0)
+        {
+            self.accounts.remove(&entry.remove());
+        }
     }
 
     /// Removes each source's oldest items while they satisfy `is_expired`, and frees unused memory.
     pub(super) fn remove_expired(&mut self, is_expired: impl Fn(&T) -> bool) -> Vec<T> {
         let mut expired = Vec::new();
-        self.accounts.retain(|_, Account { items, sequence, .. }| {
-            expired.extend(std::iter::from_fn(|| items.pop_front_if(|item| is_expired(item))));
-            items.shrink_to(2 * items.len());
-            !items.is_empty() || self.eligible.remove(sequence).is_none()
-        });
-        self.length -= expired.len();
+        for source in Vec::from_iter(self.waiting_sources.values().copied()) {
+            let pop_expired = |items: &mut VecDeque<T>| items.pop_front_if(|item| is_expired(item));
+            expired.extend(std::iter::from_fn(|| self.remove_item(source, pop_expired)));
+        }
+        self.accounts.values_mut().for_each(|account| account.items.shrink_to(2 * account.items.len()));
         expired
     }
 }
@@ -224,6 +205,24 @@ mod tests {
     }
 
     #[test]
+    fn a_new_source_precedes_a_lasting_flood_only_for_its_burst() {
+        for order in [Order::OldestFirst, Order::NewestFirst] {
+            let mut queue = FairQueue::new(order, usize::MAX);
+            // Each flooding source waits for its reply, so its account is idle between its items.
+            let serve_and_repeat = |queue: &mut FairQueue<Item>| {
+                let served = serve_items(queue, 1);
+                push_items(queue, served.clone());
+                served[0].0
+            };
+            push_items(&mut queue, (0..100).map(|source| (source, 500)));
+            assert!((0..3000).all(|_| serve_and_repeat(&mut queue) < 100));
+            push_items(&mut queue, [(100, 500)]);
+            assert!((0..8).all(|_| serve_and_repeat(&mut queue) == 100));
+            assert!((0..1010).filter(|_| serve_and_repeat(&mut queue) == 100).count() <= 13);
+        }
+    }
+
+    #[test]
     fn a_lone_source_is_never_held_back() {
         for (order, expected) in [(Order::OldestFirst, [1, 2, 3]), (Order::NewestFirst, [3, 2, 1])] {
             let mut queue = FairQueue::new(order, 3);
@@ -252,10 +251,10 @@ mod tests {
                 if round % 1000 == 0 {
                     count += queue.remove_expired(|(source, _)| source % 2 == 0).len();
                 }
-                assert!(queue.count_sources() <= 500 + 2 * MAXIMUM_SHARE_COUNT);
+                assert!(queue.accounts.len() <= 500 + 4 * MAXIMUM_SHARE_COUNT);
             }
             assert_eq!(count + serve_items(&mut queue, 501).len(), 100_000);
-            assert_eq!((queue.is_empty(), queue.count_sources()), (true, 0));
+            assert_eq!((queue.count_waiting_sources(), queue.accounts.len()), (0, 0));
         }
     }
 }

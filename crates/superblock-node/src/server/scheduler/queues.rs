@@ -50,7 +50,7 @@ impl<T> Default for ClassQueues<T> {
 
 impl<T> ClassQueues<T> {
     pub(super) fn has_item(&self, classes: &[Class]) -> bool {
-        classes.iter().any(|class| !self.queues[*class as usize].is_empty())
+        classes.iter().any(|class| self.queues[*class as usize].count_waiting_sources() > 0)
     }
 
     /// Returns the item that `item` displaces from a full queue.
@@ -72,7 +72,7 @@ impl<T> ClassQueues<T> {
         let queue = &mut self.queues[class as usize];
         queue.charge_source(source, cost);
         let weight = match class {
-            Class::Admitted => queue.count_sources().min(MAXIMUM_ADMITTED_WEIGHT),
+            Class::Admitted => queue.count_waiting_sources().clamp(1, MAXIMUM_ADMITTED_WEIGHT),
             Class::Claim | Class::Handshake => 1,
         };
         self.weighted_times[class as usize] += cost / weight as u32;
