@@ -8,6 +8,8 @@ tests:
       - { series: 'up{job="superblock"}', values: 1x180 }
       - { series: superblock_ready, values: 1x180 }
       - { series: superblock_tip_work, values: 100+16x180 }
+      - { series: 'superblock_datagrams_total{outcome="claim"}', values: 0+6000x180 }
+      - { series: 'superblock_datagrams_total{outcome="dropped"}', values: 0x90 6000x90 }
       - { series: superblock_repairs_total, values: 0x180 }
       - { series: 'superblock_problem{code="clock_skew"}', values: 0x180 }
     promql_expr_test:
@@ -22,6 +24,8 @@ tests:
       - { series: 'superblock_problem{instance="draining",code="draining"}', values: 1x40 }
       - { series: 'superblock_tip_work{instance="idle"}', values: 100x40 }
       - { series: 'superblock_repairs_total{instance="repaired"}', values: 0x20 1x20 }
+      - { series: 'superblock_datagrams_total{instance="udp",outcome="dropped"}', values: 0+600x40 }
+      - { series: 'superblock_refused_connections_total{instance="tcp",reason="overload"}', values: 0+600x40 }
     promql_expr_test:
       - expr: sum by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 35m
@@ -30,3 +34,5 @@ tests:
           - { labels: '{alertname="SuperblockNotReady",instance="flapping"}', value: 1 }
           - { labels: '{alertname="SuperblockTipNotAdvancing",instance="idle"}', value: 1 }
           - { labels: '{alertname="SuperblockRepairedHistory",instance="repaired"}', value: 1 }
+          - { labels: '{alertname="SuperblockOverloaded",instance="udp"}', value: 1 }
+          - { labels: '{alertname="SuperblockOverloaded",instance="tcp"}', value: 1 }

@@ -50,3 +50,12 @@ groups:
         expr: increase(superblock_repairs_total[1h]) > 0
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} repaired stored blocks: check its disk." }
+
+      # Under a flood from few addresses, the dropped requests are the flood's own.
+      - alert: SuperblockOverloaded
+        expr: >
+          sum without (outcome) (rate(superblock_datagrams_total{outcome="dropped"}[5m])) > 1
+          or sum without (reason) (rate(superblock_refused_connections_total{reason=~"overload|evicted"}[5m])) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} drops requests: it is flooded, or needs more cores or a replica." }

@@ -59,3 +59,23 @@ fn a_tree_node_does_not_pass_as_a_transaction_id() {
         assert_ne!(compute_path_root(&root, &[]), root);
     }
 }
+
+#[test]
+fn a_tree_counts_the_memory_of_each_row() {
+    let tree = superblock_chain::payload::PayloadTree::new(&create_transactions(5));
+    assert_eq!(tree.count_bytes(), 4 * size_of::<Vec<Hash>>() + (5 + 3 + 2 + 1) * size_of::<Hash>());
+}
+
+#[test]
+fn a_view_gives_the_link_and_the_payload_tree_of_each_block() {
+    use superblock_chain::{ChainView, Consensus, MemoryChain, Parameters};
+    let mut chain = MemoryChain::new(Consensus::new(Parameters::default()).unwrap());
+    for height in 1..20 {
+        let transactions = create_transactions(height as usize);
+        let id = transactions[transactions.len() - 1].compute_id();
+        chain.mine_block(Parameters::default().genesis_timestamp + 60 * height, transactions);
+        let (record, tree) = (chain.read_record(height).unwrap(), chain.read_payload_tree(height).unwrap());
+        assert_eq!(chain.read_link(height), Ok((record.hash, record.higher_level_height)));
+        assert_eq!(compute_path_root(&id, &tree.build_path(&id).unwrap()), record.payload_root);
+    }
+}

@@ -10,6 +10,7 @@ mod key_rotation;
 mod list_network;
 mod machine_faults;
 mod node;
+mod node_floods;
 mod node_operations;
 mod peer_list;
 mod peer_list_check;

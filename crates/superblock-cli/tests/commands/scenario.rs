@@ -84,6 +84,12 @@ fn nodes_with_old_empty_and_forked_disks_catch_up() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_flood_of_valid_requests_does_not_overrule_the_honest_peer() {
+    run_small_version("request-flood.toml", 110_000);
+}
+
+#[test]
 fn flooded_nodes_serve_real_clients() {
     run_small_version("connection-flood.toml", 5000);
 }

@@ -88,15 +88,18 @@ impl Workspace {
 
     fn spawn_server(&self, command_line: &str, log_level: &str, stderr: Stdio) -> (Process, Value) {
         let mut command = self.build_command(&format!("{command_line} --json"));
-        let mut process =
-            Process::spawn(command.stdout(Stdio::piped()).stderr(stderr).env("RUST_LOG", log_level));
-        let mut line = String::new();
-        BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
-        (process, serde_json::from_str(&line).unwrap_or_else(|_| panic!("{command_line} printed {line:?}")))
+        Process::spawn_server(command.stderr(stderr).env("RUST_LOG", log_level))
     }
 }
 
 impl Process {
+    /// Starts `command` and waits for the JSON object that it prints.
+    pub fn spawn_server(command: &mut Command) -> (Self, Value) {
+        let (mut process, mut line) = (Self::spawn(command.stdout(Stdio::piped())), String::new());
+        BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        (process, serde_json::from_str(&line).unwrap_or_else(|_| panic!("{command:?} printed {line:?}")))
+    }
+
     pub fn spawn(command: &mut Command) -> Self {
         Self(command.spawn().unwrap())
     }

@@ -68,6 +68,7 @@ impl Client {
                 peer: session.get_address(Endpoint { peer, replica: 0 }).clone(),
             })
         });
+        let refusals = refusals.collect();
         let attempt_status = match offer.count_acceptances() {
             0 if offer.is_transmitted => SendStatus::Unknown,
             0 => SendStatus::NotSent,
@@ -87,7 +88,7 @@ impl Client {
             state_recovery,
             asked_peer_count: offer.asked_peers.len(),
             accepted_peer_count: offer.count_acceptances(),
-            refusals: refusals.collect(),
+            refusals,
             network_failure: session
                 .create_monitor()
                 .diagnose_network(elapsed)

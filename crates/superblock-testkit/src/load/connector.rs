@@ -24,7 +24,7 @@ use superblock_client::{
 use superblock_wire::{PeerAddress, PublicKey, decode, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split},
-    net::{TcpSocket, TcpStream},
+    net::TcpStream,
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 use tokio_yamux::{Config, Control, Session, StreamHandle, session::SessionType};
@@ -184,9 +184,5 @@ async fn dial_from(source: Option<Ipv4Addr>, address: SocketAddr) -> io::Result<
     let Some(source) = source else {
         return dial_tcp(&Environment::default(), &PeerAddress::new(PublicKey([0; 32]), address)).await;
     };
-    let socket = TcpSocket::new_v4()?;
-    socket.set_nodelay(true)?;
-    socket.set_zero_linger()?;
-    socket.bind((source, 0).into())?;
-    socket.connect(address).await
+    crate::request_flood::connect_from((source, 0).into(), address).await
 }

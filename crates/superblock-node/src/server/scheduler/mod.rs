@@ -161,3 +161,6 @@ fn drop_jobs(jobs: impl IntoIterator<Item = Job>) -> usize {
     }
     datagram_count
 }
+
+#[cfg(test)]
+mod tests;

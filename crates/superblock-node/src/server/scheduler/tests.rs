@@ -1,0 +1,70 @@
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use futures_util::FutureExt;
+
+use super::*;
+
+fn create_scheduler(timeout: Duration) -> Arc<Scheduler> {
+    let limits = ServerLimits {
+        datagram_queue_timeout: timeout,
+        handshake_queue_timeout: timeout,
+        read_queue_timeout: timeout,
+        ..ServerLimits::default()
+    };
+    Scheduler::new(limits, ServerMetrics::default())
+}
+
+/// Starts a connection that always has another request, and counts those in `request_count`.
+fn start_connection(
+    scheduler: &Arc<Scheduler>,
+    host_number: u8,
+    request_count: &Arc<AtomicUsize>,
+) -> impl Future<Output = bool> + use<> {
+    let request_count = request_count.clone();
+    scheduler.run_connection([10, 0, 0, host_number].into(), async move |admission| {
+        admission.admit_connection().await;
+        loop {
+            start_job_after(async { request_count.fetch_add(1, Relaxed) }).await;
+        }
+    })
+}
+
+#[test]
+fn the_connections_of_one_address_share_its_time_with_its_datagrams_and_delay_no_other_address() {
+    let (scheduler, flood_count, other_count) =
+        (create_scheduler(Duration::MAX), Arc::default(), Arc::default());
+    let _flood = Vec::from_iter((0..1000).map(|_| start_connection(&scheduler, 1, &flood_count)));
+    while scheduler.run_next(&[Class::Handshake], |_, _| {}) {}
+    while flood_count.load(Relaxed) < 2000 {
+        scheduler.run_next(&Class::ALL, |_, _| {});
+    }
+    let create_datagram = |host_number: u8| {
+        let path = ReplyPath { client: ([10, 0, 0, host_number], 1).into(), local_ip: None };
+        let request = DatagramRequest::Claim { tag: Default::default(), nonce: [0; 16], stripe: None };
+        (Class::Admitted, path.client.ip(), (request, path))
+    };
+    scheduler.queue_datagrams([1, 2].map(create_datagram).into(), Instant::now());
+    let (_other, mut answered_sources) = (start_connection(&scheduler, 3, &other_count), Vec::new());
+    scheduler.run_next(&[Class::Handshake], |_, _| {});
+    for _ in 0..2 {
+        scheduler.run_next(&Class::ALL, |_, datagrams| answered_sources.push(datagrams[0].1.client.ip()));
+    }
+    assert_eq!(answered_sources, [IpAddr::from([10, 0, 0, 2])]);
+    assert_eq!((other_count.load(Relaxed), flood_count.load(Relaxed)), (1, 2000));
+}
+
+#[test]
+fn an_evicted_or_expired_connection_is_dropped_without_a_turn() {
+    let (scheduler, request_count) = (create_scheduler(Duration::from_secs(60)), Arc::default());
+    drop(start_connection(&scheduler, 1, &request_count));
+    assert_eq!(Arc::strong_count(&request_count), 1);
+    let mut connection = pin!(start_connection(&scheduler, 1, &request_count));
+    for (seconds, expected) in [(0, None), (60, Some(false))] {
+        scheduler.remove_expired(Instant::now() + Duration::from_secs(seconds));
+        assert_eq!(connection.as_mut().now_or_never(), expected);
+    }
+    assert!(!scheduler.has_job(&Class::ALL));
+}
