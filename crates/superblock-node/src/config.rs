@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_wire::{KeyPair, NetworkFile};
+use superblock_wire::{KeyPair, NetworkFile, PeerAddress};
 
 use crate::server::ServerLimits;
 
@@ -17,6 +17,8 @@ pub(crate) const DEFAULT_PEER_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct NodeConfig {
     /// The network. Its `peers` are the seeds; a node without seeds is ready alone.
     pub network: NetworkFile,
+    /// The peers of wallets that are not seeds. Without a signed list, the node relays their claims and the seeds'.
+    pub relayed_peers: Vec<PeerAddress>,
     /// The directory of the chain, which is created if it is missing.
     pub data_directory: PathBuf,
     /// The key that clients and peers expect.
@@ -42,6 +44,7 @@ impl NodeConfig {
     pub fn new(network: NetworkFile, data_directory: impl Into<PathBuf>) -> Self {
         Self {
             network,
+            relayed_peers: Vec::new(),
             data_directory: data_directory.into(),
             key_pair: KeyPair::generate(),
             listen_address: ([127, 0, 0, 1], 0).into(),

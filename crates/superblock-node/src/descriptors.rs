@@ -17,10 +17,20 @@ fn raise_descriptor_limit() -> usize {
 
 static DESCRIPTOR_LIMIT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(raise_descriptor_limit);
 
+/// Returns the descriptors for client connections and for the relay's sockets.
+fn count_server_descriptors() -> usize {
+    DESCRIPTOR_LIMIT.saturating_sub(RESERVED_COUNT).max(*DESCRIPTOR_LIMIT / 4)
+}
+
+/// Returns the limit on the relay's sockets in each direction.
+pub(crate) fn get_relay_socket_limit() -> usize {
+    (count_server_descriptors() / 8).min(1024)
+}
+
 /// Returns the limit `count` on client connections, or less if the descriptor limit is too low.
 pub(crate) fn fit_client_count(count: usize) -> usize {
     let descriptor_limit = *DESCRIPTOR_LIMIT;
-    let connection_limit = descriptor_limit.saturating_sub(RESERVED_COUNT).max(descriptor_limit / 4);
+    let connection_limit = count_server_descriptors() - 2 * get_relay_socket_limit();
     if connection_limit < count {
         tracing::warn!(descriptor_limit, connection_limit, "the descriptor limit bounds client connections");
     }

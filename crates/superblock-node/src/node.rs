@@ -62,8 +62,9 @@ impl Node {
         let (directory, consensus) = (config.data_directory.clone(), config.network.consensus.clone());
         let store =
             run_blocking(move || Store::open(directory, &consensus)).await.map_err(NodeError::Open)?;
-        let sockets = ServerSockets::bind(config.listen_address)
+        let mut sockets = ServerSockets::bind(config.listen_address)
             .map_err(|cause| NodeError::Listen { address: config.listen_address, cause })?;
+        sockets.source_ip = config.peers.source_ip;
         let listen_address = sockets.address();
         let (http_listener, http_address) = config.http_address.map(bind_socket).transpose()?.unzip();
 
@@ -90,6 +91,7 @@ impl Node {
             tasks.spawn(run_miner(chain, miner_config));
         }
         handle.peer_list().set_publisher(&config.network, &config.data_directory);
+        handle.peer_list().set_configured_peers(&config.network, &config.relayed_peers);
         tasks.spawn(exchange_lists(handle.clone(), config.peers.source_ip));
         if let Some(listener) = http_listener {
             tasks.spawn(http::run(listener, handle.clone(), metrics.clone()));

@@ -145,6 +145,10 @@ impl KeyPair {
         &self.secrets.private_key
     }
 
+    pub(crate) fn compute_shared_secret(&self, peer_key: &PublicKey) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(MontgomeryPoint(peer_key.0).mul_clamped(*self.private_key()).0)
+    }
+
     pub(crate) fn sign_message(&self, message: &[u8]) -> [u8; 64] {
         self.secrets.signer.sign(message).to_bytes()
     }

@@ -139,10 +139,12 @@ fn load_config(arguments: &Arguments) -> anyhow::Result<(Settings, NodeConfig)> 
         settings.data_directory.as_ref().with_context(|| describe_missing_key("data_directory"))?;
     let listen_address = settings.listen.with_context(|| describe_missing_key("listen"))?;
     let mut network = NetworkFile::load(network_path)?;
+    let relayed_peers = network.peers.clone();
     if !settings.peers.is_empty() {
         network.peers = settings.peers.clone();
     }
     let config = NodeConfig {
+        relayed_peers,
         listen_address,
         http_address: settings.http,
         peers: PeerConfig {
@@ -223,6 +225,7 @@ fn reload_config(
     adopt_peer_list(&settings, node)?;
     logging.set_level(settings.log_level)?;
     tracing::info!(seed_count = config.network.peers.len(), "reloaded the configuration");
+    node.peer_list().set_configured_peers(&config.network, &config.relayed_peers);
     node.replace_seeds(config.network.peers);
     node.set_draining(settings.drain);
     let Settings { peers, peer_list, log_level, drain, .. } = initial.clone();

@@ -3,17 +3,18 @@
 mod exchange;
 
 use std::{
+    collections::BTreeSet,
     io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
 use superblock_chain::Hash;
 use superblock_wire::{
-    FileAccess, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerList, PeerListError, SignedPeerList, SigningKey,
-    count_peers, read_bounded_file, write_atomically,
+    FileAccess, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, SignedPeerList,
+    SigningKey, count_peers, read_bounded_file, write_atomically,
 };
 
 pub(crate) use exchange::exchange_lists;
@@ -51,14 +52,20 @@ struct StoreConfig {
 /// A verified list with its responses.
 struct ServedList {
     list: SignedPeerList,
+    peers: Arc<Vec<PeerAddress>>,
     named_bytes: Option<Vec<u8>>,
     unnamed_bytes: Vec<u8>,
 }
 
 impl ServedList {
-    fn new(list: SignedPeerList) -> Arc<Self> {
+    fn new(list: SignedPeerList, peers: Vec<PeerAddress>) -> Arc<Self> {
         let named_bytes = list.publisher().map(|_| list.to_toml());
-        Arc::new(Self { named_bytes, unnamed_bytes: list.to_unnamed().to_toml(), list })
+        Arc::new(Self {
+            named_bytes,
+            unnamed_bytes: list.to_unnamed().to_toml(),
+            list,
+            peers: Arc::new(peers),
+        })
     }
 }
 
@@ -70,6 +77,8 @@ impl ServedList {
 pub struct PeerListStore {
     config: ArcSwapOption<StoreConfig>,
     current: ArcSwapOption<ServedList>,
+    /// The peers of the configuration, and the least version of a list that replaces them.
+    configured_peers: ArcSwap<(Arc<Vec<PeerAddress>>, u64)>,
     /// Makes the verification, the write and the publication one step.
     write_lock: Mutex<()>,
 }
@@ -86,6 +95,22 @@ impl PeerListStore {
         let config = network.publisher.map(|publisher| StoreConfig { genesis_hash, publisher, path });
         self.current.store(config.as_ref().and_then(load_list));
         self.config.store(config.map(Arc::new));
+    }
+
+    /// Until the node has a signed list, it relays the claims of the peers of `network` and of `other_peers`.
+    pub fn set_configured_peers(&self, network: &NetworkFile, other_peers: &[PeerAddress]) {
+        let peers = BTreeSet::from_iter(network.peers.iter().chain(other_peers).cloned());
+        self.configured_peers
+            .store(Arc::new((Arc::new(Vec::from_iter(peers)), network.minimum_list_version)));
+    }
+
+    /// Returns the peers that an up-to-date wallet draws from. The pointer changes only with the list.
+    pub(crate) fn get_peers(&self) -> Arc<Vec<PeerAddress>> {
+        let (configured_peers, minimum_version) = &**self.configured_peers.load();
+        match &*self.current.load() {
+            Some(served) if served.list.version() >= *minimum_version => served.peers.clone(),
+            _ => configured_peers.clone(),
+        }
     }
 
     fn get_configured_publisher(&self) -> Option<SigningKey> {
@@ -143,7 +168,7 @@ impl PeerListStore {
         write_atomically(&path, &list.to_toml(), FileAccess::Public)
             .map_err(|cause| AdoptListError::Save { path, cause })?;
         tracing::info!(version, peer_count = count_peers(&peers), "adopted a peer list");
-        self.current.store(Some(ServedList::new(list)));
+        self.current.store(Some(ServedList::new(list, peers)));
         Ok(())
     }
 }
@@ -151,7 +176,10 @@ impl PeerListStore {
 fn load_list(config: &StoreConfig) -> Option<Arc<ServedList>> {
     let StoreConfig { genesis_hash, publisher, path } = config;
     SignedPeerList::parse(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES).ok()?)
-        .and_then(|list| list.verify_any_format(genesis_hash, publisher).map(|_| ServedList::new(list)))
+        .and_then(|list| {
+            list.verify_any_format(genesis_hash, publisher)
+                .map(|verified| ServedList::new(list, verified.peers))
+        })
         .inspect_err(|error| tracing::warn!(path = %path.display(), %error, "ignored the saved peer list"))
         .ok()
 }

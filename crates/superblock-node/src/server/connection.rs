@@ -11,6 +11,7 @@ use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_wire::{
     MAXIMUM_PEER_LIST_BYTES, RespondError, StreamResponder, build_unknown_tip, encode_responses,
     message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, Response, SendRefusal, decode, encode},
+    relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
     transport::{ByteCounter, Connection, EncryptedRequest, MAXIMUM_MESSAGE_LENGTH, TransportError},
 };
 use tokio::{
@@ -49,6 +50,10 @@ enum CloseReason {
     Timeout(#[from] Elapsed),
     #[error("the connection reached its limit of requests or response bytes")]
     Quota,
+    #[error("a relay request names {0} peers, expected at most {MAXIMUM_RELAYED_PEERS}")]
+    RelayedPeerCount(usize),
+    #[error("the relay has reached its limit of unanswered requests")]
+    RelayFull,
 }
 
 impl CloseReason {
@@ -59,7 +64,10 @@ impl CloseReason {
             Self::Respond(RespondError::Read(superblock_chain::ReadError::Corrupt { .. })) => {
                 Refusal::ReadError
             }
-            Self::Transport(_) | Self::Decode(_) | Self::Respond(_) => Refusal::Invalid,
+            Self::Transport(_) | Self::Decode(_) | Self::Respond(_) | Self::RelayedPeerCount(_) => {
+                Refusal::Invalid
+            }
+            Self::RelayFull => Refusal::Overload,
             Self::Timeout(_) => Refusal::Timeout,
             Self::Quota => Refusal::Quota,
         })
@@ -115,12 +123,13 @@ async fn serve_connection(
 
     let mut session = Session {
         server,
+        source: get_source(slot.remote_address()),
         responder: StreamResponder::new(server.key_pair.signing_key()),
         queued_requests: VecDeque::new(),
         received_at: start_time,
         request_count: 0,
     };
-    let (mut connection, mut frames) = incoming.encrypt_responses(&session.answer_request(request)?)?;
+    let (mut connection, mut frames) = incoming.encrypt_responses(&session.answer_request(request).await?)?;
     server.metrics.record_served_connection();
     let mut response_byte_count = 0;
     loop {
@@ -144,6 +153,7 @@ async fn serve_connection(
 /// The requests of one connection.
 struct Session<'a> {
     server: &'a Arc<Server>,
+    source: IpAddr,
     /// Answers for the selected tip, whatever the node publishes later.
     responder: StreamResponder,
     /// The unanswered requests of the last message. They are encoded, which takes up to 16 times less memory.
@@ -160,7 +170,7 @@ impl Session<'_> {
     ) -> Result<Vec<Vec<u8>>, CloseReason> {
         if !self.queued_requests.is_empty() {
             end_job().await;
-            return self.answer_queued_requests(&NodeSource::load(self.server));
+            return self.answer_queued_requests(&NodeSource::load(self.server)).await;
         }
         let idle_timeout = self.server.limits.idle_timeout;
         let message =
@@ -188,7 +198,7 @@ impl Session<'_> {
             self.request_count += 1;
             return Ok(encode_responses(&[Response::Receipt(receipt)])?);
         }
-        self.answer_request(request)
+        self.answer_request(request).await
     }
 
     /// Only a list that will be adopted leaves the scheduler, to wait for the disk.
@@ -218,7 +228,7 @@ impl Session<'_> {
     }
 
     /// Returns the first responses to `request`, and queues the rest of a batch.
-    fn answer_request(&mut self, request: Request) -> Result<Vec<Vec<u8>>, CloseReason> {
+    async fn answer_request(&mut self, request: Request) -> Result<Vec<Vec<u8>>, CloseReason> {
         let source = NodeSource::load(self.server);
         if let Request::Batch { tip: Some(tip), .. } = request {
             source.load_prover(&tip).map_err(RespondError::Read)?;
@@ -229,14 +239,31 @@ impl Session<'_> {
             return Ok(encode_responses(&[build_unknown_tip(&source)])?);
         };
         self.queued_requests = requests.iter().map(encode).collect();
-        self.answer_queued_requests(&source)
+        self.answer_queued_requests(&source).await
     }
 
-    fn answer_queued_requests(&mut self, source: &NodeSource) -> Result<Vec<Vec<u8>>, CloseReason> {
+    async fn relay_claims(&self, request: RelayRequest) -> Result<Response, CloseReason> {
+        if request.peers.len() > MAXIMUM_RELAYED_PEERS {
+            return Err(CloseReason::RelayedPeerCount(request.peers.len()));
+        }
+        let claims = self.server.relay.fetch_claims(self.source, request).await;
+        claims.map(Response::RelayedClaims).ok_or(CloseReason::RelayFull)
+    }
+
+    async fn answer_queued_requests(&mut self, source: &NodeSource) -> Result<Vec<Vec<u8>>, CloseReason> {
         let (mut messages, start_time) = (Vec::new(), Instant::now());
-        while let Some(request) = self.queued_requests.pop_front() {
-            let request = decode(&request)?;
-            messages.extend(encode_responses(&self.responder.build_responses(source, &request)?)?);
+        while let Some(bytes) = self.queued_requests.pop_front() {
+            let request = decode(&bytes)?;
+            let responses = match &request {
+                // The earlier responses are written before the wait for other nodes.
+                Request::Relay(_) if !messages.is_empty() => {
+                    self.queued_requests.push_front(bytes);
+                    break;
+                }
+                Request::Relay(request) => vec![self.relay_claims(request.clone()).await?],
+                request => self.responder.build_responses(source, request)?,
+            };
+            messages.extend(encode_responses(&responses)?);
             self.server.metrics.record_request(&request, self.received_at.elapsed());
             self.request_count += 1;
             if self.request_count >= self.server.limits.request_count

@@ -12,6 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, SockRef, Socket, Type};
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 use tokio::{io::Interest, net::UdpSocket};
 
@@ -63,6 +64,8 @@ pub(super) struct ReplyPath {
 impl BoundSocket {
     pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = std::net::UdpSocket::bind(address)?;
+        // Set after the bind, so that the bind still fails if any other socket has the port.
+        SockRef::from(&socket).set_reuse_port(true)?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), SOCKET_RECEIVE_BYTES)?;
         state.set_send_buffer_size((&socket).into(), SOCKET_SEND_BYTES)?;
@@ -83,6 +86,22 @@ impl BoundSocket {
 }
 
 impl DatagramSocket {
+    /// Returns a socket on the same port, which from now on receives the datagrams of `path` in its own buffer.
+    pub(super) fn open_connected_socket(&self, path: ReplyPath) -> io::Result<UdpSocket> {
+        let mut address = self.socket.local_addr()?;
+        match path.local_ip {
+            Some(IpAddr::V4(ip)) if address.is_ipv6() => address.set_ip(ip.to_ipv6_mapped().into()),
+            Some(ip) => address.set_ip(ip),
+            None => {}
+        }
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_reuse_port(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.connect(&path.client.into())?;
+        UdpSocket::from_std(socket.into())
+    }
+
     pub(super) async fn wait_until_readable(&self) {
         self.socket.readable().await.expect("the runtime outlives its tasks");
     }

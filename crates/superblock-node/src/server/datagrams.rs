@@ -1,10 +1,18 @@
 //! Queues and answers the requests on the UDP socket.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use cpu_time::ThreadTime;
+use parking_lot::Mutex;
 use superblock_wire::{
     Request,
-    datagram::{DatagramReply, DatagramRequest, DatagramResponder, is_query_request},
+    datagram::{
+        DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_BODY_LENGTH, is_query_request, split_body,
+    },
+    encode,
 };
 
 use super::{
@@ -12,6 +20,7 @@ use super::{
     connection_table::get_source,
     datagram_socket::DatagramSocket,
     metrics::{DatagramOutcome, Event},
+    relay::InboundLinks,
     scheduler::{Class, Datagram},
     source::NodeSource,
 };
@@ -19,18 +28,25 @@ use super::{
 /// The datagrams that a turn reads. They cost far less than their replies, so a backlog forms in the
 /// scheduler, where requests have a class and a source, and not in the socket.
 const DATAGRAMS_PER_TURN: usize = 2048;
+/// The relay's answers that are sent between two checks of the send buffer.
+const ANSWERS_PER_GROUP: usize = 32;
 
 pub(super) struct DatagramService {
     pub server: Arc<Server>,
     pub socket: DatagramSocket,
     responder: DatagramResponder,
     start_time: Instant,
+    links: InboundLinks,
+    /// The moving average of the CPU time for building and sending one answer of the relay.
+    answer_cost: Mutex<Duration>,
 }
 
 impl DatagramService {
     pub(super) fn new(server: Arc<Server>, socket: DatagramSocket) -> Self {
         let responder = DatagramResponder::new(server.genesis_hash, server.key_pair.clone(), rand::random());
-        Self { server, socket, responder, start_time: Instant::now() }
+        let start_time = Instant::now();
+        let links = InboundLinks { server: server.clone(), responder: responder.clone(), start_time };
+        Self { server, socket, responder, start_time, links, answer_cost: Mutex::default() }
     }
 
     /// Moves requests from the socket to the scheduler. Returns whether the socket may hold more.
@@ -40,6 +56,9 @@ impl DatagramService {
             let mut requests = Vec::new();
             has_unread = self.socket.receive_batch(|datagram, path| {
                 datagram_count += 1;
+                if self.links.open_link(&self.socket, datagram, path).is_some() {
+                    return;
+                }
                 let Some(mut request) = DatagramRequest::decode(datagram) else {
                     return self.server.metrics.record_datagrams(DatagramOutcome::Invalid, 1);
                 };
@@ -60,7 +79,44 @@ impl DatagramService {
         has_unread
     }
 
-    pub(super) fn answer_datagrams(&self, class: Class, datagrams: Vec<Datagram>) {
+    /// Sends some of the relay's answers. Returns false if it has none.
+    pub(super) fn send_relay_answers(&self) -> bool {
+        let answers = self.server.relay.take_answers(ANSWERS_PER_GROUP);
+        if answers.is_empty() {
+            return false;
+        }
+        let (start_time, count) = (ThreadTime::now(), answers.len() as u32);
+        for (tag, path, answer) in answers {
+            let body = encode(&answer.build_reply());
+            let datagrams =
+                Vec::from_iter(split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH).map(|reply| reply.encode()))
+                    .concat();
+            self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
+            self.socket.send_datagrams(&datagrams, path);
+        }
+        let (cost, mut average) = (start_time.elapsed(), self.answer_cost.lock());
+        let window_length = 4 * ANSWERS_PER_GROUP as u32;
+        *average = (*average * (window_length - count) + cost) / window_length;
+        true
+    }
+
+    /// Runs one job. Returns the expected cost of an answer that the relay sends later.
+    pub(super) fn answer_datagrams(&self, class: Class, mut datagrams: Vec<Datagram>) -> Duration {
+        // An admitted job is one datagram with a valid cookie.
+        let is_relayed = |(request, _): &mut Datagram| {
+            class == Class::Admitted && matches!(request, DatagramRequest::Relay { .. })
+        };
+        let Some((DatagramRequest::Relay { tag, request, .. }, path)) = datagrams.pop_if(is_relayed) else {
+            self.send_replies(class, datagrams);
+            return Duration::ZERO;
+        };
+        let is_queued = self.server.relay.queue_datagram(get_source(path.client), request, tag, path);
+        let outcome = if is_queued { DatagramOutcome::Relay } else { DatagramOutcome::Dropped };
+        self.server.metrics.record_datagrams(outcome, 1);
+        *self.answer_cost.lock()
+    }
+
+    fn send_replies(&self, class: Class, datagrams: Vec<Datagram>) {
         let (source, metrics) = (NodeSource::load(&self.server), &self.server.metrics);
         // With a backlog, no update is built for a stripe: its client can ask for that with its cookie.
         let builds_stripes = class == Class::Claim && !self.server.scheduler.has_job(&[Class::Claim]);

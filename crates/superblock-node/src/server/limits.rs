@@ -29,6 +29,10 @@ pub struct ServerLimits {
     pub request_count: usize,
     /// Response bytes per connection, after which no further request is answered.
     pub response_byte_count: usize,
+    /// The least time between two batches of relay requests, unless the second is full.
+    pub relay_batch_interval: Duration,
+    /// The time from the start of a batch until the claims that it lacks are omitted.
+    pub relay_timeout: Duration,
 }
 
 impl Default for ServerLimits {
@@ -45,6 +49,8 @@ impl Default for ServerLimits {
             connection_lifetime: Duration::from_secs(300),
             request_count: 512,
             response_byte_count: 2 << 20,
+            relay_batch_interval: Duration::from_millis(50),
+            relay_timeout: Duration::from_millis(400),
         }
     }
 }

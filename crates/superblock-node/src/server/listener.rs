@@ -1,6 +1,10 @@
 //! The listening sockets and the accept loop, which the HTTP API uses too.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -22,6 +26,8 @@ pub struct ServerSockets {
     pub(super) listener: TcpListener,
     pub(super) datagram_socket: BoundSocket,
     address: SocketAddr,
+    /// The local IP address of the sockets that ask other nodes for claims.
+    pub(crate) source_ip: Option<IpAddr>,
 }
 
 impl ServerSockets {
@@ -32,7 +38,7 @@ impl ServerSockets {
             let address = listener.local_addr()?;
             let datagram_socket = BoundSocket::bind(address)
                 .map_err(|cause| io::Error::new(cause.kind(), format!("UDP: {cause}")))?;
-            Ok(Self { listener, datagram_socket, address })
+            Ok(Self { listener, datagram_socket, address, source_ip: None })
         };
         let retry_count = if address.port() == 0 { FREE_PORT_ATTEMPT_COUNT - 1 } else { 0 };
         (0..retry_count).find_map(|_| bind_once().ok()).map_or_else(bind_once, Ok)

@@ -12,7 +12,7 @@ use prometheus_client::{
 };
 use superblock_wire::Request;
 
-use super::{connection_table::TableMetrics, scheduler::Class};
+use super::{connection_table::TableMetrics, relay::RelayMetrics, scheduler::Class};
 use crate::metrics::create_duration_histogram;
 
 type Label = [(&'static str, &'static str); 1];
@@ -38,10 +38,11 @@ pub(super) enum DatagramOutcome {
     Unavailable,
     Dropped,
     Invalid,
+    Relay,
 }
 
 /// In the order of the variants of [`DatagramOutcome`].
-const DATAGRAM_LABELS: [&str; 5] = ["claim", "data", "unavailable", "dropped", "invalid"];
+const DATAGRAM_LABELS: [&str; 6] = ["claim", "data", "unavailable", "dropped", "invalid", "relay"];
 
 /// What the server counts besides datagrams and connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,13 +122,14 @@ pub struct ServerMetrics(Arc<Metrics>);
 
 struct Metrics {
     table: TableMetrics,
+    relay: RelayMetrics,
     served_count: Counter,
     refused_counts: Family<Label, Counter>,
     request_seconds: Family<Label, Histogram, fn() -> Histogram>,
     response_byte_count: Counter,
     datagram_counts: Family<Label, Counter>,
     /// The members of `datagram_counts`, by outcome.
-    datagram_counters: [Counter; 5],
+    datagram_counters: [Counter; DATAGRAM_LABELS.len()],
     job_seconds: Family<Label, Counter<f64, AtomicU64>>,
     /// The members of `job_seconds`, by class.
     job_second_counters: [Counter<f64, AtomicU64>; Class::ALL.len()],
@@ -153,6 +155,7 @@ impl Default for ServerMetrics {
             datagram_counts,
             event_counters: Default::default(),
             table,
+            relay: RelayMetrics::default(),
             served_count: Counter::default(),
             refused_counts,
             request_seconds: Family::new_with_constructor(create_duration_histogram),
@@ -177,6 +180,7 @@ impl ServerMetrics {
         for ((name, help), counter) in EVENT_DESCRIPTIONS.into_iter().zip(event_counters) {
             registry.register(name, help, counter.clone());
         }
+        self.0.relay.register(registry);
         registry.register("job_cpu_seconds", "CPU time charged to clients", self.0.job_seconds.clone());
         registry.register("datagrams", "Received datagrams", datagram_counts.clone());
         registry.register("open_connections", "Open client connections", table.open_count.clone());
@@ -216,7 +220,7 @@ impl ServerMetrics {
     pub(crate) fn count_requests(&self) -> RequestCounts {
         let count_datagrams = |outcome: DatagramOutcome| self.0.datagram_counters[outcome as usize].get();
         RequestCounts {
-            claim_count: count_datagrams(DatagramOutcome::Claim),
+            claim_count: count_datagrams(DatagramOutcome::Claim) + count_datagrams(DatagramOutcome::Relay),
             data_count: count_datagrams(DatagramOutcome::Data)
                 + count_datagrams(DatagramOutcome::Unavailable),
             connection_count: self.served_connection_count(),
@@ -228,6 +232,10 @@ impl ServerMetrics {
 
     fn get_refusal_counter(&self, refusal: Refusal) -> Counter {
         self.0.refused_counts.get_or_create_owned(&[("reason", REFUSAL_LABELS[refusal as usize])])
+    }
+
+    pub(super) fn relay(&self) -> &RelayMetrics {
+        &self.0.relay
     }
 
     pub(super) fn table(&self) -> &TableMetrics {

@@ -15,6 +15,7 @@ mod datagrams;
 mod limits;
 pub(crate) mod listener;
 mod metrics;
+mod relay;
 mod scheduler;
 mod source;
 mod tip_cache;
@@ -38,6 +39,7 @@ pub(crate) use self::metrics::RequestCounts;
 use self::{
     connection_table::ConnectionTable,
     datagrams::DatagramService,
+    relay::Relay,
     scheduler::Scheduler,
     source::Caches,
     tip_cache::TipCache,
@@ -64,6 +66,7 @@ struct Server {
     scheduler: Arc<Scheduler>,
     tips: TipCache,
     caches: Caches,
+    relay: Relay,
     /// Lets offered peer lists occupy at most one of the node's blocking threads.
     list_write_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -102,6 +105,7 @@ pub async fn run(
         limits,
         tips: TipCache::new(limits.tip_retention),
         caches: Caches::default(),
+        relay: Relay::new(sockets.source_ip),
         list_write_lock: Arc::default(),
     });
     let core_count = server.node_runtime.metrics().num_workers();
@@ -129,10 +133,13 @@ fn spawn_tasks(
     table: ConnectionTable,
     core_count: usize,
 ) -> std::io::Result<JoinSet<()>> {
+    let directory_task = relay::maintain_directory(server.clone());
     let service =
         DatagramService::new(server.clone(), sockets.datagram_socket.register(server.metrics.clone())?);
     let workers = Workers::new(service, core_count);
     let mut tasks = JoinSet::from_iter((0..core_count).map(|index| workers.clone().run_worker(index == 0)));
+    tasks.spawn(directory_task);
+    tasks.spawn(relay::start_batches(server.clone()));
     let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());
     tasks.spawn(listener::accept_connections(listener, table, move |stream, slot| {
         connection::serve(server.clone(), stream, slot)

@@ -78,7 +78,8 @@ impl Workers {
             let answer_datagrams = |class, datagrams| service.answer_datagrams(class, datagrams);
             // On a full link the backlog must form in the scheduler too, where it is fair.
             if service.socket.flush_datagrams().is_pending()
-                || !service.server.scheduler.run_next(classes, answer_datagrams)
+                || !(service.send_relay_answers()
+                    || service.server.scheduler.run_next(classes, answer_datagrams))
             {
                 return false;
             }
@@ -123,7 +124,7 @@ impl Workers {
                 let classes: &[Class] = if is_cold { &[Class::Claim, Class::Handshake] } else { &Class::ALL };
                 let has_unread = self.service.receive_datagrams(start_time);
                 self.run_jobs(classes);
-                let has_backlog = server.scheduler.end_turn(classes);
+                let has_backlog = server.scheduler.end_turn(classes) || server.relay.has_answer();
                 if socket.flush_datagrams().is_pending() {
                     timeout(TURN_INTERVAL, socket.wait_until_writable()).await.ok();
                     yield_now().await;

@@ -5,12 +5,14 @@
 //! verifies itself.
 
 mod cookie;
+mod peer_request;
 mod responder;
 mod signed_claim;
 
 use serde::{Deserialize, Serialize};
 
 pub use cookie::{COOKIE_EPOCH, Cookie};
+pub use peer_request::{PeerAuthenticator, PeerRequest};
 pub use responder::{DatagramResponder, encode_query_body, is_query_request, split_body};
 pub(crate) use signed_claim::ClaimSignature;
 pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, Nonce, SignedClaim};

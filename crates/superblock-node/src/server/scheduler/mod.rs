@@ -93,10 +93,11 @@ impl Scheduler {
     }
 
     /// Runs the next job among `classes`, or a batch of claims. Returns false if none waits.
+    /// `answer_datagrams` returns the cost of the work that it has deferred, which is charged now.
     pub(super) fn run_next(
         &self,
         classes: &[Class],
-        answer_datagrams: impl FnOnce(Class, Vec<Datagram>),
+        answer_datagrams: impl FnOnce(Class, Vec<Datagram>) -> Duration,
     ) -> bool {
         let Some((class, mut jobs)) = self.state.lock().queues.pop_items(classes) else { return false };
         let now = Instant::now();
@@ -114,10 +115,9 @@ impl Scheduler {
                 Work::Connection(task) => task.poll_future(),
             }
         }
-        if !datagrams.is_empty() {
-            answer_datagrams(class, datagrams);
-        }
-        let cost = start_time.elapsed();
+        let deferred_cost =
+            if datagrams.is_empty() { Duration::ZERO } else { answer_datagrams(class, datagrams) };
+        let cost = start_time.elapsed() + deferred_cost;
         self.metrics.record_cost(class, cost);
         let queues = &mut self.state.lock().queues;
         sources.iter().for_each(|source| queues.charge_source(class, *source, cost / sources.len() as u32));

@@ -1,0 +1,98 @@
+//! The listed peers, which are the only ones that the relay asks or gives priority.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use superblock_wire::{
+    PeerAddress,
+    relay::{KeyPrefix, shorten_key},
+};
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::{machine::Machine, peer::Peer};
+use crate::server::Server;
+
+/// The time between two checks of the list. Each also probes at most one machine.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A machine that was asked more recently is not probed.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Directory {
+    addresses: Arc<Vec<PeerAddress>>,
+    /// Whether `addresses` has the local key. Only then do wallets ask this node, and peers open links for it.
+    is_listed: bool,
+    /// The sorted key prefixes of `peers`.
+    prefixes: Vec<u64>,
+    peers: Vec<Arc<Peer>>,
+}
+
+impl Directory {
+    pub(super) fn get_peers(&self) -> &[Arc<Peer>] {
+        &self.peers
+    }
+
+    pub(super) fn find_index(&self, prefix: &KeyPrefix) -> Option<usize> {
+        self.prefixes.binary_search(&u64::from_be_bytes(*prefix)).ok()
+    }
+
+    pub(super) fn find_peer(&self, prefix: &KeyPrefix) -> Option<&Arc<Peer>> {
+        self.find_index(prefix).map(|index| &self.peers[index])
+    }
+
+    fn select_probe_target(&self) -> Option<(Arc<Peer>, Arc<Machine>)> {
+        let machines = self.peers.iter().flat_map(|peer| std::iter::repeat(peer).zip(peer.list_machines()));
+        let (peer, machine) = machines.min_by_key(|(_, machine)| machine.get_request_time())?;
+        let is_due = machine.get_request_time().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL);
+        (self.is_listed && is_due).then(|| (peer.clone(), machine))
+    }
+}
+
+/// Adopts a changed list. A peer with unchanged addresses keeps its sockets and its state.
+fn update_directory(server: &Server) {
+    let (previous, addresses) = (server.relay.directory.load(), server.node.peer_list().get_peers());
+    if Arc::ptr_eq(&previous.addresses, &addresses) {
+        return;
+    }
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for address in addresses.iter() {
+        groups.entry(address.key).or_default().push(address.clone());
+    }
+    let is_listed = groups.remove(&server.key_pair.public_key()).is_some();
+    let peers = groups.into_iter().map(|(key, addresses)| {
+        let prefix = shorten_key(&key);
+        let unchanged_peer = previous.find_peer(&prefix).filter(|peer| peer.addresses == addresses).cloned();
+        let peer = unchanged_peer.unwrap_or_else(|| Arc::new(Peer::new(server, key, addresses)));
+        if is_listed {
+            peer.open_machines(&server.relay);
+        }
+        (u64::from_be_bytes(prefix), peer)
+    });
+    let (prefixes, peers) = peers.unzip();
+    server.relay.directory.store(Arc::new(Directory { addresses, is_listed, prefixes, peers }));
+}
+
+/// Adopts the node's list at once. The result follows its changes, and probes idle machines, so that their links
+/// are open and their round trips known before an overload begins.
+pub(in crate::server) fn maintain_directory(server: Arc<Server>) -> impl Future<Output = ()> {
+    update_directory(&server);
+    async move {
+        let (server, mut ticks, mut probes) = (&server, interval(TICK_INTERVAL), FuturesUnordered::new());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(_) = probes.next() => continue,
+                _ = ticks.tick() => update_directory(server),
+            }
+            let (directory, metrics) = (server.relay.directory.load(), server.metrics.relay());
+            metrics.peer_count.set(directory.peers.len() as i64);
+            metrics
+                .unresponsive_count
+                .set(directory.peers.iter().filter(|peer| !peer.is_responsive()).count() as i64);
+            if let Some((peer, machine)) = directory.select_probe_target() {
+                metrics.probe_count.inc();
+                probes.push(async move { peer.fetch_claim(server, rand::random(), Some(machine)).await });
+            }
+        }
+    }
+}

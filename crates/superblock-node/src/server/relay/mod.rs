@@ -1,0 +1,132 @@
+//! Relayed claims: the node fetches the claims of listed peers for many clients at once.
+//!
+//! A client's request is a job of the scheduler. The traffic between nodes is not: its tasks run between two
+//! turns of a worker, on sockets that no client's datagram reaches. See `journal/relay-carrier.md`.
+
+mod batch;
+mod directory;
+mod inbound;
+mod machine;
+mod metrics;
+mod peer;
+mod queue;
+mod rate_limit;
+
+use std::{collections::VecDeque, net::IpAddr, sync::Arc};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use superblock_wire::{
+    datagram::Tag,
+    relay::{MAXIMUM_RELAY_BATCH_LENGTH, RelayRequest, RelayedClaims},
+};
+use tokio::{
+    sync::{Notify, Semaphore, oneshot},
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use self::{
+    batch::{Answer, run_batch},
+    directory::Directory,
+    queue::RequestQueue,
+};
+pub(super) use self::{directory::maintain_directory, inbound::InboundLinks, metrics::RelayMetrics};
+use super::{Server, datagram_socket::ReplyPath};
+use crate::descriptors::get_relay_socket_limit;
+
+/// Where an [`Answer`] goes.
+enum Recipient {
+    Datagram(Tag, ReplyPath),
+    Connection(oneshot::Sender<Answer>),
+}
+
+pub(super) struct Relay {
+    /// The local address of the sockets that ask peers.
+    source_ip: Option<IpAddr>,
+    /// One for each such socket.
+    socket_permits: Arc<Semaphore>,
+    directory: ArcSwap<Directory>,
+    queue: Mutex<RequestQueue<(RelayRequest, Recipient)>>,
+    /// Notified when `queue` gets its first request, and when it has a full batch.
+    queue_changes: Notify,
+    /// Workers send these before they take another job, which bounds their number.
+    unsent_answers: Mutex<VecDeque<(Tag, ReplyPath, Answer)>>,
+}
+
+impl Relay {
+    pub(super) fn new(source_ip: Option<IpAddr>) -> Self {
+        Self {
+            source_ip,
+            socket_permits: Arc::new(Semaphore::new(get_relay_socket_limit())),
+            directory: ArcSwap::default(),
+            queue: Mutex::default(),
+            queue_changes: Notify::new(),
+            unsent_answers: Mutex::default(),
+        }
+    }
+
+    /// The answer appears in [`Self::take_answers`]. Returns false if the relay is full.
+    pub(super) fn queue_datagram(
+        &self,
+        source: IpAddr,
+        request: RelayRequest,
+        tag: Tag,
+        path: ReplyPath,
+    ) -> bool {
+        self.queue_request(source, request, Recipient::Datagram(tag, path))
+    }
+
+    /// Returns `None` if the relay is full.
+    pub(super) async fn fetch_claims(&self, source: IpAddr, request: RelayRequest) -> Option<RelayedClaims> {
+        let (sender, receiver) = oneshot::channel();
+        self.queue_request(source, request, Recipient::Connection(sender));
+        Some(receiver.await.ok()?.build_reply())
+    }
+
+    fn queue_request(&self, source: IpAddr, request: RelayRequest, recipient: Recipient) -> bool {
+        let length = self.queue.lock().push_request(source, (request, recipient));
+        if matches!(length, Some(1 | MAXIMUM_RELAY_BATCH_LENGTH)) {
+            self.queue_changes.notify_one();
+        }
+        length.is_some()
+    }
+
+    /// Removes up to `count` answers to datagrams, the oldest first.
+    pub(super) fn take_answers(&self, count: usize) -> Vec<(Tag, ReplyPath, Answer)> {
+        let mut answers = self.unsent_answers.lock();
+        let count = count.min(answers.len());
+        answers.drain(..count).collect()
+    }
+
+    pub(super) fn has_answer(&self) -> bool {
+        !self.unsent_answers.lock().is_empty()
+    }
+
+    fn deliver_answer(&self, recipient: Recipient, answer: Answer) {
+        match recipient {
+            Recipient::Datagram(tag, path) => self.unsent_answers.lock().push_back((tag, path, answer)),
+            Recipient::Connection(sender) => drop(sender.send(answer)),
+        }
+    }
+}
+
+/// Starts a batch when it is full, or when the last one is a batch interval old.
+pub(super) async fn start_batches(server: Arc<Server>) {
+    let (relay, mut batches, mut next_time) = (&server.relay, JoinSet::new(), Instant::now());
+    loop {
+        let length = relay.queue.lock().count_waiting();
+        if length >= MAXIMUM_RELAY_BATCH_LENGTH || (length > 0 && Instant::now() >= next_time) {
+            next_time = Instant::now() + server.limits.relay_batch_interval;
+            batches.spawn(run_batch(server.clone(), relay.queue.lock().take_batch()));
+            continue;
+        }
+        tokio::select! {
+            () = relay.queue_changes.notified() => {}
+            () = sleep_until(next_time), if length > 0 => {}
+            Some(result) = batches.join_next() => if let Err(error) = result && error.is_panic() {
+                std::panic::resume_unwind(error.into_panic())
+            }
+        }
+    }
+}
