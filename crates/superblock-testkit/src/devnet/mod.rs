@@ -43,6 +43,8 @@ const LOCK_FILE_NAME: &str = "devnet.lock";
 pub const HISTORY_DIRECTORY_NAME: &str = "history";
 /// The most nodes in one devnet.
 pub const MAXIMUM_DEVNET_SIZE: usize = 2000;
+/// A larger devnet's nodes relay only their neighbors' claims, because each pair of nodes takes two UDP ports.
+const MAXIMUM_RELAYED_NODE_COUNT: usize = 100;
 /// Covers a hostile node's mining and an honest node's catch-up on a loaded machine.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -148,6 +150,10 @@ impl Devnet {
         for (index, node) in honest_nodes.iter_mut().enumerate() {
             let neighbors = list_neighbors(index, options.honest_count);
             node.peers = neighbors.map(|neighbor| devnet.network.peers[neighbor].clone()).collect();
+            // Without a `--peer` value, the listed nodes would become seeds.
+            let has_list = !node.peers.is_empty() && node_count <= MAXIMUM_RELAYED_NODE_COUNT;
+            let peers = if has_list { devnet.network.peers.clone() } else { Vec::new() };
+            node.network = Some(NetworkFile { peers, ..devnet.network.clone() });
         }
         let data_directories = honest_nodes.iter().map(DevnetNode::get_data_directory);
         let tip = history::extend_heaviest_chain(data_directories, options.history.seed)?;
@@ -174,11 +180,11 @@ impl Devnet {
         } else {
             (Role::Hostile, "hostile-node")
         };
-        // The history's network file has no address book, so nodes know only their `--peer` values.
-        let network_path = format_path(&self.history_directory.join(NETWORK_FILE_NAME));
+        let node_directory = self.directory.join(format!("node-{index:02}"));
+        let network_directory = if role == Role::Honest { &node_directory } else { &self.history_directory };
+        let network_path = format_path(&network_directory.join(NETWORK_FILE_NAME));
         let arguments =
             vec![format_path(&options.executable), subcommand.into(), "--network".into(), network_path];
-        let node_directory = self.directory.join(format!("node-{index:02}"));
         let mut node = DevnetNode::prepare(role, arguments, node_directory, process_group)?;
         let data_directory = node.get_data_directory();
         match role {

@@ -15,10 +15,11 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use superblock_chain::BlockReference;
-use superblock_wire::{KeyPair, PeerAddress};
+use superblock_wire::{KeyPair, NetworkFile, PeerAddress};
 
 use super::{ReservedPort, log_pipe::LogPipe, process_group::ProcessGroup};
 use crate::{
+    generator::NETWORK_FILE_NAME,
     http::{fetch_body, find_metric_value},
     interrupt::Interrupt,
 };
@@ -64,6 +65,8 @@ pub struct DevnetNode {
     pub arguments: Vec<String>,
     /// The node's `--peer` values, which may be proxies. A change applies at the next start.
     pub peers: Vec<PeerAddress>,
+    /// The network file of an honest node, which lists the peers whose claims it relays. Each start writes it.
+    pub network: Option<NetworkFile>,
     pub(super) log_pipe: Option<LogPipe>,
     /// The first and the last height that the segment which no other node shares can hold.
     pub(crate) private_segment_heights: Option<(u64, u64)>,
@@ -97,6 +100,7 @@ impl DevnetNode {
             role,
             arguments,
             peers: Vec::new(),
+            network: None,
             log_pipe: None,
             private_segment_heights: None,
             directory,
@@ -155,6 +159,9 @@ impl DevnetNode {
     /// Starts the process without waiting until it is ready.
     pub fn start(&mut self) -> anyhow::Result<()> {
         self.check_stopped()?;
+        if let Some(network) = &self.network {
+            network.save(&self.directory.join(NETWORK_FILE_NAME))?;
+        }
         let words = self.build_command();
         let mut command = Command::new(&words[0]);
         let open_output = || match &self.log_pipe {

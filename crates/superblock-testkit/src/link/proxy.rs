@@ -1,35 +1,43 @@
-//! A loopback TCP proxy that puts a [`Link`] between two processes.
+//! A loopback TCP and UDP proxy that puts a [`Link`] between two processes.
 
-use std::{io, net::Ipv4Addr, pin::pin, time::Duration};
+use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
 
-use superblock_wire::PeerAddress;
+use superblock_client::DatagramSocket;
+use superblock_wire::{PeerAddress, datagram::MAXIMUM_DATAGRAM_SIZE};
 use tokio::{
     io::copy_bidirectional,
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpStream, UdpSocket},
     sync::watch,
-    task::{JoinHandle, JoinSet},
+    task::JoinSet,
 };
 
-use super::Link;
+use super::{Link, UdpSockets, datagram::ShapedSocket};
+use crate::devnet::ReservedPort;
 
-/// Forwards connections to one peer. Dropping it closes them.
+/// Forwards connections, and the datagrams of one socket, to one peer. Dropping it closes them.
 #[derive(Debug)]
 pub struct LinkProxy {
     peer: PeerAddress,
     is_blocked: watch::Sender<bool>,
-    task: JoinHandle<()>,
+    _tasks: JoinSet<()>,
 }
 
 impl LinkProxy {
     /// Listens on a free loopback port and forwards as [`Link::connect`] does.
     pub async fn start(target: PeerAddress, link: Link, extra_delay: Duration) -> io::Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let port = ReservedPort::reserve()?;
+        let (listener, socket) =
+            (TcpListener::bind(port.address()).await?, UdpSocket::bind(port.address()).await?);
         let peer = PeerAddress {
             signing_key: target.signing_key,
             ..PeerAddress::new(target.key, listener.local_addr()?)
         };
         let (is_blocked, receiver) = watch::channel(false);
-        let task = tokio::spawn(async move {
+        let upstream =
+            ShapedSocket::new(Box::<UdpSockets>::default(), link.clone(), Arc::new(move |_| extra_delay));
+        let mut tasks =
+            JoinSet::from_iter([forward_datagrams(socket, upstream, target.clone(), receiver.clone())]);
+        tasks.spawn(async move {
             let mut connections = JoinSet::new();
             loop {
                 while connections.try_join_next().is_some() {}
@@ -45,7 +53,7 @@ impl LinkProxy {
                 }
             }
         });
-        Ok(Self { peer, is_blocked, task })
+        Ok(Self { peer, is_blocked, _tasks: tasks })
     }
 
     /// Returns the target's key with the proxy's socket address.
@@ -59,9 +67,26 @@ impl LinkProxy {
     }
 }
 
-impl Drop for LinkProxy {
-    fn drop(&mut self) {
-        self.task.abort();
+/// Replies go to the last sender.
+async fn forward_datagrams(
+    socket: UdpSocket,
+    mut upstream: ShapedSocket,
+    target: PeerAddress,
+    is_blocked: watch::Receiver<bool>,
+) {
+    let (mut client, mut buffer) = (None, [0; MAXIMUM_DATAGRAM_SIZE]);
+    loop {
+        tokio::select! {
+            result = socket.recv_from(&mut buffer) => if let Ok((length, sender)) = result && !*is_blocked.borrow() {
+                client = Some(sender);
+                upstream.send_datagram(&target, &buffer[..length]).ok();
+            },
+            (_, datagram) = poll_fn(|context| upstream.poll_datagram(context)) => {
+                if let Some(client) = client && !*is_blocked.borrow() {
+                    socket.try_send_to(&datagram, client).ok();
+                }
+            }
+        }
     }
 }
 
@@ -88,6 +113,8 @@ async fn poll_while_unblocked(future: impl Future, mut is_blocked: watch::Receiv
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use superblock_wire::KeyPair;
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
@@ -96,6 +123,27 @@ mod tests {
 
     use super::*;
     use crate::link::LinkProfile;
+
+    #[tokio::test]
+    async fn blocked_proxy_forwards_no_datagram() -> io::Result<()> {
+        let bind_socket = || UdpSocket::bind((Ipv4Addr::LOCALHOST, 0));
+        let (client, server, mut buffer) = (bind_socket().await?, bind_socket().await?, [0]);
+        let target = PeerAddress::new(KeyPair::generate().public_key(), server.local_addr()?);
+        let proxy = LinkProxy::start(target, Link::new(LinkProfile::default(), 1), Duration::ZERO).await?;
+        client.connect(proxy.peer().to_socket_address().unwrap()).await?;
+        client.send(&[7]).await?;
+        let (_, sender) = server.recv_from(&mut buffer).await?;
+        server.send_to(&[buffer[0] + 1], sender).await?;
+        client.recv(&mut buffer).await?;
+        assert_eq!(buffer, [8]);
+        proxy.set_blocked(true);
+        client.send(&[9]).await?;
+        server.send_to(&[9], sender).await?;
+        for socket in [client, server].each_ref() {
+            assert!(timeout(Duration::from_millis(100), socket.recv(&mut buffer)).await.is_err());
+        }
+        Ok(())
+    }
 
     #[tokio::test]
     async fn blocked_proxy_holds_data_until_it_is_unblocked() -> io::Result<()> {

@@ -1,6 +1,10 @@
 //! A scenario's node processes, and the faults that act on them.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, bail};
 use superblock_chain::ChainView;
@@ -71,18 +75,23 @@ impl Network {
             node.arguments.push("--json".to_owned());
             if has_proxies {
                 node.arguments.push("--no-discovery".to_owned());
-                for peer in &mut node.peers {
+                let mut proxied_peers = HashMap::new();
+                let relayed_peers = node.network.iter_mut().flat_map(|network| &mut network.peers);
+                for peer in node.peers.iter_mut().chain(relayed_peers) {
                     let target = devnet
                         .network
                         .peers
                         .iter()
                         .position(|listed| listed == peer)
                         .context("unknown peer")?;
-                    let link =
-                        Link::new(scenario.nodes.link, scenario.seed.wrapping_add(proxies.len() as u64));
-                    let proxy = runtime.block_on(LinkProxy::start(peer.clone(), link, Duration::ZERO))?;
-                    *peer = proxy.peer().clone();
-                    proxies.push(([index, target], proxy));
+                    if let Entry::Vacant(entry) = proxied_peers.entry(target) {
+                        let link =
+                            Link::new(scenario.nodes.link, scenario.seed.wrapping_add(proxies.len() as u64));
+                        let proxy = runtime.block_on(LinkProxy::start(peer.clone(), link, Duration::ZERO))?;
+                        entry.insert(proxy.peer().clone());
+                        proxies.push(([index, target], proxy));
+                    }
+                    *peer = proxied_peers[&target].clone();
                 }
             }
         }
@@ -201,7 +210,8 @@ impl Network {
             *side = sides.iter().position(|nodes| nodes.contains(&node));
         }
         for ([source, target], proxy) in &self.proxies {
-            proxy.set_blocked(self.sides[*source] != self.sides[*target]);
+            // A hostile node is on no side.
+            proxy.set_blocked(self.sides.get(*target).is_some_and(|side| *side != self.sides[*source]));
         }
     }
 
