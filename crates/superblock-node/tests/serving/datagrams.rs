@@ -20,13 +20,13 @@ use tokio::{net::UdpSocket, time::timeout};
 
 use crate::fixture::*;
 
-const TAG: Tag = Tag { session: 7, request: 9 };
+pub const TAG: Tag = Tag { session: 7, request: 9 };
 const RETURNING_HEIGHT: u64 = 2000;
 
 /// A socket that receives only from one node.
 pub struct Client<'a> {
     fixture: &'a Fixture,
-    socket: UdpSocket,
+    pub socket: UdpSocket,
 }
 
 impl<'a> Client<'a> {
@@ -34,7 +34,7 @@ impl<'a> Client<'a> {
         Self::connect_to(fixture, fixture.address.to_socket_address().unwrap()).await
     }
 
-    async fn connect_to(fixture: &'a Fixture, address: SocketAddr) -> Self {
+    pub async fn connect_to(fixture: &'a Fixture, address: SocketAddr) -> Self {
         let local_ip: IpAddr =
             if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() };
         let socket = UdpSocket::bind((local_ip, 0)).await.unwrap();
@@ -42,7 +42,7 @@ impl<'a> Client<'a> {
         Self { fixture, socket }
     }
 
-    async fn receive_datagram(&self) -> Vec<u8> {
+    pub async fn receive_datagram(&self) -> Vec<u8> {
         let mut datagram = vec![0; 2 * MAXIMUM_DATAGRAM_SIZE];
         let length = timeout(TIMEOUT, self.socket.recv(&mut datagram)).await.unwrap().unwrap();
         datagram.truncate(length);
@@ -74,7 +74,7 @@ impl<'a> Client<'a> {
         self.request_body(DatagramRequest::Data { tag: TAG, tip, range, cookie }).await
     }
 
-    async fn request_body(&self, request: DatagramRequest) -> Option<Vec<u8>> {
+    pub async fn request_body(&self, request: DatagramRequest) -> Option<Vec<u8>> {
         self.socket.send(&request.encode()).await.unwrap();
         let mut body = Vec::new();
         while let DatagramReply::Data { tag: TAG, chunk } = self.receive_reply().await {

@@ -8,6 +8,7 @@ mod fixture;
 mod http;
 mod limits;
 mod peer_list;
+mod relay;
 mod requests;
 mod transactions;
 mod webdriver;

@@ -81,7 +81,7 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, (Relay
     for (signer, peer) in peers.iter().enumerate().filter(|(signer, _)| is_named[*signer]) {
         let server = &server;
         is_awaited[signer] = peer.is_responsive();
-        fetches.push(async move { (signer, peer.fetch_claim(server, root, None).await) });
+        fetches.push(async move { (signer, peer.fetch_claim(server, root).await) });
     }
     let mut claims = Arc::new(vec![None; is_named.len()]);
     if is_named[peers.len()] {

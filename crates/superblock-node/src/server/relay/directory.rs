@@ -91,7 +91,8 @@ pub(in crate::server) fn maintain_directory(server: Arc<Server>) -> impl Future<
                 .set(directory.peers.iter().filter(|peer| !peer.is_responsive()).count() as i64);
             if let Some((peer, machine)) = directory.select_probe_target() {
                 metrics.probe_count.inc();
-                probes.push(async move { peer.fetch_claim(server, rand::random(), Some(machine)).await });
+                probes
+                    .push(async move { peer.fetch_first_claim(server, rand::random(), Some(machine)).await });
             }
         }
     }

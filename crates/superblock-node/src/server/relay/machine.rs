@@ -94,10 +94,6 @@ impl Machine {
         )
     }
 
-    pub(super) fn is_ready(&self) -> bool {
-        !self.state.lock().is_unready
-    }
-
     pub(super) fn get_request_time(&self) -> Option<Instant> {
         self.state.lock().request_time
     }

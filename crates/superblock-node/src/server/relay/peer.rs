@@ -16,7 +16,7 @@ use superblock_wire::{
 use tokio::{
     sync::{Semaphore, watch},
     task::JoinSet,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use super::{Relay, inbound::LinkSet, machine::Machine, rate_limit::RateLimit};
@@ -98,53 +98,86 @@ impl Peer {
             .flat_map(|machines| machines.borrow().clone())
     }
 
-    /// Returns a verified claim for `nonce`, or `None` after the relay timeout. Each retransmission goes to the
-    /// best machine at that time. An unresponsive peer gets none.
-    pub(super) async fn fetch_claim(
+    /// Sends one datagram to `machine`. This completes only with a claim that verifies.
+    async fn request_claim(
+        &self,
+        server: &Server,
+        machine: Arc<Machine>,
+        nonce: Nonce,
+    ) -> (Arc<Machine>, SignedClaim) {
+        let metrics = server.metrics.relay();
+        let verify_claim = |signed: &SignedClaim| {
+            let claim =
+                self.signing_key.and_then(|key| signed.verify(&server.genesis_hash, &self.key, &key, &nonce));
+            metrics.invalid_claim_count.inc_by(claim.is_none().into());
+            claim.is_some()
+        };
+        metrics.sent_count.inc();
+        let signed = machine.request_claim(&self.authenticator, nonce, verify_claim).await;
+        (machine, signed)
+    }
+
+    /// Returns the first answer, or `None` after the relay timeout. Each retransmission goes to the best machine
+    /// at that time. An unresponsive peer gets none.
+    pub(super) async fn fetch_first_claim(
         &self,
         server: &Server,
         nonce: Nonce,
         mut first_machine: Option<Arc<Machine>>,
-    ) -> Option<SignedClaim> {
-        let (signing_key, metrics, start_time) = (self.signing_key?, server.metrics.relay(), Instant::now());
-        let verify_claim = |signed: &SignedClaim| {
-            let is_valid = signed.verify(&server.genesis_hash, &self.key, &signing_key, &nonce).is_some();
-            metrics.invalid_claim_count.inc_by((!is_valid).into());
-            is_valid
-        };
+    ) -> Option<(Arc<Machine>, SignedClaim)> {
         self.open_machines(&server.relay);
-        let select_machine = || self.list_machines().min_by_key(|machine| machine.get_rank());
-        let (deadline, mut minimum_delay) = (start_time + server.limits.relay_timeout, MINIMUM_RETRY_DELAY);
-        let (mut requests, mut claim) = (FuturesUnordered::new(), None);
-        while Instant::now() < deadline {
-            let (machine, mut delay) = (first_machine.take().or_else(select_machine), minimum_delay);
-            if let Some(machine) = machine.clone() {
+        let (start_time, mut minimum_delay) = (Instant::now(), MINIMUM_RETRY_DELAY);
+        let (deadline, mut requests) = (start_time + server.limits.relay_timeout, FuturesUnordered::new());
+        while self.signing_key.is_some() && Instant::now() < deadline {
+            let machine = first_machine
+                .take()
+                .or_else(|| self.list_machines().min_by_key(|machine| machine.get_rank()));
+            let mut delay = minimum_delay;
+            if let Some(machine) = &machine {
                 delay = delay.max(machine.get_retransmission_timeout());
-                metrics.sent_count.inc();
-                metrics.retransmission_count.inc_by((!requests.is_empty()).into());
-                requests.push(async move {
-                    machine.request_claim(&self.authenticator, nonce, verify_claim).await
-                });
+                server.metrics.relay().retransmission_count.inc_by((!requests.is_empty()).into());
+                requests.push(self.request_claim(server, machine.clone(), nonce));
             }
             minimum_delay *= 2;
             let retry_time =
                 if self.is_responsive() { deadline.min(Instant::now() + delay) } else { deadline };
             tokio::select! {
                 biased;
-                Some(signed) = requests.next() => {
-                    let is_ready = claim.insert(signed).get_unverified_claim().0.is_ready;
-                    // A draining or restarted machine does not speak for a key that has a ready one.
-                    if is_ready || !select_machine().is_some_and(|machine| machine.is_ready()) {
-                        break;
-                    }
+                Some(answer) = requests.next() => {
+                    let time = &mut self.outcomes.lock().answered;
+                    *time = Some(start_time).max(*time);
+                    return Some(answer);
                 }
                 () = sleep_until(retry_time) => machine.iter().for_each(|machine| machine.record_timeout()),
             }
         }
-        let outcomes = &mut *self.outcomes.lock();
-        let time = if claim.is_some() { &mut outcomes.answered } else { &mut outcomes.timed_out };
-        *time = Some(start_time).max(*time);
-        claim
+        self.outcomes.lock().timed_out = Some(start_time);
+        None
+    }
+
+    /// Returns the peer's claim for `nonce`. After an unready answer, its other machines get one retransmission
+    /// timeout, and at least a sixteenth of the relay timeout, so that a draining machine does not hide a ready one.
+    pub(super) async fn fetch_claim(&self, server: &Server, nonce: Nonce) -> Option<SignedClaim> {
+        let deadline = Instant::now() + server.limits.relay_timeout;
+        let is_ready = |signed: &SignedClaim| signed.get_unverified_claim().0.is_ready;
+        let (first_machine, first_claim) = self.fetch_first_claim(server, nonce, None).await?;
+        if is_ready(&first_claim) {
+            return Some(first_claim);
+        }
+        let replicas =
+            Vec::from_iter(self.list_machines().filter(|machine| !Arc::ptr_eq(machine, &first_machine)));
+        let delay =
+            replicas.iter().map(|machine| machine.get_retransmission_timeout()).max().unwrap_or_default();
+        let deadline = deadline.min(Instant::now() + delay.max(server.limits.relay_timeout / 16));
+        let mut requests = FuturesUnordered::from_iter(
+            replicas.into_iter().map(|machine| self.request_claim(server, machine, nonce)),
+        );
+        while let Ok(Some((_, claim))) = timeout_at(deadline, requests.next()).await {
+            if is_ready(&claim) {
+                return Some(claim);
+            }
+        }
+        Some(first_claim)
     }
 }
 

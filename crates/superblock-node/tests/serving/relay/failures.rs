@@ -1,0 +1,56 @@
+//! Peers and machines that fail.
+
+use std::time::Duration;
+
+use super::{mock_machine::*, *};
+
+#[tokio::test]
+async fn a_peer_is_not_awaited_after_a_timeout_but_is_asked_until_it_answers() {
+    let relay = Fixture::start(ServerLimits { relay_timeout: Duration::from_secs(3), ..create_limits() });
+    let (healthy, failing) = (MockMachine::start(&relay, 1).await, MockMachine::start(&relay, 2).await);
+    let peers = [&healthy.address, &failing.address];
+    set_peers(&relay, &peers).await;
+    failing.set_reaction(Reaction::Ignore);
+    assert_eq!(fetch_presence(&relay, &peers).await, [true, false]);
+    wait_until(async || relay.read_metric("superblock_relay_unresponsive_peers").await == 1.0).await;
+    failing.set_reaction(Reaction::Answer);
+    assert_eq!(fetch_presence(&relay, &peers[1..]).await, [false]);
+    wait_until(async || relay.read_metric("superblock_relay_unresponsive_peers").await == 0.0).await;
+    assert_eq!(fetch_presence(&relay, &peers[1..]).await, [true]);
+}
+
+#[tokio::test]
+async fn a_lost_datagram_and_an_invalid_claim_are_requested_again_before_the_timeout() {
+    let relay = Fixture::start(create_relay_limits());
+    let machine = MockMachine::start(&relay, 1).await;
+    set_peers(&relay, &[&machine.address]).await;
+    machine.state.lock().next_reactions = [Reaction::Ignore, Reaction::SignOtherNonce].into();
+    assert_eq!(fetch_presence(&relay, &[&machine.address]).await, [true]);
+    assert_eq!(relay.read_counter("relay_invalid_claims").await, 1);
+}
+
+#[tokio::test]
+async fn a_replica_replaces_a_silent_or_unready_machine_without_an_omission() {
+    let relay = Fixture::start(ServerLimits { relay_timeout: TIMEOUT / 2, ..create_limits() });
+    let machines = [MockMachine::start(&relay, 1).await, MockMachine::start(&relay, 1).await];
+    set_peers(&relay, &[&machines[0].address, &machines[1].address]).await;
+    let fetch_readiness =
+        async || fetch_claims(&relay, &[&machines[0].address]).await[0].map(|claim| claim.is_ready);
+    for (failing_index, failure) in [
+        (0, Reaction::Ignore),
+        (1, Reaction::Ignore),
+        (0, Reaction::Ignore),
+        (1, Reaction::AnswerUnready),
+        (0, Reaction::AnswerUnready),
+    ] {
+        machines[failing_index].set_reaction(failure);
+        machines[1 - failing_index].set_reaction(Reaction::AnswerAfter(Duration::from_millis(2)));
+        for _ in 0..2 {
+            assert_eq!(fetch_readiness().await, Some(true), "machine {failing_index} fails");
+        }
+    }
+    for reaction in [Reaction::AnswerUnready, Reaction::Ignore] {
+        machines[1].set_reaction(reaction);
+        assert_eq!(fetch_readiness().await, Some(false));
+    }
+}

@@ -1,0 +1,91 @@
+//! The requests between nodes.
+
+use superblock_node::server::ServerSockets;
+use superblock_wire::{
+    KeyPair,
+    datagram::{Cookie, DatagramReply, PeerAuthenticator, PeerRequest, Tag},
+};
+
+use super::{mock_machine::MockMachine, *};
+
+/// Checks that the next datagram is the claim for `request`.
+async fn exchange_request(node: &Fixture, client: &Client<'_>, request: PeerRequest) {
+    client.socket.send(&request.encode()).await.unwrap();
+    let reply = DatagramReply::decode(&client.receive_datagram().await);
+    let Some(DatagramReply::Claim { signed, .. }) = reply else { panic!("{reply:?}") };
+    let PeerAddress { key, signing_key, .. } = &node.address;
+    assert!(
+        signed.verify(&node.consensus.genesis().hash, key, &signing_key.unwrap(), &request.nonce).is_some()
+    );
+}
+
+fn create_peer_request(node: &Fixture, key_byte: u8, cookie: Cookie) -> PeerRequest {
+    let key_pair = KeyPair::from_private_key([key_byte; 32]);
+    PeerAuthenticator::new(&node.consensus.genesis().hash, &key_pair, &node.address.key).create_request(
+        Tag::default(),
+        rand::random(),
+        cookie,
+    )
+}
+
+#[tokio::test]
+async fn only_a_listed_key_with_the_cookie_of_its_address_gets_a_link() {
+    let node = Fixture::start(create_relay_limits());
+    let listed = MockMachine::start(&node, 1).await;
+    set_peers(&node, &[&listed.address]).await;
+    let (client, other_client) = (Client::connect(&node).await, Client::connect(&node).await);
+    let (_, cookie, _) = client.request_claim(None).await;
+    let (valid, mut forged) = (create_peer_request(&node, 1, cookie), create_peer_request(&node, 2, cookie));
+    exchange_request(&node, &client, forged).await;
+    forged.sender = valid.sender;
+    exchange_request(&node, &client, forged).await;
+    exchange_request(&node, &other_client, valid).await;
+    assert_eq!(node.read_counter("relay_opened_links").await, 0);
+
+    exchange_request(&node, &client, valid).await;
+    // The clients' socket would answer `forged`. The link does not.
+    client.socket.send(&forged.encode()).await.unwrap();
+    exchange_request(&node, &client, create_peer_request(&node, 1, cookie)).await;
+    other_client.request_claim(None).await;
+    assert_eq!(node.read_counter("relay_opened_links").await, 1);
+    assert_eq!(node.read_counter("relay_served_requests").await, 2);
+    assert_eq!(node.read_metric("superblock_datagrams_total{outcome=\"claim\"}").await, 5.0);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn probes_open_a_link_to_any_address_of_a_wildcard_socket() {
+    let has_ipv6 = std::net::UdpSocket::bind("[::1]:0").is_ok();
+    let cases = [("0.0.0.0:0", "127.0.0.5"), ("[::]:0", "127.0.0.5"), ("[::]:0", "[::1]")];
+    for (listen_address, host) in &cases[..if has_ipv6 { 3 } else { 1 }] {
+        let sockets = ServerSockets::bind(listen_address.parse().unwrap()).unwrap();
+        let (node, relay) =
+            (Fixture::start_with_sockets(create_limits(), sockets), Fixture::start(create_relay_limits()));
+        let address = PeerAddress { host: host.parse().unwrap(), ..node.address.clone() };
+        set_peers(&node, &[&relay.address]).await;
+        set_peers(&relay, &[&relay.address, &address]).await;
+        wait_until(async || node.read_counter("relay_served_requests").await >= 1).await;
+        assert_eq!(fetch_presence(&relay, &[&address]).await, [true]);
+        assert!(node.read_counter("relay_served_requests").await >= 2, "{listen_address} at {host}");
+    }
+}
+
+#[tokio::test]
+async fn a_restarted_peer_binds_its_port_again_and_is_relayed_without_an_omission() {
+    let (relay, directory) = (Fixture::start(create_relay_limits()), tempfile::tempdir().unwrap());
+    let mut config =
+        superblock_node::NodeConfig::new(NetworkFile::new(relay.consensus.clone()), directory.path());
+    // No other test takes a port on this address while the peer is down.
+    config.listen_address = if cfg!(target_os = "linux") { ([127, 0, 0, 6], 0).into() } else { FREE_ADDRESS };
+    (config.relayed_peers, config.server_limits) = (vec![relay.address.clone()], create_limits());
+    for _ in 0..2 {
+        let node = superblock_node::Node::start(config.clone()).await.unwrap();
+        config.listen_address = node.address().to_socket_address().unwrap();
+        set_peers(&relay, &[node.address()]).await;
+        // These get a cookie, open the link and use it.
+        for _ in 0..3 {
+            assert_eq!(fetch_presence(&relay, &[node.address()]).await, [true]);
+        }
+        node.shut_down().await.unwrap();
+    }
+}
