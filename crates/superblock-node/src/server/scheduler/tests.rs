@@ -37,9 +37,9 @@ fn the_connections_of_one_address_share_its_time_with_its_datagrams_and_delay_no
     let (scheduler, flood_count, other_count) =
         (create_scheduler(Duration::MAX), Arc::default(), Arc::default());
     let _flood = Vec::from_iter((0..1000).map(|_| start_connection(&scheduler, 1, &flood_count)));
-    while scheduler.run_next(&[Class::Handshake], |_, _| {}) {}
+    while scheduler.run_next(&[Class::Handshake], |_, _| Duration::ZERO) {}
     while flood_count.load(Relaxed) < 2000 {
-        scheduler.run_next(&Class::ALL, |_, _| {});
+        scheduler.run_next(&Class::ALL, |_, _| Duration::ZERO);
     }
     let create_datagram = |host_number: u8| {
         let path = ReplyPath { client: ([10, 0, 0, host_number], 1).into(), local_ip: None };
@@ -48,9 +48,12 @@ fn the_connections_of_one_address_share_its_time_with_its_datagrams_and_delay_no
     };
     scheduler.queue_datagrams([1, 2].map(create_datagram).into(), Instant::now());
     let (_other, mut answered_sources) = (start_connection(&scheduler, 3, &other_count), Vec::new());
-    scheduler.run_next(&[Class::Handshake], |_, _| {});
+    scheduler.run_next(&[Class::Handshake], |_, _| Duration::ZERO);
     for _ in 0..2 {
-        scheduler.run_next(&Class::ALL, |_, datagrams| answered_sources.push(datagrams[0].1.client.ip()));
+        scheduler.run_next(&Class::ALL, |_, datagrams| {
+            answered_sources.push(datagrams[0].1.client.ip());
+            Duration::ZERO
+        });
     }
     assert_eq!(answered_sources, [IpAddr::from([10, 0, 0, 2])]);
     assert_eq!((other_count.load(Relaxed), flood_count.load(Relaxed)), (1, 2000));
