@@ -150,8 +150,7 @@ impl Devnet {
         for (index, node) in honest_nodes.iter_mut().enumerate() {
             let neighbors = list_neighbors(index, options.honest_count);
             node.peers = neighbors.map(|neighbor| devnet.network.peers[neighbor].clone()).collect();
-            // Without a `--peer` value, the listed nodes would become seeds.
-            let has_list = !node.peers.is_empty() && node_count <= MAXIMUM_RELAYED_NODE_COUNT;
+            let has_list = node_count <= MAXIMUM_RELAYED_NODE_COUNT;
             let peers = if has_list { devnet.network.peers.clone() } else { Vec::new() };
             node.network = Some(NetworkFile { peers, ..devnet.network.clone() });
         }

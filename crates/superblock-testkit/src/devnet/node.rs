@@ -159,7 +159,9 @@ impl DevnetNode {
     /// Starts the process without waiting until it is ready.
     pub fn start(&mut self) -> anyhow::Result<()> {
         self.check_stopped()?;
-        if let Some(network) = &self.network {
+        if let Some(mut network) = self.network.clone() {
+            // Without a `--peer` value, the listed nodes would become seeds.
+            network.peers.retain(|_| !self.peers.is_empty());
             network.save(&self.directory.join(NETWORK_FILE_NAME))?;
         }
         let words = self.build_command();
