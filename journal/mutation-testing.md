@@ -1,4 +1,4 @@
-# Mutation testing of the rule
+# Mutation testing
 
 ## Problem
 
@@ -36,3 +36,39 @@ answers tells them apart.
 
 The tests found no wrong tip. They found an audit that opened all blocks and then drew its samples too, and writing them
 showed that a slow clock could set aside an unready honest peer's claim. Both are fixed.
+
+## The chain and proof crates
+
+The verifier relies on their checks, and 0.3.0 mutated none of them. Each crate's mutants face only its own tests.
+
+| crate | pass | compiled | survived at first | exceptions | survived at 3fc848b |
+|---|---|---|---|---|---|
+| chain | `cargo-mutants` | 309 | 21 | 2 | 0 of 307 |
+| chain | `scripts/check-removals` | 78 | 9 | 2 | 0 of 76 |
+| proof | `cargo-mutants` | 400 | 19 | 2 | 0 of 396 |
+| proof | `scripts/check-removals` | 155 | 24 | 1 | 0 of 147 |
+
+The tests went from 33 to 41 and from 53 to 72. Both crates together take about 95 minutes of CPU.
+
+No survivor was a bug. Four were redundant guards, which are deleted. The survivors of `cargo-mutants` were accessors,
+rounding, size limits and the prover's reuse of a known proof. Only the removals showed that no test needed:
+
+- the check that the stored headers are contiguous across an update's window, or that each equals its leaf;
+- the level filter in the security bits, without which every header counts as a superblock of the top level;
+- the limit on a header's own work in a score;
+- the last step of the pair check's sum.
+
+That pass is therefore kept, although it matches source text. Its ten substitutions match syntax, so a new check is mutated
+without an entry in a list. They miss match arms and an `if` whose condition spans lines. The 49 removals of 0.2.0's fixed list,
+which has the match arms, were run once more and each failed a test.
+
+**Mutants that never terminate.** These tests mine, and 35 mutants make a loop endless. Counting timeouts as failures would hide a
+survivor on a loaded machine, so a test process gets 15 s of CPU time.
+
+**Optimization stays on**, unlike for the verifier. CPU seconds to rebuild and test one mutant, from one run:
+
+| `opt-level` | chain | proof |
+|---|---|---|
+| 0 | 6.4 | 9.9 |
+| 1 | 2.5 | 4.5 |
+| 2 | 2.5 | 4.6 |
