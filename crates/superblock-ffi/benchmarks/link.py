@@ -48,8 +48,11 @@ class Link:
             return
         # The TCP handshake's round trip.
         await asyncio.sleep(2 * DELAY_SECONDS)
-        upstream_reader, upstream_writer = await asyncio.open_connection("127.0.0.1", port)
-        await asyncio.gather(self.copy_stream(reader, upstream_writer), self.copy_stream(upstream_reader, writer))
+        try:
+            upstream_reader, upstream_writer = await asyncio.open_connection("127.0.0.1", port)
+            await asyncio.gather(self.copy_stream(reader, upstream_writer), self.copy_stream(upstream_reader, writer))
+        except (ConnectionError, asyncio.CancelledError):
+            writer.close()
 
     async def copy_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         def deliver_chunk(chunk: bytes) -> None:
@@ -57,7 +60,7 @@ class Link:
                 writer.write(chunk)
 
         with suppress(ConnectionError):
-            while chunk := await reader.read(65536):
+            while (chunk := await reader.read(65536)) and not self.is_offline:
                 self.byte_count += len(chunk)
                 asyncio.get_running_loop().call_later(DELAY_SECONDS, deliver_chunk, chunk)
         asyncio.get_running_loop().call_later(DELAY_SECONDS, writer.close)

@@ -134,7 +134,12 @@ class Wallet:
 
     def read_sends(self) -> list[Any]:
         return [
-            (send.id, send.status, send.block and (send.block.height, send.block.hash), (send.confirmation_count or 0) >= 6)
+            (
+                send.id,
+                send.status,
+                send.block and (send.block.height, send.block.hash),
+                (send.confirmation_count or 0) >= 6,
+            )
             for send in WalletClient(self.arguments[1], str(self.path)).list_sends()
         ]
 

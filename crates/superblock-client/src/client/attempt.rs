@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use superblock_proof::Proof;
 
-use super::{Call, Client, Memory, findings::Findings, queries::Queries, stored_sends::select_checked_sends};
+use super::{Call, Client, Memory, findings::Findings, queries::Queries};
 use crate::{
-    Carrier, ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
+    ClientError, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
     query::Suspended,
     state::State,
-    sync::{SUSPENSION_THRESHOLD, VerifiedChain},
+    sync::{SUSPENSION_THRESHOLD, StoredTipRelation, VerifiedChain},
 };
 
 /// More time than this between the decision and the return, queries aside, shows a suspension.
@@ -55,7 +55,12 @@ impl Client {
         let mut findings = Findings::default();
         let mut queries =
             Queries::new(self, &mut session, &outcome.peers, deadline).with_memory(&state.peer_memory);
-        let checked_sends = select_checked_sends(&self.read_sends()?, outcome.result.as_ref().ok());
+        if let Ok(Some(StoredTipRelation::Reorged { common_block })) =
+            outcome.result.as_ref().map(VerifiedChain::stored_tip_relation)
+        {
+            self.reactivate_sends(common_block).await?;
+        }
+        let checked_sends = self.select_checked_sends()?;
         let payments: Vec<_> = call.payments.iter().copied().chain(checked_sends.clone()).collect();
         let (call, mut send_result) = (Call { payments: &payments, ..call }, Ok(()));
         let queried = async {
@@ -84,24 +89,8 @@ impl Client {
         report.sends.retain(|send| checked_sends.contains_key(&send.id));
         report.list_version = list.version;
         let has_new_list = state.peer_list != memory.state.peer_list;
-        report.header_count = outcome.header_count;
-        report.byte_count = session.count_bytes();
-        report.round_trip_count = outcome.round_trip_count + query_round_trip_count;
-        report.peers = outcome.peers.iter().map(|peer| PeerSummary::new(peer, &session)).collect();
-        if let Err(UndecidedReason::SilentHigherClaim { peers, .. }) = &outcome.result {
-            let stalled = outcome.peers.iter().filter(|report| peers.contains(&report.peer));
-            report.stalled_peers = stalled.map(|report| PeerSummary::new(report, &session).peer).collect();
-        }
-        if report.count_answered_peers() > 0 {
-            report.carrier = Some(match self.options.environment.socks5_proxy {
-                _ if outcome.has_datagram_answer => Carrier::Udp,
-                Some(_) => Carrier::Proxy,
-                None => Carrier::Tcp,
-            });
-        } else {
-            report.network_failure =
-                session.create_monitor().diagnose_network(decision_time.saturating_sub(start));
-        }
+        report.record_outcome(&outcome, &session, decision_time.saturating_sub(start));
+        report.round_trip_count += query_round_trip_count;
         drop(session);
 
         let chain = outcome.result.as_ref().ok().map(VerifiedChain::chain);
@@ -109,11 +98,8 @@ impl Client {
         if self.state_file.is_some() && memory.needs_save() {
             self.report_progress(Progress { phase: Phase::Saving, ..progress });
         }
-        // While the sends are unsaved, the file keeps its chain, so that a restart finds the same reorg.
-        report.save_error = match send_result {
-            Ok(()) => self.save_state(memory).await.err(),
-            Err(error) => Some(error.to_string()),
-        };
+        report.save_error =
+            self.save_state(memory).await.err().or(send_result.err().map(|error| error.to_string()));
         let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
         if queried.is_err() || age > MAXIMUM_RESULT_AGE {
             report.discard_result(UndecidedReason::Suspended);

@@ -2,14 +2,13 @@
 
 use std::{collections::BTreeMap, sync::PoisonError};
 
-use superblock_chain::{Hash, Transaction};
+use superblock_chain::{BlockReference, Hash, Transaction};
 
 use super::{Client, findings::Findings, offer::Offer, queries::Queries};
 use crate::{
     BlockId, ClientError, PaymentEventKind, PaymentStatus, SendStatus, SentPayment,
     query::Suspended,
     state::{Sends, StoredSend},
-    sync::{StoredTipRelation, VerifiedChain},
 };
 
 /// One call resends at most so many transactions, and stops after so many bytes.
@@ -53,22 +52,35 @@ impl Client {
         result.map_err(|cause| state_file.create_access_error(cause.into()))?
     }
 
+    /// Makes calls check the stable sends above `common_block` of a reorg again. It must precede the saving of
+    /// the new chain, after which no sync finds that reorg.
+    pub(super) async fn reactivate_sends(&self, common_block: BlockReference) -> Result<(), ClientError> {
+        let is_affected = move |send: &StoredSend| {
+            send.payment.is_stable
+                && send.payment.block.is_some_and(|block| block.height > common_block.height)
+        };
+        if !self.read_sends()?.iter().any(is_affected) {
+            return Ok(());
+        }
+        let update = move |sends: &mut Sends| {
+            sends.iter_mut().filter(|send| is_affected(send)).for_each(|send| send.payment.is_stable = false);
+        };
+        self.update_sends(update).await
+    }
+
+    pub(super) fn select_checked_sends(&self) -> Result<CheckedSends, ClientError> {
+        let sends = self.read_sends()?;
+        Ok(sends
+            .iter()
+            .filter(|send| send.is_active())
+            .map(|send| (send.payment.id, send.payment.block))
+            .collect())
+    }
+
     pub(super) fn has_due_resend(&self) -> bool {
         let unix_time = self.get_unix_time();
         self.read_sends().is_ok_and(|sends| sends.iter().any(|send| send.is_resend_due(unix_time)))
     }
-}
-
-/// Returns the sends that are not stable, and the stable ones that a reorg may have orphaned.
-pub(super) fn select_checked_sends(sends: &Sends, verified: Option<&VerifiedChain>) -> CheckedSends {
-    let common_height = match verified.and_then(VerifiedChain::stored_tip_relation) {
-        Some(StoredTipRelation::Reorged { common_block }) => common_block.height,
-        _ => u64::MAX,
-    };
-    let is_checked = |send: &&StoredSend| {
-        send.is_active() || send.payment.block.is_some_and(|block| block.height > common_height)
-    };
-    sends.iter().filter(is_checked).map(|send| (send.payment.id, send.payment.block)).collect()
 }
 
 fn apply_findings(send: &mut StoredSend, findings: &Findings) {

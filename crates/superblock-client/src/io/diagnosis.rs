@@ -86,11 +86,15 @@ pub(crate) struct NetworkMonitor {
 }
 
 impl Session {
+    pub(crate) fn has_proxy(&self) -> bool {
+        self.environment.socks5_proxy.is_some()
+    }
+
     pub(crate) fn create_monitor(&self) -> NetworkMonitor {
         NetworkMonitor {
             failures: self.failures.clone(),
             stream_counter: self.stream_counter.clone(),
-            has_proxy: self.environment.socks5_proxy.is_some(),
+            has_proxy: self.has_proxy(),
         }
     }
 }

@@ -18,7 +18,7 @@ use superblock_wire::PeerAddress;
 use crate::{
     environment::create_generator,
     io::{NetworkFailure, Session},
-    sync::{Endpoint, ForkReport, PeerOutcome, PeerReport, UndecidedReason},
+    sync::{Endpoint, ForkReport, PeerOutcome, PeerReport, SyncOutcome, UndecidedReason},
 };
 
 /// Returns the delay after a failure for which no sync has chosen one. It is random, so that phones that
@@ -144,6 +144,24 @@ impl SyncReport {
             byte_count: 0,
             round_trip_count: 0,
             elapsed: Duration::ZERO,
+        }
+    }
+
+    /// Takes the peers and costs of a sync that ran on `session` for `duration`.
+    pub(crate) fn record_outcome(&mut self, outcome: &SyncOutcome, session: &Session, duration: Duration) {
+        self.header_count = outcome.header_count;
+        self.byte_count = session.count_bytes();
+        self.round_trip_count = outcome.round_trip_count;
+        self.peers = outcome.peers.iter().map(|peer| PeerSummary::new(peer, session)).collect();
+        if let Err(UndecidedReason::SilentHigherClaim { peers, .. }) = &outcome.result {
+            let stalled = outcome.peers.iter().filter(|report| peers.contains(&report.peer));
+            self.stalled_peers = stalled.map(|report| PeerSummary::new(report, session).peer).collect();
+        }
+        match self.count_answered_peers() {
+            0 => self.network_failure = session.create_monitor().diagnose_network(duration),
+            _ if outcome.has_datagram_answer => self.carrier = Some(Carrier::Udp),
+            _ if session.has_proxy() => self.carrier = Some(Carrier::Proxy),
+            _ => self.carrier = Some(Carrier::Tcp),
         }
     }
 

@@ -1,6 +1,13 @@
 //! The state of a send, from its first attempt until it is stable. Each step opens the state file anew.
 
-use std::{fs, sync::atomic::Ordering, time::Duration};
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use superblock_chain::ChainView;
 use superblock_client::{Client, ClientError, SendRefusal, SendStatus, SentPayment, compute_transaction_id};
@@ -188,4 +195,21 @@ async fn clients_on_one_file_lose_no_send_and_resend_them_together() {
         [(SendStatus::Pending, 2); 2]
     );
     assert_eq!([count_holders(&network, b"first"), count_holders(&network, b"second")], [8, 8]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deep_reorg_reaches_a_stable_send_although_a_suspension_interrupts_its_check() {
+    let (network, height) = (TestNetwork::new(8), 1001);
+    let _ = network.open_client().send(&build_transaction("main", height).0, TIMEOUT).await.unwrap();
+    assert_eq!(sync_send(&network).await, (SendStatus::Confirmed, Some(2000), true));
+    network.set_prover(&build_prover(build_branch("deep", 900, TIP_HEIGHT + 1000)));
+    let (clock, has_suspended) = (network.clock.clone(), Arc::new(AtomicBool::new(false)));
+    let shared_flag = has_suspended.clone();
+    network.set_behavior(move |request| {
+        let is_check = matches!(request, Request::Opening(opening) if opening.heights.contains(&height));
+        clock.suspend_for(if is_check && !shared_flag.swap(true, Ordering::Relaxed) { 60 } else { 0 });
+        Reaction::Answer
+    });
+    assert_eq!(sync_send(&network).await, (SendStatus::Orphaned, None, false));
+    assert!(has_suspended.load(Ordering::Relaxed));
 }

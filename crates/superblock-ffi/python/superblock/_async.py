@@ -3,7 +3,16 @@
 from functools import partial
 
 from ._threads import DEFAULT_TIMEOUT_MS, run_async
-from .superblock import BlockId, BlocksResult, PaymentResult, PaymentsResult, SendResult, SentPayment, SyncResult, WalletClient
+from .superblock import (
+    BlockId,
+    BlocksResult,
+    PaymentResult,
+    PaymentsResult,
+    SendResult,
+    SentPayment,
+    SyncResult,
+    WalletClient,
+)
 
 
 class AsyncWalletClient:
