@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The optional settings of a client.
-#[derive(Default, uniffi::Record)]
+#[derive(uniffi::Record)]
 pub struct WalletOptions {
     /// If not empty, the only peers that are contacted, each as `key@host:port`.
     #[uniffi(default = [])]
@@ -31,16 +31,31 @@ pub struct WalletOptions {
     /// restarts the call and its timeout.
     #[uniffi(default = false)]
     is_timeout_strict: bool,
+    /// The peers that a sync asks directly at first, from 1 to 8. With 1, nodes carry more syncs, but a sync
+    /// takes longer. That suits a push message to many phones.
+    #[uniffi(default = 8)]
+    direct_peer_count: u8,
 }
 
 fn parse_options(options: Option<WalletOptions>) -> Result<ClientOptions, WalletError> {
-    let WalletOptions { peers, socks5_proxy, minimum_peers, progress_listener, is_timeout_strict } =
-        options.unwrap_or_default();
+    let Some(options) = options else { return Ok(ClientOptions::default()) };
+    let WalletOptions { peers, socks5_proxy, minimum_peers, progress_listener, is_timeout_strict, .. } =
+        options;
+    let (direct_peer_count, peer_count) =
+        (options.direct_peer_count.into(), SyncOptions::default().peer_count);
+    if !(1..=peer_count).contains(&direct_peer_count) {
+        let message = format!("direct_peer_count is {direct_peer_count}, but must be from 1 to {peer_count}");
+        return Err(WalletError::InvalidArgument(message));
+    }
     let socks5_proxy = socks5_proxy.map(|proxy| parse_argument("socks5_proxy", &proxy)).transpose()?;
     Ok(ClientOptions {
         peers: parse_arguments("peers", &peers)?,
         environment: Environment { socks5_proxy, ..Environment::default() },
-        sync: SyncOptions { minimum_peers: minimum_peers.map(usize::from), ..SyncOptions::default() },
+        sync: SyncOptions {
+            minimum_peers: minimum_peers.map(usize::from),
+            direct_peer_count,
+            ..SyncOptions::default()
+        },
         on_progress: progress_listener.map(|listener| -> superblock_client::ProgressListener {
             Arc::new(move |progress| drop(listener.on_progress(progress.into())))
         }),

@@ -64,6 +64,9 @@ pub(super) struct ClientArguments {
     /// The answering peers that suffice when others are silent [default: more than half of those tried].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     minimum_peers: Option<u8>,
+    /// The peers that a sync asks directly at first. One of them relays the claims of the others.
+    #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=8))]
+    direct_peers: u8,
 }
 
 impl ClientArguments {
@@ -73,6 +76,7 @@ impl ClientArguments {
             environment: Environment { socks5_proxy: self.socks5_proxy, ..Environment::default() },
             sync: SyncOptions {
                 minimum_peers: self.minimum_peers.map(usize::from),
+                direct_peer_count: self.direct_peers.into(),
                 ..SyncOptions::default()
             },
             on_progress: Some(Arc::new(|progress| {

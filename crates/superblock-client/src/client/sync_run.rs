@@ -53,7 +53,7 @@ impl Client {
         let mut options = self.build_sync_options(deadline);
         options.has_used_datagrams |= state.chain.is_some() && !state.is_udp_blocked;
         if state.is_udp_blocked && environment.select_transport(options.transport) == Transport::Datagrams {
-            options.transport = Transport::Streams;
+            (options.transport, options.direct_peer_count) = (Transport::Streams, 1);
             send_udp_probes(&mut session, candidates.len());
         }
 

@@ -3,7 +3,7 @@
 use std::{
     net::SocketAddr,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -14,12 +14,16 @@ use superblock_client::Stream;
 use superblock_proof::Prover;
 use superblock_wire::{
     KeyPair, Request, Response, StreamResponder, TipSource, build_unknown_tip,
-    datagram::{DatagramReply, DatagramRequest, DatagramResponder},
+    datagram::{DatagramReply, DatagramRequest, DatagramResponder, SignedClaim},
     decode, encode,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash, shorten_hash},
+    relay::{RelayBatch, RelayRequest, RelayedClaims, shorten_key},
     transport::{self, ByteCounter},
 };
 use tokio::time::sleep;
+
+/// A relay omits a machine that is slower.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub enum Reaction {
     Answer,
@@ -53,6 +57,8 @@ pub struct MockPeer {
     pub datagrams: Mutex<Vec<DatagramRequest>>,
     /// The offered transactions, which are also its pool.
     pub transactions: Mutex<Vec<Transaction>>,
+    /// The machines whose claims it relays.
+    pub relay_targets: Mutex<Vec<Weak<MockPeer>>>,
     pub connection_count: AtomicU64,
     pub open_connection_count: AtomicU64,
 }
@@ -68,6 +74,25 @@ impl TipSource for MockPeer {
             .into_iter()
             .chain([self.get_current_prover()])
             .find(|prover| shorten_hash(&prover.tip().hash) == *tip)
+    }
+
+    fn relay_claims(&self, request: &RelayRequest) -> RelayedClaims {
+        let (batch, targets) =
+            (RelayBatch::new(&[request.nonce]), self.relay_targets.lock().unwrap().clone());
+        let genesis_hash = self.get_current_prover().view().consensus().genesis().hash;
+        let fetch_claim = |(position, prefix): (usize, &_)| {
+            let target = targets.iter().filter_map(Weak::upgrade).find(|target| {
+                shorten_key(&target.key_pair.public_key()) == *prefix
+                    && *target.round_trip.lock().unwrap() <= RELAY_TIMEOUT
+                    && matches!(target.behavior.lock().unwrap().clone()(&Request::Claim), Reaction::Answer)
+            })?;
+            let (claim, details) = target.get_claim();
+            let signed =
+                SignedClaim::sign_batch(&genesis_hash, &target.key_pair, claim, details, &[batch.root()]);
+            Some((position, signed.into_iter().next()?))
+        };
+        let claims: Vec<_> = request.peers.iter().enumerate().filter_map(fetch_claim).collect();
+        batch.build_reply(0, claims.iter().map(|(position, signed)| (*position, signed)))
     }
 
     fn is_pending(&self, id: &Hash) -> bool {
@@ -97,6 +122,7 @@ impl MockPeer {
             requests: Mutex::default(),
             datagrams: Mutex::default(),
             transactions: Mutex::default(),
+            relay_targets: Mutex::default(),
             connection_count: AtomicU64::new(0),
             open_connection_count: AtomicU64::new(0),
         }

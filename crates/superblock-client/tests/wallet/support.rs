@@ -113,6 +113,7 @@ impl TestNetwork {
     pub fn new(peer_count: u8) -> Self {
         let prover = build_main_prover(TIP_HEIGHT);
         let peers: Vec<_> = (0..peer_count).map(|index| Arc::new(MockPeer::new(index, &prover))).collect();
+        link_relays(&peers);
         let build_address = |(peer, port): (&Arc<MockPeer>, u16)| {
             PeerAddress::from_key_pair(&peer.key_pair, ([127, 0, 0, 1], port).into())
         };
@@ -133,6 +134,7 @@ impl TestNetwork {
         let address = ([127, 0, 0, 1], self.peers.len() as u16 + 1).into();
         self.network_file.peers.push(PeerAddress::from_key_pair(&peer.key_pair, address));
         self.peers.push(peer);
+        link_relays(&self.peers);
     }
 
     pub fn set_round_trip(&self, round_trip: Duration) {
@@ -204,6 +206,12 @@ impl TestNetwork {
     pub fn open_client(&self) -> Client {
         self.open_with_options(self.build_options())
     }
+}
+
+fn link_relays(peers: &[Arc<MockPeer>]) {
+    peers
+        .iter()
+        .for_each(|peer| *peer.relay_targets.lock().unwrap() = peers.iter().map(Arc::downgrade).collect());
 }
 
 /// A peer's port is its index plus one.
