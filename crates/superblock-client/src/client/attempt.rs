@@ -44,8 +44,10 @@ impl Client {
         memory.load_state(self.state_file.as_deref())?;
         let mut state = memory.state.clone();
         let list = self.select_list(&state);
-        if clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD {
-            let report = SyncReport::new_undecided(UndecidedReason::Suspended);
+        let is_suspended = clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD;
+        if is_suspended || start >= deadline {
+            let reason = if is_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
+            let report = SyncReport { list_version: list.version, ..SyncReport::new_undecided(reason) };
             return Ok(Attempt { report, findings: Findings::default(), proof: None, has_new_list: false });
         }
         let (mut session, outcome) = self.run_sync(&list.peers, &mut state, deadline, &mut progress).await;
