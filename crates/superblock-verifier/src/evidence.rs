@@ -6,7 +6,7 @@ use superblock_chain::Consensus;
 use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
 use superblock_wire::{Claim, ClaimDetails, PublicKey, SigningKey, message::list_named_ancestors};
 
-use crate::{Endpoint, HEADER_BUDGET, Policy, RequestId, StoredChain, Tip, WrongReply, tip::NamedBlock};
+use crate::{HEADER_BUDGET, Policy, RequestId, StoredChain, Tip, WrongReply, tip::NamedBlock};
 
 /// Identifies a peer by its position in the draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,8 +47,9 @@ pub struct Peer {
     pub candidate: Candidate,
     /// One for each of its machines.
     pub windows: Vec<Window>,
-    /// Whether any request to it has been opened.
+    /// Whether any request has gone to it, or has named it to a relay.
     pub is_asked: bool,
+    has_claimed: bool,
     /// The reply that has refuted all its claims.
     pub wrong_reply: Option<WrongReply>,
     /// The number of headers from it.
@@ -64,7 +65,7 @@ pub struct Peer {
 impl Peer {
     /// Returns whether any authenticated reply has arrived.
     pub fn has_answered(&self) -> bool {
-        self.wrong_reply.is_some() || self.windows.contains(&Window::Answered)
+        self.wrong_reply.is_some() || self.has_claimed
     }
 }
 
@@ -85,8 +86,8 @@ pub enum ClaimState {
 pub struct ClaimRecord {
     /// The claimant.
     pub peer: PeerIndex,
-    /// The machine that stated it last.
-    pub replica: usize,
+    /// The machine that stated it last, unless it has only been relayed.
+    pub replica: Option<usize>,
     /// The claimed tip.
     pub tip: TipIndex,
     /// Recent ancestors of the tip, by the claimant's unverified statement.
@@ -95,11 +96,21 @@ pub struct ClaimRecord {
     pub request: RequestId,
     /// The newest request that it has answered while the machine was ready.
     pub ready_request: Option<RequestId>,
-    /// False if it was a machine's first answer, within its window.
+    /// False if it was a machine's answer within its window, or the peer's first claim while a window was open.
     pub is_late: bool,
     /// Whether it can be overruled.
     pub state: ClaimState,
     pub(crate) expired_replicas: BTreeSet<usize>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Origin {
+    Machine {
+        replica: usize,
+        ends_window: bool,
+    },
+    /// A relay chooses which of a peer's machines it asks, so such a claim ends no window.
+    Relay,
 }
 
 /// The evidence of one sync.
@@ -134,6 +145,7 @@ impl Evidence {
             candidate: *candidate,
             windows: vec![Window::Open; candidate.replica_count.max(1)],
             is_asked: false,
+            has_claimed: false,
             wrong_reply: None,
             header_count: 0,
             list_version: 0,
@@ -155,15 +167,16 @@ impl Evidence {
         }
     }
 
-    /// Adds the authenticated answer of `endpoint` to `request`. After an error, nothing has changed.
+    /// Adds the authenticated answer of `peer` to `request`. After an error, nothing has changed.
     pub(crate) fn add_claim(
         &mut self,
-        Endpoint { peer, replica }: Endpoint,
+        peer: PeerIndex,
+        origin: Origin,
         request: RequestId,
         claim: &Claim,
         details: &ClaimDetails,
     ) -> Result<TipIndex, ProofError> {
-        let (peer, hash) = (PeerIndex(peer), claim.tip.compute_hash());
+        let hash = claim.tip.compute_hash();
         let tip =
             TipIndex(self.tips.iter().position(|tip| tip.block.hash == hash).unwrap_or(self.tips.len()));
         if tip.0 == self.tips.len() {
@@ -173,7 +186,7 @@ impl Evidence {
             self.charge_headers(peer, 1);
             self.claims.push(ClaimRecord {
                 peer,
-                replica,
+                replica: None,
                 tip,
                 ancestors: list_named_ancestors(&self.consensus, claim, details),
                 request,
@@ -185,9 +198,15 @@ impl Evidence {
             self.claims.len() - 1
         });
         let (record, peer) = (&mut self.claims[index], &mut self.peers[peer.0]);
-        record.is_late &= std::mem::replace(&mut peer.windows[replica], Window::Answered) != Window::Open;
+        let is_first_claim = !std::mem::replace(&mut peer.has_claimed, true);
+        record.is_late &= !(is_first_claim && peer.windows.contains(&Window::Open));
+        if let Origin::Machine { replica, ends_window } = origin {
+            record.replica = Some(replica);
+            record.is_late &= !ends_window
+                || std::mem::replace(&mut peer.windows[replica], Window::Answered) != Window::Open;
+        }
+        record.request = record.request.max(request);
         record.ready_request = record.ready_request.max(claim.is_ready.then_some(request));
-        (record.replica, record.request) = (replica, record.request.max(request));
         peer.list_version = peer.list_version.max(details.list_version);
         self.update_tip(tip);
         Ok(tip)

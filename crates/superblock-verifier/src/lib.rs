@@ -41,7 +41,7 @@ pub use fork::{Fork, compute_work_ratio};
 pub use peers::Support;
 pub use policy::{HEADER_BUDGET, MAXIMUM_ASKED_PEERS, OPTIONAL_HEADER_LIMIT, Policy, WIDE_SAMPLE_SIZE};
 pub use reason::{UndecidedReason, WrongReply};
-pub use request::{ProofRange, Round};
+pub use request::{ClaimKind, ProofRange, Round};
 pub use timeouts::{ATTEMPT_DATAGRAM_COUNT, ConnectionFailure, Endpoint, RequestId, TimeLimit, Timeouts};
 pub use tip::Tip;
 pub use verifier::Verifier;

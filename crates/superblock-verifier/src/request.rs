@@ -8,6 +8,7 @@ use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, OpeningReque
 use superblock_wire::{
     Request, Response, encode,
     message::{MAXIMUM_MESSAGE_BYTES, SEGMENT_HEADER_LIMIT, UPDATE_HEADER_LIMIT, encode_batch, shorten_hash},
+    relay::MAXIMUM_RELAYED_CLAIMS_BYTES,
 };
 
 use crate::{Evidence, Tip, TipIndex, WrongReply};
@@ -19,6 +20,17 @@ const MAXIMUM_CLAIM_BYTES: usize = 256;
 /// Covers an interlink of 129 entries, or a history path, with the other fields of its message.
 const MAXIMUM_PATH_BYTES: usize = 4300;
 const MAXIMUM_PROOF_HEADER_BYTES: usize = 80;
+
+/// The purpose of a request for a machine's claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimKind {
+    /// Its answer or its timeout ends the machine's window.
+    First,
+    /// The same, and an attempt over Noise asks for the stored chain's update too.
+    FirstWithUpdate,
+    /// It leaves the window as it is, and its answer is a late claim.
+    Refresh,
+}
 
 /// The next headers of a proof, which is downloaded from the tip backwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +73,7 @@ pub(crate) struct ExpectedSegment {
 pub(crate) enum Expected {
     Details,
     Claim,
+    RelayedClaims,
     Segment(ExpectedSegment),
     Ancestry,
     Opening(OpeningRequest),
@@ -132,6 +145,7 @@ impl Expected {
                 MAXIMUM_PATH_BYTES + segment.get_header_limit() * MAXIMUM_PROOF_HEADER_BYTES
             }
             (Self::Ancestry, _) => MAXIMUM_PATH_BYTES,
+            (Self::RelayedClaims, _) => MAXIMUM_RELAYED_CLAIMS_BYTES,
             (Self::Opening(request), Some(tip)) => {
                 request.compute_byte_limit(tip.header()).clamp(MAXIMUM_CLAIM_BYTES, MAXIMUM_MESSAGE_BYTES)
             }

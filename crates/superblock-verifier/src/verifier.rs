@@ -1,6 +1,6 @@
 //! Connects the requests with the evidence: a reply adds facts, and a timeout closes a window or stalls a claim.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Consensus, Work};
@@ -9,11 +9,13 @@ use superblock_wire::{
     ClaimDetails, Request, Response,
     datagram::{Nonce, SignedClaim},
     decode,
+    relay::{MAXIMUM_RELAYED_PEERS, RelayRequest, RelayedClaims, shorten_key},
 };
 
 use crate::{
-    Candidate, ClaimState, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, Policy, RequestId, Round,
-    StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
+    Candidate, ClaimKind, ClaimState, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, Policy, RequestId,
+    Round, StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
+    evidence::Origin,
     replies::create_unrequested_error,
     request::{Expected, Question, encode_questions, list_claim_questions},
 };
@@ -22,7 +24,11 @@ use crate::{
 struct RequestState {
     endpoint: Endpoint,
     nonce: Nonce,
-    /// The subject of a round. `None` for a claim.
+    /// Whether it is the first request for the machine's claim.
+    ends_window: bool,
+    /// The peers that a relay is asked for.
+    relayed_peers: Vec<PeerIndex>,
+    /// The subject of a round.
     tip: Option<TipIndex>,
     /// The claim that a round's timeout stalls. It arrived before the round began.
     claim: Option<usize>,
@@ -35,6 +41,12 @@ struct RequestState {
     claimed_tip: Option<TipIndex>,
     /// Whether the machine has said promptly that it lacks the tip.
     is_tip_lost: bool,
+}
+
+impl RequestState {
+    fn get_origin(&self) -> Origin {
+        Origin::Machine { replica: self.endpoint.replica, ends_window: self.ends_window }
+    }
 }
 
 /// The trusted part of one sync.
@@ -125,6 +137,8 @@ impl Verifier {
         let state = RequestState {
             endpoint,
             nonce: self.generator.random(),
+            ends_window: false,
+            relayed_peers: Vec::new(),
             tip,
             claim: tip.and_then(|tip| self.evidence.find_claim(PeerIndex(endpoint.peer), tip)),
             questions,
@@ -137,11 +151,31 @@ impl Verifier {
         id
     }
 
-    /// Opens a request for the claim of `endpoint`, a machine of a drawn peer. If it `includes_update`, an
-    /// attempt over Noise asks for the stored chain's update too.
-    pub fn open_claim_request(&mut self, endpoint: Endpoint, includes_update: bool) -> RequestId {
-        let questions = list_claim_questions(self.evidence.get_stored_height().filter(|_| includes_update));
-        self.open_request(endpoint, None, questions, self.evidence.policy.get_claim_limit())
+    /// Opens a request for the claim of `endpoint`, a machine of a drawn peer.
+    pub fn open_claim_request(&mut self, endpoint: Endpoint, kind: ClaimKind) -> RequestId {
+        let questions = list_claim_questions(
+            self.evidence.get_stored_height().filter(|_| kind == ClaimKind::FirstWithUpdate),
+        );
+        let id = self.open_request(endpoint, None, questions, self.evidence.policy.get_claim_limit());
+        self.get_request_mut(id).ends_window = kind != ClaimKind::Refresh;
+        id
+    }
+
+    /// Opens a request with which `endpoint` relays the claims of up to 32 drawn `peers`. Its timeout has no effect.
+    pub fn open_relay_request(&mut self, endpoint: Endpoint, peers: &BTreeSet<PeerIndex>) -> RequestId {
+        let id = self.open_request(endpoint, None, Vec::new(), self.evidence.policy.get_claim_limit());
+        let peers: Vec<_> = peers
+            .range(..PeerIndex(self.evidence.drawn_count))
+            .take(MAXIMUM_RELAYED_PEERS)
+            .copied()
+            .collect();
+        peers.iter().for_each(|peer| self.evidence.peers[peer.0].is_asked = true);
+        let keys = peers.iter().map(|peer| shorten_key(&self.evidence.peers[peer.0].candidate.key)).collect();
+        let state = self.get_request_mut(id);
+        let request = Request::Relay(RelayRequest { nonce: state.nonce, peers: keys });
+        (state.relayed_peers, state.questions) =
+            (peers, vec![Question { request, responses: vec![Expected::RelayedClaims] }]);
+        id
     }
 
     /// Opens a request to `endpoint`, a machine of a drawn peer, for what is unknown of `round`, if anything.
@@ -216,25 +250,28 @@ impl Verifier {
         let (state, evidence) =
             (self.requests.get_mut(&id).expect("this verifier has opened the request"), &mut self.evidence);
         let Some((request, expected)) = state.pending.pop_front() else { return Ok(()) };
+        let (peer, origin) = (PeerIndex(state.endpoint.peer), state.get_origin());
         match (&expected, decode(message).map_err(|error| WrongReply::Malformed(error.to_string()))?) {
             (Expected::Details, Response::Details { details, signing_key }) => {
                 state.details = details;
                 evidence.peers[state.endpoint.peer].stated_signing_key = Some(signing_key);
             }
             (Expected::Claim, Response::Claim(claim)) => {
-                state.claimed_tip = Some(evidence.add_claim(state.endpoint, id, &claim, &state.details)?);
+                state.claimed_tip = Some(evidence.add_claim(peer, origin, id, &claim, &state.details)?);
+            }
+            (Expected::RelayedClaims, Response::RelayedClaims(relayed)) => {
+                self.add_relayed_claims(id, &relayed);
+                return Ok(());
             }
             (_, Response::UnknownTip { claim, details }) if state.tip.is_some() => {
-                evidence.add_claim(state.endpoint, id, &claim, &details)?;
+                evidence.add_claim(peer, origin, id, &claim, &details)?;
                 state.pending.clear();
                 state.is_tip_lost = self.timeouts.record_unknown_tip(id);
                 return Ok(());
             }
             (_, response) => {
                 let tip = state.tip.or(state.claimed_tip).ok_or_else(create_unrequested_error)?;
-                if let Some(next) =
-                    evidence.add_response(PeerIndex(state.endpoint.peer), tip, &expected, response)?
-                {
+                if let Some(next) = evidence.add_response(peer, tip, &expected, response)? {
                     state.pending.push_front((request, next));
                     return Ok(());
                 }
@@ -249,15 +286,44 @@ impl Verifier {
     /// Adds `signed`, and returns true, if it is a valid claim of the machine of `id` for that request's nonce.
     /// The request may have ended.
     pub fn add_signed_claim(&mut self, id: RequestId, signed: &SignedClaim) -> bool {
-        let RequestState { endpoint, nonce, tip, .. } = self.requests[&id];
+        let state = &self.requests[&id];
+        let is_claim_request = state.tip.is_none();
+        let is_valid =
+            self.verify_claim(PeerIndex(state.endpoint.peer), state.get_origin(), id, state.nonce, signed);
+        self.record_answer(id, |_| is_valid && is_claim_request);
+        is_valid
+    }
+
+    /// Adds those claims of `relayed` that are valid for the relay request `id`, which it answers. Any other claim
+    /// is an omission, and an omission has no effect.
+    pub fn add_relayed_claims(&mut self, id: RequestId, relayed: &RelayedClaims) {
+        let root = relayed.compute_root(&self.requests[&id].nonce);
+        let mut peers: Vec<_> =
+            std::mem::take(&mut self.get_request_mut(id).relayed_peers).into_iter().map(Some).collect();
+        for (position, signed) in relayed.list_claims() {
+            if let Some((peer, root)) = peers.get_mut(position).and_then(Option::take).zip(root) {
+                self.verify_claim(peer, Origin::Relay, id, root, &signed);
+            }
+        }
+        self.record_answer(id, |_| true);
+    }
+
+    /// Adds `signed`, and returns true, if it is a valid claim of `peer` for `nonce`.
+    fn verify_claim(
+        &mut self,
+        peer: PeerIndex,
+        origin: Origin,
+        id: RequestId,
+        nonce: Nonce,
+        signed: &SignedClaim,
+    ) -> bool {
         let (Candidate { key, signing_key, .. }, genesis) =
-            (self.evidence.peers[endpoint.peer].candidate, self.evidence.consensus.genesis().hash);
+            (self.evidence.peers[peer.0].candidate, self.evidence.consensus.genesis().hash);
         let verified =
             signing_key.and_then(|signing_key| signed.verify(&genesis, &key, &signing_key, &nonce));
-        let is_valid = verified
-            .is_some_and(|(claim, details)| self.evidence.add_claim(endpoint, id, &claim, &details).is_ok());
-        self.record_answer(id, |_| is_valid && tip.is_none());
-        is_valid
+        verified.is_some_and(|(claim, details)| {
+            self.evidence.add_claim(peer, origin, id, &claim, &details).is_ok()
+        })
     }
 
     /// Adds the unauthenticated `body`, and returns true, if it answers `request`, a question of the round `id`.
@@ -297,7 +363,7 @@ impl Verifier {
                 expired_replicas.insert(replica);
                 // An honest node can lose an abandoned tip in a restart.
                 peer.has_missed_round |= expired_replicas.len() == peer.windows.len() && !request.is_tip_lost;
-            } else if request.tip.is_none() && peer.windows[replica] == Window::Open {
+            } else if request.ends_window && peer.windows[replica] == Window::Open {
                 peer.windows[replica] = Window::Closed;
             }
         }

@@ -52,7 +52,7 @@ impl RequestTable {
                 round_trip_count,
             });
         };
-        let Some((tip, &cookie)) = entry.tip.zip(self.cookies.get(&endpoint)) else {
+        let Some((tip, &(cookie, _))) = entry.tip.zip(self.cookies.get(&endpoint)) else {
             return send_datagram(None, &|tag| DatagramRequest::Claim {
                 tag,
                 nonce: entry.nonce,
@@ -70,6 +70,7 @@ impl RequestTable {
                     range: ByteRange { rounded_height, offset, length },
                     cookie,
                 },
+                Part::Relay(request) => DatagramRequest::Relay { tag, cookie, request },
                 Part::Query(request) => DatagramRequest::Query { tag, tip, cookie, offset, length, request },
             });
         }
@@ -106,7 +107,8 @@ impl RequestTable {
                 let timeouts = protocol.timeouts_mut();
                 self.sent_datagrams.remove(index);
                 self.record_round_trip(timeouts, timeouts.clock().run_time() - sent.run_time);
-                if self.cookies.insert(sent.endpoint, cookie).is_none() {
+                self.has_datagram_answer = true;
+                if self.cookies.insert(sent.endpoint, (cookie, timeouts.clock().run_time())).is_none() {
                     let waiting = self.entries.values_mut().filter(|entry| entry.endpoint == sent.endpoint);
                     waiting
                         .filter(|entry| entry.is_data_request())
@@ -123,6 +125,7 @@ impl RequestTable {
             }
             _ => return None,
         }
+        self.answer_times.insert(sent.endpoint, protocol.timeouts_mut().clock().now());
         self.round_trip_count = self.round_trip_count.max(sent.round_trip_count);
         Some(())
     }

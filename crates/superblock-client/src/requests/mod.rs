@@ -23,9 +23,13 @@ use superblock_wire::{
     Request,
     datagram::{Cookie, Nonce, SignedClaim},
     message::ShortHash,
+    relay::RelayRequest,
 };
 
 use self::{body::Body, datagrams::SentDatagram, round_trip::RoundTripEstimate, streams::Connection};
+
+/// A node accepts a cookie for at least 30 s.
+const COOKIE_LIFETIME: Duration = Duration::from_secs(27);
 
 /// The content of the requests in a table. It ends a request with [`Timeouts::record_answer`] or
 /// [`Timeouts::cancel_request`].
@@ -54,11 +58,16 @@ pub(crate) trait Protocol {
     }
 }
 
-/// Data about a tip that one datagram can ask for.
+/// What one datagram with a cookie asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Part {
-    Update { rounded_height: u64, header_limit: u16 },
+    Update {
+        rounded_height: u64,
+        header_limit: u16,
+    },
     Query(Request),
+    /// The claims of other peers, which concern no tip. A node cannot repeat a part of its answer.
+    Relay(RelayRequest),
 }
 
 /// How a request travels by datagram.
@@ -105,6 +114,10 @@ impl Entry {
         self.connection.is_some()
     }
 
+    pub(crate) fn is_sent(&self) -> bool {
+        self.flight_count > 0 || self.first_attempt_at.is_some()
+    }
+
     pub(crate) fn is_data_request(&self) -> bool {
         self.tip.is_some()
     }
@@ -115,8 +128,12 @@ impl Entry {
 pub(crate) struct RequestTable {
     entries: BTreeMap<RequestId, Entry>,
     sent_datagrams: Vec<SentDatagram>,
-    cookies: BTreeMap<Endpoint, Cookie>,
+    /// Each with the run time of its arrival.
+    cookies: BTreeMap<Endpoint, (Cookie, Duration)>,
+    /// The time of the last valid reply of each machine.
+    answer_times: BTreeMap<Endpoint, Duration>,
     idle_connections: Vec<ConnectionId>,
+    has_datagram_answer: bool,
     connection_count: u32,
     session: u32,
     /// Draws the tags.
@@ -134,6 +151,8 @@ impl RequestTable {
             entries: BTreeMap::new(),
             sent_datagrams: Vec::new(),
             cookies: BTreeMap::new(),
+            answer_times: BTreeMap::new(),
+            has_datagram_answer: false,
             idle_connections: Vec::new(),
             connection_count: 0,
             session: generator.random(),
@@ -160,6 +179,23 @@ impl RequestTable {
     /// Returns the machines that have answered by datagram.
     pub(crate) fn list_datagram_sources(&self) -> impl Iterator<Item = Endpoint> + Clone {
         self.cookies.keys().copied()
+    }
+
+    pub(crate) fn has_datagram_answer(&self) -> bool {
+        self.has_datagram_answer
+    }
+
+    pub(crate) fn has_cookie(&self, endpoint: Endpoint) -> bool {
+        self.cookies.contains_key(&endpoint)
+    }
+
+    /// Returns the machines that have answered by any carrier.
+    pub(crate) fn list_answering_machines(&self) -> impl Iterator<Item = Endpoint> {
+        self.answer_times.keys().copied()
+    }
+
+    pub(crate) fn get_answer_time(&self, endpoint: Endpoint) -> Option<Duration> {
+        self.answer_times.get(&endpoint).copied()
     }
 
     pub(crate) fn has_idle_connection(&self, endpoint: Endpoint) -> bool {
@@ -231,6 +267,8 @@ impl RequestTable {
     /// Advances the clock to the driver's time `now`, and passes the reply in `input` to `protocol`.
     pub(crate) fn handle_input(&mut self, protocol: &mut impl Protocol, now: Duration, input: &Input<'_>) {
         protocol.timeouts_mut().clock_mut().advance_to(now);
+        let run_time = protocol.timeouts_mut().clock().run_time();
+        self.cookies.retain(|_, (_, time)| run_time - *time < COOKIE_LIFETIME);
         match *input {
             Input::Datagram(datagram) => self.receive_datagram(protocol, datagram),
             Input::DatagramError(endpoint) => self.record_send_error(protocol.timeouts_mut(), endpoint),

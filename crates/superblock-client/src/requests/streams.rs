@@ -101,6 +101,7 @@ impl RequestTable {
             let timeouts = protocol.timeouts_mut();
             self.record_round_trip(timeouts, (timeouts.clock().run_time() - opened_at) / 2);
         }
+        self.answer_times.insert(connection.endpoint, protocol.timeouts_mut().clock().now());
         protocol.accept_message(id, message);
         if protocol.get_read_limit(id) == 0 {
             self.idle_connections.push(connection);

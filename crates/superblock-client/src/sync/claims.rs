@@ -2,57 +2,80 @@
 
 use std::time::Duration;
 
-use superblock_verifier::{Endpoint, PeerIndex, Window};
+use superblock_verifier::{ClaimKind, Endpoint, PeerIndex, RequestId, Window};
 
 use super::{
     plan::Plan,
+    retry::is_in_flight,
     state::{Purpose, SyncState},
 };
 
 /// While a decision lacks support, a peer that has given none is asked again at this interval.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns whether `peer` has just been asked on one machine, so that its others can wait.
+/// Returns whether the first machine of `peer` is being asked, or a relay for it, so that its others can wait.
 fn is_answer_imminent(state: &SyncState, peer: usize) -> bool {
-    let mut requests =
-        state.list_machines(PeerIndex(peer)).filter_map(|endpoint| state.get_machine(endpoint).claim_request);
+    let machine = state.get_machine(Endpoint { peer, replica: 0 });
+    let is_pending = |(id, _)| {
+        is_in_flight(state, id) || state.table.entries().get(&id).is_some_and(|entry| !entry.is_sent())
+    };
     !state.evidence().peers()[peer].has_answered()
-        && requests.next().and_then(|(id, _)| state.table.entries().get(&id)).is_some_and(|entry| {
-            let is_late = entry
-                .first_attempt_at
-                .is_some_and(|time| state.now() >= time + state.table.get_retransmission_timeout() * 3 / 2);
-            entry.flight_count < 2 && entry.failed_attempt_count == 0 && !is_late
-        })
+        && !machine.is_overdue
+        && machine.claim_request.is_some_and(is_pending)
 }
 
 pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
     state.cancel_requests(|state, id, purpose| {
         let entry = &state.table.entries()[&id];
         let peer = &state.evidence().peers()[entry.endpoint.peer];
-        let lacks_only_update = purpose == Purpose::Claim { includes_update: true }
+        let lacks_only_update = purpose == Purpose::Claim(ClaimKind::FirstWithUpdate)
             && peer.windows[entry.endpoint.replica] == Window::Answered;
-        peer.wrong_reply.is_some() || (lacks_only_update && state.is_overdue(entry, purpose))
+        (peer.wrong_reply.is_some() && purpose != Purpose::Relay)
+            || (lacks_only_update && state.is_overdue(entry, purpose))
     });
     for &endpoint in &plan.awaited_machines {
-        if state.get_machine(endpoint).claim_request.is_none() && !is_answer_imminent(state, endpoint.peer) {
+        let is_asked = state.list_requests().any(|(_, entry, purpose)| {
+            entry.endpoint == endpoint
+                && matches!(purpose, Purpose::Claim(ClaimKind::First | ClaimKind::FirstWithUpdate))
+        });
+        if !is_asked && !is_answer_imminent(state, endpoint.peer) {
             // Without UDP, the update that comes with the first claim saves a round trip.
             let includes_update = state.verifier.timeouts().next_id() == Default::default()
                 && state.evidence().stored().is_some()
                 && !state.evidence().policy().uses_datagrams;
-            state.open_claim_request(endpoint, Purpose::Claim { includes_update });
+            state.open_claim_request(
+                endpoint,
+                Purpose::Claim(if includes_update { ClaimKind::FirstWithUpdate } else { ClaimKind::First }),
+            );
         }
     }
     let machines: Vec<Endpoint> =
         plan.refreshed_peers.iter().flat_map(|peer| state.list_machines(*peer)).collect();
     for endpoint in machines {
         let last_request = state.get_machine(endpoint).claim_request;
-        let is_due = last_request.is_none_or(|(id, time)| match state.table.entries().contains_key(&id) {
-            true => id < plan.fresh_from && !plan.awaited_machines.contains(&endpoint),
+        let is_due = last_request.is_none_or(|(id, time)| match is_awaiting_claim(state, plan, id) {
+            true => {
+                id < plan.fresh_from
+                    && state.get_request(id) == Some((endpoint, Purpose::Claim(ClaimKind::Refresh)))
+            }
             false => id < plan.fresh_from || state.now() >= time + REFRESH_INTERVAL,
         });
         if is_due {
             state.cancel_requests(|_, id, _| last_request.is_some_and(|(last_id, _)| id == last_id));
-            state.open_claim_request(endpoint, Purpose::Claim { includes_update: false });
+            state.open_claim_request(endpoint, Purpose::Claim(ClaimKind::Refresh));
         }
+    }
+}
+
+/// Returns whether `plan` needs the answer to `id`, a request for a claim. A relayed claim can replace a refresh.
+pub(super) fn is_awaiting_claim(state: &SyncState, plan: &Plan, id: RequestId) -> bool {
+    match state.get_request(id) {
+        Some((endpoint, Purpose::Claim(ClaimKind::Refresh))) => {
+            let peer = PeerIndex(endpoint.peer);
+            plan.refreshed_peers.contains(&peer)
+                && state.evidence().list_peer_claims(peer).all(|claim| claim.request < id)
+        }
+        Some((endpoint, _)) => plan.awaited_machines.contains(&endpoint),
+        None => false,
     }
 }

@@ -101,7 +101,7 @@ impl SyncMachine {
         let evidence = self.state.evidence();
         evidence.list_drawn_peers().filter_map(|(index, peer)| {
             let claim = evidence.list_peer_claims(index).last()?;
-            Some((Endpoint { peer: index.0, replica: claim.replica }, peer.list_version))
+            Some((Endpoint { peer: index.0, replica: claim.replica.unwrap_or(0) }, peer.list_version))
         })
     }
 

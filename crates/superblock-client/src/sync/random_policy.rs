@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use superblock_chain::Consensus;
-use superblock_verifier::{Endpoint, ProofRange, Round, TipIndex};
+use superblock_verifier::{ClaimKind, Endpoint, ProofRange, Round, TipIndex};
 
 use super::{
     Candidate, StoredChain, SyncMachine, SyncOptions, UndecidedReason, VerifiedChain, claims,
@@ -105,10 +105,14 @@ impl RandomPolicy {
         let machines = state.evidence().list_drawn_peers().flat_map(|(peer, _)| state.list_machines(peer));
         let Some(endpoint): Option<Endpoint> = machines.choose(&mut self.random) else { return };
         if self.draw_mistake() {
-            state.open_claim_request(
-                endpoint,
-                Purpose::Claim { includes_update: self.random.random_bool(0.1) },
-            );
+            let kind = [ClaimKind::First, ClaimKind::Refresh, ClaimKind::Refresh, ClaimKind::FirstWithUpdate]
+                [self.random.random_range(0..4)];
+            state.open_claim_request(endpoint, Purpose::Claim(kind));
+        }
+        if self.draw_mistake() {
+            let peers =
+                state.evidence().list_drawn_peers().map(|(peer, _)| peer).filter(|_| self.random.random());
+            state.open_relay_request(endpoint, &peers.collect());
         }
         let Some(&tip) = tips.iter().choose(&mut self.random).filter(|_| self.draw_mistake()) else { return };
         let (block, random) = (state.evidence().get_tip(tip).block(), &mut self.random);

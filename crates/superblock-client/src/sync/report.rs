@@ -202,7 +202,7 @@ fn build_peer_report(state: &SyncState, index: PeerIndex, adopted: Option<&Verif
     };
     PeerReport {
         peer: index.0,
-        replica: claim.map_or(0, |claim| claim.replica),
+        replica: claim.and_then(|claim| claim.replica).unwrap_or(0),
         tip: tip.map(|tip| tip.block()),
         outcome,
         cause,

@@ -3,11 +3,14 @@
 use std::cmp::Reverse;
 
 use superblock_proof::Update;
-use superblock_verifier::{ClaimRecord, Endpoint, Evidence, ProofRange, RequestId, Round, TipIndex};
+use superblock_verifier::{
+    ClaimKind, ClaimRecord, Endpoint, Evidence, ProofRange, RequestId, Round, TipIndex,
+};
 use superblock_wire::{Request, message::SEGMENT_HEADER_LIMIT};
 
 use super::{
     plan::{Plan, ProofExtent, Query, has_passed_screen},
+    retry::is_in_flight,
     state::{Purpose, SyncState},
 };
 use crate::requests::Part;
@@ -64,7 +67,14 @@ fn is_redundant(state: &SyncState, id: RequestId, index: TipIndex) -> bool {
 }
 
 fn list_timely_requests(state: &SyncState) -> impl Iterator<Item = (Endpoint, Purpose)> {
-    let requests = state.list_requests().filter(|(_, entry, purpose)| !state.is_overdue(entry, *purpose));
+    let requests = state.list_requests().filter(|(id, entry, purpose)| {
+        let is_lost = entry.flight_count > 0
+            && entry.uses_datagrams
+            && entry.progress_at.is_none()
+            && !entry.has_connection()
+            && !is_in_flight(state, *id);
+        !is_lost && !state.is_overdue(entry, *purpose)
+    });
     requests.map(|(_, entry, purpose)| (entry.endpoint, purpose))
 }
 
@@ -96,7 +106,12 @@ fn select_machines(state: &SyncState, tip: TipIndex, is_download: bool) -> Vec<E
     });
     machines.sort_by_key(|(claim, endpoint)| {
         let machine = state.get_machine(*endpoint);
-        (machine.is_slow, machine.answered_rounds.is_empty(), endpoint.replica != claim.replica)
+        (
+            machine.is_slow,
+            !state.is_source(*endpoint),
+            machine.answered_rounds.is_empty(),
+            Some(endpoint.replica) != claim.replica,
+        )
     });
     let is_prompt_round = |(endpoint, purpose)| {
         matches!(purpose, Purpose::Round { .. }) && !state.get_machine(endpoint).is_slow
@@ -105,6 +120,8 @@ fn select_machines(state: &SyncState, tip: TipIndex, is_download: bool) -> Vec<E
         Some(best) if !best.is_slow && !best.answered_rounds.is_empty() => 1,
         // Each round has its own timeout, so a slow machine waits for what prompt ones will add to it.
         Some(best) if best.is_slow && list_timely_requests(state).any(is_prompt_round) => 0,
+        // The majority may be overloaded, and its stalls would change nothing.
+        _ if !state.is_minority_tip(tip) => (2 * count_refuted_claimants(state.evidence(), tip)).max(1),
         _ => (failed_count * if is_download { 2 } else { 6 }).max(1),
     };
     machines.into_iter().map(|(_, endpoint)| endpoint).take(machine_count).collect()
@@ -114,7 +131,7 @@ fn open_tip_rounds(state: &mut SyncState, tip: TipIndex, query: &Query) {
     // Proofs share most of their headers, so one is downloaded at a time.
     let is_downloading = list_timely_requests(state).any(|(_, purpose)| match purpose {
         Purpose::Round { extent, .. } => extent >= Some(ProofExtent::Prefetch),
-        _ => purpose == Purpose::Claim { includes_update: true },
+        _ => purpose == Purpose::Claim(ClaimKind::FirstWithUpdate),
     });
     let extent = query.extent.filter(|extent| !is_downloading || *extent == ProofExtent::Suffix);
     let has_wrong_reply = count_refuted_claimants(state.evidence(), tip) > 0;

@@ -1,15 +1,18 @@
 //! The open requests of a sync, and how each machine has answered.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::{Rng, rngs::StdRng};
 use superblock_verifier::{
-    ATTEMPT_DATAGRAM_COUNT, ClaimState, Endpoint, Evidence, LinkClock, PeerIndex, RequestId, Round, Timeouts,
-    TipIndex, Verifier,
+    ATTEMPT_DATAGRAM_COUNT, ClaimKind, ClaimState, Endpoint, Evidence, LinkClock, PeerIndex, RequestId,
+    Round, Timeouts, TipIndex, Verifier,
 };
-use superblock_wire::{Request, datagram::SignedClaim, message::shorten_hash};
+use superblock_wire::{Request, datagram::SignedClaim, decode, message::shorten_hash};
 
-use super::{Input, SyncOptions, Transport, plan::ProofExtent};
+use super::{Input, SyncOptions, Transport, plan::ProofExtent, retry::is_in_flight};
 use crate::requests::{DatagramForm, Entry, Part, Protocol, RequestTable};
 
 /// The round-trip time that is assumed before any answer, and at least behind a proxy.
@@ -20,9 +23,8 @@ const UNANSWERED_FLOOD_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
-    Claim {
-        includes_update: bool,
-    },
+    Claim(ClaimKind),
+    Relay,
     /// A claim whose delay shows whether a flood fills the link.
     Probe,
     Round {
@@ -54,6 +56,8 @@ pub(super) struct MachineStatus {
     pub(super) answered_rounds: Vec<(TipIndex, Option<ProofExtent>)>,
     /// The time of the last of those.
     pub(super) answered_at: Duration,
+    /// The time of the last request to it that was lost. It is no source unless it has answered since.
+    failed_at: Option<Duration>,
     pub(super) last_error: Option<String>,
 }
 
@@ -81,6 +85,7 @@ impl Protocol for Verifier {
     fn accept_body(&mut self, id: RequestId, part: &Part, body: &[u8]) -> bool {
         match part {
             Part::Update { header_limit, .. } => self.add_update(id, body, *header_limit),
+            Part::Relay(_) => decode(body).map(|relayed| self.add_relayed_claims(id, &relayed)).is_ok(),
             Part::Query(request) => self.add_body(id, request, body),
         }
     }
@@ -97,8 +102,7 @@ pub(super) struct SyncState {
     pub(super) first_download: Option<RequestId>,
     /// For each rival in a close race, the first request with which both sides were asked again.
     pub(super) race_checks: BTreeMap<TipIndex, RequestId>,
-    /// Whether any connect has completed.
-    pub(super) has_connected: bool,
+
     start_unix_time: u64,
     purposes: BTreeMap<RequestId, (Endpoint, Purpose)>,
     machines: BTreeMap<Endpoint, MachineStatus>,
@@ -117,7 +121,7 @@ impl SyncState {
             table: RequestTable::new(generator.random()),
             generator,
             first_download: None,
-            has_connected: false,
+
             race_checks: BTreeMap::new(),
             start_unix_time: unix_time,
             purposes: BTreeMap::new(),
@@ -149,6 +153,7 @@ impl SyncState {
             claim_request: None,
             answered_rounds: Vec::new(),
             answered_at: Duration::ZERO,
+            failed_at: None,
             last_error: None,
         };
         self.machines.get(&endpoint).unwrap_or(&UNUSED)
@@ -166,8 +171,40 @@ impl SyncState {
             .map(|((id, entry), (_, purpose))| (*id, entry, *purpose))
     }
 
+    pub(super) fn get_request(&self, id: RequestId) -> Option<(Endpoint, Purpose)> {
+        self.purposes.get(&id).copied()
+    }
+
     pub(super) fn has_datagram_answer(&self) -> bool {
-        self.table.list_datagram_sources().next().is_some()
+        self.table.has_datagram_answer()
+    }
+
+    /// Returns whether `endpoint` has answered directly, can be asked again at once, and has not failed since.
+    pub(super) fn is_source(&self, endpoint: Endpoint) -> bool {
+        (self.table.has_cookie(endpoint) || self.table.has_idle_connection(endpoint))
+            && self.table.get_answer_time(endpoint) > self.get_machine(endpoint).failed_at
+            && self.evidence().peers()[endpoint.peer].wrong_reply.is_none()
+    }
+
+    pub(super) fn mark_failed_source(&mut self, endpoint: Endpoint, sent_at: Duration) {
+        let failed_at = &mut self.machines.entry(endpoint).or_default().failed_at;
+        *failed_at = (*failed_at).max(Some(sent_at));
+    }
+
+    /// Returns false if `endpoint` was overdue already.
+    pub(super) fn mark_overdue(&mut self, endpoint: Endpoint) -> bool {
+        !std::mem::replace(&mut self.machines.entry(endpoint).or_default().is_overdue, true)
+    }
+
+    /// Returns whether at most half of the peers with a claim have claimed `tip`. A stall of any other tip could not
+    /// let supporters overrule it.
+    pub(super) fn is_minority_tip(&self, tip: TipIndex) -> bool {
+        let evidence = self.evidence();
+        let peer_count = evidence
+            .list_drawn_peers()
+            .filter(|(_, peer)| peer.has_answered() && peer.wrong_reply.is_none())
+            .count();
+        2 * evidence.list_claims(tip).count() <= peer_count
     }
 
     pub(super) fn is_flooded(&self) -> bool {
@@ -198,7 +235,7 @@ impl SyncState {
     fn find_overdue_time(&self, entry: &Entry, purpose: Purpose) -> Option<Duration> {
         let delay = self.get_hedge_delay();
         match purpose {
-            Purpose::Probe => None,
+            Purpose::Probe | Purpose::Relay => None,
             _ if entry.failed_attempt_count > 0 => Some(Duration::ZERO),
             Purpose::Claim { .. }
                 if entry.flight_count >= ATTEMPT_DATAGRAM_COUNT && self.has_datagram_answer() =>
@@ -239,7 +276,16 @@ impl SyncState {
                 matches!(purpose, Purpose::Round { .. }) || delay >= self.get_hedge_delay() / 2,
             )
         });
-        for (endpoint, delay, is_slow) in delays.collect::<Vec<_>>() {
+        let lost = self.list_requests().filter(|(id, entry, purpose)| {
+            matches!(purpose, Purpose::Round { .. })
+                && entry.flight_count > 0
+                && entry.progress_at.is_none()
+                && !is_in_flight(self, *id)
+        });
+        let (delays, lost): (Vec<_>, Vec<_>) =
+            (delays.collect(), lost.map(|(_, entry, _)| (entry.endpoint, entry.flight_at)).collect());
+        lost.into_iter().for_each(|(endpoint, time)| self.mark_failed_source(endpoint, time));
+        for (endpoint, delay, is_slow) in delays {
             let machine = self.machines.entry(endpoint).or_default();
             (machine.is_overdue, machine.is_slow) = (true, machine.is_slow || is_slow);
             machine.longest_delay = machine.longest_delay.max(delay);
@@ -264,7 +310,7 @@ impl SyncState {
                 machine.answered_at = self.verifier.timeouts().clock().now();
             }
         }
-        self.has_connected |= matches!(input, Input::Connected(_));
+
         match input {
             Input::Datagram(_) | Input::Bytes { .. } | Input::Connected(_) => {
                 return summarize(self) != summary;
@@ -283,6 +329,7 @@ impl SyncState {
             Purpose::Round { tip, .. } => {
                 Some((shorten_hash(&self.evidence().get_tip(tip).block().hash), parts))
             }
+            Purpose::Relay => Some((Default::default(), parts)),
             _ => None,
         };
         let form = DatagramForm { nonce: self.verifier.get_nonce(id), data };
@@ -293,13 +340,23 @@ impl SyncState {
 
     /// `purpose` is [`Purpose::Claim`] or [`Purpose::Probe`].
     pub(super) fn open_claim_request(&mut self, endpoint: Endpoint, purpose: Purpose) -> RequestId {
-        let id =
-            self.verifier.open_claim_request(endpoint, purpose == Purpose::Claim { includes_update: true });
+        let kind = if let Purpose::Claim(kind) = purpose { kind } else { ClaimKind::Refresh };
+        let id = self.verifier.open_claim_request(endpoint, kind);
         self.insert_request(id, endpoint, purpose, Vec::new());
         if purpose != Purpose::Probe {
             self.machines.entry(endpoint).or_default().claim_request =
                 Some((id, self.verifier.timeouts().clock().now()));
         }
+        id
+    }
+
+    pub(super) fn open_relay_request(&mut self, source: Endpoint, peers: &BTreeSet<PeerIndex>) -> RequestId {
+        let id = self.verifier.open_relay_request(source, peers);
+        let requests = self.verifier.list_questions(id).filter_map(|request| match request {
+            Request::Relay(request) => Some(Part::Relay(request.clone())),
+            _ => None,
+        });
+        self.insert_request(id, source, Purpose::Relay, requests.collect());
         id
     }
 

@@ -15,7 +15,7 @@ use superblock_verifier::{
 };
 
 pub(super) use self::audit::has_passed_screen;
-use super::state::{Purpose, Service, SyncState};
+use super::state::{Service, SyncState};
 
 /// A part of a tip's proof, by ascending size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,17 +56,6 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub(super) fn needs_request(&self, endpoint: Endpoint, purpose: Purpose) -> bool {
-        match purpose {
-            Purpose::Claim { .. } => {
-                self.awaited_machines.contains(&endpoint)
-                    || self.refreshed_peers.contains(&PeerIndex(endpoint.peer))
-            }
-            Purpose::Round { tip, .. } => self.queries.contains_key(&tip),
-            Purpose::Probe => false,
-        }
-    }
-
     pub(super) fn explain_deadline(&self, state: &SyncState) -> UndecidedReason {
         let (evidence, has_waited) =
             (state.evidence(), state.clock().elapsed() >= state.evidence().policy().claim_timeout);
@@ -137,7 +126,9 @@ impl<'a> Planner<'a> {
         let has_misbehaviour = evidence.list_drawn_peers().any(|(_, peer)| peer.wrong_reply.is_some())
             || evidence.claims().iter().any(|claim| {
                 claim.state != ClaimState::Standing
-                    || state.get_machine(Endpoint { peer: claim.peer.0, replica: claim.replica }).is_slow
+                    || state
+                        .get_machine(Endpoint { peer: claim.peer.0, replica: claim.replica.unwrap_or(0) })
+                        .is_slow
             });
         Self {
             state,
@@ -219,10 +210,8 @@ impl<'a> Planner<'a> {
                 Err(Halt::Pending) => {}
             }
         }
-        if self.state.get_service(first_tip) == Service::Stalled {
-            self.widen_sample();
-            self.asks_skipped_peers = true;
-        }
+        self.widen_sample();
+        self.asks_skipped_peers |= self.state.get_service(first_tip) == Service::Stalled;
         Err(Halt::Pending)
     }
 

@@ -1,0 +1,199 @@
+//! The requests with which sources relay the missing claims.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::seq::IteratorRandom;
+use superblock_verifier::{Endpoint, PeerIndex, RequestId};
+use superblock_wire::relay::MAXIMUM_RELAYED_PEERS;
+
+use super::compute_loss_time;
+use crate::{requests::Carrier, sync::state::SyncState};
+
+/// The longest time for which a relay gathers requests.
+const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest time for which it then waits for the claims.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(400);
+/// The sources that are asked for a claim before its peer is asked directly.
+const OMISSION_LIMIT: usize = 2;
+/// With at most this many missing claims, the first omission suffices.
+const FEW_CLAIMS_COUNT: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RelayState {
+    Pending,
+    /// Its source has not answered in time. That shows nothing about the named peers.
+    Failed,
+    Answered,
+    /// A peer that it omitted has answered directly, so its other omissions show nothing either.
+    Void,
+}
+
+#[derive(Debug)]
+struct Relay {
+    id: RequestId,
+    source: Endpoint,
+    sent_at: Duration,
+    /// The requests for claims that it stands in for.
+    claims: Vec<(RequestId, Endpoint)>,
+    /// Those of them whose peers had not been heard.
+    unheard_ids: Vec<RequestId>,
+    state: RelayState,
+}
+
+impl Relay {
+    fn contains(&self, id: RequestId) -> bool {
+        self.claims.iter().any(|(other, _)| *other == id)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Relays(Vec<Relay>);
+
+impl Relays {
+    fn count_omissions(&self, id: RequestId) -> usize {
+        self.0.iter().filter(|relay| relay.state == RelayState::Answered && relay.contains(id)).count()
+    }
+
+    pub(super) fn count_answering_sources(&self) -> usize {
+        let answered =
+            self.0.iter().filter(|relay| matches!(relay.state, RelayState::Answered | RelayState::Void));
+        answered.map(|relay| relay.source).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Returns whether a source may still bring the claim of `peer`.
+    pub(super) fn is_pending(&self, state: &SyncState, peer: PeerIndex) -> bool {
+        let mut pending = self.0.iter().filter(|relay| relay.state == RelayState::Pending);
+        pending.any(|relay| {
+            relay
+                .claims
+                .iter()
+                .any(|(id, endpoint)| endpoint.peer == peer.0 && state.table.entries().contains_key(id))
+        })
+    }
+
+    /// Returns whether sources have omitted the claim for `id`, one of `missing_count`, and no other is worth waiting for.
+    pub(super) fn is_omitted(&self, state: &SyncState, id: RequestId, missing_count: usize) -> bool {
+        let (omission_count, peer) =
+            (self.count_omissions(id), PeerIndex(state.table.entries()[&id].endpoint.peer));
+        // Nodes that have answered nearly all direct requests are not overloaded, so these do not relay at all.
+        let failure_count =
+            self.0.iter().filter(|relay| relay.state == RelayState::Failed && relay.contains(id)).count();
+        let lacks_relays = failure_count >= OMISSION_LIMIT
+            && missing_count <= FEW_CLAIMS_COUNT
+            && state.table.list_datagram_sources().count() + FEW_CLAIMS_COUNT
+                >= state.options.peer_count.min(state.evidence().peers().len());
+        lacks_relays
+            || omission_count >= OMISSION_LIMIT
+            || (omission_count > 0 && (missing_count <= FEW_CLAIMS_COUNT || !self.is_pending(state, peer)))
+    }
+
+    /// Returns whether a peer has just been omitted, and is to be replaced.
+    fn update_states(&mut self, state: &mut SyncState) -> bool {
+        let (timeout, mut has_omission) =
+            (state.table.get_retransmission_timeout() + BATCH_INTERVAL + RELAY_TIMEOUT, false);
+        for relay in &mut self.0 {
+            match (relay.state, state.table.entries().get(&relay.id)) {
+                (RelayState::Pending | RelayState::Failed, None) => {
+                    relay.state = RelayState::Answered;
+                    for (_, endpoint) in &relay.claims {
+                        has_omission |= !state.evidence().peers()[endpoint.peer].has_answered()
+                            && state.mark_overdue(*endpoint);
+                    }
+                }
+                (RelayState::Pending, Some(entry))
+                    if entry.has_datagram_failure
+                        || entry.failed_attempt_count > 0
+                        || state.now() >= relay.sent_at + timeout =>
+                {
+                    relay.state = RelayState::Failed;
+                    state.mark_failed_source(relay.source, relay.sent_at);
+                }
+                (RelayState::Answered, _) => {
+                    let has_answered = |(id, endpoint): &(RequestId, Endpoint)| {
+                        let mut claims = state.evidence().list_peer_claims(PeerIndex(endpoint.peer));
+                        relay.unheard_ids.contains(id)
+                            && claims
+                                .next()
+                                .is_some_and(|first| first.request == *id && first.replica.is_some())
+                    };
+                    relay.state =
+                        if relay.claims.iter().any(has_answered) { RelayState::Void } else { relay.state };
+                }
+                _ => {}
+            }
+        }
+        has_omission
+    }
+
+    /// Returns the time from which a source is asked for the claim for `id`.
+    fn find_due_time(&self, state: &SyncState, id: RequestId) -> Option<Duration> {
+        let entry = &state.table.entries()[&id];
+        let pending = self.0.iter().filter(|relay| relay.state == RelayState::Pending && relay.contains(id));
+        let hedge_times = pending
+            .clone()
+            .map(|relay| relay.sent_at + state.table.get_retransmission_timeout() + BATCH_INTERVAL);
+        let is_relayable = state.evidence().peers()[entry.endpoint.peer].candidate.signing_key.is_some()
+            && self.count_omissions(id) + pending.count() < OMISSION_LIMIT;
+        hedge_times.chain([compute_loss_time(state, id)]).max().filter(|_| is_relayable)
+    }
+
+    /// Hostile peers can always be the fastest, so only the first source is chosen by speed.
+    fn select_source(&self, state: &mut SyncState, ids: &[RequestId]) -> Option<Endpoint> {
+        let list_relays = |source| {
+            self.0.iter().filter(move |relay| relay.source == source && relay.state != RelayState::Failed)
+        };
+        let mut sources: Vec<_> = state.table.list_answering_machines().collect();
+        sources.retain(|source| {
+            state.is_source(*source)
+                && ids.iter().any(|id| !list_relays(*source).any(|relay| relay.contains(*id)))
+        });
+        if self.0.is_empty() {
+            return sources.into_iter().min_by_key(|source| state.table.get_answer_time(*source));
+        }
+        let has_omitted = |source: &Endpoint| {
+            list_relays(*source).any(|relay| relay.claims.iter().any(|(id, _)| ids.contains(id)))
+        };
+        let has_unused = !sources.iter().all(has_omitted);
+        sources.into_iter().filter(|source| has_omitted(source) != has_unused).choose(&mut state.generator)
+    }
+
+    /// Asks a source for those of the claims for `ids` that are due. Returns the time at which more is due.
+    pub(super) fn send_requests(&mut self, state: &mut SyncState, ids: &[RequestId]) -> Duration {
+        let now = state.now();
+        if self.update_states(state) {
+            // The plan's replacements go into the next request.
+            return now;
+        }
+        let mut due_ids = ids.to_vec();
+        due_ids.retain(|id| self.find_due_time(state, *id).is_some_and(|time| time <= now));
+        while let Some(source) =
+            self.select_source(state, &due_ids[..due_ids.len().min(MAXIMUM_RELAYED_PEERS)])
+        {
+            let ids = due_ids.drain(..due_ids.len().min(MAXIMUM_RELAYED_PEERS));
+            let claims: Vec<_> = ids.map(|id| (id, state.table.entries()[&id].endpoint)).collect();
+            let id = state.open_relay_request(
+                source,
+                &claims.iter().map(|(_, endpoint)| PeerIndex(endpoint.peer)).collect(),
+            );
+            let carrier =
+                if state.table.has_idle_connection(source) { Carrier::Stream } else { Carrier::Datagram };
+            state.table.send(&mut state.verifier, id, carrier);
+            let unheard =
+                claims.iter().filter(|(_, endpoint)| !state.evidence().peers()[endpoint.peer].has_answered());
+            let unheard_ids = unheard.map(|(id, _)| *id).collect();
+            self.0.push(Relay { id, source, sent_at: now, claims, unheard_ids, state: RelayState::Pending });
+        }
+        let timeout = state.table.get_retransmission_timeout() + BATCH_INTERVAL + RELAY_TIMEOUT;
+        let timeouts = self
+            .0
+            .iter()
+            .filter(|relay| relay.state == RelayState::Pending)
+            .map(|relay| relay.sent_at + timeout);
+        ids.iter()
+            .filter_map(|id| self.find_due_time(state, *id))
+            .chain(timeouts)
+            .filter(|time| *time > now)
+            .min()
+            .unwrap_or(Duration::MAX)
+    }
+}
