@@ -78,6 +78,7 @@ impl LinkClock {
         if lateness > SCHEDULING_TOLERANCE {
             // The pause may have begun at the last input, and the replies that wait in the sockets take time to read.
             self.busy_duration = (self.busy_duration + SCHEDULING_TOLERANCE).min(self.run_time);
+            self.last_read_time = self.run_time;
         } else {
             self.run_time += elapsed - self.elapsed;
         }

@@ -20,8 +20,7 @@ impl RequestTable {
         match entry.progress_at {
             // The chunks of a reply arrive together.
             Some(time) => time + timeout / 8 + 2 * packet_time,
-            None if entry.flight_count < 2 => entry.flight_at + timeout + packet_time,
-            None => entry.flight_at + timeout * 3 / 2 + packet_time,
+            None => entry.flight_at + timeout + packet_time,
         }
     }
 

@@ -104,7 +104,8 @@ impl RequestTable {
         self.answer_times.insert(connection.endpoint, protocol.timeouts_mut().clock().now());
         protocol.accept_message(id, message);
         if protocol.get_read_limit(id) == 0 {
-            self.idle_connections.push(connection);
+            // Behind a load balancer, the newest connection is the one most likely to serve the newest claim.
+            self.idle_connections.insert(0, connection);
             self.end_attempt(connection);
         }
     }

@@ -121,7 +121,9 @@ fn select_machines(state: &SyncState, tip: TipIndex, is_download: bool) -> Vec<E
         // Each round has its own timeout, so a slow machine waits for what prompt ones will add to it.
         Some(best) if best.is_slow && list_timely_requests(state).any(is_prompt_round) => 0,
         // The majority may be overloaded, and its stalls would change nothing.
-        _ if !state.is_minority_tip(tip) => (2 * count_refuted_claimants(state.evidence(), tip)).max(1),
+        _ if state.has_datagram_answer() && !state.is_minority_tip(tip) => {
+            (2 * count_refuted_claimants(state.evidence(), tip)).max(1)
+        }
         _ => (failed_count * if is_download { 2 } else { 6 }).max(1),
     };
     machines.into_iter().map(|(_, endpoint)| endpoint).take(machine_count).collect()
@@ -152,7 +154,7 @@ fn open_tip_rounds(state: &mut SyncState, tip: TipIndex, query: &Query) {
         let (proof, update) =
             extent.map(|extent| select_proof_range(state.evidence(), tip, extent, download_count)).unzip();
         let round = Round {
-            is_abridged: position > 0 || is_trial,
+            is_abridged: (position > 0 && answered_rounds.is_empty()) || is_trial,
             proof,
             needs_ancestry: query.round.needs_ancestry && !is_downloading,
             ..query.round.clone()

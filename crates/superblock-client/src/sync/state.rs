@@ -211,12 +211,14 @@ impl SyncState {
         self.clock().refundable_duration() >= UNANSWERED_FLOOD_DURATION
     }
 
+    pub(super) fn is_slow(&self, peer: PeerIndex) -> bool {
+        self.list_machines(peer).all(|endpoint| self.get_machine(endpoint).is_slow)
+    }
+
     /// Returns the best service of the claimants of `tip`.
     pub(super) fn get_service(&self, tip: TipIndex) -> Service {
         let services = self.evidence().list_claims(tip).map(|claim| match claim.state {
-            _ if self.list_machines(claim.peer).any(|endpoint| !self.get_machine(endpoint).is_slow) => {
-                Service::Prompt
-            }
+            _ if !self.is_slow(claim.peer) => Service::Prompt,
             ClaimState::Standing => Service::Slow,
             ClaimState::Stalled { .. } => Service::Stalled,
         });

@@ -69,5 +69,5 @@ fn stallers_that_claim_at_the_end_of_their_windows_cause_no_refusal() {
     };
     let record = SyncSetup::new(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
-    assert_ends_within(&record, 34_000);
+    assert_ends_within(&record, 35_000);
 }

@@ -175,7 +175,10 @@ impl<'a> Planner<'a> {
             let others = ranking.iter().copied().filter(|other| *other != tip);
             let (heavier, lighter): (Vec<_>, Vec<_>) =
                 others.partition(|other| self.get_work(*other) > self.get_work(tip));
-            if !heavier.iter().all(|other| evidence.is_recent_ancestor(tip, *other)) {
+            let slow_claims = evidence.list_claims(tip).filter(|claim| self.state.is_slow(claim.peer));
+            if slow_claims.count() > 1
+                || !heavier.iter().all(|other| evidence.is_recent_ancestor(tip, *other))
+            {
                 self.widen_sample();
             }
             let is_prompt = self.state.get_service(tip) == Service::Prompt;

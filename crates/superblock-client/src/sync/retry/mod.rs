@@ -115,6 +115,11 @@ impl RetryPolicy {
                 deferred_ids.push(id);
             }
         }
+        if state.evidence().claims().is_empty()
+            && let Some(id) = claim_ids.iter().find(|id| is_in_flight(state, **id))
+        {
+            return wake_time.min(compute_loss_time(state, *id));
+        }
         wake_time.min(self.backoff.send_request(state, &deferred_ids, &self.relays))
     }
 }
