@@ -134,7 +134,7 @@ impl Measurement<'_> {
         let (last, end_time) = (self.take_reading(kind)?, get_unix_micros());
         let disk_megabytes = self.network.count_excess_disk_bytes()? as f64 / 1e6;
         drop(flood);
-        thread::sleep(Duration::from_millis(300));
+        self.network.wait_until_idle()?;
         let (seconds, answered_count) =
             ((last.time - first.time).as_secs_f64(), last.answered_count - first.answered_count);
         // A flood that does not reach the node would pass every other check.

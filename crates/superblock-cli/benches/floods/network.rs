@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use superblock_chain::{
     ChainState, ChainView, Transaction,
     payload::{self, MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
@@ -127,6 +127,17 @@ impl Network {
                 arrival.map_or(f64::INFINITY, |(_, time)| time.saturating_sub(*mined_time) as f64 / 1e6)
             });
         Ok(delays.fold(0.0, f64::max))
+    }
+
+    /// Waits until the target has dropped a flood's datagrams and closed its connections.
+    pub fn wait_until_idle(&self) -> Result<()> {
+        for _ in 0..100 {
+            thread::sleep(Duration::from_millis(400));
+            if self.get_target().fetch_metric("superblock_open_connections")? == 0.0 {
+                return Ok(());
+            }
+        }
+        bail!("the node still has connections 40 s after a flood")
     }
 
     pub fn count_descriptors(&self) -> Result<usize> {

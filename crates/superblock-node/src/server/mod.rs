@@ -18,6 +18,7 @@ mod metrics;
 mod relay;
 mod scheduler;
 mod source;
+mod source_filter;
 mod tip_cache;
 mod workers;
 
@@ -123,7 +124,7 @@ pub async fn run(
     let _runtime = ServerRuntime(Some(runtime));
     tokio::select! {
         Some(Err(error)) = tasks.join_next() => std::panic::resume_unwind(error.into_panic()),
-        () = remove_expired(&server) => {}
+        () = maintain_tips(&server) => {}
     }
 }
 
@@ -140,6 +141,7 @@ fn spawn_tasks(
     let mut tasks = JoinSet::from_iter((0..core_count).map(|index| workers.clone().run_worker(index == 0)));
     tasks.spawn(directory_task);
     tasks.spawn(relay::start_batches(server.clone()));
+    tasks.spawn(workers.shed_load());
     let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());
     tasks.spawn(listener::accept_connections(listener, table, move |stream, slot| {
         connection::serve(server.clone(), stream, slot)
@@ -147,12 +149,11 @@ fn spawn_tasks(
     Ok(tasks)
 }
 
-async fn remove_expired(server: &Arc<Server>) {
+async fn maintain_tips(server: &Arc<Server>) {
     loop {
         sleep(EXPIRY_INTERVAL).await;
         let server = server.clone();
         run_blocking(move || {
-            server.scheduler.remove_expired(Instant::now());
             let snapshot = server.node.load_snapshot();
             server.tips.remove_expired(&snapshot, Instant::now());
             server

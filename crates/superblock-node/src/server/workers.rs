@@ -5,7 +5,7 @@
 //! admitted jobs move to disk threads, so that they cannot hold up claims and handshakes.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, Once},
     time::{Duration, Instant},
 };
 
@@ -14,10 +14,14 @@ use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
     task::{coop::unconstrained, spawn_blocking, yield_now},
-    time::{sleep_until, timeout},
+    time::{sleep, sleep_until, timeout},
 };
 
-use super::{datagrams::DatagramService, scheduler::Class};
+use super::{
+    datagrams::DatagramService,
+    scheduler::Class,
+    source_filter::{FILTER_INTERVAL, SourceFilter},
+};
 use crate::priority::lower_thread_priority;
 
 /// A worker runs jobs for this long before it reads the sockets again.
@@ -109,6 +113,25 @@ impl Workers {
                         scheduler.wake_worker();
                     }
                 });
+            }
+        }
+    }
+
+    /// Drops expired jobs, and adapts the socket's filter to the dropped ones.
+    pub(super) async fn shed_load(self: Arc<Self>) {
+        let DatagramService { server, socket, .. } = &self.service;
+        let (mut filter, warning) = (SourceFilter::default(), Once::new());
+        loop {
+            sleep(FILTER_INTERVAL).await;
+            server.scheduler.remove_expired(Instant::now());
+            if filter.update_probabilities(server.scheduler.take_counts())
+                && let Err(error) = socket.apply_filter(&filter)
+            {
+                warning
+                    .call_once(|| tracing::warn!(%error, "cannot filter a flood of datagrams in the kernel"));
+                // The previous filter must not stay.
+                filter = SourceFilter::default();
+                socket.apply_filter(&filter).ok();
             }
         }
     }

@@ -26,9 +26,25 @@ pub(super) enum Order {
 /// A finish time, and a unique number that grows with each change.
 type Rank = (Duration, u64);
 
+/// What became of one source's items.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct JobCounts {
+    pub queued_count: u64,
+    pub served_count: u64,
+    /// The served and the dropped ones.
+    pub ended_count: u64,
+}
+
 struct Account<T> {
     items: VecDeque<T>,
     rank: Rank,
+    counts: JobCounts,
+}
+
+impl<T> Account<T> {
+    fn with_capacity(capacity: usize) -> Self {
+        Self { items: VecDeque::with_capacity(capacity), rank: Rank::default(), counts: JobCounts::default() }
+    }
 }
 
 pub(super) struct FairQueue<T> {
@@ -66,9 +82,9 @@ impl<T> FairQueue<T> {
 
     /// Returns the item that `item` displaces from a full queue.
     pub(super) fn push_item(&mut self, source: IpAddr, item: T) -> Option<T> {
-        let create_account = || Account { items: VecDeque::with_capacity(1), rank: Rank::default() };
-        let account = self.accounts.entry(source).or_insert_with(create_account);
+        let account = self.accounts.entry(source).or_insert_with(|| Account::with_capacity(1));
         account.items.push_back(item);
+        account.counts.queued_count += 1;
         self.length += 1;
         if account.items.len() == 1
             || (self.order == Order::NewestFirst && account.rank.0 <= self.virtual_time)
@@ -78,15 +94,15 @@ impl<T> FairQueue<T> {
         (self.length > self.length_limit).then(|| self.displace_item(source))?
     }
 
-    fn raise_rank(&mut self, source: IpAddr, cost: Duration) {
-        let account =
-            self.accounts.entry(source).or_insert(Account { items: VecDeque::new(), rank: Rank::default() });
+    fn raise_rank(&mut self, source: IpAddr, cost: Duration) -> &mut Account<T> {
+        let account = self.accounts.entry(source).or_insert_with(|| Account::with_capacity(0));
         self.waiting_sources.remove(&account.rank).or_else(|| self.idle_sources.remove(&account.rank));
         self.change_count += 1;
         account.rank = (account.rank.0.max(self.virtual_time) + cost, self.change_count);
         let sources =
             if account.items.is_empty() { &mut self.idle_sources } else { &mut self.waiting_sources };
         sources.insert(account.rank, source);
+        account
     }
 
     fn remove_item(
@@ -97,6 +113,7 @@ impl<T> FairQueue<T> {
         let account = self.accounts.get_mut(&source)?;
         let item = pop_item(&mut account.items)?;
         self.length -= 1;
+        account.counts.ended_count += 1;
         if account.items.is_empty() {
             self.waiting_sources.remove(&account.rank);
             match account.rank.0 > self.virtual_time {
@@ -133,7 +150,7 @@ impl<T> FairQueue<T> {
     /// Without contention, it forgets all charges instead.
     pub(super) fn charge_source(&mut self, source: IpAddr, cost: Duration) {
         if self.length > 0 {
-            self.raise_rank(source, cost);
+            self.raise_rank(source, cost).counts.served_count += 1;
             self.virtual_time += cost / (2 * self.waiting_sources.len().min(MAXIMUM_SHARE_COUNT) as u32);
         }
         while let Some(entry) = self.idle_sources.first_entry()
@@ -141,6 +158,11 @@ impl<T> FairQueue<T> {
         {
             self.accounts.remove(&entry.remove());
         }
+    }
+
+    /// Returns the counts since the last call, for the sources that still have an account.
+    pub(super) fn take_counts(&mut self) -> impl Iterator<Item = (IpAddr, JobCounts)> {
+        self.accounts.iter_mut().map(|(source, account)| (*source, std::mem::take(&mut account.counts)))
     }
 
     /// Removes each source's oldest items while they satisfy `is_expired`, and frees unused memory.

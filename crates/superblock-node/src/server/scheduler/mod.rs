@@ -19,6 +19,7 @@ use superblock_wire::datagram::DatagramRequest;
 use tokio::sync::Notify;
 
 pub(super) use self::{
+    fair_queue::JobCounts,
     queues::Class,
     task::{Admission, end_job, start_job_after},
 };
@@ -141,6 +142,12 @@ impl Scheduler {
 
     pub(super) async fn wait_for_wake(&self) {
         self.wake_requests.notified().await;
+    }
+
+    /// Returns what became of the jobs of each source with a backlog since the last call, for each class
+    /// that has datagrams.
+    pub(super) fn take_counts(&self) -> Vec<(IpAddr, JobCounts)> {
+        [Class::Admitted, Class::Claim].map(|class| self.state.lock().queues.take_counts(class)).concat()
     }
 
     /// Drops the jobs that have waited for their timeout without reaching the front.

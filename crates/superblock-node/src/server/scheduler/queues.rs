@@ -4,7 +4,7 @@ use std::{net::IpAddr, time::Duration};
 
 use superblock_wire::datagram::MAXIMUM_SIGNED_BATCH_LENGTH;
 
-use super::fair_queue::{FairQueue, Order};
+use super::fair_queue::{FairQueue, JobCounts, Order};
 
 /// The jobs of one class that may wait.
 const LENGTH_LIMIT: usize = 32_768;
@@ -76,6 +76,10 @@ impl<T> ClassQueues<T> {
             Class::Claim | Class::Handshake => 1,
         };
         self.weighted_times[class as usize] += cost / weight as u32;
+    }
+
+    pub(super) fn take_counts(&mut self, class: Class) -> Vec<(IpAddr, JobCounts)> {
+        self.queues[class as usize].take_counts().collect()
     }
 
     pub(super) fn remove_expired(&mut self, is_expired: impl Fn(&T) -> bool) -> Vec<T> {
