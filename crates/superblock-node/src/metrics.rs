@@ -88,8 +88,8 @@ define_metrics! {
     served_batch_count as "served_header_batches": Counter = Counter::default(),
     /// Transactions in the pool.
     pool_transaction_count as "pool_transactions": Gauge = Gauge::default(),
-    /// Memory that the transaction pool counts toward its limits.
-    pool_byte_count as "pool_bytes": Gauge = Gauge::default(),
+    /// Used part of the pool space that wallets and peers share.
+    pool_byte_count as "pool_shared_bytes": Gauge = Gauge::default(),
 }
 
 impl NodeMetrics {

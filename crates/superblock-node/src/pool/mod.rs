@@ -77,7 +77,7 @@ impl TransactionPool {
         let mut state = self.state.lock();
         let output = change(&mut state);
         self.transaction_gauge.set(state.queues.count_transactions() as i64);
-        self.byte_gauge.set(state.queues.count_bytes() as i64);
+        self.byte_gauge.set(state.queues.count_shared_bytes() as i64);
         self.changes.notify_one();
         output
     }

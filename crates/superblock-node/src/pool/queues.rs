@@ -66,10 +66,6 @@ impl SourceQueues {
         self.entries.len()
     }
 
-    pub fn count_bytes(&self) -> usize {
-        self.byte_count
-    }
-
     pub fn get_entry(&self, key: EntryKey) -> &Entry {
         &self.entries[&key]
     }
@@ -156,7 +152,8 @@ impl SourceQueues {
         self.group_sizes.get(&group).copied().unwrap_or(0)
     }
 
-    fn count_shared_bytes(&self) -> usize {
+    /// Returns the memory that no reserved space accounts for.
+    pub fn count_shared_bytes(&self) -> usize {
         let reserved_queues = [Group::Local, Group::Recovered]
             .into_iter()
             .filter_map(|group| self.queues.get(&Source { group, member: 0 }));

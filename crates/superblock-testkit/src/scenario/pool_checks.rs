@@ -68,7 +68,7 @@ fn count_disk_bytes(node: &DevnetNode) -> anyhow::Result<u64> {
 
 /// Fails if the pool of `node` exceeds its limit.
 fn fetch_pool_bytes(node: &DevnetNode) -> anyhow::Result<u64> {
-    let byte_count = node.fetch_metric("superblock_pool_bytes")? as u64;
+    let byte_count = node.fetch_metric("superblock_pool_shared_bytes")? as u64;
     ensure!(
         byte_count <= POOL_BYTE_LIMIT,
         "a pool has {byte_count} bytes, expected at most {POOL_BYTE_LIMIT}"
