@@ -46,9 +46,8 @@ pub(super) async fn import_blocks(
     let mut account = budget.open_account(commit_time);
     let mut next_chunk = chunks.try_next().await;
     while let Ok(Some(blocks)) = next_chunk {
-        let byte_count = blocks.iter().map(|block| block.estimate_size() as u64).sum();
-        check_chunk(context, &plan, &blocks, byte_count)?;
-        budget.charge_account(&account, byte_count, Instant::now());
+        check_chunk(context, &plan, &blocks, download.is_outbound())?;
+        budget.charge_account(&account, count_bytes(&blocks), Instant::now());
         let is_last = blocks[blocks.len() - 1].connected.record.header.height >= plan.claim.height;
         let append_blocks =
             move || blocks.into_iter().try_for_each(|block| branch.append_block(block)).map(|()| branch);
@@ -81,23 +80,32 @@ pub(super) async fn import_blocks(
     next_chunk.and_then(|_| check_claim(plan.claim, &tip))
 }
 
+fn count_bytes<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> u64 {
+    blocks.into_iter().map(|block| block.estimate_size() as u64).sum()
+}
+
 /// Stops an attempt whose next `blocks` are already stored or would exceed the bounds on disk use.
 fn check_chunk(
     context: &SyncContext,
     plan: &ImportPlan,
     blocks: &[Block],
-    byte_count: u64,
+    is_outbound: bool,
 ) -> Result<(), SyncError> {
     let record = &blocks[blocks.len() - 1].connected.record;
     check_unknown(context, record)?;
     let height_limit = plan.proven_tip.header.height + MAXIMUM_BATCH_LENGTH as u64;
-    if record.header.height > height_limit && record.header.work <= context.get_stored_work() {
+    let is_heavier = record.header.work > context.get_stored_work();
+    if record.header.height > height_limit && !is_heavier {
         return Err(SyncError::Overtaken);
     }
-    if record.header.work.max(plan.proven_tip.header.work) < context.minimum_work
-        && context.unproven_payload_bytes.fetch_add(byte_count, Relaxed) >= context.unproven_payload_limit
-    {
-        return Err(SyncError::Overtaken);
+    if record.header.work.max(plan.proven_tip.header.work) < context.minimum_work {
+        // An outbound peer's heavier blocks are about to become the one stored chain, whose length the
+        // difficulty rule bounds. Counting its empty blocks would double the time of a catch-up.
+        let is_counted = |block: &&Block| !(is_outbound && is_heavier && block.transactions.is_empty());
+        let byte_count = count_bytes(blocks.iter().filter(is_counted));
+        if context.unproven_payload_bytes.fetch_add(byte_count, Relaxed) >= context.unproven_payload_limit {
+            return Err(SyncError::Overtaken);
+        }
     }
     Ok(())
 }
