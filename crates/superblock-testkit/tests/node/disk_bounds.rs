@@ -11,18 +11,18 @@ use superblock_testkit::hostile_peer::{PeerScript, ScriptPlayer};
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
 
-fn mine_empty_blocks(mut chain: MemoryChain, block_count: u64) -> MemoryChain {
+fn mine_empty_blocks(base: &MemoryChain, block_count: u64) -> MemoryChain {
+    let mut chain = base.clone();
     for _ in 0..block_count {
         chain.mine_block(chain.state().tip().header.timestamp + BLOCK_INTERVAL, Vec::new());
     }
     chain
 }
 
-#[tokio::test]
-async fn empty_blocks_of_a_chain_below_the_minimum_work_are_bounded() {
+async fn assert_unproven_blocks_are_bounded(extend: fn(&MemoryChain, u64) -> MemoryChain) {
     let empty_chain = create_chain(0, 4000);
-    let light_chain = mine_empty_blocks(empty_chain.clone(), 3000);
-    let chain = mine_empty_blocks(light_chain.clone(), 1000);
+    let light_chain = extend(&empty_chain, 3000);
+    let chain = extend(&light_chain, 1000);
     let setup = NodeSetup::new(&empty_chain, &[]).configure(|config| {
         (config.network.minimum_work, config.peers.unproven_payload_limit) = (get_tip(&chain).work, 1);
     });
@@ -30,6 +30,16 @@ async fn empty_blocks_of_a_chain_below_the_minimum_work_are_bounded() {
     ScriptedPeer::new(&light_chain).inflate_claim().run_until_closed(node.address()).await;
     assert!(node.get_tip().height <= MAXIMUM_BATCH_LENGTH as u64, "{:?}", node.get_tip());
     assert_eq!(node.submit_chain(&chain).await, get_tip(&chain));
+}
+
+#[tokio::test]
+async fn transactions_of_a_chain_below_the_minimum_work_are_bounded() {
+    assert_unproven_blocks_are_bounded(extend_chain).await;
+}
+
+#[tokio::test]
+async fn empty_blocks_of_a_chain_below_the_minimum_work_are_bounded() {
+    assert_unproven_blocks_are_bounded(mine_empty_blocks).await;
 }
 
 #[tokio::test]

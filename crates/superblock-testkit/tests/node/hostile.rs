@@ -118,20 +118,6 @@ async fn low_work_header_flood_writes_nothing() {
 }
 
 #[tokio::test]
-async fn transactions_of_a_chain_below_the_minimum_work_are_bounded() {
-    let empty_chain = create_chain(0, 4000);
-    let light_chain = extend_chain(&empty_chain, 3000);
-    let chain = extend_chain(&light_chain, 1000);
-    let setup = NodeSetup::new(&empty_chain, &[]).configure(|config| {
-        (config.network.minimum_work, config.peers.unproven_payload_limit) = (get_tip(&chain).work, 1);
-    });
-    let node = setup.start().await;
-    ScriptedPeer::new(&light_chain).inflate_claim().run_until_closed(node.address()).await;
-    assert!(node.get_tip().height <= MAXIMUM_BATCH_LENGTH as u64, "{:?}", node.get_tip());
-    assert_eq!(node.submit_chain(&chain).await, get_tip(&chain));
-}
-
-#[tokio::test]
 async fn second_pass_must_repeat_the_proven_headers() {
     let chain = create_chain(3000, 4000);
     let heavier = mine_branch(&chain, 0, 3050, BLOCK_INTERVAL, "first pass");
