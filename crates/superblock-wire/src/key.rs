@@ -22,8 +22,10 @@ pub struct SigningKey(pub [u8; 32]);
 impl SigningKey {
     /// Verifies strictly: a key or a commitment of small order and a non-canonical scalar fail.
     pub(crate) fn verify_signature(&self, message: &[u8], signature: &[u8; 64]) -> bool {
-        VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+        crate::signature_cache::verify_once(&self.0, signature, message, || {
+            VerifyingKey::from_bytes(&self.0)
+                .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+        })
     }
 }
 

@@ -16,6 +16,7 @@ mod peer_address;
 mod peer_list;
 pub mod relay;
 mod responder;
+mod signature_cache;
 mod text_file;
 mod tip_source;
 pub mod transport;
@@ -33,5 +34,6 @@ pub use responder::{
     RespondError, StreamResponder, build_claim, build_details, build_responses, build_unknown_tip,
     encode_responses, respond,
 };
+pub use signature_cache::enable_signature_cache;
 pub use text_file::{FileError, TextFile, read_bounded_file};
 pub use tip_source::{TipSource, encode_update};

@@ -95,6 +95,24 @@ pub struct Arguments {
     /// The attempts that follow an undecided one.
     #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
     retry_count: u32,
+    /// Wait for a refusal's retry_after_ms before a retry, instead of 1 s.
+    #[arg(long = "obey-retry-after")]
+    obeys_retry_after: bool,
+    /// The peers that a sync asks directly at first. It hears the others through one of them.
+    #[arg(long = "direct-peers", value_name = "N", default_value_t = ClientGroup::default().direct_peer_count)]
+    direct_peer_count: usize,
+    /// The fraction of phones whose link drops every UDP datagram.
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    blocked_udp_share: f64,
+    /// The fraction of the phones without UDP that know so from an earlier sync.
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    known_blocked_share: f64,
+    /// The fraction of arrivals that send a transaction instead of syncing.
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    send_share: f64,
+    /// The fraction of arrivals that confirm a payment of the chain.
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    confirm_share: f64,
     /// Determines arrivals, peers and stored tips. Give each machine its own [default: random].
     #[arg(long)]
     seed: Option<u64>,
@@ -104,6 +122,8 @@ impl Arguments {
     fn build_group(&self) -> ClientGroup {
         let Self { rate, fresh_share, abandoned_share, retry_count, .. } = *self;
         let Self { round_trip, jitter, kilobits_per_second, loss, blocks_udp, .. } = *self;
+        let Self { obeys_retry_after, direct_peer_count, send_share, confirm_share, .. } = *self;
+        let Self { blocked_udp_share, known_blocked_share, .. } = *self;
         ClientGroup {
             name: self.group.clone(),
             rate,
@@ -113,6 +133,12 @@ impl Arguments {
             abandoned_share,
             timeout: self.timeout.0,
             retry_count,
+            obeys_retry_after,
+            direct_peer_count,
+            blocked_udp_share,
+            known_blocked_share,
+            send_share,
+            confirm_share,
             link: LinkProfile {
                 round_trip,
                 jitter,

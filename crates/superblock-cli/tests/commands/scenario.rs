@@ -103,6 +103,16 @@ fn every_shipped_scenario_is_valid() {
 
 const NETWORK: &str = "duration = '0s'\n[chain]\nblock_count = 3000\n[nodes]\ncount = 3\n";
 
+/// Returns a burst of 5 clients for each name, with its settings.
+fn format_bursts(groups: &[(&str, &str)]) -> String {
+    let mut text = String::new();
+    for (name, settings) in groups {
+        text += &format!("[[clients]]\nname = '{name}'\n{settings}\n");
+        text += &format!("[[events]]\nat = '0s'\naction = 'burst'\ngroup = '{name}'\ncount = 5\n");
+    }
+    text
+}
+
 #[test]
 fn client_settings_take_effect_and_a_missed_bound_fails_the_run() {
     let groups = [
@@ -114,11 +124,8 @@ fn client_settings_take_effect_and_a_missed_bound_fails_the_run() {
         ("abandoned", "peers = [0, 1]\nfresh_share = 0.0\nabandoned_share = 1.0\nmaximum_offline = '1d'"),
         ("short_timeout", "peers = [2]\ntimeout = '50ms'"),
     ];
-    let mut text = format!("\u{feff}{NETWORK}delays = [{{ nodes = [2], delay = '300ms' }}]\n");
-    for (name, settings) in groups {
-        text += &format!("[[clients]]\nname = '{name}'\n{settings}\n");
-        text += &format!("[[events]]\nat = '0s'\naction = 'burst'\ngroup = '{name}'\ncount = 5\n");
-    }
+    let text =
+        format!("\u{feff}{NETWORK}delays = [{{ nodes = [2], delay = '300ms' }}]\n{}", format_bursts(&groups));
     let workspace = Workspace::new();
     workspace
         .write_file("s.toml", (text + "[expect]\nundecided_count = { maximum = 9 }").replace('\n', "\r\n"));
@@ -133,6 +140,26 @@ fn client_settings_take_effect_and_a_missed_bound_fails_the_run() {
     assert_eq!(groups["abandoned"]["reorged_stored_tip_count"], 5);
     assert_eq!(groups["short_timeout"]["misses"]["deadline"], 5);
     assert_eq!((&report["sync_count"], &report["violation_count"]), (&20.into(), &0.into()));
+}
+
+#[test]
+fn relayed_blocked_and_paying_clients_are_served_and_checked() {
+    let groups = [
+        ("relayed", "direct_peer_count = 1"),
+        ("blocked", "blocked_udp_share = 1.0"),
+        ("known_blocked", "blocked_udp_share = 1.0\nknown_blocked_share = 1.0"),
+        ("sending", "send_share = 1.0"),
+        ("confirming", "confirm_share = 1.0"),
+    ];
+    let workspace = Workspace::new();
+    workspace.write_file("s.toml", NETWORK.to_owned() + &format_bursts(&groups));
+    let report = workspace.run_json("scenario s.toml", 0);
+    assert_eq!(["sync_count", "undecided_count", "unchecked_count"].map(|name| &report[name]), [15, 0, 0]);
+    // Each sync has a claim of each of the three nodes.
+    assert_eq!(report["promises"]["durable_proof"]["check_count"], 45);
+    for name in ["sends", "confirmations"] {
+        assert_eq!([&report[name]["call_count"], &report[name]["miss_count"]], [5, 0], "{name}");
+    }
 }
 
 #[test]

@@ -28,6 +28,7 @@ pub struct Evidence {
     pub(super) faults: Vec<FaultRecord>,
     pub(super) disks: Vec<DiskRecord>,
     pub(super) metrics: Vec<MetricsRecord>,
+    pub(super) payments: Vec<PaymentRecord>,
     pub(super) phases: Vec<PhaseRecord>,
 }
 
@@ -72,6 +73,7 @@ impl Evidence {
             Record::Fault(fault) => self.faults.push(fault),
             Record::Disk(disk) => self.disks.push(disk),
             Record::Metrics(metrics) => self.metrics.push(metrics),
+            Record::Payment(payment) => self.payments.push(payment),
             Record::Phase(phase) => self.phases.push(phase),
         }
         Ok(())

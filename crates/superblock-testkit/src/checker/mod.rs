@@ -9,6 +9,7 @@ mod disks;
 mod evidence;
 mod honest_peers;
 mod nodes;
+mod payments;
 mod progress;
 mod promise;
 mod report;
@@ -27,6 +28,7 @@ use std::{
 pub(crate) use causes::REPORT_DEADLINE_US;
 pub use disks::DiskInspector;
 pub use evidence::Evidence;
+pub use payments::CallSummary;
 pub use progress::HealthyNodeSummary;
 pub use promise::{Promise, PromiseResult, PromiseResults};
 pub use report::{LighterAdoption, OverruledClaim, PhaseSummary, Report};
@@ -88,7 +90,10 @@ pub fn check_history(
     }
 
     let syncs = total.summarize();
+    let [sends, confirmations] = payments::check_payments(&evidence.payments, &mut checker.results);
     Ok(Report {
+        sends,
+        confirmations,
         violation_count: checker.results.0.values().map(|result| result.violation_count).sum(),
         unchecked_count: checker.results.0.values().map(|result| result.unchecked_count).sum(),
         promises: checker.results,

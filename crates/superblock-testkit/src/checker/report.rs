@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Serialize, Serializer};
 use superblock_chain::BlockReference;
 
-use super::{NodeSummary, PromiseResults, SyncSummary};
+use super::{CallSummary, NodeSummary, PromiseResults, SyncSummary};
 use crate::table::format_plain_table;
 
 /// The verdict and the figures of a run.
@@ -21,6 +21,10 @@ pub struct Report {
     /// The figures of the honest nodes.
     #[serde(flatten)]
     pub nodes: NodeSummary,
+    /// The figures of all sends.
+    pub sends: CallSummary,
+    /// The figures of all confirmations.
+    pub confirmations: CallSummary,
     /// The nodes whose events the history has.
     pub honest_node_count: usize,
     /// The revalidated data directories.
@@ -178,6 +182,14 @@ impl fmt::Display for Report {
             formatter,
             "{verified_per_second:.0} verified syncs/s. Scheduling lag: p99 {p99_lag_ms:.1} ms, max {max_lag_ms:.1} ms."
         )?;
+        for (name, calls) in [("sends", &self.sends), ("confirmations", &self.confirmations)] {
+            if let CallSummary { call_count: count @ 1.., miss_count, p50_ms, p99_ms } = calls {
+                writeln!(
+                    formatter,
+                    "{count} {name}: {miss_count} failed, p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms."
+                )?;
+            }
+        }
         for (reason, count) in &self.syncs.misses {
             writeln!(formatter, "{count} attempts were undecided: {reason}")?;
         }

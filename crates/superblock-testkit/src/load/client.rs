@@ -1,13 +1,13 @@
 //! One client: the wallet's session and state machine, with its stored chain, link and retries.
 
-use std::{net::Ipv4Addr, sync::Arc};
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 use superblock_client::{
     DatagramSocket, Environment, PeerOutcome,
     io::Session,
-    sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions},
+    sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport},
 };
 use superblock_wire::{NetworkFile, PeerAddress};
 
@@ -17,6 +17,7 @@ use super::{
     contacts::{SyncTraffic, observe_environment},
     messages::ObservedMachine,
     observer::Observer,
+    payments::Confirmations,
     peers::AddressBook,
     sockets::SharedSocket,
     stored_chains::StoredChains,
@@ -33,7 +34,7 @@ const CLIENT_LIMIT_REASON: &str = "load_generator_descriptor_limit";
 pub(super) struct LoadContext {
     pub id: RecordId,
     pub network: NetworkFile,
-    pub address_book: AddressBook,
+    pub address_book: Arc<AddressBook>,
     /// A client uses one of them.
     pub sockets: Vec<Arc<SharedSocket>>,
     pub connector: Arc<Connector>,
@@ -50,25 +51,64 @@ pub(super) struct GroupContext {
     pub stored_chains: Arc<StoredChains>,
     /// Receives the chains that the group's clients adopt.
     pub adopted_chains: Arc<StoredChains>,
+    pub confirmations: Confirmations,
 }
 
 impl GroupContext {
     /// Runs and records the attempts of one client that was due at `scheduled_us`.
     pub(super) async fn run_client(&self, scheduled_us: u64, seed: u64) {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
-        let is_fresh = random.random_bool(self.settings.fresh_share);
-        let stored = if is_fresh { None } else { self.stored_chains.draw_chain(&mut random) };
-        for attempt in 0..=self.settings.retry_count {
-            let mut record = self.run_attempt(scheduled_us, stored.clone(), &mut random).await;
-            let is_undecided = matches!(record.result, SyncResult::Undecided { .. });
-            let is_retried = is_undecided && attempt < self.settings.retry_count;
-            (record.attempt, record.is_retried) = (attempt, is_retried);
-            self.load.recorder.write_record(&Record::Sync(record));
-            if !is_retried {
-                return;
+        let ClientGroup { send_share, confirm_share, .. } = self.settings;
+        if send_share + confirm_share > 0.0 {
+            // These futures are boxed, so that they do not enlarge that of every sync.
+            match random.random::<f64>() - send_share {
+                ..0.0 => return Box::pin(self.run_send(scheduled_us, &mut random)).await,
+                draw if draw < confirm_share => {
+                    return Box::pin(self.run_confirmation(scheduled_us, &mut random)).await;
+                }
+                _ => {}
             }
-            tokio::time::sleep(self.settings.retry_delay).await;
         }
+        let is_fresh = random.random_bool(self.settings.fresh_share);
+        let mut stored = if is_fresh { None } else { self.stored_chains.draw_chain(&mut random) };
+        let (link, options) = self.draw_client_settings(stored.is_some(), &mut random);
+        for attempt in 0..=self.settings.retry_count {
+            let is_last = attempt == self.settings.retry_count;
+            let stored = if is_last { stored.take() } else { stored.clone() };
+            let (mut record, retry_after) =
+                self.run_attempt(scheduled_us, stored, (link, options.clone()), &mut random).await;
+            let delay =
+                if self.settings.obeys_retry_after { retry_after } else { Some(self.settings.retry_delay) };
+            let delay = delay.filter(|_| !is_last && matches!(record.result, SyncResult::Undecided { .. }));
+            (record.attempt, record.is_retried) = (attempt, delay.is_some());
+            self.load.recorder.write_record(&Record::Sync(record));
+            let Some(delay) = delay else { return };
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    /// Returns the link of one client, and the options that a wallet has on it.
+    pub(super) fn draw_client_settings(
+        &self,
+        is_returning: bool,
+        random: &mut Pcg64Mcg,
+    ) -> (LinkProfile, SyncOptions) {
+        let ClientGroup {
+            mut link, blocked_udp_share, known_blocked_share, direct_peer_count, timeout, ..
+        } = self.settings;
+        let mut is_drawn = |share| share > 0.0 && random.random_bool(share);
+        link.blocks_udp |= is_drawn(blocked_udp_share);
+        let uses_udp = !(link.blocks_udp && is_drawn(known_blocked_share));
+        let options = SyncOptions {
+            minimum_work: self.load.network.minimum_work,
+            reference_difficulty: self.load.network.reference_difficulty,
+            deadline: timeout,
+            has_used_datagrams: is_returning && uses_udp,
+            transport: if uses_udp { Transport::Datagrams } else { Transport::Streams },
+            direct_peer_count: if uses_udp { direct_peer_count } else { 1 },
+            ..SyncOptions::default()
+        };
+        (link, options)
     }
 
     /// Records a client that could not be started as a miss.
@@ -97,12 +137,14 @@ impl GroupContext {
         }
     }
 
+    /// Returns the record, and the `retry_after` of a refusal.
     async fn run_attempt(
         &self,
         scheduled_us: u64,
         stored: Option<StoredChain>,
+        (link, options): (LinkProfile, SyncOptions),
         random: &mut Pcg64Mcg,
-    ) -> SyncRecord {
+    ) -> (SyncRecord, Option<Duration>) {
         let LoadContext { network, address_book, observer, .. } = &*self.load;
         let mut record = self.create_skipped_record(scheduled_us);
         record.stored_tip = stored.as_ref().map(|stored| {
@@ -120,15 +162,8 @@ impl GroupContext {
             addresses.extend_from_slice(address_book.get_replicas(*index));
             addresses[start..].shuffle(random);
         }
-        let options = SyncOptions {
-            minimum_work: network.minimum_work,
-            reference_difficulty: network.reference_difficulty,
-            deadline: self.settings.timeout,
-            has_used_datagrams: stored.is_some() && !self.settings.link.blocks_udp,
-            ..Default::default()
-        };
-        let traffic = Arc::new(SyncTraffic::new(address_book.indexes.clone(), observer.clone()));
-        let environment = observe_environment(self.create_environment(random.random()), &traffic);
+        let traffic = Arc::new(SyncTraffic::new(address_book.clone(), observer.clone()));
+        let environment = observe_environment(self.create_environment(link, random.random()), &traffic);
         let mut session = Session::new(&network.consensus, &addresses, environment);
         let machine = session.create_sync(options, session.list_candidates(), stored);
         let outcome = session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), |_| {}).await;
@@ -152,11 +187,11 @@ impl GroupContext {
             }
             Err(reason) => SyncResult::Undecided { reason: reason.get_code().to_owned() },
         };
-        record
+        (record, outcome.retry_after)
     }
 
     /// Returns an environment whose traffic shares one new link, unless nothing is shaped.
-    fn create_environment(&self, seed: u64) -> Environment {
+    pub(super) fn create_environment(&self, link: LinkProfile, seed: u64) -> Environment {
         let LoadContext { address_book, sockets, connector, .. } = &*self.load;
         let socket = sockets[seed as usize % sockets.len()].clone();
         let create_socket = move || Box::new(socket.create_client_socket()) as Box<dyn DatagramSocket>;
@@ -170,11 +205,11 @@ impl GroupContext {
             ..self.environment.clone()
         };
         let extra_delays = address_book.extra_delays.clone();
-        if self.settings.link == LinkProfile::default() && extra_delays.is_empty() && source.is_none() {
+        if link == LinkProfile::default() && extra_delays.is_empty() {
             return direct;
         }
         let get_extra_delay = move |peer: &PeerAddress| extra_delays.get(peer).copied().unwrap_or_default();
-        Link::new(self.settings.link, seed).create_environment(&direct, get_extra_delay)
+        Link::new(link, seed).create_environment(&direct, get_extra_delay)
     }
 }
 

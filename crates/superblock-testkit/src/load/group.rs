@@ -47,6 +47,18 @@ pub struct ClientGroup {
     /// The pause before each of them.
     #[serde(deserialize_with = "deserialize_duration")]
     pub retry_delay: Duration,
+    /// Whether a refusal's `retry_after` replaces `retry_delay`. A refusal without one is then final.
+    pub obeys_retry_after: bool,
+    /// The peers that a sync asks directly at first.
+    pub direct_peer_count: usize,
+    /// The fraction of clients whose link drops every datagram, unless `link` does so for all.
+    pub blocked_udp_share: f64,
+    /// The fraction of the clients without UDP that know so from an earlier sync.
+    pub known_blocked_share: f64,
+    /// The fraction of arrivals that send a transaction instead of syncing.
+    pub send_share: f64,
+    /// The fraction of arrivals that confirm a payment of the history, after an unrecorded sync.
+    pub confirm_share: f64,
     /// The indexes of the nodes in the clients' address book; every node if `None`.
     pub peers: Option<Vec<usize>>,
     /// Forces this many honest nodes among the first 8 peers. The others follow as replacements.
@@ -72,6 +84,12 @@ impl Default for ClientGroup {
             timeout: SyncOptions::default().deadline,
             retry_count: 0,
             retry_delay: Duration::from_secs(1),
+            obeys_retry_after: false,
+            direct_peer_count: SyncOptions::default().direct_peer_count,
+            blocked_udp_share: 0.0,
+            known_blocked_share: 0.0,
+            send_share: 0.0,
+            confirm_share: 0.0,
             peers: None,
             honest_peer_count: None,
             distinct_sources: false,
@@ -109,6 +127,15 @@ impl ClientGroup {
         check_range("rate", self.rate, 0.0..=MAXIMUM_RATE)?;
         check_range("fresh_share", self.fresh_share, 0.0..=1.0)?;
         check_range("abandoned_share", self.abandoned_share, 0.0..=1.0)?;
+        check_range("direct_peer_count", self.direct_peer_count, 1..=SyncOptions::default().peer_count)?;
+        check_range("blocked_udp_share", self.blocked_udp_share, 0.0..=1.0)?;
+        check_range("known_blocked_share", self.known_blocked_share, 0.0..=1.0)?;
+        check_range("send_share", self.send_share, 0.0..=1.0)?;
+        check_range(
+            "send_share + confirm_share",
+            self.send_share + self.confirm_share,
+            self.send_share..=1.0,
+        )?;
         check_range("abandoned_depth", self.abandoned_depth, 1..=100_000)?;
         check_range("retry_count", self.retry_count, 0..=100)?;
         check_range(

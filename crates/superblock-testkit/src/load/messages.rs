@@ -5,27 +5,37 @@ use std::{collections::VecDeque, time::Duration};
 
 use foldhash::HashMap;
 use superblock_client::sync::{Action, ConnectionId, Input, StateMachine};
-use superblock_wire::{Request, Response, decode, message::ShortHash};
+use superblock_wire::{Request, Response, decode, message::ShortHash, relay::RelayRequest};
 
 use super::contacts::SyncTraffic;
 use crate::recording::{StreamEvent, get_unix_micros};
 
 /// A request whose responses have not all arrived.
+#[derive(Default)]
 struct OpenRequest {
     time_us: u64,
     /// `None` until a request for the node's current tip is answered by a claim.
     tip: Option<ShortHash>,
     /// A series of segments counts as one.
     response_count: usize,
+    relay_requests: VecDeque<RelayRequest>,
 }
 
-fn count_responses(request: &Request) -> usize {
-    match request {
-        Request::Batch { requests, .. } => {
-            requests.iter().flat_map(|request| decode(request)).map(|request| count_responses(&request)).sum()
+impl OpenRequest {
+    fn add_request(&mut self, request: Request) {
+        match request {
+            Request::Batch { tip, requests } => {
+                self.tip = tip;
+                return requests
+                    .iter()
+                    .flat_map(|request| decode(request))
+                    .for_each(|request| self.add_request(request));
+            }
+            Request::Update { .. } => self.response_count += 2,
+            Request::Relay(request) => self.relay_requests.push_back(request),
+            _ => {}
         }
-        Request::Update { .. } => 3,
-        _ => 1,
+        self.response_count += 1;
     }
 }
 
@@ -48,9 +58,12 @@ impl StreamObserver<'_> {
             Action::Connect { connection } => self.record_event(connection, StreamEvent::Requested, time_us),
             Action::Send { connection, ref request } => {
                 let Ok(request) = decode(request) else { return };
-                let tip = if let Request::Batch { tip, .. } = request { tip } else { None };
-                let request = OpenRequest { time_us, tip, response_count: count_responses(&request) };
-                self.open_requests.entry(connection.serial).or_default().push_back(request);
+                let mut open = OpenRequest { time_us, ..OpenRequest::default() };
+                open.add_request(request);
+                open.relay_requests
+                    .iter()
+                    .for_each(|request| self.traffic.add_relay_request(request, time_us));
+                self.open_requests.entry(connection.serial).or_default().push_back(open);
                 self.record_event(connection, StreamEvent::Requested, time_us);
             }
             Action::Close { connection } => self.record_event(connection, StreamEvent::Settled, time_us),
@@ -93,6 +106,15 @@ impl StreamObserver<'_> {
             Response::UnknownTip { claim, .. } => {
                 self.traffic.add_claim(peer, &claim, request.time_us, time_us);
                 request.response_count
+            }
+            Response::RelayedClaims(relayed) => {
+                self.traffic.add_relayed_claims(
+                    &request.relay_requests.pop_front()?,
+                    &relayed,
+                    request.time_us,
+                    time_us,
+                );
+                1
             }
             Response::Segment { segment, is_last } => {
                 request.tip.inspect(|tip| replies.lock().add_segment(observer, peer, tip, &segment));
@@ -149,7 +171,10 @@ mod tests {
     use superblock_proof::Update;
     use superblock_wire::encode;
 
-    use super::{super::observer::Observer, *};
+    use super::{
+        super::{observer::Observer, peers::AddressBook},
+        *,
+    };
     use crate::{recording::Recorder, simulator::build_history};
 
     #[test]
@@ -157,7 +182,7 @@ mod tests {
         let (prover, file) = (build_history(200, 1), tempfile::NamedTempFile::new().unwrap());
         let observer =
             Observer::new(prover.view().consensus().clone(), Recorder::create(file.path()).unwrap());
-        let traffic = SyncTraffic::new(Arc::default(), Arc::new(observer));
+        let traffic = SyncTraffic::new(Arc::new(AddressBook::new(Vec::new()).unwrap()), Arc::new(observer));
         let mut observer =
             StreamObserver { traffic: &traffic, indexes: &[0], open_requests: HashMap::default() };
         let connection = ConnectionId { endpoint: Endpoint { peer: 0, replica: 0 }, serial: 0 };

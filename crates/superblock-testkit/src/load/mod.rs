@@ -7,6 +7,7 @@ mod group;
 mod messages;
 mod metrics;
 mod observer;
+mod payments;
 mod peers;
 mod replies;
 mod scheduler;
@@ -39,6 +40,7 @@ use self::{
     client::{GroupContext, LoadContext},
     connector::Connector,
     observer::{Observer, compute_id},
+    payments::Confirmations,
     peers::AddressBook,
     scheduler::{Arrivals, Command, Scheduler},
     sockets::SharedSocket,
@@ -79,6 +81,7 @@ pub struct Load {
 impl Load {
     /// Starts each group at its initial rate. The clients run on `runtime`.
     pub fn start(options: LoadOptions, recorder: &Recorder, runtime: &Handle) -> anyhow::Result<Self> {
+        superblock_wire::enable_signature_cache();
         let mut random = Pcg64Mcg::seed_from_u64(options.seed);
         let contexts = build_group_contexts(options, recorder, runtime, &mut random)?;
         let start = Instant::now();
@@ -140,7 +143,7 @@ fn build_group_contexts(
     let load = Arc::new(LoadContext {
         id,
         connector: Arc::new(Connector::new(executable).context("cannot raise the descriptor limit")?),
-        address_book: AddressBook::new(peers)?,
+        address_book: Arc::new(AddressBook::new(peers)?),
         sockets: sockets.collect::<Result<_, _>>().context("cannot bind a UDP socket")?,
         recorder: recorder.clone(),
         observer: Arc::new(Observer::new(network.consensus.clone(), recorder.clone())),
@@ -158,6 +161,7 @@ fn build_group_contexts(
             settings: group.clone(),
             environment: Environment::with_clock_offset(group.clock_offset_seconds),
             stored_chains,
+            confirmations: Confirmations::new(chain.as_ref(), group, random)?,
             adopted_chains: adopted_chains[index].clone(),
         })
     };

@@ -20,8 +20,6 @@ pub(super) struct Observer {
     recorded_ids: RwLock<HashSet<RecordId>>,
     /// Whether each recorded segment ends in its tip; `None` if it has no valid header.
     segments: RwLock<HashMap<RecordId, Option<bool>>>,
-    /// The digests of the peers and their claims whose signature was valid.
-    authentic_claims: RwLock<HashSet<RecordId>>,
 }
 
 /// Returns a 53-bit digest of `values`.
@@ -33,8 +31,8 @@ pub(super) fn compute_id(values: impl IntoIterator<Item = impl Hash>) -> RecordI
 
 impl Observer {
     pub(super) fn new(consensus: Consensus, recorder: Recorder) -> Self {
-        let (recorded_ids, segments, authentic_claims) = Default::default();
-        Self { consensus, recorder, recorded_ids, segments, authentic_claims }
+        let (recorded_ids, segments) = Default::default();
+        Self { consensus, recorder, recorded_ids, segments }
     }
 
     fn record_once(&self, id: RecordId, build_record: impl FnOnce() -> Record) -> RecordId {
@@ -45,21 +43,16 @@ impl Observer {
         id
     }
 
-    /// Returns the claim in a reply from the address of `peer`, if `peer` has signed it. The client
-    /// verifies every signature, but this verifies only one per peer and claim.
+    /// Returns the claim, if `peer` has signed it for `nonce`.
     pub(super) fn authenticate_claim(
         &self,
         peer: &PeerAddress,
         nonce: &Nonce,
         signed: &SignedClaim,
     ) -> Option<Claim> {
-        let (claim, _) = signed.get_unverified_claim();
-        let id = compute_id([&peer.key.0[..], &encode(&claim)]);
-        if !self.authentic_claims.read().contains(&id) {
-            signed.verify(&self.consensus.genesis().hash, &peer.key, &peer.signing_key?, nonce)?;
-            self.authentic_claims.write().insert(id);
-        }
-        Some(claim)
+        signed
+            .verify(&self.consensus.genesis().hash, &peer.key, &peer.signing_key?, nonce)
+            .map(|(claim, _)| claim)
     }
 
     /// Returns the id of a claim.

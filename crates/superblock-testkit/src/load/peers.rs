@@ -5,7 +5,10 @@ use std::{collections::HashMap, net::ToSocketAddrs, sync::Arc, time::Duration};
 use anyhow::Context;
 use rand::Rng;
 use superblock_client::sync::SyncOptions;
-use superblock_wire::{Host, PeerAddress, PublicKey};
+use superblock_wire::{
+    Host, PeerAddress,
+    relay::{KeyPrefix, shorten_key},
+};
 
 use super::ClientGroup;
 
@@ -49,7 +52,7 @@ pub(super) struct AddressBook {
     /// By index, the peer's machines with their IP addresses. It is empty for any other machine.
     replicas: Vec<Vec<PeerAddress>>,
     /// Each key's index.
-    pub indexes: Arc<HashMap<PublicKey, usize>>,
+    indexes: foldhash::HashMap<KeyPrefix, usize>,
     /// The extra delays that are not zero.
     pub extra_delays: Arc<HashMap<PeerAddress, Duration>>,
 }
@@ -66,15 +69,20 @@ fn resolve_address(address: &PeerAddress) -> anyhow::Result<PeerAddress> {
 impl AddressBook {
     /// Resolves each host name, once for the whole load.
     pub(super) fn new(machines: Vec<LoadPeer>) -> anyhow::Result<Self> {
-        let (mut indexes, mut extra_delays) = (HashMap::new(), HashMap::new());
+        let (mut indexes, mut extra_delays) = (foldhash::HashMap::default(), HashMap::new());
         let mut replicas = vec![Vec::new(); machines.len()];
         for (index, machine) in machines.iter().enumerate() {
             let address = resolve_address(&machine.address)?;
             extra_delays
                 .extend((!machine.extra_delay.is_zero()).then(|| (address.clone(), machine.extra_delay)));
-            replicas[*indexes.entry(address.key).or_insert(index)].push(address);
+            replicas[*indexes.entry(shorten_key(&address.key)).or_insert(index)].push(address);
         }
-        Ok(Self { machines, replicas, indexes: Arc::new(indexes), extra_delays: Arc::new(extra_delays) })
+        Ok(Self { machines, replicas, indexes, extra_delays: Arc::new(extra_delays) })
+    }
+
+    /// Returns the index of the peer whose key starts with `prefix`.
+    pub(super) fn find_index(&self, prefix: &KeyPrefix) -> Option<usize> {
+        self.indexes.get(prefix).copied()
     }
 
     /// Returns the machines of the peer with `index`.
@@ -110,6 +118,7 @@ impl AddressBook {
 mod tests {
     use rand::SeedableRng;
     use rand_pcg::Pcg64Mcg;
+    use superblock_wire::PublicKey;
 
     use super::*;
 

@@ -49,10 +49,11 @@ pub(super) struct SyncReplies {
 }
 
 /// Returns the bytes of a body, if its `chunks`, which are sorted by offset, leave no gap.
-fn join_chunks(chunks: &[ReceivedChunk]) -> Option<Vec<u8>> {
-    let length = chunks.first()?.chunk.body_length as usize;
+pub(super) fn join_chunks<'a>(chunks: impl Iterator<Item = &'a Chunk>) -> Option<Vec<u8>> {
+    let mut chunks = chunks.peekable();
+    let length = chunks.peek()?.body_length as usize;
     let mut bytes = Vec::with_capacity(length);
-    for ReceivedChunk { chunk, .. } in chunks {
+    for chunk in chunks {
         let overlap = bytes.len().checked_sub(chunk.offset as usize)?;
         bytes.extend_from_slice(chunk.bytes.get(overlap..).unwrap_or_default());
     }
@@ -110,7 +111,11 @@ impl SyncReplies {
             |received: &ReceivedChunk| (received.tip, received.body, received.chunk.body_length);
         chunks.sort_by_key(|received| (identify_body(received), received.chunk.offset));
         for chunks in chunks.chunk_by(|left, right| identify_body(left) == identify_body(right)) {
-            let Some((tip, bytes)) = self.find_tip(&chunks[0].tip).zip(join_chunks(chunks)) else { continue };
+            let Some((tip, bytes)) =
+                self.find_tip(&chunks[0].tip).zip(join_chunks(chunks.iter().map(|received| &received.chunk)))
+            else {
+                continue;
+            };
             let has_one_author = chunks.iter().all(|other| other.peer == chunks[0].peer);
             for segment in chunks[0].body.decode_segments(&bytes) {
                 let observation = observer.observe_segment(tip, &segment);

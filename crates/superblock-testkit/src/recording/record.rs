@@ -19,6 +19,7 @@ pub type HeaderId = (u64, Hash);
 pub enum Record {
     Load(LoadRecord),
     Sync(SyncRecord),
+    Payment(PaymentRecord),
     Reply(ReplyRecord),
     Proof(ProofRecord),
     Node(NodeRecord),
@@ -86,7 +87,7 @@ pub struct SyncRecord {
 pub struct ContactRecord {
     /// The index in [`LoadRecord::peers`].
     pub peer: usize,
-    /// When the first request or connect left the client.
+    /// When the first request, connect or relay request that names it left the client.
     pub asked_us: u64,
     /// When the first authentic claim reached the client.
     pub answered_us: Option<u64>,
@@ -134,6 +135,30 @@ pub struct PeerRecord {
     pub cause: Option<String>,
     /// The [`ReplyRecord`] of each claim and each proof segment, in order of arrival.
     pub replies: Vec<RecordId>,
+}
+
+/// One send or confirmation of a load.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PaymentRecord {
+    /// When the call was due.
+    pub scheduled_us: u64,
+    /// When it ended.
+    pub end_us: u64,
+    /// The client's limit on the call.
+    pub timeout_us: u64,
+    /// The call and its result.
+    pub call: PaymentCall,
+}
+
+/// A call about a payment, with its result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum PaymentCall {
+    /// A new transaction, which `is_accepted` by at least one peer or by none.
+    Send { is_accepted: bool },
+    /// A payment of `expected_block`, which the client confirmed in `block`.
+    Confirm { block: Option<BlockReference>, expected_block: BlockReference },
 }
 
 /// A claim or a proof segment as it arrived. Equal replies are recorded once.

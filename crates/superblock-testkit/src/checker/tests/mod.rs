@@ -298,6 +298,25 @@ fn old_disk_excuses_lost_blocks_but_not_early_readiness() {
 }
 
 #[test]
+fn catches_a_confirmation_in_another_block_and_counts_a_missing_one_as_its_timeout() {
+    let add_confirmation = |run: &mut Run, block| {
+        let call = PaymentCall::Confirm { block, expected_block: run.new.tip() };
+        run.other_records.push(Record::Payment(PaymentRecord {
+            scheduled_us: 0,
+            end_us: 1,
+            timeout_us: 9000,
+            call,
+        }));
+    };
+    assert_violations(|run| add_confirmation(run, Some(run.new.tip())), &[]);
+    assert_violations(|run| add_confirmation(run, Some(run.fork.tip())), &[VerifiedProof]);
+    let mut run = Run::new();
+    add_confirmation(&mut run, None);
+    let CallSummary { miss_count, p99_ms, .. } = run.check().unwrap().confirmations;
+    assert_eq!((miss_count, p99_ms), (1, 9.0));
+}
+
+#[test]
 fn refusal_counts_as_its_timeout() {
     let mut run = Run::new();
     run.sync.result = SyncResult::Undecided { reason: "close_race".to_owned() };
