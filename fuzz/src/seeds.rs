@@ -19,6 +19,7 @@ use crate::{
     files::{create_peer_list, save_wallet_state, sign_peer_lists},
     fixture::{CONSENSUS, DIRECTORY, HONEST, RIVALS, TIP_HEIGHT},
     messages::{KEY_PAIR, NONCE, respond_to_datagram},
+    relay::{PEER_EXCHANGE, create_relay_request, create_relayed_claims},
     store::{FIXTURE_PATH, SEGMENT_NAME, split_frames},
     verifiers::{HeaderPlan, mine_proof_file},
 };
@@ -37,7 +38,8 @@ pub fn generate_seeds(add_seed: AddSeed) {
 
 fn add_message_seeds(add_seed: AddSeed) {
     let view = &**HONEST.view();
-    let mut requests = vec![Request::Claim, Request::Details, Request::PeerList];
+    let mut requests =
+        vec![Request::Claim, Request::Details, Request::PeerList, Request::Relay(create_relay_request())];
     for height in [1, 65, 203, TIP_HEIGHT - 5, TIP_HEIGHT - 1] {
         let (id, stable_height) = (view.read_transactions(height).unwrap()[0].compute_id(), TIP_HEIGHT - 4);
         let inclusion = InclusionProof::build(view, &id, stable_height).unwrap().unwrap();
@@ -72,6 +74,10 @@ fn add_message_seeds(add_seed: AddSeed) {
 }
 
 fn add_datagram_seeds(add_seed: AddSeed) {
+    add_seed("peer_request", &PEER_EXCHANGE.0.encode());
+    for batch_length in [1, 5, 1024] {
+        add_seed("relayed_claims", &encode(&create_relayed_claims(batch_length)));
+    }
     let (tag, range) = (Tag::default(), ByteRange { rounded_height: 200, offset: 1, length: 2000 });
     let mut requests = vec![
         DatagramRequest::Claim { tag, nonce: NONCE, stripe: None },
@@ -85,6 +91,7 @@ fn add_datagram_seeds(add_seed: AddSeed) {
             if let Some(DatagramReply::Claim { cookie, .. }) = DatagramReply::decode(&reply) {
                 let tip = superblock_wire::message::shorten_hash(&HONEST.tip().hash);
                 let request = Request::Ancestry { stored_height: 20 };
+                requests.push(DatagramRequest::Relay { tag, cookie, request: create_relay_request() });
                 requests.push(DatagramRequest::Data { tag, tip, range, cookie });
                 requests.push(DatagramRequest::Query { tag, tip, cookie, offset: 1, length: 2000, request });
             }

@@ -1,6 +1,7 @@
-"""The sections "Keys" and "Signed claims"."""
+"""The sections "Keys", "Signed claims" and "Relayed claims"."""
 
 import hashlib
+from contextlib import suppress
 from dataclasses import dataclass
 
 from nacl.exceptions import BadSignatureError
@@ -11,6 +12,7 @@ from .encoding import Reader
 
 CLAIM_REPLY = 0x91
 MAXIMUM_PATH_LENGTH = 5
+MAXIMUM_RELAY_PATH_LENGTH = 10
 SHORT_HASH_BYTES = 20
 
 
@@ -22,6 +24,7 @@ class Claim:
     ancestors: list[bytes]
     parents: list[bytes]
     list_version: int
+    encoding: bytes
 
 
 def derive_signing_key(private_key: bytes) -> bytes:
@@ -37,10 +40,35 @@ def check_signature(signing_key: bytes, message: bytes, signature: bytes) -> Non
 
 
 def read_claim(reader: Reader) -> Claim:
+    start = reader.offset
     header = Header(*map(reader.read_varint, (64, 64, 64, 128, 64)))
     block_hash, is_ready = header.compute_hash(reader.read_bytes(32)), bool(reader.read_varint(1))
     hashes = [reader.read_bytes(SHORT_HASH_BYTES) for _ in range(5)]
-    return Claim(header, block_hash, is_ready, hashes[:2], hashes[2:], reader.read_varint(64))
+    return Claim(
+        header, block_hash, is_ready, hashes[:2], hashes[2:], reader.read_varint(64), reader.get_bytes_since(start)
+    )
+
+
+def read_path_root(reader: Reader, nonce: bytes, leaf_domain: int, node_bytes: int, maximum_length: int) -> bytes:
+    """Reads an index and a path, and returns the root that they give for `nonce`."""
+    index, path_length = reader.read_varint(16), reader.read_varint(64)
+    if path_length > maximum_length or index >> path_length:
+        raise InvalidProofError("encoding", f"index {index} and path length {path_length} are out of range")
+    node = compute_hash(leaf_domain, nonce)[:node_bytes]
+    for depth in range(path_length):
+        sibling = reader.read_bytes(node_bytes)
+        node = compute_hash(leaf_domain + 1, *((sibling, node) if index >> depth & 1 else (node, sibling)))[:node_bytes]
+    return node
+
+
+def read_signature(reader: Reader, nonce: bytes) -> tuple[bytes, bytes]:
+    """Returns a claim's signature, and the root that it must cover."""
+    return reader.read_bytes(64), read_path_root(reader, nonce, 0x10, SHORT_HASH_BYTES, MAXIMUM_PATH_LENGTH)
+
+
+def check_claim(genesis_hash: bytes, keys: tuple[bytes, bytes], claim: Claim, signature: bytes, root: bytes) -> None:
+    key, signing_key = keys
+    check_signature(signing_key, b"superblock claim\0\x01" + genesis_hash + key + root + claim.encoding, signature)
 
 
 def verify_claim_reply(genesis_hash: bytes, key: bytes, signing_key: bytes, nonce: bytes, datagram: bytes) -> Claim:
@@ -49,13 +77,22 @@ def verify_claim_reply(genesis_hash: bytes, key: bytes, signing_key: bytes, nonc
     if (kind := reader.read_bytes(9)[0]) != CLAIM_REPLY:
         raise InvalidProofError("encoding", f"the type is {kind:#x}, expected {CLAIM_REPLY:#x}")
     claim = read_claim(reader)
-    claim_bytes = datagram[9 : reader.offset]
-    signature, (index,), path_length = reader.read_bytes(64), reader.read_bytes(1), reader.read_varint(64)
-    if path_length > MAXIMUM_PATH_LENGTH or index >> path_length:
-        raise InvalidProofError("encoding", f"index {index} and path length {path_length} are out of range")
-    node = compute_hash(0x10, nonce)[:SHORT_HASH_BYTES]
-    for depth in range(path_length):
-        sibling = reader.read_bytes(SHORT_HASH_BYTES)
-        node = compute_hash(0x11, *((sibling, node) if index >> depth & 1 else (node, sibling)))[:SHORT_HASH_BYTES]
-    check_signature(signing_key, b"superblock claim\0\x01" + genesis_hash + key + node + claim_bytes, signature)
+    check_claim(genesis_hash, (key, signing_key), claim, *read_signature(reader, nonce))
     return claim
+
+
+def verify_relayed_claims(
+    genesis_hash: bytes, peers: list[tuple[bytes, bytes]], nonce: bytes, body: bytes
+) -> dict[int, Claim]:
+    """Returns the valid claims by position in `peers`, the key and signing key of each peer that the request named."""
+    reader, claims = Reader(body), {}
+    batch_root = read_path_root(reader, nonce, 0x12, len(nonce), MAXIMUM_RELAY_PATH_LENGTH)
+    for _ in range(reader.read_varint(64)):
+        claim = read_claim(reader)
+        for _ in range(reader.read_varint(64)):
+            (position,), signature = reader.read_bytes(1), read_signature(reader, batch_root)
+            with suppress(InvalidProofError, IndexError):
+                check_claim(genesis_hash, peers[position], claim, *signature)
+                claims[position] = claim
+    reader.check_end()
+    return claims

@@ -49,6 +49,9 @@ class Reader:
                 break
         raise InvalidProofError("encoding", f"the v{bit_count} before offset {self.offset} is padded or too large")
 
+    def get_bytes_since(self, start: int) -> bytes:
+        return self._data[start : self.offset]
+
     def check_end(self) -> None:
         if self.offset < len(self._data):
             raise InvalidProofError("encoding", f"{len(self._data) - self.offset} trailing bytes")

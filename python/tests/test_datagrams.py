@@ -1,12 +1,15 @@
 """The published datagram vectors follow from docs/protocol.md."""
 
+import hashlib
 import json
 from pathlib import Path
+from typing import Any
 
 import pytest
+from nacl.bindings import crypto_scalarmult, crypto_shorthash_siphashx24
 
 from superblock_verifier.consensus import ZERO, InvalidProofError
-from superblock_verifier.datagram import derive_signing_key, verify_claim_reply
+from superblock_verifier.datagram import derive_signing_key, verify_claim_reply, verify_relayed_claims
 
 VECTORS = json.loads((Path(__file__).parents[2] / "crates/superblock-wire/tests/vectors.json").read_text())
 GENESIS_HASH, KEY, SIGNING_KEY = (bytes.fromhex(VECTORS[name]) for name in ("genesis_hash", "key", "signing_key"))
@@ -34,3 +37,33 @@ def test_every_changed_byte_between_the_tag_and_the_cookie_is_rejected() -> None
         changed = reply[:index] + bytes([reply[index] ^ 1]) + reply[index + 1 :]
         with pytest.raises(InvalidProofError, match=r"signature|encoding"):
             verify_claim_reply(GENESIS_HASH, KEY, SIGNING_KEY, nonce, changed)
+
+
+@pytest.mark.parametrize("vector", VECTORS["relayed_claims"])
+def test_relayed_claims_verify_only_unchanged_and_for_their_nonce(vector: dict[str, Any]) -> None:
+    peers = [(bytes.fromhex(keys[:64]), bytes.fromhex(keys[64:])) for keys in vector["keys"]]
+    request, body = bytes.fromhex(vector["request"]), bytes.fromhex(vector["body"])
+    nonce = request[17:33]
+    assert request[33:] == bytes([len(peers)]) + b"".join(key[:8] for key, _ in peers)
+    claims = verify_relayed_claims(GENESIS_HASH, peers, nonce, body)
+    assert {position: claim.list_version for position, claim in claims.items()} == {0: 0, 1: 7, 3: 0}
+    assert {claim.hash.hex() for claim in claims.values()} == {VECTORS["tip"]["hash"]}
+    assert verify_relayed_claims(GENESIS_HASH, peers, b"x" * 16, body) == {}
+    assert verify_relayed_claims(GENESIS_HASH, peers[::-1], nonce, body) == {}
+    for index in range(len(body)):
+        changed = body[:index] + bytes([body[index] ^ 1]) + body[index + 1 :]
+        try:
+            remaining = verify_relayed_claims(GENESIS_HASH, peers, nonce, changed)
+        except InvalidProofError as error:
+            assert error.rule == "encoding"
+        else:
+            assert remaining.items() < claims.items()
+
+
+@pytest.mark.parametrize("vector", VECTORS["relayed_claims"])
+def test_peer_request_has_the_specified_mac(vector: dict[str, Any]) -> None:
+    request, receiver = bytes.fromhex(vector["peer_request"]), bytes.fromhex(vector["keys"][1][:64])
+    secret = crypto_scalarmult(bytes.fromhex(VECTORS["private_key"]), receiver)
+    mac_key = hashlib.sha256(b"superblock relay request\0" + GENESIS_HASH + secret + KEY + receiver).digest()[:16]
+    assert request[25:35] == b"\0\1" + KEY[:8]
+    assert request[43:] == crypto_shorthash_siphashx24(request[:43], mac_key) + bytes(70)

@@ -5,5 +5,6 @@ mod files;
 mod fixture;
 mod messages;
 mod peer_list;
+mod relay;
 mod transport;
 mod vectors;

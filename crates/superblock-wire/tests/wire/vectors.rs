@@ -3,9 +3,17 @@
 use std::{fs, path::Path, time::Duration};
 
 use serde_json::{Value, json};
-use superblock_wire::{KeyRotation, PeerAddress, PeerList, SignedPeerList, TipSource, datagram::*};
+use superblock_wire::{
+    KeyRotation, PeerAddress, PeerList, SignedPeerList, TipSource,
+    datagram::*,
+    encode,
+    relay::{RelayRequest, shorten_key},
+};
 
-use crate::fixture::{PROVER, create_key_pair, get_genesis_hash};
+use crate::{
+    fixture::{PROVER, create_key_pair, get_genesis_hash},
+    relay::{create_authenticator, create_batch, create_nonce, sign_root},
+};
 
 fn describe_batch(length: u8) -> Vec<Value> {
     let address = ([127, 0, 0, 1], 1).into();
@@ -34,6 +42,25 @@ fn describe_batch(length: u8) -> Vec<Value> {
     exchanges.split_off(exchanges.len().saturating_sub(3))
 }
 
+/// The peers have the private keys 1 to 4. The second has another claim, and the third is omitted.
+fn describe_relay_exchange(batch_length: usize) -> Value {
+    let (batch, tag, key_pairs) =
+        (create_batch(batch_length), Tag { session: 1, request: 2 }, [1, 2, 3, 4].map(create_key_pair));
+    let peers = key_pairs.iter().map(|key_pair| shorten_key(&key_pair.public_key())).collect();
+    let request = RelayRequest { nonce: create_nonce(batch_length * 2 / 3), peers };
+    let claims = [(1, 0, 1), (2, 7, 1), (4, 0, 3)]
+        .map(|(byte, version, nonce_count)| sign_root(byte, version, batch.root(), nonce_count));
+    let body = encode(&batch.build_reply(batch_length * 2 / 3, [0, 1, 3].into_iter().zip(&claims)));
+    let peer_request =
+        create_authenticator(&get_genesis_hash(), 1, 2).create_request(tag, batch.root(), Cookie::default());
+    json!({
+        "keys": key_pairs.map(|key_pair| key_pair.format_public_keys()),
+        "request": hex::encode(DatagramRequest::Relay { tag, cookie: Cookie::default(), request }.encode()),
+        "peer_request": hex::encode(peer_request.encode()),
+        "body": hex::encode(body),
+    })
+}
+
 fn build_vectors() -> Value {
     let (key_pair, (claim, details)) = (create_key_pair(1), PROVER.get_claim());
     let peers = vec![PeerAddress::from_key_pair(&key_pair, ([127, 0, 0, 1], 7400).into())];
@@ -54,6 +81,7 @@ fn build_vectors() -> Value {
         "ancestors": claim.ancestors.map(hex::encode),
         "parents": details.parents.map(hex::encode),
         "claims": ([1, 3, 32].map(describe_batch).concat()),
+        "relayed_claims": ([1, 5, 1024].map(describe_relay_exchange)),
         "peer_list": format_list(named_list.to_unnamed()),
         "named_peer_list": format_list(named_list),
         "rotated_peer_list": format_list(rotated_list.unwrap()),
