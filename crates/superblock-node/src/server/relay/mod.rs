@@ -11,6 +11,7 @@ mod metrics;
 mod peer;
 mod queue;
 mod rate_limit;
+pub(super) mod stream;
 
 use std::{collections::VecDeque, net::IpAddr, sync::Arc};
 
