@@ -111,11 +111,6 @@ async fn serve_connection(
     let encrypted_request = timeout(limits.idle_timeout, reception).await??;
     let start_time = Instant::now();
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair)?;
-    if let Some(reply) = super::relay::stream::answer_message(server, &message).await {
-        let connection = timeout(limits.write_timeout, incoming.respond(&[reply])).await??;
-        tokio::spawn(super::relay::stream::serve_connection(server.clone(), connection));
-        return Ok(());
-    }
     admission.admit_connection().await;
     let request = decode(&{ message })?;
     if request == Request::JoinPeerNetwork {

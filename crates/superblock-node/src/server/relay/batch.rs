@@ -51,7 +51,7 @@ impl OpenRequest {
     }
 }
 
-pub(super) fn sign_claim(server: &Arc<Server>, nonce: Nonce) -> Option<SignedClaim> {
+fn sign_claim(server: &Arc<Server>, nonce: Nonce) -> Option<SignedClaim> {
     let (claim, details) = NodeSource::load(server).get_claim();
     SignedClaim::sign_batch(&server.genesis_hash, &server.key_pair, claim, details, &[nonce]).pop()
 }

@@ -64,7 +64,7 @@ fn update_directory(server: &Server) {
         let unchanged_peer = previous.find_peer(&prefix).filter(|peer| peer.addresses == addresses).cloned();
         let peer = unchanged_peer.unwrap_or_else(|| Arc::new(Peer::new(server, key, addresses)));
         if is_listed {
-            peer.open_machines(server);
+            peer.open_machines(&server.relay);
         }
         (u64::from_be_bytes(prefix), peer)
     });

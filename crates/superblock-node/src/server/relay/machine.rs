@@ -1,4 +1,6 @@
-//! The Noise connection that asks one machine of a peer, and what its answers show.
+//! The socket that asks one machine of a peer, and what its answers show.
+//!
+//! The socket is connected and has a port of its own, so only that machine can fill its buffer.
 
 use std::{
     collections::HashMap,
@@ -10,19 +12,17 @@ use std::{
 
 use parking_lot::Mutex;
 use superblock_wire::{
-    PeerAddress, PublicKey,
     datagram::{Cookie, DatagramReply, MAXIMUM_DATAGRAM_SIZE, Nonce, PeerAuthenticator, SignedClaim, Tag},
-    transport,
+    dial,
 };
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    net::UdpSocket,
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     task::JoinSet,
     time::Instant,
 };
 
 use super::rate_limit::RateLimit;
-use crate::peer::link::connect_from;
-use superblock_chain::Hash;
 
 /// The retransmission timeout before the first answer.
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(80);
@@ -46,7 +46,7 @@ struct MachineState {
 
 pub(super) struct Machine {
     pub address: SocketAddr,
-    requests: mpsc::Sender<Vec<u8>>,
+    socket: Arc<UdpSocket>,
     reply_senders: Arc<ReplySenders>,
     state: Mutex<MachineState>,
     _reader: JoinSet<()>,
@@ -56,8 +56,6 @@ pub(super) struct Machine {
 impl Machine {
     pub(super) fn open(
         address: SocketAddr,
-        key: PublicKey,
-        genesis_hash: Hash,
         source_ip: Option<IpAddr>,
         permits: &Arc<Semaphore>,
     ) -> io::Result<Arc<Self>> {
@@ -65,18 +63,18 @@ impl Machine {
             .clone()
             .try_acquire_owned()
             .map_err(|_| io::Error::other("the relay has reached its socket limit"))?;
-        let ((requests, receiver), reply_senders) = (mpsc::channel(64), Arc::<ReplySenders>::default());
-        let target = PeerAddress::new(key, address);
-        let reader = JoinSet::from_iter([run_connections(
-            target,
-            source_ip,
-            genesis_hash,
-            receiver,
-            reply_senders.clone(),
-        )]);
+        let socket = match source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
+            Some(ip) => std::net::UdpSocket::bind((ip, 0))?,
+            None => dial::bind_udp_socket(address.ip())?,
+        };
+        socket.connect(address)?;
+        socket.set_nonblocking(true)?;
+        let (socket, reply_senders) =
+            (Arc::new(UdpSocket::from_std(socket)?), Arc::<ReplySenders>::default());
+        let reader = JoinSet::from_iter([read_replies(socket.clone(), reply_senders.clone())]);
         Ok(Arc::new(Self {
             address,
-            requests,
+            socket,
             reply_senders,
             state: Mutex::default(),
             _reader: reader,
@@ -123,7 +121,7 @@ impl Machine {
         self.reply_senders.lock().insert(tag, sender);
         self.state.lock().request_time = Some(start_time);
         let request = authenticator.create_request(tag, nonce, self.state.lock().cookie);
-        self.requests.try_send(request.encode()).ok();
+        self.socket.send(&request.encode()).await.ok();
         let Some((signed, cookie)) = receiver.await.ok().filter(|(signed, _)| verify_claim(signed)) else {
             return std::future::pending().await;
         };
@@ -138,46 +136,17 @@ impl Machine {
     }
 }
 
-/// Opens a connection with the first request, and again after each failure.
-async fn run_connections(
-    target: PeerAddress,
-    source_ip: Option<IpAddr>,
-    genesis_hash: Hash,
-    mut requests: mpsc::Receiver<Vec<u8>>,
-    reply_senders: Arc<ReplySenders>,
-) {
-    let limit = RateLimit::new();
-    while let Some(request) = requests.recv().await {
-        let Ok(stream) = connect_from(source_ip, &target).await else { continue };
-        let handshake = transport::connect(
-            stream,
-            &genesis_hash,
-            &target.key,
-            &request,
-            MAXIMUM_DATAGRAM_SIZE,
-            Default::default(),
-        );
-        let Ok((mut connection, first_reply)) = handshake.await else { continue };
-        let write_requests = async {
-            while let Some(request) = requests.recv().await
-                && connection.writer.write_message(&request).await.is_ok()
-            {}
-        };
-        let read_replies = async {
-            let mut reply = Ok(first_reply);
-            while let Ok(bytes) = reply {
-                if let Some(DatagramReply::Claim { tag, signed, cookie, .. }) = DatagramReply::decode(&bytes)
-                    && let Some(sender) = reply_senders.lock().remove(&tag)
-                {
-                    sender.send((signed, cookie)).ok();
-                }
-                limit.wait_for_token().await;
-                reply = connection.reader.read_message(MAXIMUM_DATAGRAM_SIZE).await;
-            }
-        };
-        tokio::select! {
-            () = write_requests => {}
-            () = read_replies => {}
+/// Passes on the first reply to each request, so a request costs at most one verification.
+async fn read_replies(socket: Arc<UdpSocket>, reply_senders: Arc<ReplySenders>) {
+    let (limit, mut buffer) = (RateLimit::new(), [0; MAXIMUM_DATAGRAM_SIZE]);
+    loop {
+        limit.wait_for_token().await;
+        if let Ok(length) = socket.recv(&mut buffer).await
+            && let Some(DatagramReply::Claim { tag, signed, cookie, .. }) =
+                DatagramReply::decode(&buffer[..length])
+            && let Some(sender) = reply_senders.lock().remove(&tag)
+        {
+            sender.send((signed, cookie)).ok();
         }
     }
 }

@@ -11,7 +11,6 @@ mod metrics;
 mod peer;
 mod queue;
 mod rate_limit;
-pub(super) mod stream;
 
 use std::{collections::VecDeque, net::IpAddr, sync::Arc};
 

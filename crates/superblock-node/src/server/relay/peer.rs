@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
-use super::{inbound::LinkSet, machine::Machine, rate_limit::RateLimit};
+use super::{Relay, inbound::LinkSet, machine::Machine, rate_limit::RateLimit};
 use crate::server::Server;
 
 /// The least time before the first retransmission. It doubles with each one.
@@ -67,15 +67,13 @@ impl Peer {
     }
 
     /// Starts to resolve the addresses and open their sockets, unless that has been done.
-    pub(super) fn open_machines(&self, server: &Server) {
-        let relay = &server.relay;
+    pub(super) fn open_machines(&self, relay: &Relay) {
         self.machines.get_or_init(|| {
             let mut resolvers = JoinSet::new();
             let by_address = self.addresses.iter().filter(|_| self.signing_key.is_some()).map(|address| {
                 let (sender, receiver) = watch::channel(Vec::new());
                 resolvers.spawn(resolve_machines(
                     address.clone(),
-                    server.genesis_hash,
                     relay.source_ip,
                     relay.socket_permits.clone(),
                     sender,
@@ -127,7 +125,7 @@ impl Peer {
         nonce: Nonce,
         mut first_machine: Option<Arc<Machine>>,
     ) -> Option<(Arc<Machine>, SignedClaim)> {
-        self.open_machines(server);
+        self.open_machines(&server.relay);
         let (start_time, mut minimum_delay) = (Instant::now(), MINIMUM_RETRY_DELAY);
         let (deadline, mut requests) = (start_time + server.limits.relay_timeout, FuturesUnordered::new());
         while self.signing_key.is_some() && Instant::now() < deadline {
@@ -186,7 +184,6 @@ impl Peer {
 /// Keeps one machine for each IP address of `address`. A failed lookup keeps the previous ones.
 async fn resolve_machines(
     address: PeerAddress,
-    genesis_hash: superblock_chain::Hash,
     source_ip: Option<IpAddr>,
     socket_permits: Arc<Semaphore>,
     machines: watch::Sender<Vec<Arc<Machine>>>,
@@ -194,7 +191,7 @@ async fn resolve_machines(
     let open_machine = |target| {
         let existing = machines.borrow().iter().find(|machine| machine.address == target).cloned();
         existing.or_else(|| {
-            Machine::open(target, address.key, genesis_hash, source_ip, &socket_permits)
+            Machine::open(target, source_ip, &socket_permits)
                 .inspect_err(
                     |error| tracing::debug!(%target, %error, "cannot open a socket for relayed claims"),
                 )
