@@ -19,7 +19,7 @@ use superblock_testkit::{
     interrupt::Interrupt,
 };
 use superblock_wire::{
-    Host, NetworkFile, PeerAddress,
+    Host, KeyPair, NetworkFile, PeerAddress,
     datagram::{Cookie, DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Tag},
     decode, encode,
     relay::{RelayRequest, RelayedClaims, shorten_key},
@@ -46,6 +46,9 @@ struct Arguments {
     /// Remove the relay from the others' lists, so that they treat its requests like a client's.
     #[arg(long)]
     no_links: bool,
+    /// Give nodes 1 and 2 one key, and pause each in turn for 2 s.
+    #[arg(long)]
+    failover: bool,
     /// The address at which the nodes reach each other. They then listen on every address.
     #[arg(long)]
     peer_host: Option<Host>,
@@ -80,6 +83,13 @@ fn flood_node(destination: SocketAddr, start_time: Instant) -> Result<()> {
         state.try_send(socket.into(), &transmit).ok();
     }
     Ok(())
+}
+
+fn pause_node(node: &DevnetNode) -> Result<()> {
+    thread::sleep(RUN_DURATION / 4);
+    node.pause()?;
+    thread::sleep(RUN_DURATION / 5);
+    Ok(node.resume()?)
 }
 
 fn get_named_peer(network: &NetworkFile, request_index: u32, position: usize) -> &PeerAddress {
@@ -128,6 +138,13 @@ fn receive_replies(
 
 fn main() -> Result<()> {
     let (arguments, directory) = (Arguments::parse(), tempfile::tempdir()?);
+    if arguments.failover {
+        let key_pair = KeyPair::generate();
+        for node_directory in ["node-01", "node-02"].map(|name| directory.path().join(name)) {
+            std::fs::create_dir(&node_directory)?;
+            key_pair.save(&node_directory.join("node.key"))?;
+        }
+    }
     let options = DevnetOptions::new(
         &arguments.executable,
         directory.path(),
@@ -165,6 +182,8 @@ fn main() -> Result<()> {
     let (mut latencies, claim_count) = thread::scope(|scope| {
         let flood =
             arguments.flood.map(|index| scope.spawn(move || flood_node(get_address(index)?, start_time)));
+        let pauses =
+            arguments.failover.then(|| scope.spawn(|| devnet.nodes[1..3].iter().try_for_each(pause_node)));
         let receiver = scope.spawn(|| receive_replies(&socket, network, get_send_time));
         for index in 0..request_count {
             thread::sleep(get_send_time(index).saturating_duration_since(Instant::now()));
@@ -175,7 +194,10 @@ fn main() -> Result<()> {
                 &DatagramRequest::Relay { tag: Tag { session: 0, request: index }, cookie, request }.encode(),
             )?;
         }
-        flood.map(|flood| flood.join().expect("the flood does not panic")).transpose()?;
+        flood
+            .into_iter()
+            .chain(pauses)
+            .try_for_each(|fault| fault.join().expect("a fault does not panic"))?;
         receiver.join().expect("the receiver does not panic")
     })?;
     let counters =
