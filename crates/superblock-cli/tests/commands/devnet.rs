@@ -59,6 +59,29 @@ fn higher_claimants_that_disconnect_are_set_aside_only_after_eight_peers_complet
 }
 
 #[test]
+fn nodes_relay_for_more_than_their_seeds_and_reload_the_network_file() {
+    let workspace = Workspace::new();
+    let (_devnet, manifest) =
+        workspace.start_server("devnet --directory net --blocks 100 --nodes 4 --no-mine");
+    let wait_for_metric = |node: &Value, name: &str, is_expected: fn(f64) -> bool| {
+        wait_until(name, || {
+            let text = String::from_utf8(fetch_body(node, "/metrics")?).unwrap();
+            let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '))?;
+            is_expected(value.parse().unwrap()).then_some(())
+        });
+    };
+    for node in list_nodes(&manifest) {
+        wait_for_metric(node, "superblock_relay_peers", |count| count == 3.0);
+        wait_for_metric(node, "superblock_relay_opened_links_total", |count| count >= 3.0);
+    }
+    let node = &list_nodes(&manifest)[0];
+    fs::copy(workspace.get_path("net/history/network.toml"), workspace.get_path("net/node-00/network.toml"))
+        .unwrap();
+    kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+    wait_for_metric(node, "superblock_relay_peers", |count| count == 2.0);
+}
+
+#[test]
 fn killed_node_restarts_from_its_command_with_an_erased_data_directory() {
     let workspace = Workspace::new();
     let (_devnet, manifest) =

@@ -89,3 +89,33 @@ async fn a_restarted_peer_binds_its_port_again_and_is_relayed_without_an_omissio
         node.shut_down().await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn the_links_of_one_key_are_bounded_and_share_its_rate_limit() {
+    let node = Fixture::start(create_relay_limits());
+    let listed = MockMachine::start(&node, 1).await;
+    set_peers(&node, &[&listed.address]).await;
+    let mut links = Vec::new();
+    for _ in 0..17 {
+        let client = Client::connect(&node).await;
+        let request = create_peer_request(&node, 1, client.request_claim(None).await.1);
+        exchange_request(&node, &client, request).await;
+        links.push((client, request));
+    }
+    let (node, start_time) = (&node, std::time::Instant::now());
+    let exchanges = links[1..].iter().map(|(client, request)| async move {
+        for _ in 0..33 {
+            exchange_request(node, client, *request).await;
+        }
+    });
+    futures_util::future::join_all(exchanges).await;
+    // A slow machine cannot fail this: 400 requests exceed the burst, and take 2 ms each.
+    assert!(start_time.elapsed().as_millis() >= 800, "{:?}", start_time.elapsed());
+    assert_eq!(node.read_counter("relay_opened_links").await, 17);
+    // The first link was closed. A new one needs a token.
+    wait_until(async || {
+        exchange_request(node, &links[0].0, links[0].1).await;
+        node.read_counter("relay_opened_links").await == 18
+    })
+    .await;
+}
