@@ -107,7 +107,10 @@ impl Scheduler {
         if jobs.is_empty() {
             return true;
         }
-        let start_time = ThreadTime::now();
+        // Queueing a relay request costs less than the two system calls that would measure it.
+        let is_relayed = class == Class::Admitted
+            && matches!(jobs[0].work, Work::Datagram((DatagramRequest::Relay { .. }, _)));
+        let start_time = (!is_relayed).then(ThreadTime::now);
         let sources = Vec::from_iter(jobs.iter().map(|job| job.source));
         let mut datagrams = Vec::with_capacity(jobs.len());
         for job in jobs {
@@ -118,7 +121,7 @@ impl Scheduler {
         }
         let deferred_cost =
             if datagrams.is_empty() { Duration::ZERO } else { answer_datagrams(class, datagrams) };
-        let cost = start_time.elapsed() + deferred_cost;
+        let cost = start_time.map_or(Duration::ZERO, |time| time.elapsed()) + deferred_cost;
         self.metrics.record_cost(class, cost);
         let queues = &mut self.state.lock().queues;
         sources.iter().for_each(|source| queues.charge_source(class, *source, cost / sources.len() as u32));
