@@ -104,6 +104,8 @@ impl Verifier {
     pub fn add_replicas(&mut self, peer: PeerIndex, replica_count: usize) {
         let windows = &mut self.evidence.peers[peer.0].windows;
         windows.resize(replica_count.max(windows.len()), Window::Open);
+        // A claim has not stalled while any machine has had no round.
+        self.stall_claims();
     }
 
     /// Draws `count` samples of `tip` above `start_work`. It cannot be adopted until it has answered them.
