@@ -1,7 +1,7 @@
-//! Step 8: the blocks that the leader opens, and the number of its samples.
+//! The blocks that the leader opens, and the number of its samples.
 
 use superblock_proof::{OpeningRequest, ProofError};
-use superblock_verifier::{Service, WrongReply};
+use superblock_verifier::{AuditGap, Missing, Policy, WrongReply};
 
 use crate::{chains::*, harness::*};
 
@@ -29,16 +29,13 @@ fn the_number_of_samples_is_the_fewest_that_reach_the_bound_of_the_tips_ordinal(
         let rival = build_fork(fork_height, rival_count);
         let earlier = (1..ordinal).map(|depth| Peer::new(&build_honest(TIP_HEIGHT - u64::from(depth))));
         let mut driver = Driver::new(Vec::from_iter(earlier.chain([Peer::new(&honest), Peer::new(&rival)])));
-        driver.send_unrequested(&honest, &[WHOLE_PROOF]);
+        driver.fetch_data(&honest, &[WHOLE_PROOF]);
         driver.locate_fork([&honest, &rival], fork_height);
         driver.expect_adoption(&honest);
         let sample_bits = compute_sample_bits(rival_count, TIP_HEIGHT - fork_height);
         let expected_count = (compute_required_bits(ordinal) / sample_bits).ceil() as usize;
         assert_eq!(driver.count_samples(&honest), expected_count, "{ordinal}, {rival_count}");
-        assert_eq!(
-            driver.list_answered(&honest).into_iter().filter(|request| is_sample(*request)).count(),
-            expected_count
-        );
+        assert_eq!(driver.get_tip(&honest).unanswered_points(), []);
     }
 }
 
@@ -46,8 +43,10 @@ fn the_number_of_samples_is_the_fewest_that_reach_the_bound_of_the_tips_ordinal(
 fn security_bits_sets_the_bound() {
     let (honest, fork_height) = build_leader();
     let rival = build_fork(fork_height, 260);
-    let mut driver = Driver::from_chains(&[&honest, &rival]);
-    driver.policy.security_bits = 100;
+    let mut driver = Driver::with_policy(
+        Policy { security_bits: 100, ..Policy::default() },
+        [Peer::new(&honest), Peer::new(&rival)],
+    );
     driver.locate_fork([&honest, &rival], fork_height);
     driver.expect_adoption(&honest);
     let sample_bits = compute_sample_bits(260, TIP_HEIGHT - fork_height);
@@ -61,9 +60,12 @@ fn build_leader_with_gap() -> Chain {
 }
 
 /// Returns a located sync of a client that has stored `leader`, so that no sparse span is audited.
-pub fn start_audit(leader: &Chain, fork_height: u64, rival_count: u64) -> (Driver, Chain) {
+fn start_audit(leader: &Chain, fork_height: u64, rival_count: u64, security_bits: u32) -> (Driver, Chain) {
     let rival = Miner::fork_chain(leader, fork_height, 99).mine_blocks(rival_count).build_chain();
-    let mut driver = Driver::with_stored(store_chain(leader), [Peer::new(leader), Peer::new(&rival)]);
+    let policy = Policy { security_bits, ..Policy::default() };
+    let mut driver =
+        Driver::start_sync(policy, Some(store_chain(leader)), vec![Peer::new(leader), Peer::new(&rival)]);
+    driver.verifier.merge_known_headers(driver.find_tip(leader));
     driver.locate_fork([leader, &rival], fork_height);
     (driver, rival)
 }
@@ -71,23 +73,18 @@ pub fn start_audit(leader: &Chain, fork_height: u64, rival_count: u64) -> (Drive
 #[test]
 fn a_negligible_rival_costs_sixteen_samples_after_the_proofs_fork_point() {
     let (honest, fork_height) = build_leader();
-    let (mut driver, _) = start_audit(&honest, fork_height, 1);
+    let (mut driver, _) = start_audit(&honest, fork_height, 1, 64);
     driver.expect_adoption(&honest);
     assert_eq!(driver.count_samples(&honest), 16);
 }
 
 #[test]
-fn twelve_samples_follow_the_common_block_even_if_the_bound_is_met() {
+fn eight_samples_follow_the_common_block_even_if_the_bound_is_met() {
     let leader = build_leader_with_gap();
-    let (mut driver, _) = start_audit(&leader, 1900, 1);
-    driver.policy.security_bits = 1;
-    driver.send_unrequested(&leader, &[WHOLE_PROOF]);
+    let (mut driver, _) = start_audit(&leader, 1900, 1, 1);
     driver.expect_adoption(&leader);
-    let is_after_fork =
-        |request: &Request| matches!(request, Request::Sample(point) if *point > compute_work(1900));
-    let late_count = driver.list_answered(&leader).into_iter().filter(is_after_fork).count();
-    assert_eq!(late_count, 12);
-    assert!((17..=28).contains(&driver.count_samples(&leader)));
+    assert_eq!(driver.get_tip(&leader).count_samples_after(&read_block(&leader, 1900)), 8);
+    assert!((17..=24).contains(&driver.count_samples(&leader)));
 }
 
 #[test]
@@ -96,8 +93,8 @@ fn samples_of_a_longer_span_count_with_their_own_lower_weight() {
     let proof_height = find_proof_height(&honest, 1200);
     let fork_height = honest.proof().get_headers_after(1200)[0].header.height - 1;
     assert!(fork_height > proof_height + 10);
-    let (mut driver, rival) = start_audit(&honest, fork_height, 200);
-    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
+    let (mut driver, rival) = start_audit(&honest, fork_height, 200, 64);
+    driver.fetch_data(&honest, &[WHOLE_PROOF]);
     driver.expect_adoption(&honest);
     let compute_bits = |height| compute_sample_bits(rival.tip().height - height, TIP_HEIGHT - height);
     let missing_bits = compute_required_bits(1) - 16.0 * compute_bits(proof_height);
@@ -107,18 +104,15 @@ fn samples_of_a_longer_span_count_with_their_own_lower_weight() {
     );
 }
 
-/// Returns what remains pending if `leader` withholds `withheld` against a fork at `fork_height`.
-fn list_pending_without(leader: &Chain, fork_height: u64, withheld: Request) -> Vec<Request> {
+/// Asserts that `leader` beats a fork at `fork_height` only once it has opened `height`.
+#[track_caller]
+fn check_required_block(leader: &Chain, fork_height: u64, height: u64) {
     let rival = Miner::fork_chain(leader, fork_height, 99).mine_blocks(25).build_chain();
-    let peer = Peer::new(leader).withhold_requests(move |request| request == withheld);
+    let peer = Peer::new(leader).withhold_requests(move |request| request == Request::Block(height));
     let mut driver = Driver::with_stored(store_chain(leader), [peer, Peer::new(&rival)]);
-    driver.send_unrequested(
-        leader,
-        &[WHOLE_PROOF, Request::Prefix(fork_height + 1), Request::Prefix(fork_height + 2)],
-    );
-    driver.locate_fork([&rival, &rival], fork_height);
-    driver.expect_pending();
-    driver.list_pending(leader)
+    driver.expect_missing_comparison(leader, &[&rival]);
+    driver.fetch_data(leader, &[Request::Block(height)]);
+    assert_eq!(driver.find_missing(leader), None);
 }
 
 #[test]
@@ -126,64 +120,62 @@ fn the_leader_must_open_the_common_block_the_proofs_fork_point_and_the_block_k_d
     let honest = build_honest(TIP_HEIGHT);
     let proof_height = find_proof_height(&honest, 500);
     assert!((1..500).contains(&proof_height));
-    for withheld in [500, proof_height, TIP_HEIGHT - K].map(Request::Block) {
-        assert_eq!(list_pending_without(&honest, 500, withheld), [withheld]);
+    for height in [500, proof_height, TIP_HEIGHT - K] {
+        check_required_block(&honest, 500, height);
     }
 }
 
 #[test]
 fn a_contiguous_fork_needs_only_the_common_block() {
     let honest = build_honest(TIP_HEIGHT);
-    assert_eq!(list_pending_without(&honest, 1960, Request::Block(1960)), [Request::Block(1960)]);
-    let (mut driver, _) = start_audit(&honest, 1960, 20);
-    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
-    driver.expect_adoption(&honest);
-    assert_eq!((driver.round_count, driver.count_samples(&honest)), (0, 0));
+    check_required_block(&honest, 1960, 1960);
+    assert_eq!(start_audit(&honest, 1960, 20, 64).0.find_missing(&honest), None);
 }
 
 #[test]
 fn one_unanswered_sample_prevents_adoption() {
     let (honest, fork_height) = build_leader();
-    let (mut driver, _) = start_audit(&honest, fork_height, 200);
-    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
-    let requests = driver.list_pending(&honest);
-    let withheld = *requests.last().unwrap();
-    driver.peers[0] = Peer::new(&honest).withhold_requests(move |request| request == withheld);
-    driver.expect_pending();
-    assert_eq!(driver.list_pending(&honest), [withheld]);
+    let (mut driver, _) = start_audit(&honest, fork_height, 200, 64);
+    driver.expect_adoption(&honest);
+    driver.draw_samples(&honest, fork_height, 1);
+    assert_eq!(driver.find_missing(&honest), Some(Missing::Audit));
 }
 
 #[test]
 fn samples_remain_owed_after_the_rival_is_refuted() {
     let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1800, 100)];
-    let mut driver = Driver::new([Peer::new(&honest).withhold_requests(is_sample), Peer::new(&rival)]);
-    driver.expect_pending();
-    driver.evidence.refute_peer(superblock_verifier::PeerIndex(1), WrongReply::Malformed(String::new()));
-    driver.expect_pending();
-    let requests = driver.list_pending(&honest);
-    assert!(!requests.is_empty() && requests.into_iter().all(is_sample));
+    let leader = Peer::new(&honest).withhold_requests(|request| request == Request::Samples);
+    let mut driver = Driver::new([leader, Peer::new(&rival)]);
+    assert_eq!(driver.expect_missing(&honest), Missing::Audit);
+    driver.refute_peer(1);
+    assert_eq!(driver.find_missing(&honest), Some(Missing::Audit));
+    driver.fetch_data(&honest, &[Request::Samples]);
+    assert_eq!(driver.find_missing(&honest), None);
 }
 
 #[test]
 fn all_blocks_are_opened_if_they_are_fewer_than_the_samples() {
     let honest = build_honest(TIP_HEIGHT);
-    let (mut driver, _) = start_audit(&honest, 1900, 80);
+    let (mut driver, _) = start_audit(&honest, 1900, 80, 64);
     driver.expect_adoption(&honest);
     let request = OpeningRequest { heights: (1900..TIP_HEIGHT).collect(), ..OpeningRequest::default() };
     assert!(driver.get_tip(&honest).has_answered(&request));
-    assert!(driver.count_samples(&honest) <= 28);
+    assert!(driver.count_samples(&honest) <= 24);
 }
 
 #[test]
 fn one_unopened_block_prevents_adoption_by_all_blocks() {
     let honest = build_honest(TIP_HEIGHT);
-    let (mut driver, _) = start_audit(&honest, 1900, 80);
+    let (mut driver, rival) = start_audit(&honest, 1900, 80, 64);
     driver.peers[0] =
         Peer::new(&honest).withhold_requests(|request| matches!(request, Request::Block(1901..1968)));
-    driver.expect_pending();
-    let requests = driver.list_pending(&honest);
-    driver.send_unrequested(&honest, &requests[1..]);
-    assert_eq!(driver.list_pending(&honest), requests[..1]);
+    driver.expect_missing_comparison(&honest, &[&rival]);
+    let heights = (1901..1968).filter(|height| !driver.get_tip(&honest).has_opened(*height));
+    let requests = Vec::from_iter(heights.map(Request::Block));
+    driver.fetch_data(&honest, &requests[1..]);
+    driver.expect_missing_comparison(&honest, &[&rival]);
+    driver.fetch_data(&honest, &requests[..1]);
+    assert_eq!(driver.find_missing(&honest), None);
 }
 
 #[test]
@@ -191,7 +183,7 @@ fn a_forgery_with_one_block_less_real_work_fails_the_audit() {
     let honest = build_honest(1950);
     let forgery = Miner::fork_honest(1800, 1).append_unmined(51).mine_blocks(149).build_chain();
     let mut driver = Driver::from_chains(&[&honest, &forgery]);
-    driver.send_unrequested(&forgery, &[WHOLE_PROOF]);
+    driver.fetch_data(&forgery, &[WHOLE_PROOF]);
     driver.expect_adoption(&honest);
     assert!(driver.get_tip(&forgery).proof().is_some());
     assert!(has_unmined_block(driver.get_wrong_reply(1)));
@@ -219,13 +211,11 @@ fn the_leader_is_audited_against_the_heaviest_of_several_rivals() {
 }
 
 #[test]
-fn a_located_rival_that_stalls_before_its_screen_is_audited_instead_of_overruled() {
+fn a_located_rival_that_stalls_is_audited_instead_of_overruled() {
     let (honest, fork_height) = build_leader();
     let rival = build_fork(fork_height, 350);
-    let mut driver = Driver::new([Peer::new(&honest), Peer::without_data(&rival, Service::Prompt)]);
+    let mut driver = Driver::new([Peer::new(&honest), Peer::new_stalled(&rival)]);
     driver.locate_fork([&honest, &rival], fork_height);
-    assert!(driver.expect_pending().blocker.is_none());
-    driver.evidence.lower_service(1, Service::Stalled);
     assert_eq!(driver.expect_adoption(&honest).overruled_peers(), []);
     let sample_bits = compute_sample_bits(350, TIP_HEIGHT - fork_height);
     assert_eq!(driver.count_samples(&honest), (compute_required_bits(1) / sample_bits).ceil() as usize);
@@ -234,22 +224,40 @@ fn a_located_rival_that_stalls_before_its_screen_is_audited_instead_of_overruled
 #[test]
 fn the_bound_is_required_also_after_the_fewest_samples_are_answered() {
     let (honest, fork_height) = build_leader();
-    let (mut driver, _) = start_audit(&honest, fork_height, 1);
-    driver.expect_adoption(&honest);
-    driver.policy.security_bits = 200;
-    let missing_count = (201.0 / compute_sample_bits(1, TIP_HEIGHT - fork_height)).ceil() as usize - 16;
-    assert_eq!(driver.list_pending(&honest).len(), missing_count);
+    let (mut driver, rival) = start_audit(&honest, fork_height, 1, 200);
+    let sample_count = (201.0 / compute_sample_bits(1, TIP_HEIGHT - fork_height)).ceil() as usize;
+    assert!(sample_count > 17);
+    driver.fetch_data(&honest, &[Request::Block(TIP_HEIGHT - K)]);
+    driver.fetch_samples(&honest, fork_height, sample_count - 1);
+    assert_eq!(driver.find_missing(&honest), Some(Missing::Comparison(driver.find_tips(&[&rival]))));
+    driver.fetch_samples(&honest, fork_height, 1);
+    assert_eq!(driver.find_missing(&honest), None);
 }
 
 #[test]
-fn the_screen_does_not_replace_the_samples_after_the_proofs_fork_point() {
+fn samples_after_the_common_block_do_not_replace_those_after_the_proofs_fork_point() {
     let leader = build_leader_with_gap();
-    let (mut driver, _) = start_audit(&leader, 1900, 1);
-    driver.policy.security_bits = 1;
-    driver.evidence.lower_service(0, Service::Slow);
-    driver.send_unrequested(&leader, &[1000, TIP_HEIGHT - K].map(Request::Block));
-    driver.run_round();
-    let screen_count = driver.count_samples(&leader);
+    let (mut driver, _) = start_audit(&leader, 1900, 1, 1);
+    driver.fetch_samples(&leader, 1900, 20);
     driver.expect_adoption(&leader);
-    assert!(driver.count_samples(&leader) >= screen_count + 16);
+    assert_eq!(driver.count_samples(&leader), 20 + 16);
+}
+
+#[test]
+fn a_gap_has_blocks_in_place_of_at_least_as_many_samples() {
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver = Driver::from_chains(&[&honest]);
+    driver.fetch_data(&honest, &[Request::Block(1998)]);
+    let start = read_block(&honest, 1997);
+    let heavy_start = superblock_chain::BlockReference { work: honest.tip().work, ..start };
+    for (start, count, heights, draws) in [
+        (start, 0, vec![], vec![]),
+        (start, 2, vec![], vec![(start.work, 2)]),
+        (start, 3, vec![1997, 1999], vec![]),
+        (heavy_start, 2, vec![], vec![]),
+    ] {
+        let mut gap = AuditGap::default();
+        driver.evidence().require_samples(driver.find_tip(&honest), &start, count, &mut gap);
+        assert_eq!(gap, AuditGap { heights, draws });
+    }
 }

@@ -10,7 +10,7 @@ use superblock_chain::{
     ReadError, Transaction, Work, history::NodePosition,
 };
 use superblock_proof::Prover;
-use superblock_verifier::{Claim, StoredChain};
+use superblock_verifier::StoredChain;
 
 /// The height of the usual honest tip.
 pub const TIP_HEIGHT: u64 = 2000;
@@ -58,15 +58,8 @@ pub fn find_proof_height(chain: &Chain, height: u64) -> u64 {
     chain.proof().find_at_or_below(height).header.height
 }
 
-pub fn name_block(chain: &Chain, height: u64) -> (u64, [u8; 20]) {
-    (height, read_block(chain, height).hash.0[..20].try_into().unwrap())
-}
-
-/// Returns a ready peer's claim, which names the ancestors 1, 2, 3, 10 and 20 blocks deep.
-pub fn build_claim(chain: &Chain) -> Claim {
-    let ancestors =
-        [1, 2, 3, 10, 20].map(|depth| name_block(chain, chain.tip().height.saturating_sub(depth)));
-    Claim { tip: *chain.sealed_tip(), is_ready: true, ancestors }
+pub fn read_short_hash(chain: &Chain, height: u64) -> [u8; 20] {
+    superblock_wire::message::shorten_hash(&read_block(chain, height).hash)
 }
 
 pub fn store_chain(chain: &Chain) -> StoredChain {

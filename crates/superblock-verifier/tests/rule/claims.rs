@@ -1,19 +1,22 @@
-//! Steps 2 and 3: which claims stand, what refutes them, and which one leads.
+//! Which claims stand, what refutes them, and which one leads.
 
 use superblock_chain::ValidationError;
 use superblock_proof::{Opening, OpeningRequest, ProofError};
-use superblock_verifier::{Claim, Hearing, PeerIndex, Service, UndecidedReason, WrongReply};
+use superblock_verifier::{ClaimKind, Missing, WrongReply};
+use superblock_wire::Response;
 
 use crate::{chains::*, harness::*};
 
 fn list_ranked_work(driver: &Driver) -> Vec<u128> {
-    driver.evidence.rank_tips().into_iter().map(|tip| driver.evidence.get_tip(tip).block().work).collect()
+    driver.evidence().rank_tips().into_iter().map(|tip| driver.evidence().get_tip(tip).block().work).collect()
 }
 
 #[test]
 fn one_heavier_claim_beats_seven_lighter_ones() {
     let (honest, lighter) = (build_honest(TIP_HEIGHT), build_fork(1800, 100));
-    Driver::new(repeat_peers([(7, Peer::new(&lighter)), (1, Peer::new(&honest))])).expect_adoption(&honest);
+    let mut driver = Driver::new(repeat_peers([(7, Peer::new(&lighter)), (1, Peer::new(&honest))]));
+    driver.expect_adoption(&honest);
+    driver.expect_missing_comparison(&lighter, &[&honest]);
 }
 
 #[test]
@@ -24,14 +27,15 @@ fn work_decides_and_height_does_not() {
 }
 
 #[test]
-fn a_lighter_or_repeated_claim_of_the_same_peer_changes_nothing() {
-    let honest = build_honest(TIP_HEIGHT);
+fn a_lighter_or_repeated_claim_of_the_same_peer_withdraws_nothing() {
+    let [honest, lighter] = [build_honest(TIP_HEIGHT), build_fork(1900, 50)];
     let mut driver = Driver::from_chains(&[&honest]);
     assert_eq!(driver.get_tip(&honest).header(), &honest.sealed_tip().header);
-    for chain in [&build_honest(TIP_HEIGHT - 1), &honest] {
+    for chain in [&honest, &lighter] {
         driver.add_claim(0, chain);
     }
-    assert_eq!((list_ranked_work(&driver), driver.evidence.claims().len()), (vec![honest.tip().work], 1));
+    assert_eq!((driver.evidence().claims().len(), driver.evidence().count_headers()), (2, 2));
+    driver.expect_missing_comparison(&lighter, &[&honest]);
 }
 
 #[test]
@@ -40,8 +44,6 @@ fn a_heavier_claim_of_the_same_peer_leaves_its_earlier_one_standing() {
     let mut driver = Driver::from_chains(&[&older, &older]);
     driver.add_claim(0, &newer);
     assert_eq!(list_ranked_work(&driver), [newer.tip().work, older.tip().work]);
-    let heaviest = [0, 1].map(|peer| driver.evidence.find_heaviest_claim(PeerIndex(peer)).unwrap().tip);
-    assert_eq!(heaviest, [driver.find_tip(&newer), driver.find_tip(&older)]);
 }
 
 #[test]
@@ -55,42 +57,30 @@ fn a_second_tip_of_equal_work_stands_too() {
 #[test]
 fn a_claim_after_the_window_is_recorded() {
     let [honest, heavier] = [build_honest(TIP_HEIGHT), build_fork(1900, 200)];
-    let mut driver = Driver::new([Peer::without_claim(Hearing::Silent), Peer::new(&honest)]);
-    driver.evidence.add_claim(PeerIndex(0), build_claim(&heavier), Service::Stalled);
-    assert_eq!(driver.evidence.get_hearing(PeerIndex(0)), Hearing::Answered);
-    assert_eq!(
-        driver.expect_pending().blocker.unwrap().reason,
-        build_silent_claim_reason(&heavier, &honest, &[0])
-    );
-}
-
-#[test]
-fn the_service_of_a_claim_never_improves() {
-    let mut driver = Driver::from_chains(&[&build_honest(TIP_HEIGHT)]);
-    for service in [Service::Slow, Service::Prompt] {
-        driver.evidence.lower_service(0, service);
-        assert_eq!(driver.evidence.claims()[0].service, Service::Slow);
-    }
+    let mut driver = Driver::new([Peer::without_claim(PeerState::Silent), Peer::new(&honest)]);
+    driver.send_claim(to_endpoint(0), ClaimKind::First, &Peer::new(&heavier));
+    assert!(driver.evidence().peers()[0].has_answered());
+    driver.expect_missing_comparison(&honest, &[&heavier]);
 }
 
 #[test]
 fn among_equal_tips_the_stored_one_leads_and_then_one_with_a_proof() {
     let [first, second] = [1, 2].map(|id| Miner::fork_honest(TIP_HEIGHT, id).mine_blocks(1).build_chain());
     let peers = [Peer::new(&first), Peer::new(&second)];
-    Driver::new(peers.clone()).expect_adoption(&first);
     let mut driver = Driver::new(peers.clone());
-    driver.send_unrequested(&second, &[WHOLE_PROOF]);
+    assert_eq!(driver.evidence().rank_tips(), driver.find_tips(&[&first, &second]));
     driver.expect_adoption(&second);
+    assert_eq!(driver.evidence().rank_tips(), driver.find_tips(&[&second, &first]));
     let mut driver = Driver::with_stored(store_chain(&second), peers);
-    driver.send_unrequested(&first, &[WHOLE_PROOF]);
-    driver.expect_adoption(&second);
+    driver.fetch_data(&first, &[WHOLE_PROOF]);
+    assert_eq!(driver.evidence().rank_tips(), driver.find_tips(&[&second, &first]));
 }
 
 #[test]
 fn an_unmined_tip_refutes_its_claimant() {
     let unmined = Miner::fork_honest(TIP_HEIGHT, 1).append_unmined(1).build_chain();
-    let mut driver = Driver::from_chains(&[&unmined]);
-    assert_eq!(driver.expect_refusal(), UndecidedReason::NoVerifiableProof { tried_count: 1 });
+    let driver = Driver::from_chains(&[&unmined]);
+    assert!(driver.evidence().claims().is_empty());
     let error =
         ValidationError::Puzzle { height: TIP_HEIGHT + 1, hash: unmined.tip().hash, difficulty: DIFFICULTY };
     assert_eq!(driver.get_wrong_reply(0), Some(WrongReply::Proof(error.into())));
@@ -100,9 +90,8 @@ fn an_unmined_tip_refutes_its_claimant() {
 fn an_invalid_proof_header_refutes_all_claimants_of_its_tip() {
     let honest = build_honest(TIP_HEIGHT);
     let invalid = Miner::fork_honest(TIP_HEIGHT, 1).append_unmined(1).mine_blocks(5).build_chain();
-    let mut driver =
-        Driver::new([Peer::new(&invalid), Peer::without_data(&invalid, Service::Prompt), Peer::new(&honest)]);
-    driver.send_unrequested(&invalid, &[WHOLE_PROOF]);
+    let mut driver = Driver::new([Peer::new(&invalid), Peer::without_data(&invalid), Peer::new(&honest)]);
+    driver.fetch_data(&invalid, &[WHOLE_PROOF]);
     driver.expect_adoption(&honest);
     let (height, hash) = (TIP_HEIGHT + 1, read_block(&invalid, TIP_HEIGHT + 1).hash);
     let expected = WrongReply::Proof(ValidationError::Puzzle { height, hash, difficulty: DIFFICULTY }.into());
@@ -117,7 +106,8 @@ fn a_segment_of_another_chain_refutes_only_its_sender() {
     let [honest, other] = [build_honest(TIP_HEIGHT), build_fork(1990, 10)];
     let mut driver = Driver::from_chains(&[&honest, &honest]);
     let segment = other.slice_segment(other.find_header_range(0, u64::MAX, 4));
-    driver.evidence.add_segment(PeerIndex(0), driver.find_tip(&honest), 0, &segment);
+    let id = driver.open_round(to_endpoint(0), &honest, &[Request::Proof(4)]).unwrap();
+    driver.send_responses(id, &[Response::Segment { segment, is_last: true }]);
     driver.expect_adoption(&honest);
     let (hash, expected_hash) = (other.tip().hash, honest.tip().hash);
     let error = ProofError::UnexpectedHeader { height: TIP_HEIGHT, hash, expected_hash };
@@ -130,7 +120,8 @@ fn an_opening_of_another_chain_refutes_only_its_sender_and_answers_nothing() {
     let mut driver = Driver::from_chains(&[&honest, &honest]);
     let request = OpeningRequest { heights: vec![1995], ..OpeningRequest::default() };
     let opening = Opening::build(&**other.view(), &request).unwrap();
-    driver.evidence.add_opening(PeerIndex(0), driver.find_tip(&honest), &request, &opening);
+    let id = driver.open_round(to_endpoint(0), &honest, &[Request::Block(1995)]).unwrap();
+    driver.send_responses(id, &[Response::Opening(opening)]);
     assert!(!driver.get_tip(&honest).has_answered(&request));
     driver.expect_adoption(&honest);
     let expected = WrongReply::Audit(ProofError::WrongHistory { hash: honest.tip().hash });
@@ -139,18 +130,26 @@ fn an_opening_of_another_chain_refutes_only_its_sender_and_answers_nothing() {
 
 #[test]
 fn a_wrong_reply_removes_all_claims_of_its_peer_and_the_first_reason_is_kept() {
+    let newer = build_honest(TIP_HEIGHT + 1);
     let mut driver = Driver::from_chains(&[&build_honest(TIP_HEIGHT)]);
-    driver.add_claim(0, &build_honest(TIP_HEIGHT + 1));
-    let replies = ["first", "second"].map(|cause| WrongReply::Malformed(cause.to_owned()));
-    replies.iter().for_each(|reply| driver.evidence.refute_peer(PeerIndex(0), reply.clone()));
-    assert_eq!((list_ranked_work(&driver), driver.get_wrong_reply(0)), (vec![], Some(replies[0].clone())));
+    driver.add_claim(0, &newer);
+    driver.expect_adoption(&newer);
+    driver.refute_peer(0);
+    driver.add_claim(0, &Miner::fork_honest(TIP_HEIGHT, 1).append_unmined(1).build_chain());
+    assert_eq!(
+        (list_ranked_work(&driver), driver.get_wrong_reply(0)),
+        (vec![], Some(build_unrequested_error()))
+    );
+    assert_eq!(driver.find_missing(&newer), Some(Missing::Proof));
 }
 
 #[test]
 fn a_false_ancestor_refutes_only_the_peer_that_named_it() {
     let honest = build_honest(TIP_HEIGHT);
-    let liar = Peer::new(&honest).alter_claim(|claim| claim.ancestors[3].1[19] ^= 1);
+    let mut liar = Peer::new(&honest);
+    liar.claim.ancestors[0][19] ^= 1;
     let mut driver = Driver::new([Peer::new(&honest), liar]);
+    driver.send_answers(1, &honest, &[WHOLE_PROOF]);
     driver.expect_adoption(&honest);
     let expected = WrongReply::FalseAncestor { height: TIP_HEIGHT - 10 };
     assert_eq!([0, 1].map(|peer| driver.get_wrong_reply(peer)), [None, Some(expected)]);
@@ -159,22 +158,25 @@ fn a_false_ancestor_refutes_only_the_peer_that_named_it() {
 #[test]
 fn an_ancestor_below_the_contiguous_headers_refutes_nobody() {
     let honest = build_honest(TIP_HEIGHT);
-    let peer =
-        Peer::new(&honest).alter_claim(|claim| claim.ancestors[4] = name_block(&honest, TIP_HEIGHT - 100));
-    Driver::new([peer]).expect_adoption(&honest);
+    let mut driver = Driver::from_chains(&[&honest]);
+    driver.fetch_data(&honest, &[Request::Proof(5)]);
+    assert_eq!(driver.get_wrong_reply(0), None);
 }
 
 #[test]
 fn a_peer_is_ready_if_any_of_its_claims_of_the_tip_is() {
-    let [honest, older] = [build_honest(TIP_HEIGHT), build_honest(1000)];
-    let [unready, ready] = [false, true].map(|is_ready| Claim { is_ready, ..build_claim(&honest) });
-    let mut driver = Driver::new(vec![Peer::new(&honest).mark_unready(); 2]);
-    driver.add_claim(1, &older);
-    for claim in [ready, unready] {
-        driver.evidence.add_claim(PeerIndex(0), claim, Service::Prompt);
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver = Driver::new([Peer::new(&honest).mark_unready()]);
+    let ids = [(); 3].map(|()| driver.verifier.open_claim_request(to_endpoint(0), ClaimKind::Refresh));
+    for (index, is_ready, list_version) in [(1, true, 7), (2, false, 9), (0, true, 8)] {
+        let mut peer = Peer::new(&honest);
+        (peer.claim.is_ready, peer.details.list_version) = (is_ready, list_version);
+        driver.answer_claim_request(ids[index], &peer);
     }
+    let claim = &driver.evidence().claims()[0];
     assert_eq!(
-        Vec::from_iter(driver.evidence.claims().iter().map(|heard| heard.claim.is_ready)),
-        [true, false]
+        (claim.request, claim.ready_request, driver.evidence().peers()[0].list_version),
+        (ids[2], Some(ids[1]), 9)
     );
+    driver.expect_adoption(&honest);
 }

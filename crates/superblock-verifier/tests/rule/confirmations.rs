@@ -1,7 +1,7 @@
 //! Confirmations, the stable tip and the reference difficulty.
 
 use superblock_chain::{Parameters, Work};
-use superblock_verifier::{StoredChain, VerifiedChain};
+use superblock_verifier::{Policy, StoredChain, VerifiedChain};
 
 use crate::{chains::*, harness::*};
 
@@ -138,9 +138,8 @@ fn a_new_client_counts_in_the_network_files_reference_or_the_mean_up_to_minimum_
         (Some(at_minimum), Some(64), 8),
     ];
     for (stored, reference_difficulty, expected) in cases {
-        let mut driver = Driver::with_stored(stored, [Peer::new(&chain)]);
-        (driver.policy.minimum_work, driver.policy.reference_difficulty) =
-            (compute_work(1000), reference_difficulty);
+        let policy = Policy { minimum_work: compute_work(1000), reference_difficulty, ..Policy::default() };
+        let mut driver = Driver::start_sync(policy, stored, vec![Peer::new(&chain)]);
         let stable_tip = driver.expect_adoption(&chain).stable_tip();
         let has_same_stable_tip =
             |reference| adopt_chain(mine_suffix(), 1000, reference).stable_tip() == stable_tip;
@@ -151,9 +150,12 @@ fn a_new_client_counts_in_the_network_files_reference_or_the_mean_up_to_minimum_
 #[test]
 fn the_network_files_reference_falls_only_with_the_work_after_minimum_work() {
     let chain = mine_stored_tip().mine_at_level(288, 6).build_chain();
-    let mut driver = Driver::from_chains(&[&chain]);
-    (driver.policy.minimum_work, driver.policy.reference_difficulty) =
-        (compute_work(STORED_HEIGHT), Some(64));
+    let policy = Policy {
+        minimum_work: compute_work(STORED_HEIGHT),
+        reference_difficulty: Some(64),
+        ..Policy::default()
+    };
+    let mut driver = Driver::with_policy(policy, [Peer::new(&chain)]);
     assert_eq!(driver.expect_adoption(&chain).chain().reference_difficulty, 57);
 }
 

@@ -1,8 +1,8 @@
-//! Step 2: commitments of one tip that contradict each other, and the level check.
+//! Commitments of one tip that contradict each other, and the level check.
 
 use superblock_chain::ValidationError;
-use superblock_proof::{Opening, OpeningRequest, ProofError};
-use superblock_verifier::{Hearing, PeerIndex, WrongReply};
+use superblock_proof::ProofError;
+use superblock_verifier::WrongReply;
 
 use crate::{chains::*, harness::*};
 
@@ -11,7 +11,7 @@ fn find_contradiction(chain: &Chain, height: u64) -> Option<WrongReply> {
     let orders = [[WHOLE_PROOF, Request::Block(height)], [Request::Block(height), WHOLE_PROOF]];
     let [first, second] = orders.map(|requests| {
         let mut driver = Driver::from_chains(&[chain, chain]);
-        requests.into_iter().for_each(|request| driver.send_unrequested(chain, &[request]));
+        requests.into_iter().for_each(|request| driver.fetch_data(chain, &[request]));
         driver.get_wrong_reply(1)
     });
     assert_eq!(first, second);
@@ -59,13 +59,11 @@ fn an_opened_block_must_pass_the_pair_check_with_the_proofs_headers() {
 fn opened_blocks_that_fail_the_pair_check_refute_all_claimants_also_later_ones() {
     let (inflated, expected) = build_inflated();
     let mut driver =
-        Driver::new(repeat_peers([(2, Peer::new(&inflated)), (1, Peer::without_claim(Hearing::Silent))]));
-    driver.send_unrequested(&inflated, &[Request::Block(1902)]);
+        Driver::new(repeat_peers([(2, Peer::new(&inflated)), (1, Peer::without_claim(PeerState::Silent))]));
+    driver.fetch_data(&inflated, &[Request::Block(1902)]);
     assert_eq!(driver.get_wrong_reply(1), None);
-    driver.send_unrequested(&inflated, &[Request::Block(1901)]);
-    let request = OpeningRequest { heights: vec![5], ..OpeningRequest::default() };
-    let opening = Opening::build(&**inflated.view(), &request).unwrap();
-    driver.evidence.add_opening(PeerIndex(0), driver.find_tip(&inflated), &request, &opening);
+    driver.fetch_data(&inflated, &[Request::Block(1901)]);
+    driver.send_answers(0, &inflated, &[Request::Block(5)]);
     driver.add_claim(2, &inflated);
     assert_eq!([1, 2].map(|peer| driver.get_wrong_reply(peer)), [expected.clone(), expected]);
 }
@@ -77,12 +75,16 @@ fn the_headers_of_another_tip_can_refute_a_proof_that_continues_with_them() {
     let invalid =
         miner.mine_with_work(BASE_LEVEL, 0).mine_at_level(CONTIGUOUS_COUNT, BASE_LEVEL).build_chain();
     let mut driver = Driver::from_chains(&[&invalid, &honest]);
-    driver.send_headers(PeerIndex(0), &invalid, CONTIGUOUS_COUNT as usize);
-    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
+    driver.fetch_data(&invalid, &[Request::Proof(CONTIGUOUS_COUNT as u16)]);
+    driver.fetch_data(&honest, &[WHOLE_PROOF]);
     assert_eq!(driver.get_wrong_reply(0), None);
-    driver.expect_adoption(&honest);
+    let tip = driver.find_tip(&invalid);
+    assert_eq!([(); 2].map(|()| driver.verifier.merge_known_headers(tip)), [true, false]);
     let (older_height, newer_height, minimum_work) = (1901, 1903, 2 * DIFFICULTY);
     let error =
         ValidationError::InfeasibleWork { older_height, newer_height, work: DIFFICULTY, minimum_work };
-    assert_eq!((driver.get_wrong_reply(0), driver.round_count), (Some(WrongReply::Proof(error.into())), 0));
+    assert_eq!(
+        (driver.get_wrong_reply(0), driver.find_missing(&honest)),
+        (Some(WrongReply::Proof(error.into())), None)
+    );
 }

@@ -1,41 +1,59 @@
-//! Step 1: who is asked and awaited, and the quorum.
+//! Who is drawn, awaited and skipped, and the quorum of answers.
 
-use superblock_verifier::{Hearing, PeerIndex, UndecidedReason, WrongReply};
+use superblock_chain::{Consensus, Parameters};
+use superblock_verifier::{ClaimKind, Missing, PeerIndex, Policy, UndecidedReason, Verifier};
 
 use crate::{chains::*, harness::*};
 
-/// Returns a sync whose list has `first_count` times `first`, and then honest peers.
-fn start_sync(first_count: usize, first: Peer, list_size: usize) -> (Driver, Chain) {
+/// Returns a sync whose list has `first_count` times `first`, and then honest peers. None has been drawn.
+fn create_sync(policy: Policy, first_count: usize, first: Peer, list_size: usize) -> (Driver, Chain) {
     let honest = build_honest(TIP_HEIGHT);
-    (Driver::new(repeat_peers([(first_count, first), (list_size - first_count, Peer::new(&honest))])), honest)
+    let peers = repeat_peers([(first_count, first), (list_size - first_count, Peer::new(&honest))]);
+    (Driver::without_draw(policy, None, peers), honest)
+}
+
+/// Asks the peers that the rule requires, and returns their number.
+fn ask_missing_peers(driver: &mut Driver) -> usize {
+    for _ in 0..3 {
+        driver.ask_peers(driver.evidence().count_missing_peers(|_| true));
+    }
+    driver.evidence().list_drawn_peers().count()
+}
+
+fn start_sync(first_count: usize, state: PeerState, list_size: usize) -> (Driver, Chain) {
+    let (mut driver, honest) =
+        create_sync(Policy::default(), first_count, Peer::without_claim(state), list_size);
+    ask_missing_peers(&mut driver);
+    (driver, honest)
 }
 
 fn count_asked_peers(first_count: usize, first: Peer, list_size: usize) -> usize {
-    let (mut driver, honest) = start_sync(first_count, first, list_size);
+    let (mut driver, honest) = create_sync(Policy::default(), first_count, first, list_size);
+    let asked_count = ask_missing_peers(&mut driver);
     driver.expect_adoption(&honest);
-    driver.asked_count
+    asked_count
 }
 
 #[test]
 fn eight_peers_are_drawn_or_the_whole_of_a_shorter_list() {
     for (list_size, expected_count) in [(1, 1), (7, 7), (8, 8), (9, 8), (100, 8)] {
-        assert_eq!(count_asked_peers(0, Peer::without_claim(Hearing::Silent), list_size), expected_count);
+        assert_eq!(count_asked_peers(0, Peer::without_claim(PeerState::Silent), list_size), expected_count);
     }
 }
 
 #[test]
 fn peer_count_sets_the_draw_also_above_the_widened_sample() {
-    let (mut driver, honest) = start_sync(0, Peer::without_claim(Hearing::Silent), 100);
-    driver.policy.peer_count = 40;
+    let policy = Policy { peer_count: 40, ..Policy::default() };
+    let (mut driver, honest) = create_sync(policy, 0, Peer::without_claim(PeerState::Silent), 100);
+    assert_eq!(ask_missing_peers(&mut driver), 40);
     driver.expect_adoption(&honest);
-    assert_eq!(driver.asked_count, 40);
 }
 
 #[test]
 fn two_silent_peers_are_replaced_and_three_widen_the_sample() {
     for (silent_count, list_size, expected_count) in [(1, 50, 9), (2, 50, 10), (3, 50, 32), (3, 20, 20)] {
         assert_eq!(
-            count_asked_peers(silent_count, Peer::without_claim(Hearing::Silent), list_size),
+            count_asked_peers(silent_count, Peer::without_claim(PeerState::Silent), list_size),
             expected_count
         );
     }
@@ -50,92 +68,143 @@ fn unready_peers_are_replaced_without_widening() {
 }
 
 #[test]
-fn a_remembered_peer_has_a_substitute_and_no_window() {
-    assert_eq!(count_asked_peers(3, Peer::without_claim(Hearing::Remembered), 50), 11);
+fn a_skipped_peer_has_a_substitute_and_no_window_but_requires_the_supporter_quorum() {
+    let (mut driver, honest) = start_sync(3, PeerState::Skipped, 50);
+    assert_eq!(driver.evidence().list_drawn_peers().count(), 11);
+    driver.ask_peers(3);
+    driver.expect_missing_support(&honest, &[]);
+    driver.ask_peers(1);
+    driver.expect_adoption(&honest);
+}
+
+#[test]
+fn at_most_two_fifths_of_the_sample_are_skipped() {
+    let honest = build_honest(TIP_HEIGHT);
+    let start_sync = |skipped_count| {
+        Driver::new(repeat_peers([
+            (skipped_count, Peer::without_claim(PeerState::Skipped)),
+            (12, Peer::new(&honest)),
+        ]))
+    };
+    start_sync(8).expect_adoption(&honest);
+    start_sync(9).expect_missing_support(&honest, &[]);
+}
+
+#[test]
+fn a_remembered_peer_that_is_asked_has_its_window_and_requires_no_supporters() {
+    let (mut driver, honest) = start_sync(1, PeerState::Skipped, 8);
+    let id = driver.verifier.open_claim_request(to_endpoint(0), ClaimKind::First);
+    assert_eq!(driver.expect_missing(&honest), Missing::Claims);
+    driver.time_out_requests(&[id]);
+    driver.expect_adoption(&honest);
+}
+
+#[test]
+fn no_tip_is_adopted_before_the_last_peer_is_drawn_and_asked() {
+    let (mut driver, honest) = create_sync(Policy::default(), 0, Peer::without_claim(PeerState::Silent), 50);
+    driver.ask_peers(7);
+    assert_eq!(driver.expect_missing(&honest), Missing::Claims);
+    assert_eq!(driver.verifier.draw_peer(), Some(PeerIndex(7)));
+    assert_eq!(driver.expect_missing(&honest), Missing::Claims);
+    driver.add_claim(7, &honest);
+    driver.expect_adoption(&honest);
+}
+
+#[test]
+fn at_most_96_peers_are_drawn() {
+    for (list_size, expected_count) in [(20, 20), (100, 96)] {
+        let (mut driver, _) = start_sync(0, PeerState::Silent, list_size);
+        assert_eq!(driver.evidence().count_undrawn_peers(), expected_count - 8);
+        let indexes = (0..100).filter_map(|_| driver.verifier.draw_peer());
+        assert!(indexes.eq((8..expected_count).map(PeerIndex)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "has not been drawn")]
+fn the_caller_cannot_select_the_peers_to_ask() {
+    start_sync(0, PeerState::Silent, 50).0.verifier.open_claim_request(to_endpoint(8), ClaimKind::First);
+}
+
+#[test]
+fn the_caller_selects_which_unanswered_peers_are_replaced_early() {
+    let (mut driver, _) = create_sync(Policy::default(), 3, Peer::without_claim(PeerState::Awaited), 50);
+    driver.ask_peers(8);
+    let counts =
+        [0, 2, 3].map(|silent_count| driver.evidence().count_missing_peers(|peer| peer.0 < silent_count));
+    assert_eq!(counts, [0, 2, 24]);
 }
 
 #[test]
 fn no_tip_is_adopted_while_a_window_is_open() {
-    for (hearing, asked_count) in [(Hearing::Awaited, 8), (Hearing::Overdue, 9)] {
-        let (mut driver, honest) = start_sync(1, Peer::without_claim(hearing), 50);
-        driver.expect_pending();
-        assert_eq!((driver.asked_count, driver.evidence.get_hearing(PeerIndex(0))), (asked_count, hearing));
-        driver.evidence.set_hearing(PeerIndex(0), Hearing::Silent);
-        driver.expect_adoption(&honest);
-    }
+    let (mut driver, honest) = start_sync(1, PeerState::Awaited, 50);
+    assert_eq!(driver.expect_missing(&honest), Missing::Claims);
+    assert!(driver.evidence().list_awaited_machines(None).eq([to_endpoint(0)]));
+    let id = driver.verifier.open_claim_request(to_endpoint(0), ClaimKind::First);
+    driver.time_out_requests(&[id]);
+    driver.expect_adoption(&honest);
 }
 
 #[test]
 fn the_last_claim_of_the_window_can_win() {
     let heavier = build_fork(TIP_HEIGHT - 100, 200);
-    let (mut driver, _) = start_sync(1, Peer::without_claim(Hearing::Overdue), 50);
-    driver.expect_pending();
+    let (mut driver, _) = start_sync(1, PeerState::Awaited, 50);
+    assert_eq!(driver.expect_missing(&build_honest(TIP_HEIGHT)), Missing::Claims);
     driver.add_claim(0, &heavier);
     driver.expect_adoption(&heavier);
 }
 
 #[test]
-fn no_data_is_requested_before_the_claims_unless_a_peer_has_misbehaved() {
-    let (mut driver, _) = start_sync(1, Peer::without_claim(Hearing::Awaited), 8);
-    let heavier = build_fork(1900, 200);
-    driver.add_claim(1, &heavier);
-    assert!(driver.expect_needs().queries.is_empty());
-    driver.evidence.refute_peer(PeerIndex(2), WrongReply::Malformed(String::new()));
-    let requests = driver.list_pending(&heavier);
-    assert!(!requests.is_empty() && !requests.contains(&WHOLE_PROOF));
-}
-
-#[test]
 fn more_than_half_of_the_asked_peers_must_answer() {
-    let silent = Peer::without_claim(Hearing::Silent);
+    let silent = Peer::without_claim(PeerState::Silent);
     for (silent_count, tried_count) in [(4, 8), (4, 7), (16, 32)] {
         assert_eq!(count_asked_peers(silent_count - 1, silent.clone(), tried_count), tried_count);
-        assert_eq!(
-            start_sync(silent_count, silent.clone(), tried_count).0.expect_refusal(),
-            UndecidedReason::TooFewPeers { completed_count: tried_count - silent_count, tried_count }
-        );
+        let (mut driver, honest) = start_sync(silent_count, PeerState::Silent, tried_count);
+        let expected =
+            UndecidedReason::TooFewPeers { completed_count: tried_count - silent_count, tried_count };
+        assert_eq!(driver.expect_missing(&honest), Missing::Quorum(expected));
     }
 }
 
 #[test]
 fn minimum_peers_replaces_the_quorum() {
-    let (mut driver, honest) = start_sync(6, Peer::without_claim(Hearing::Silent), 8);
-    driver.policy.minimum_peers = Some(3);
-    assert_eq!(driver.expect_refusal(), UndecidedReason::TooFewPeers { completed_count: 2, tried_count: 8 });
-    driver.policy.minimum_peers = Some(2);
-    driver.expect_adoption(&honest);
+    let reason = UndecidedReason::TooFewPeers { completed_count: 2, tried_count: 8 };
+    for (minimum_count, expected) in [(3, Some(Missing::Quorum(reason))), (2, None)] {
+        let policy = Policy { minimum_peers: Some(minimum_count), ..Policy::default() };
+        let (mut driver, honest) = create_sync(policy, 6, Peer::without_claim(PeerState::Silent), 8);
+        driver.ask_peers(8);
+        assert_eq!(driver.run_sync(&honest).err(), expected);
+    }
 }
 
 #[test]
 fn a_list_without_any_claim_is_refused() {
     for (list_size, tried_count) in [(5, 5), (50, 32)] {
-        let mut driver = Driver::new(vec![Peer::without_claim(Hearing::Silent); list_size]);
-        assert_eq!(driver.expect_refusal(), UndecidedReason::NoVerifiableProof { tried_count });
+        let (driver, _) = start_sync(list_size, PeerState::Silent, list_size);
+        assert_eq!(driver.evidence().rank_tips(), []);
+        assert_eq!(
+            driver.evidence().check_quorum(),
+            Err(UndecidedReason::TooFewPeers { completed_count: 0, tried_count })
+        );
     }
 }
 
 #[test]
 fn an_empty_list_is_refused() {
-    let consensus = build_honest(0).view().consensus().clone();
-    let evidence = superblock_verifier::Evidence::new(consensus, None, 0, [0; 32]);
-    assert!(matches!(
-        superblock_verifier::decide(&evidence, &Default::default(), 0),
-        superblock_verifier::Decision::Refuse(UndecidedReason::NoVerifiableProof { tried_count: 0 })
-    ));
+    let consensus = Consensus::new(Parameters::default()).unwrap();
+    let mut verifier = Verifier::new(consensus, Policy::default(), &[], None, [0; 32]);
+    assert_eq!(verifier.draw_peer(), None);
+    assert_eq!(
+        verifier.evidence().check_quorum(),
+        Err(UndecidedReason::TooFewPeers { completed_count: 0, tried_count: 0 })
+    );
 }
 
 #[test]
 fn a_refuted_peer_has_answered_and_is_not_replaced() {
-    let honest = build_honest(TIP_HEIGHT);
-    let peers = [
-        (1, Peer::without_claim(Hearing::Awaited)),
-        (1, Peer::new(&honest).mark_unready()),
-        (48, Peer::new(&honest)),
-    ];
-    let mut driver = Driver::new(repeat_peers(peers));
-    for peer in [0, 1] {
-        driver.evidence.refute_peer(PeerIndex(peer), WrongReply::Malformed(String::new()));
-    }
+    let (mut driver, honest) = create_sync(Policy::default(), 1, Peer::without_claim(PeerState::Awaited), 50);
+    driver.peers[1] = Peer::new(&honest).mark_unready();
+    driver.ask_peers(8);
+    (0..2).for_each(|index| driver.refute_peer(index));
     driver.expect_adoption(&honest);
-    assert_eq!(driver.asked_count, 8);
 }

@@ -1,18 +1,19 @@
-//! Step 9: `minimum_work`, readiness, the clock and sparse spans.
+//! `minimum_work`, readiness, the clock and sparse spans.
 
-use superblock_verifier::{Hearing, PeerIndex, UndecidedReason, WrongReply};
+use superblock_verifier::{Missing, Policy, UndecidedReason};
 
 use crate::{audit::compute_required_bits, chains::*, harness::*};
 
 #[test]
-fn a_tip_below_minimum_work_is_refused_after_widening_and_without_a_download() {
+fn a_tip_below_minimum_work_is_refused_without_a_download() {
     let honest = build_honest(TIP_HEIGHT);
-    let (mut driver, work) = (Driver::new(vec![Peer::new(&honest); 50]), honest.tip().work);
-    driver.policy.minimum_work = work + 1;
-    assert_eq!(driver.expect_refusal(), UndecidedReason::BelowMinimumWork { work, minimum_work: work + 1 });
-    assert_eq!((driver.asked_count, driver.list_answered(&honest)), (32, vec![]));
-    driver.policy.minimum_work = work;
-    driver.expect_adoption(&honest);
+    let start_sync = |minimum_work| {
+        Driver::with_policy(Policy { minimum_work, ..Policy::default() }, [Peer::new(&honest)])
+    };
+    let work = honest.tip().work;
+    let expected = UndecidedReason::BelowMinimumWork { work, minimum_work: work + 1 };
+    assert_eq!(start_sync(work + 1).find_missing(&honest), Some(Missing::Eligibility(expected)));
+    start_sync(work).expect_adoption(&honest);
 }
 
 #[test]
@@ -25,10 +26,15 @@ fn a_ready_peer_must_claim_the_tip_or_be_settled_by_it() {
         Peer::new(&honest).mark_unready(),
         Peer::new(&build_honest(TIP_HEIGHT - K - 1)),
         Peer::new(&build_fork(1800, 100)),
-        Peer::new(&honest).alter_claim(|claim| claim.ancestors[0].1 = [0; 20]),
     ] {
-        assert_eq!(start_sync(other).expect_refusal(), UndecidedReason::NoReadyPeer);
+        assert_eq!(
+            start_sync(other).expect_missing(&honest),
+            Missing::Eligibility(UndecidedReason::NoReadyPeer)
+        );
     }
+    let mut driver = start_sync(Peer::new(&honest));
+    driver.refute_peer(1);
+    assert_eq!(driver.expect_missing(&honest), Missing::Eligibility(UndecidedReason::NoReadyPeer));
 }
 
 #[test]
@@ -41,10 +47,20 @@ fn the_block_k_deep_must_be_within_a_day_of_the_clock() {
         driver.expect_adoption(&honest);
     }
     driver.unix_time = timestamp + 86_401;
-    assert_eq!(driver.expect_refusal(), UndecidedReason::StaleChain { age_seconds: 86_401 });
+    assert_eq!(
+        driver.expect_missing(&honest),
+        Missing::Eligibility(UndecidedReason::StaleChain { age_seconds: 86_401 })
+    );
     driver.unix_time = timestamp - 86_401;
-    assert_eq!(driver.expect_refusal(), UndecidedReason::FutureChain { lead_seconds: 86_401 });
-    driver.policy.clock_tolerance_seconds = 86_401;
+    assert_eq!(
+        driver.expect_missing(&honest),
+        Missing::Eligibility(UndecidedReason::FutureChain { lead_seconds: 86_401 })
+    );
+    let mut driver = Driver::with_policy(
+        Policy { clock_tolerance_seconds: 86_401, ..Policy::default() },
+        [Peer::new(&honest)],
+    );
+    driver.unix_time = timestamp - 86_401;
     driver.expect_adoption(&honest);
 }
 
@@ -55,8 +71,8 @@ fn the_clock_never_selects_a_lighter_tip() {
     let mut driver =
         Driver::new(repeat_peers([(1, Peer::new(&late)), (1, Peer::new(&honest)), (20, Peer::new(&late))]));
     assert_eq!(
-        driver.expect_refusal(),
-        UndecidedReason::StaleChain { age_seconds: 250 * 600 - (200 - K) * 60 }
+        driver.expect_missing(&honest),
+        Missing::Eligibility(UndecidedReason::StaleChain { age_seconds: 250 * 600 - (200 - K) * 60 })
     );
 }
 
@@ -82,8 +98,9 @@ fn an_undisputed_dense_proof_needs_no_opening() {
 
 #[test]
 fn an_undisputed_forgery_fails_the_audit_of_its_sparse_span() {
-    let mut driver = Driver::from_chains(&[&build_forgery(TIP_HEIGHT, 1000)]);
-    assert_eq!(driver.expect_refusal(), UndecidedReason::NoVerifiableProof { tried_count: 1 });
+    let forgery = build_forgery(TIP_HEIGHT, 1000);
+    let mut driver = Driver::from_chains(&[&forgery]);
+    assert_eq!(driver.expect_missing(&forgery), Missing::Proof);
     assert!(has_unmined_block(driver.get_wrong_reply(0)));
 }
 
@@ -94,45 +111,11 @@ fn a_sparse_span_is_audited_for_half_of_its_work() {
     let start_block = Request::Block(start.height);
     let mut driver =
         Driver::new([Peer::new(&sparse).withhold_requests(move |request| request == start_block)]);
-    driver.expect_pending();
-    assert_eq!(driver.list_pending(&sparse), [start_block]);
-    driver.send_unrequested(&sparse, &[start_block]);
+    assert_eq!(driver.expect_missing(&sparse), Missing::Audit);
+    driver.fetch_data(&sparse, &[start_block]);
     assert_eq!(driver.expect_adoption(&sparse).chain().shown_work, start.work);
-    // Each sample gives one bit, the bound has a margin for rounding, and the score is low.
-    assert_eq!(driver.count_samples(&sparse), compute_required_bits(1) as usize + 1 + 64);
-}
-
-/// Returns whether the proof is requested while a window is open, after `header_count` headers.
-fn has_early_download(answer_count: usize, header_count: usize, proof_header_count: usize) -> bool {
-    let honest = build_honest(TIP_HEIGHT);
-    let peers = [(1, Peer::without_claim(Hearing::Overdue)), (answer_count, Peer::new(&honest))];
-    let mut driver = Driver::new(repeat_peers(peers));
-    driver.ask_peers(answer_count + 1 - driver.asked_count);
-    driver.send_headers(PeerIndex(1), &honest, proof_header_count);
-    driver.spend_headers(&honest, header_count);
-    let has_download = driver.list_pending(&honest) == [WHOLE_PROOF];
-    driver.evidence.set_hearing(PeerIndex(0), Hearing::Silent);
-    assert_eq!(driver.list_pending(&honest), [WHOLE_PROOF]);
-    has_download
-}
-
-#[test]
-fn downloads_cannot_spend_the_budget_before_eight_peers_are_heard() {
-    assert!(has_early_download(7, 99, 1));
-    assert!(!has_early_download(7, 100, K as usize + 1));
-    assert!(has_early_download(8, 100, 1));
-    assert!(has_early_download(7, 498, K as usize + 2));
-    assert!(!has_early_download(7, 499, K as usize + 2));
-}
-
-#[test]
-fn no_proof_is_downloaded_while_one_of_the_first_eight_claims_is_awaited() {
-    let honest = build_honest(TIP_HEIGHT);
-    let mut driver =
-        Driver::new(repeat_peers([(1, Peer::without_claim(Hearing::Awaited)), (7, Peer::new(&honest))]));
-    driver.evidence.refute_peer(PeerIndex(2), WrongReply::Malformed(String::new()));
-    driver.send_headers(PeerIndex(1), &honest, K as usize + 2);
-    assert_eq!(driver.list_pending(&honest), []);
+    // Each sample gives one bit, and the bound has a margin for rounding.
+    assert_eq!(driver.count_samples(&sparse), compute_required_bits(1) as usize + 1);
 }
 
 #[test]
@@ -141,5 +124,6 @@ fn a_slow_clock_does_not_set_aside_an_unready_claim() {
     let mut driver =
         Driver::new(repeat_peers([(1, Peer::new(&heavier).mark_unready()), (20, Peer::new(&lighter))]));
     driver.unix_time -= 3 * 3600;
-    assert_eq!(driver.expect_refusal(), UndecidedReason::NoReadyPeer);
+    assert_eq!(driver.expect_missing(&heavier), Missing::Eligibility(UndecidedReason::NoReadyPeer));
+    driver.expect_missing_comparison(&lighter, &[&heavier]);
 }

@@ -1,23 +1,31 @@
-//! Tests of the rule in `docs/security.md`, one module per step. `scripts/check-mutants` measures them.
+//! Tests of the rule in `docs/security.md`, through the public API. `scripts/check-mutants` measures them.
 
 mod chains;
 mod harness;
 mod peers;
+mod rounds;
 
 mod audit;
 mod budget;
 mod claims;
+mod clock;
 mod close_race;
 mod confirmations;
 mod contradictions;
 mod hearing;
+mod inherited_audit;
 mod leader;
 mod locating;
 mod overruling;
 mod remembered_audit;
+mod replies;
+mod requests;
 mod scores;
-mod screening;
 mod settling;
+mod signed_claims;
+mod stalls;
 mod stored_chain;
+mod timeouts;
 mod updates;
 mod waiver;
+mod windows;

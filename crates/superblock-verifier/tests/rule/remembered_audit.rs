@@ -1,6 +1,6 @@
 //! An audit's result as evidence in later syncs.
 
-use superblock_verifier::{RememberedAudit, Service, StoredChain};
+use superblock_verifier::{Missing, Policy, RememberedAudit, StoredChain};
 
 use crate::{
     audit::{build_leader, compute_required_bits},
@@ -13,8 +13,8 @@ fn summarize_audit(block_counts: &[u64], security_bits: u32) -> (Option<Remember
     let (honest, fork_height) = build_leader();
     let rivals: Vec<_> =
         block_counts.iter().map(|block_count| build_fork(fork_height, *block_count)).collect();
-    let mut driver = Driver::from_chains(&Vec::from_iter([&honest].into_iter().chain(&rivals)));
-    driver.policy.security_bits = security_bits;
+    let peers = Vec::from_iter([&honest].into_iter().chain(&rivals).map(Peer::new));
+    let mut driver = Driver::with_policy(Policy { security_bits, ..Policy::default() }, peers);
     rivals.iter().for_each(|rival| driver.locate_fork([&honest, rival], fork_height));
     (driver.expect_adoption(&honest).chain().audit, driver.count_samples(&honest))
 }
@@ -36,10 +36,13 @@ fn the_most_work_that_the_samples_show_is_remembered() {
     }
 }
 
+/// Contiguous headers decide the fork 40 deep without an audit. The audit of the one 100 deep opens all blocks.
 #[test]
-fn only_a_sampled_audit_above_a_ratio_of_one_tenth_is_remembered() {
+fn only_an_audit_above_a_ratio_of_one_tenth_is_remembered() {
     let honest = build_honest(TIP_HEIGHT);
-    for (depth, block_count, expected) in [(500, 50, false), (500, 51, true), (40, 30, false)] {
+    for (depth, block_count, expected) in
+        [(500, 50, false), (500, 51, true), (40, 30, false), (100, 80, true)]
+    {
         let rival = build_fork(TIP_HEIGHT - depth, block_count);
         let mut driver = Driver::from_chains(&[&honest, &rival]);
         driver.locate_fork([&honest, &rival], TIP_HEIGHT - depth);
@@ -66,16 +69,10 @@ fn build_stored() -> StoredChain {
 #[test]
 fn a_remembered_audit_serves_a_descendant_once_the_rival_has_opened_the_anchor() {
     let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(ANCHOR_HEIGHT, 200)];
-    let mut driver = Driver::with_stored(
-        build_stored(),
-        [Peer::new(&honest), Peer::without_data(&rival, Service::Prompt)],
-    );
-    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
-    assert_eq!(
-        (driver.list_pending(&honest), driver.list_pending(&rival)),
-        (vec![], vec![Request::Block(ANCHOR_HEIGHT)])
-    );
-    driver.send_unrequested(&rival, &[Request::Block(ANCHOR_HEIGHT)]);
+    let mut driver = Driver::with_stored(build_stored(), [Peer::new(&honest), Peer::without_data(&rival)]);
+    driver.fetch_data(&honest, &[WHOLE_PROOF]);
+    assert_eq!(driver.find_missing(&honest), Some(Missing::Comparison(driver.find_tips(&[&rival]))));
+    driver.fetch_data(&rival, &[Request::Block(ANCHOR_HEIGHT)]);
     assert_eq!(driver.expect_adoption(&honest).chain().audit, build_stored().audit);
     assert_eq!(driver.list_answered(&honest), [WHOLE_PROOF]);
 }
@@ -85,25 +82,17 @@ fn a_rival_that_is_heavier_or_lacks_the_anchor_requires_a_new_audit() {
     let honest = build_honest(TIP_HEIGHT);
     for rival in [build_fork(ANCHOR_HEIGHT, 201), build_fork(ANCHOR_HEIGHT - 1, 200), build_fork(1000, 200)] {
         let mut driver = Driver::with_stored(build_stored(), [Peer::new(&honest), Peer::new(&rival)]);
+        driver.fetch_data(&rival, &[Request::Block(ANCHOR_HEIGHT)]);
         assert_ne!(driver.expect_adoption(&honest).chain().audit, build_stored().audit);
         assert!(driver.count_samples(&honest) >= 16);
-        let is_beyond_tip =
-            |request: &Request| matches!(request, Request::Block(height) if *height > rival.tip().height);
-        assert!(!driver.list_answered(&rival).iter().any(is_beyond_tip));
     }
 }
 
 #[test]
 fn a_rival_that_stalls_before_it_opens_the_anchor_is_treated_like_any_other() {
     let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(ANCHOR_HEIGHT, 200)];
-    let mut driver = Driver::with_stored(
-        build_stored(),
-        [Peer::new(&honest), Peer::without_data(&rival, Service::Stalled)],
-    );
-    assert_eq!(
-        driver.expect_pending().blocker.unwrap().reason,
-        build_silent_claim_reason(&rival, &honest, &[1])
-    );
+    let mut driver = Driver::with_stored(build_stored(), [Peer::new(&honest), Peer::new_stalled(&rival)]);
+    driver.expect_missing_support(&honest, &[&rival]);
 }
 
 #[test]
@@ -114,15 +103,20 @@ fn a_leader_that_replaces_the_stored_tip_neither_uses_nor_inherits_the_audit() {
         None
     );
     let mut driver = Driver::with_stored(build_stored(), [Peer::new(&leader), Peer::new(&rival)]);
+    driver.fetch_data(&rival, &[Request::Block(ANCHOR_HEIGHT)]);
     driver.expect_adoption(&leader);
     assert!(driver.count_samples(&leader) >= 50);
 }
 
 #[test]
-fn no_search_starts_while_the_ancestry_of_the_stored_tip_is_missing() {
+fn the_audit_is_offered_but_not_used_while_the_ancestry_of_the_stored_tip_is_missing() {
     let [honest, rival] = [build_honest(2300), build_fork(ANCHOR_HEIGHT, 200)];
     let mut driver = Driver::with_stored(build_stored(), [Peer::new(&honest), Peer::new(&rival)]);
-    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
+    driver.fetch_data(&honest, &[WHOLE_PROOF]);
+    let audit = driver.evidence().find_remembered_audit(driver.find_tip(&honest), driver.find_tip(&rival));
+    assert_eq!(audit, build_stored().audit);
+    driver.fetch_data(&rival, &[Request::Block(ANCHOR_HEIGHT)]);
+    assert_eq!(driver.find_missing(&honest), Some(Missing::Proof));
     driver.expect_adoption(&honest);
     assert_eq!(driver.list_answered(&honest), [WHOLE_PROOF, Request::Ancestry]);
 }

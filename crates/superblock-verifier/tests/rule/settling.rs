@@ -1,6 +1,6 @@
-//! Step 4: lighter claims that the leader's last k blocks decide.
+//! Lighter claims that the leader's last k blocks decide.
 
-use superblock_verifier::{Service, WrongReply};
+use superblock_verifier::{Missing, WrongReply};
 
 use crate::{chains::*, harness::*};
 
@@ -8,8 +8,9 @@ use crate::{chains::*, harness::*};
 fn is_settled_by_proof(rivals: &[Peer]) -> bool {
     let honest = build_honest(TIP_HEIGHT);
     let mut driver = Driver::new([&[Peer::new(&honest)], rivals].concat());
-    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
-    let is_settled = driver.evidence.is_settled(driver.find_tip(&honest), driver.evidence.claims()[1].tip);
+    driver.fetch_data(&honest, &[WHOLE_PROOF]);
+    let is_settled =
+        driver.evidence().is_settled(driver.find_tip(&honest), driver.evidence().claims()[1].tip);
     driver.expect_adoption(&honest);
     assert_eq!(driver.list_answered(&honest) == [WHOLE_PROOF], is_settled);
     is_settled
@@ -24,7 +25,9 @@ fn a_tip_is_settled_down_to_k_deep() {
 
 #[test]
 fn a_fork_is_settled_by_a_named_ancestor_down_to_k_deep() {
-    for (depth, block_count, expected) in [(K, 20, true), (K + 1, 20, false), (K, 21, false), (5, 1, true)] {
+    for (depth, block_count, expected) in
+        [(K, 3, true), (K + 1, 3, false), (K, 4, false), (30, 29, true), (31, 30, false), (5, 1, true)]
+    {
         let rival = Peer::new(&build_fork(TIP_HEIGHT - depth, block_count));
         assert_eq!(is_settled_by_proof(&[rival]), expected, "{depth}, {block_count}");
     }
@@ -38,27 +41,27 @@ fn genesis_is_settled() {
 #[test]
 fn a_false_ancestor_does_not_settle_the_claim_of_another_peer() {
     let rival = build_fork(1900, 75);
-    let named = name_block(&build_honest(TIP_HEIGHT), 1974);
-    let liar = Peer::new(&rival).alter_claim(|claim| claim.ancestors[0] = named);
+    let named = read_short_hash(&build_honest(TIP_HEIGHT), 1974);
+    let liar = Peer::new(&rival).replace_parent(named);
     assert!(is_settled_by_proof(std::slice::from_ref(&liar)));
     assert!(!is_settled_by_proof(&[liar, Peer::new(&rival)]));
 }
 
 #[test]
-fn a_leader_that_names_the_rival_is_asked_only_for_its_proof() {
+fn a_leader_that_names_the_rival_needs_only_its_proof() {
     let [honest, parent] = [TIP_HEIGHT, TIP_HEIGHT - 1].map(build_honest);
-    let mut driver = Driver::new([Peer::new(&honest), Peer::without_data(&parent, Service::Stalled)]);
-    assert_eq!((driver.list_pending(&honest), driver.list_pending(&parent)), (vec![WHOLE_PROOF], vec![]));
+    let mut driver = Driver::new([Peer::new(&honest), Peer::new_stalled(&parent)]);
+    assert!(driver.evidence().is_settled(driver.find_tip(&honest), driver.find_tip(&parent)));
+    assert_eq!(driver.find_missing(&honest), Some(Missing::Proof));
     assert_eq!(driver.expect_adoption(&honest).overruled_peers(), []);
 }
 
 #[test]
 fn a_forger_cannot_settle_the_honest_claim_by_naming_it() {
     let [honest, forgery] = [build_honest(TIP_HEIGHT), build_forgery(1800, 201)];
-    let forger =
-        Peer::new(&forgery).alter_claim(|claim| claim.ancestors[0] = name_block(&honest, TIP_HEIGHT));
+    let forger = Peer::new(&forgery).replace_parent(read_short_hash(&honest, TIP_HEIGHT));
     let driver = Driver::new([forger.clone(), Peer::new(&forgery), Peer::new(&honest)]);
-    assert!(!driver.evidence.is_settled(driver.find_tip(&forgery), driver.find_tip(&honest)));
+    assert!(!driver.evidence().is_settled(driver.find_tip(&forgery), driver.find_tip(&honest)));
     let mut driver = Driver::new([forger, Peer::new(&honest)]);
     driver.expect_adoption(&honest);
     assert_eq!(driver.get_wrong_reply(0), Some(WrongReply::FalseAncestor { height: TIP_HEIGHT }));
@@ -68,5 +71,31 @@ fn a_forger_cannot_settle_the_honest_claim_by_naming_it() {
 fn a_claim_that_names_a_tip_is_near_it_before_any_header_arrives() {
     let [tip, descendant] = [TIP_HEIGHT, TIP_HEIGHT + 20].map(build_honest);
     let driver = Driver::from_chains(&[&tip, &descendant]);
-    assert!(driver.evidence.is_settled(driver.find_tip(&tip), driver.find_tip(&descendant)));
+    assert!(driver.evidence().is_settled(driver.find_tip(&tip), driver.find_tip(&descendant)));
+}
+
+#[test]
+fn a_false_ancestor_settles_nothing_if_another_peer_serves_the_proof() {
+    let [honest, fork] = [build_honest(TIP_HEIGHT), build_fork(1800, 201)];
+    let liar = Peer::without_data(&fork).replace_parent(read_short_hash(&honest, TIP_HEIGHT));
+    let mut driver = Driver::new([liar, Peer::new(&honest), Peer::without_claim(PeerState::Silent)]);
+    driver.send_answers(2, &fork, &[WHOLE_PROOF]);
+    driver.expect_missing_comparison(&fork, &[&honest]);
+}
+
+#[test]
+fn a_rival_is_settled_by_a_claim_of_the_same_peer_that_is_near_and_no_lighter() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1800, 190)];
+    for (index, other, expected) in [
+        (1, build_honest(1990), true),
+        (1, build_fork(1995, 1), true),
+        (1, build_honest(TIP_HEIGHT + K), true),
+        (1, build_honest(1989), false),
+        (2, build_honest(1990), false),
+    ] {
+        let mut driver = Driver::from_chains(&[&honest, &rival, &honest]);
+        driver.add_claim(index, &other);
+        let expected = (!expected).then(|| Missing::Comparison(driver.find_tips(&[&rival])));
+        assert_eq!(driver.run_sync(&honest).err(), expected);
+    }
 }

@@ -2,7 +2,8 @@
 
 use superblock_chain::Work;
 use superblock_proof::{AncestryProof, ProofError};
-use superblock_verifier::{Hearing, PeerIndex, StoredChain, StoredTipRelation, UndecidedReason, WrongReply};
+use superblock_verifier::{Missing, StoredChain, StoredTipRelation, UndecidedReason, WrongReply};
+use superblock_wire::Response;
 
 use crate::{
     audit::{build_leader, compute_required_bits, compute_sample_bits},
@@ -20,8 +21,8 @@ fn no_tip_below_the_stored_work_is_adopted() {
         [build_honest(TIP_HEIGHT), build_honest(TIP_HEIGHT - 1), build_fork(TIP_HEIGHT - 1, 1)];
     let (work, stored_work) = (parent.tip().work, stored.tip().work);
     assert_eq!(
-        start_sync(&stored, &parent, 8).expect_refusal(),
-        UndecidedReason::BelowStoredWork { work, stored_work }
+        start_sync(&stored, &parent, 8).expect_missing(&parent),
+        Missing::Eligibility(UndecidedReason::BelowStoredWork { work, stored_work })
     );
     let common_block = parent.tip();
     let relation = start_sync(&stored, &sibling, 8).expect_adoption(&sibling).stored_tip_relation();
@@ -41,21 +42,19 @@ fn an_ancestry_proof_is_needed_only_below_the_block_k_deep() {
         let chain = driver.expect_adoption(&honest);
         assert_eq!(chain.stored_tip_relation(), Some(StoredTipRelation::Extended));
         assert_eq!(chain.chain(), &store_chain(&honest));
-        assert_eq!(
-            (driver.list_answered(&honest), driver.get_tip(&honest).has_ancestry()),
-            (expected, depth > K)
-        );
+        assert_eq!(driver.list_answered(&honest), expected);
     }
 }
 
 #[test]
-fn the_proof_and_the_ancestry_are_each_requested_until_they_arrive() {
+fn the_proof_and_the_ancestry_are_both_required_in_either_order() {
     let honest = build_honest(TIP_HEIGHT);
     for [first, second] in [[WHOLE_PROOF, Request::Ancestry], [Request::Ancestry, WHOLE_PROOF]] {
         let mut driver = start_sync(&build_honest(1500), &honest, 1);
-        driver.send_unrequested(&honest, &[first]);
-        assert_eq!(driver.list_pending(&honest), [second]);
-        driver.expect_adoption(&honest);
+        driver.fetch_data(&honest, &[first]);
+        assert_eq!(driver.find_missing(&honest), Some(Missing::Proof));
+        driver.fetch_data(&honest, &[second]);
+        assert_eq!(driver.find_missing(&honest), None);
     }
 }
 
@@ -64,21 +63,25 @@ fn an_ancestry_proof_serves_only_its_own_tip() {
     let [honest, other] = [build_honest(TIP_HEIGHT), build_fork(1999, 1)];
     let mut driver =
         Driver::with_stored(store_chain(&build_honest(1500)), [Peer::new(&honest), Peer::new(&other)]);
-    driver.send_unrequested(&other, &[Request::Ancestry]);
-    driver.send_unrequested(&honest, &[WHOLE_PROOF]);
-    assert_eq!(driver.list_pending(&honest), [Request::Ancestry]);
+    driver.fetch_data(&other, &[Request::Ancestry]);
+    driver.fetch_data(&honest, &[WHOLE_PROOF]);
+    assert_eq!((driver.find_missing(&honest), driver.get_wrong_reply(1)), (Some(Missing::Proof), None));
 }
 
 #[test]
 fn a_wrong_ancestry_proof_refutes_only_its_sender() {
     let honest = build_honest(TIP_HEIGHT);
-    let mut driver = start_sync(&build_honest(1500), &honest, 2);
-    let ancestry = AncestryProof::build(&**build_fork(1400, 600).view(), 1500).unwrap().unwrap();
-    driver.evidence.add_ancestry(PeerIndex(0), driver.find_tip(&honest), ancestry);
-    assert_eq!(driver.expect_adoption(&honest).stored_tip_relation(), Some(StoredTipRelation::Extended));
-    let expected =
-        WrongReply::Proof(ProofError::WrongHistory { hash: read_block(&honest, TIP_HEIGHT - K).hash });
-    assert_eq!([0, 1].map(|peer| driver.get_wrong_reply(peer)), [Some(expected), None]);
+    for known in [&[][..], &[WHOLE_PROOF]] {
+        let mut driver = start_sync(&build_honest(1500), &honest, 2);
+        driver.fetch_data(&honest, known);
+        let ancestry = AncestryProof::build(&**build_fork(1400, 600).view(), 1500).unwrap().unwrap();
+        let id = driver.open_round(to_endpoint(0), &honest, &[Request::Ancestry]).unwrap();
+        driver.send_responses(id, &[Response::Ancestry(Some(ancestry))]);
+        assert_eq!(driver.expect_adoption(&honest).stored_tip_relation(), Some(StoredTipRelation::Extended));
+        let expected =
+            WrongReply::Proof(ProofError::WrongHistory { hash: read_block(&honest, TIP_HEIGHT - K).hash });
+        assert_eq!([0, 1].map(|peer| driver.get_wrong_reply(peer)), [Some(expected), None]);
+    }
 }
 
 #[test]
@@ -96,13 +99,13 @@ fn a_proof_that_bypasses_the_stored_chain_is_a_reorg_whatever_its_history_has() 
     let miner = Miner::fork_honest(1880, 1).mine_at_level(20, 5).replace_history(&stored);
     let forgery = miner.mine_blocks(60).build_chain();
     let mut driver = start_sync(&stored, &forgery, 1);
-    driver.send_unrequested(&forgery, &[WHOLE_PROOF]);
+    driver.fetch_data(&forgery, &[WHOLE_PROOF]);
     let mut ancestry = AncestryProof::build(&**forgery.view(), 1900).unwrap().unwrap();
     let record = stored.view().read_tip().unwrap();
     (ancestry.hash, ancestry.payload_root) = (record.hash, record.payload_root);
-    driver.evidence.add_ancestry(PeerIndex(0), driver.find_tip(&forgery), ancestry);
-    assert!(driver.get_tip(&forgery).has_ancestry());
-    assert!(!driver.list_pending(&forgery).is_empty());
+    let id = driver.open_round(to_endpoint(0), &forgery, &[Request::Ancestry]).unwrap();
+    driver.send_responses(id, &[Response::Ancestry(Some(ancestry))]);
+    assert_eq!(driver.find_missing(&forgery), Some(Missing::Audit));
 }
 
 #[test]
@@ -118,7 +121,7 @@ fn a_forgery_that_does_not_extend_the_stored_tip_fails_its_audit() {
     let forgery = Miner::fork_honest(1800, 1).append_unmined(150).mine_at_level(150, 6).build_chain();
     Driver::from_chains(&[&forgery]).expect_adoption(&forgery);
     let mut driver = start_sync(&build_honest(TIP_HEIGHT), &forgery, 1);
-    assert_eq!(driver.expect_refusal(), UndecidedReason::NoVerifiableProof { tried_count: 1 });
+    assert_eq!(driver.expect_missing(&forgery), Missing::Proof);
     assert!(has_unmined_block(driver.get_wrong_reply(0)));
 }
 
@@ -135,10 +138,9 @@ fn a_reorg_is_audited_against_the_stored_floor() {
     let stored = build_fork(fork_height, 300);
     for shown_work in [stored.tip().work, stored.tip().work - compute_work(100)] {
         let state = StoredChain { shown_work, ..store_chain(&stored) };
-        let mut driver = Driver::with_stored(state, vec![Peer::new(&honest); 50]);
+        let mut driver = Driver::with_stored(state, vec![Peer::new(&honest); 12]);
         assert_eq!(driver.expect_adoption(&honest).chain().audit, None);
         assert_eq!(driver.count_samples(&honest), compute_sample_count(&stored, &honest, shown_work));
-        assert_eq!(driver.asked_count, 8);
     }
 }
 
@@ -171,14 +173,11 @@ fn build_race(stored_count: u64) -> (Chain, Chain) {
 }
 
 #[test]
-fn a_stored_close_race_within_580_headers_is_audited_in_full_without_widening() {
+fn a_stored_close_race_within_580_headers_is_audited_in_full_despite_supporters() {
     let (stored, leader) = build_race(850);
     let mut driver = start_sync(&stored, &leader, 50);
     driver.expect_adoption(&leader);
-    assert_eq!(
-        (driver.count_samples(&leader), driver.asked_count),
-        (compute_sample_count(&stored, &leader, stored.tip().work), 8)
-    );
+    assert_eq!(driver.count_samples(&leader), compute_sample_count(&stored, &leader, stored.tip().work));
 }
 
 #[test]
@@ -188,7 +187,6 @@ fn with_twelve_supporters_a_costlier_stored_close_race_is_audited_up_to_the_rati
         let mut driver = start_sync(&stored, &leader, list_size);
         driver.expect_adoption(&leader);
         assert_eq!(driver.count_samples(&leader), compute_sample_count(&stored, &leader, work));
-        assert_eq!(driver.asked_count, list_size.min(32));
     }
 }
 
@@ -205,20 +203,16 @@ fn the_ratio_of_a_stored_close_race_is_measured_from_the_common_block() {
 }
 
 #[test]
-fn the_full_audit_of_a_stored_close_race_waits_for_possible_supporters() {
-    let (stored, leader) = build_race(930);
-    let peers = repeat_peers([(11, Peer::new(&leader)), (1, Peer::without_claim(Hearing::Overdue))]);
-    let mut driver = Driver::with_stored(store_chain(&stored), peers);
-    driver.expect_pending();
-    assert_eq!((driver.asked_count, driver.count_samples(&leader)), (12, 0));
-}
-
-#[test]
 fn a_stored_close_race_beyond_the_budget_is_refused_without_supporters() {
     let (stored, leader) = build_race(990);
     let (leader_work, rival_work) = (leader.tip().work, stored.tip().work);
     let expected = UndecidedReason::CloseRace { fork_height: 0, leader_work, rival_work };
-    assert_eq!(start_sync(&stored, &leader, 11).expect_refusal(), expected);
+    let mut driver = start_sync(&stored, &leader, 11);
+    assert_eq!(driver.expect_missing(&leader), Missing::Audit);
+    let (evidence, tip) = (driver.evidence(), driver.find_tip(&leader));
+    let requirement = evidence.find_stored_requirement(tip).unwrap();
+    assert_eq!(evidence.find_audit_gap(tip, leader.proof(), &requirement), None);
+    assert_eq!(evidence.find_close_race(tip, &requirement), Some(expected));
 }
 
 #[test]
@@ -227,5 +221,5 @@ fn a_costly_reorg_that_is_no_close_race_is_audited_as_usual() {
     let mut driver = start_sync(&stored, &leader, 50);
     driver.spend_headers(&leader, 580);
     driver.expect_adoption(&leader);
-    assert_eq!((driver.count_samples(&leader), driver.asked_count), (66, 8));
+    assert_eq!(driver.count_samples(&leader), 66);
 }

@@ -1,23 +1,27 @@
 //! Unauthenticated proof data: it verifies itself, and blames nobody.
 
 use superblock_proof::Update;
-use superblock_verifier::{HEADER_BUDGET, PeerIndex, StoredTipRelation};
+use superblock_verifier::{HEADER_BUDGET, Missing, StoredTipRelation, UndecidedReason};
+use superblock_wire::encode;
 
 use crate::{chains::*, harness::*};
 
 fn add_update(driver: &mut Driver, chain: &Chain, update: Update) -> bool {
-    driver.evidence.add_update(PeerIndex(0), driver.find_tip(chain), update, false)
+    let id = driver.open_round(to_endpoint(0), chain, &[WHOLE_PROOF, Request::Ancestry]).unwrap();
+    let is_accepted = driver.verifier.add_update(id, &encode(&update), u16::MAX);
+    assert_eq!(driver.is_open(id), !is_accepted);
+    is_accepted
 }
 
 /// Asserts that `update` is discarded whole: it adds no header, spends no budget and refutes no peer.
 #[track_caller]
-fn check_discarded(mut driver: Driver, chain: &Chain, update: Update) {
+fn check_discarded(mut driver: Driver, chain: &Chain, update: Update, expected: Missing) {
     let count_headers =
-        |driver: &Driver| (driver.evidence.count_headers(), driver.get_tip(chain).walk().headers().len());
+        |driver: &Driver| (driver.evidence().count_headers(), driver.get_tip(chain).walk().headers().len());
     let header_counts = count_headers(&driver);
     assert!(!add_update(&mut driver, chain, update));
     assert_eq!((count_headers(&driver), driver.get_wrong_reply(0)), (header_counts, None));
-    assert_eq!(driver.list_pending(chain), [WHOLE_PROOF]);
+    assert_eq!(driver.find_missing(chain), Some(expected));
 }
 
 #[test]
@@ -34,8 +38,8 @@ fn an_update_is_all_that_a_new_or_returning_client_needs() {
         let relation = driver.expect_adoption(&honest).stored_tip_relation();
         assert_eq!(relation, stored_height.map(|_| StoredTipRelation::Extended));
         assert_eq!(
-            (driver.round_count, driver.evidence.get_header_count(PeerIndex(0))),
-            (0, 1 + header_count)
+            (driver.list_answered(&honest), driver.evidence().peers()[0].header_count),
+            (vec![], 1 + header_count)
         );
     }
 }
@@ -46,9 +50,8 @@ fn an_update_serves_a_later_tip_of_the_same_chain() {
     let mut driver =
         Driver::with_stored(store_chain(&build_honest(1509)), [Peer::new(&older), Peer::new(&newer)]);
     assert!(add_update(&mut driver, &older, Update::build(&older, 1504).unwrap()));
-    driver.send_headers(PeerIndex(1), &newer, 1);
-    driver.expect_adoption(&newer);
-    assert_eq!(driver.round_count, 0);
+    driver.fetch_data(&newer, &[Request::Proof(1)]);
+    assert_eq!(driver.find_missing(&newer), None);
 }
 
 #[test]
@@ -58,7 +61,7 @@ fn a_wrong_ancestry_in_an_update_is_ignored() {
     let mut update = Update::build(&honest, 1504).unwrap();
     update.later_hashes[4].0[0] ^= 1;
     add_update(&mut driver, &honest, update);
-    assert_eq!((driver.list_pending(&honest), driver.get_wrong_reply(0)), (vec![Request::Ancestry], None));
+    assert_eq!((driver.find_missing(&honest), driver.get_wrong_reply(0)), (Some(Missing::Proof), None));
 }
 
 #[test]
@@ -68,24 +71,34 @@ fn a_malformed_empty_or_foreign_update_is_discarded() {
     malformed.segment.body.pop();
     empty.segment = honest.slice_segment(1..1);
     for update in [malformed, empty, Update::build(&build_fork(1999, 1), 0).unwrap()] {
-        check_discarded(Driver::from_chains(&[&honest]), &honest, update);
+        check_discarded(Driver::from_chains(&[&honest]), &honest, update, Missing::Proof);
     }
 }
 
 #[test]
 fn an_update_that_would_refute_a_tip_or_a_claimant_is_discarded() {
     let invalid = Miner::fork_honest(TIP_HEIGHT, 1).append_unmined(1).mine_blocks(5).build_chain();
-    check_discarded(Driver::from_chains(&[&invalid]), &invalid, Update::build(&invalid, 0).unwrap());
+    check_discarded(
+        Driver::from_chains(&[&invalid]),
+        &invalid,
+        Update::build(&invalid, 0).unwrap(),
+        Missing::Proof,
+    );
 
     let honest = build_honest(TIP_HEIGHT);
-    let liar = Peer::new(&honest).alter_claim(|claim| claim.ancestors[0].1 = [0; 20]);
-    check_discarded(Driver::new([liar, Peer::new(&honest)]), &honest, Update::build(&honest, 0).unwrap());
+    let liar = Peer::new(&honest).replace_parent([0; 20]);
+    check_discarded(
+        Driver::new([liar, Peer::new(&honest)]),
+        &honest,
+        Update::build(&honest, 0).unwrap(),
+        Missing::Proof,
+    );
 
     let miner = Miner::fork_honest(1990, 1).mine_blocks(5).replace_history(&build_honest(1995));
     let unbound = miner.mine_blocks(5).build_chain();
     let mut driver = Driver::from_chains(&[&unbound]);
-    driver.send_unrequested(&unbound, &[Request::Block(TIP_HEIGHT - K)]);
-    check_discarded(driver, &unbound, Update::build(&unbound, 0).unwrap());
+    driver.fetch_data(&unbound, &[Request::Block(TIP_HEIGHT - K)]);
+    check_discarded(driver, &unbound, Update::build(&unbound, 0).unwrap(), Missing::Proof);
 }
 
 #[test]
@@ -97,5 +110,22 @@ fn an_update_cannot_exceed_the_budget() {
     assert!(add_update(&mut driver, &honest, update.clone()));
     let mut driver = Driver::from_chains(&[&honest]);
     driver.spend_headers(&honest, HEADER_BUDGET - update.segment.header_count as usize + 1);
-    check_discarded(driver, &honest, update);
+    check_discarded(driver, &honest, update, Missing::Eligibility(UndecidedReason::HeaderBudget));
+}
+
+#[test]
+fn an_update_must_be_within_its_header_limit_and_answers_no_opening_or_claim_request() {
+    let honest = build_honest(TIP_HEIGHT);
+    let update = Update::build(&honest, 0).unwrap();
+    let (body, header_count) = (encode(&update), update.segment.header_count as u16);
+    let mut driver = Driver::from_chains(&[&honest]);
+    let claim_id =
+        driver.verifier.open_claim_request(to_endpoint(0), superblock_verifier::ClaimKind::Refresh);
+    assert!(!driver.verifier.add_update(claim_id, &body, header_count));
+    let id = driver.open_round(to_endpoint(0), &honest, &[WHOLE_PROOF, Request::Block(5)]).unwrap();
+    assert!(!driver.verifier.add_update(id, &body, header_count - 1));
+    assert!(!driver.verifier.add_update(id, &body[1..], header_count));
+    assert!(driver.verifier.add_update(id, &body, header_count));
+    let questions = Vec::from_iter(driver.verifier.list_questions(id));
+    assert!(driver.is_open(id) && matches!(questions[..], [superblock_wire::Request::Opening(_)]));
 }
