@@ -93,6 +93,12 @@ impl Network {
         let core_list = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
         devnet.nodes[1].arguments.splice(..0, ["taskset".into(), "-c".into(), core_list]);
         devnet.nodes[1].arguments.push("--json".into());
+        // Nodes that follow the miner see it at different heights, and would then build different forks.
+        for node in &mut devnet.nodes {
+            if let Some(index) = node.arguments.iter().position(|argument| argument == "--honest-directory") {
+                node.arguments.drain(index..index + 2);
+            }
+        }
         devnet.start_nodes(&Interrupt::default())?;
         devnet.check_unopposed_fork()?;
         let start_time = Instant::now();
