@@ -54,10 +54,11 @@ pub(super) enum Event {
     AncestorProofBuild,
     UnknownTip,
     UnsegmentedReply,
+    DiskWait,
 }
 
 /// The name and help of each counter, in the order of the variants of [`Event`].
-const EVENT_DESCRIPTIONS: [(&str, &str); 7] = [
+const EVENT_DESCRIPTIONS: [(&str, &str); 8] = [
     ("datagram_reply_bytes", "Bytes of sent datagrams"),
     ("claim_signatures", "Signed batches of claims"),
     ("missing_stripes", "Claims that were sent without the requested stripe"),
@@ -65,6 +66,7 @@ const EVENT_DESCRIPTIONS: [(&str, &str); 7] = [
     ("ancestor_proof_builds", "Proofs that were built for a recent block below the tip"),
     ("unknown_tips", "Batches for a tip that the node does not serve"),
     ("unsegmented_replies", "Replies that the kernel accepted only without segmentation offload"),
+    ("disk_waits", "Long turns of the scheduler with a major page fault"),
 ];
 
 fn get_request_label(request: &Request) -> &'static str {

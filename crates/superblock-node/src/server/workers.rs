@@ -19,6 +19,7 @@ use tokio::{
 
 use super::{
     datagrams::DatagramService,
+    metrics::Event,
     scheduler::Class,
     source_filter::{FILTER_INTERVAL, SourceFilter},
 };
@@ -46,10 +47,12 @@ struct DiskMonitor {
 }
 
 impl DiskMonitor {
-    fn record_long_turn(&mut self, major_fault_count: i64, now: Instant) {
-        if std::mem::replace(&mut self.major_fault_count, major_fault_count) != major_fault_count {
-            self.cold_until = Some(now + COLD_DURATION);
-        }
+    /// Returns whether the turn waited for the disk.
+    fn record_long_turn(&mut self, major_fault_count: i64, now: Instant) -> bool {
+        let has_waited =
+            std::mem::replace(&mut self.major_fault_count, major_fault_count) != major_fault_count;
+        self.cold_until = self.cold_until.max(has_waited.then_some(now + COLD_DURATION));
+        has_waited
     }
 
     fn is_cold(&self, now: Instant) -> bool {
@@ -89,7 +92,8 @@ impl Workers {
             }
         }
         if start_time.elapsed() > 2 * TURN_DURATION {
-            self.disk.lock().record_long_turn(count_major_faults(), Instant::now());
+            let has_waited = self.disk.lock().record_long_turn(count_major_faults(), Instant::now());
+            service.server.metrics.record_events(Event::DiskWait, has_waited.into());
         }
         true
     }
