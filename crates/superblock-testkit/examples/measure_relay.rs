@@ -49,17 +49,19 @@ struct Arguments {
     /// Give nodes 1 and 2 one key, and pause each in turn for 2 s.
     #[arg(long)]
     failover: bool,
-    /// The address at which the nodes reach each other. They then listen on every address.
+    /// The address at which the nodes reach each other.
     #[arg(long)]
     peer_host: Option<Host>,
+    /// The local address to which `peer_host` leads.
+    #[arg(long, default_value = "127.0.0.1", requires = "peer_host")]
+    listen_ip: Ipv4Addr,
 }
 
-fn set_peer_host(node: &mut DevnetNode, host: &Host) {
-    node.release_udp_ports();
+fn set_peer_host(node: &mut DevnetNode, host: &Host, listen_ip: Ipv4Addr) {
     let port = node.peer_address().port;
     let listen_arguments =
         node.arguments.iter_mut().filter(|argument| **argument == format!("127.0.0.1:{port}"));
-    listen_arguments.for_each(|argument| *argument = format!("0.0.0.0:{port}"));
+    listen_arguments.for_each(|argument| *argument = format!("{listen_ip}:{port}"));
     let relayed_peers = node.network.iter_mut().flat_map(|network| &mut network.peers);
     node.peers.iter_mut().chain(relayed_peers).for_each(|peer| peer.host = host.clone());
 }
@@ -158,15 +160,14 @@ fn main() -> Result<()> {
         devnet.nodes[0].peers.push(devnet.network.peers[1].clone());
     }
     if let Some(host) = &arguments.peer_host {
-        devnet.nodes.iter_mut().for_each(|node| set_peer_host(node, host));
+        devnet.nodes.iter_mut().for_each(|node| set_peer_host(node, host, arguments.listen_ip));
     }
     devnet.start_nodes(&Interrupt::default())?;
     thread::sleep(WARMUP_DURATION);
 
     let network = &devnet.network;
-    let get_address =
-        |index: usize| network.peers[index].to_socket_address().context("a node has no IP address");
-    let socket = bind_client(1, get_address(0)?)?;
+    let get_address = |index: usize| SocketAddr::from((arguments.listen_ip, network.peers[index].port));
+    let socket = bind_client(1, get_address(0))?;
     socket2::SockRef::from(&socket).set_recv_buffer_size(4 << 20)?;
     socket.set_read_timeout(Some(Duration::from_secs(2)))?;
     let read_counters = || {
@@ -181,7 +182,7 @@ fn main() -> Result<()> {
     let get_send_time = |index: u32| start_time + RUN_DURATION * index / request_count;
     let (mut latencies, claim_count) = thread::scope(|scope| {
         let flood =
-            arguments.flood.map(|index| scope.spawn(move || flood_node(get_address(index)?, start_time)));
+            arguments.flood.map(|index| scope.spawn(move || flood_node(get_address(index), start_time)));
         let pauses =
             arguments.failover.then(|| scope.spawn(|| devnet.nodes[1..3].iter().try_for_each(pause_node)));
         let receiver = scope.spawn(|| receive_replies(&socket, network, get_send_time));
