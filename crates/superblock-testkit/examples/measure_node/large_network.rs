@@ -121,6 +121,8 @@ pub fn run(
     let mut advertised_peers = Vec::new();
     for (index, node) in devnet.nodes.iter_mut().enumerate() {
         node.release_udp_ports();
+        // A relay's sockets could take the released port of a node that has not started.
+        node.network.iter_mut().for_each(|network| network.peers.clear());
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))?;
         let (address, side_ip) = (listener.local_addr()?, get_side_ip(index));
         advertised_peers.push(PeerAddress::new(node.peer_address().key, address));
