@@ -160,7 +160,7 @@ impl Refusal<'_> {
             support.supporter_count += usize::from(is_reliable && tip_count == Some(2));
             // A peer that is unready or on a third chain leaves the sample.
             support.sample_size += usize::from(!is_reliable || tip_count != Some(0));
-            is_unserved |= !is_reliable && traffic.measure_longest_wait(ROUND_TIMEOUT) >= wait;
+            is_unserved |= !is_reliable && traffic.measure_longest_wait(self.record.elapsed) >= wait;
         }
         is_unserved && support.has_quorum() != Some(true)
     }
