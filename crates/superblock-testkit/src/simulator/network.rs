@@ -27,6 +27,8 @@ use crate::adversary::Action;
 
 /// Far above the events of any sync, so that reaching it shows a livelock.
 const EVENT_LIMIT: usize = 1_000_000;
+/// The same for the timeouts of one sync. A driver that gets this many spins.
+pub(super) const TIMEOUT_LIMIT: usize = 5000;
 
 /// A datagram on its way to the client.
 #[derive(Clone)]
@@ -74,6 +76,7 @@ struct Network<'a> {
     /// By the time at which each reaches the client's link, and then by the order of creation.
     replies: BTreeMap<(Duration, usize), Reply>,
     reply_count: usize,
+    timeout_count: usize,
     /// The replies that have reached [`SyncSetup::reply_filter`].
     filtered_count: usize,
     /// The open connections, by serial.
@@ -96,6 +99,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         uplink_free_time: Duration::ZERO,
         replies: BTreeMap::new(),
         reply_count: 0,
+        timeout_count: 0,
         filtered_count: 0,
         connections: BTreeMap::new(),
         relays: Relays::new(setup),
@@ -297,7 +301,15 @@ impl<'a> Network<'a> {
         let is_due = |time: Duration| time <= self.now;
         let packet = packet.filter(|(time, _)| is_due(*time));
         match packet.filter(|_| !is_due(timeout) || self.random.random()) {
-            None => self.machine.handle_input(self.now, Input::Timeout),
+            None => {
+                self.timeout_count += 1;
+                assert!(
+                    self.timeout_count <= TIMEOUT_LIMIT,
+                    "the client has set {TIMEOUT_LIMIT} timers by {:?}",
+                    self.now
+                );
+                self.machine.handle_input(self.now, Input::Timeout);
+            }
             Some((time, source)) => {
                 self.downlink_free_time = time;
                 match source {

@@ -18,7 +18,7 @@ use self::{
     node::Core,
     relay::{Relay, RelayEvent},
 };
-use super::{Responder, SimulatedPeer, SyncSetup};
+use super::{Responder, SimulatedPeer, SyncSetup, network::TIMEOUT_LIMIT};
 
 /// The share of the phones that have no stored chain.
 const NEW_PHONE_SHARE: f64 = 0.1;
@@ -117,6 +117,7 @@ struct Phone {
     connections: BTreeMap<ConnectionId, Connection>,
     request_count: usize,
     connection_count: usize,
+    timeout_count: usize,
 }
 
 struct Node {
@@ -224,13 +225,24 @@ impl Population<'_> {
         let start_time = self.queue.now;
         self.phones.insert(
             index,
-            Phone { machine, nodes, start_time, timer, connections, request_count, connection_count },
+            Phone {
+                machine,
+                nodes,
+                timeout_count: 0,
+                start_time,
+                timer,
+                connections,
+                request_count,
+                connection_count,
+            },
         );
         self.poll_phone(index);
     }
 
     fn deliver_input(&mut self, index: usize, input: Input) {
         let Some(phone) = self.phones.get_mut(&index) else { return };
+        phone.timeout_count += usize::from(input == Input::Timeout);
+        assert!(phone.timeout_count <= TIMEOUT_LIMIT, "phone {index} has set {TIMEOUT_LIMIT} timers");
         phone.machine.handle_input(self.queue.now - phone.start_time, input);
         self.poll_phone(index);
     }
