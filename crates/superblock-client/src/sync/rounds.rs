@@ -21,7 +21,7 @@ const TRIAL_HEADER_COUNT: u16 = 4;
 const MERGE_RETRY_HEADER_COUNT: u16 = 2 * SEGMENT_HEADER_LIMIT as u16;
 /// A machine with this many open rounds gets none for a late claim, which bounds the claims that it can add.
 const OPEN_ROUND_LIMIT: usize = 3;
-/// Beyond this many open rounds about one tip, a further one gets only a trial of the proof.
+/// Beyond this many open rounds about one tip, a machine's first gets only a trial of the proof.
 const FULL_ROUND_LIMIT: usize = 7;
 
 pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
@@ -142,8 +142,9 @@ fn open_tip_rounds(state: &mut SyncState, tip: TipIndex, query: &Query) {
     {
         let answered_rounds = &state.get_machine(endpoint).answered_rounds;
         let is_trial = has_wrong_reply && answered_rounds.is_empty();
-        let is_crowded = state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip)).count()
-            >= FULL_ROUND_LIMIT;
+        let is_crowded = answered_rounds.is_empty()
+            && state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip)).count()
+                >= FULL_ROUND_LIMIT;
         let extent = extent.map(|extent| {
             if is_crowded || (is_trial && extent == ProofExtent::Whole) { ProofExtent::Trial } else { extent }
         });

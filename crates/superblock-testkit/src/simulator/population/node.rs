@@ -1,18 +1,20 @@
 //! One core that receives packets first, and spends the rest of its time on requests in the node's order of work.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::LazyLock, time::Duration};
+
+use superblock_node::server::ServerLimits;
 
 /// The time of receiving or of sending one packet on a core of speed 1. These costs give 20 such cores about the
 /// capacity that `docs/performance.md` has for machines behind tunnels.
 pub(super) const PACKET_COST: Duration = Duration::from_micros(30);
 /// The packets that can wait for their interrupt. Only a packet beyond these is dropped at no cost.
 const RING_LENGTH: u32 = 64;
-/// A datagram that has waited longer is dropped, because its phone has repeated it.
-const DATAGRAM_LIFETIME: Duration = Duration::from_secs(1);
 /// The handshakes that can wait before connects are dropped.
 const BACKLOG_LENGTH: usize = 8;
 /// Under contention, answered phones get this many times the time of new ones.
 const ADMITTED_WEIGHT: f64 = 6.0;
+
+static LIMITS: LazyLock<ServerLimits> = LazyLock::new(ServerLimits::default);
 
 /// What a job is, as far as the order of work depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +59,8 @@ impl JobKind {
 
 impl<J> QueuedJob<J> {
     fn has_expired(&self, now: Duration) -> bool {
-        matches!(self.kind, JobKind::Claim | JobKind::Data) && self.arrival_time + DATAGRAM_LIFETIME < now
+        matches!(self.kind, JobKind::Claim | JobKind::Data)
+            && self.arrival_time + LIMITS.datagram_queue_timeout < now
     }
 }
 
@@ -165,7 +168,7 @@ mod tests {
             index
         });
         assert_eq!(order, [0, 199, 1, 2, 3, 4, 5, 6, 198]);
-        assert_eq!(core.take_job(2 * DATAGRAM_LIFETIME), None);
+        assert_eq!(core.take_job(2 * LIMITS.datagram_queue_timeout), None);
     }
 
     #[test]
