@@ -89,7 +89,14 @@ fn count_refuted_claimants(evidence: &Evidence, tip: TipIndex) -> usize {
 /// Returns the machines to ask about `tip` now: none while one is on time, one at first, and for each that has
 /// been slow or wrong two, or six if the round is small.
 fn select_machines(state: &SyncState, tip: TipIndex, is_download: bool) -> Vec<Endpoint> {
-    if list_timely_requests(state).any(|(_, purpose)| is_round_for(purpose, tip)) {
+    // The majority may be overloaded, and its stalls would change nothing.
+    let may_be_busy = state.has_datagram_answer() && !state.is_minority_tip(tip);
+    let mut open_rounds = state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip));
+    let is_hedge = open_rounds.clone().next().is_some();
+    if list_timely_requests(state).any(|(_, purpose)| is_round_for(purpose, tip))
+        || (may_be_busy
+            && open_rounds.any(|(id, entry, _)| !entry.has_datagram_failure && is_in_flight(state, id)))
+    {
         return Vec::new();
     }
     let mut machines: Vec<(&ClaimRecord, Endpoint)> = (state.evidence().list_claims(tip))
@@ -111,6 +118,8 @@ fn select_machines(state: &SyncState, tip: TipIndex, is_download: bool) -> Vec<E
             !state.is_source(*endpoint),
             machine.answered_rounds.is_empty(),
             Some(endpoint.replica) != claim.replica,
+            // Hostile peers can always claim first, so later choices follow the random draw.
+            is_hedge.then_some(endpoint.peer),
         )
     });
     let is_prompt_round = |(endpoint, purpose)| {
@@ -120,10 +129,7 @@ fn select_machines(state: &SyncState, tip: TipIndex, is_download: bool) -> Vec<E
         Some(best) if !best.is_slow && !best.answered_rounds.is_empty() => 1,
         // Each round has its own timeout, so a slow machine waits for what prompt ones will add to it.
         Some(best) if best.is_slow && list_timely_requests(state).any(is_prompt_round) => 0,
-        // The majority may be overloaded, and its stalls would change nothing.
-        _ if state.has_datagram_answer() && !state.is_minority_tip(tip) => {
-            (2 * count_refuted_claimants(state.evidence(), tip)).max(1)
-        }
+        _ if may_be_busy => (2 * count_refuted_claimants(state.evidence(), tip)).max(1),
         _ => (failed_count * if is_download { 2 } else { 6 }).max(1),
     };
     machines.into_iter().map(|(_, endpoint)| endpoint).take(machine_count).collect()

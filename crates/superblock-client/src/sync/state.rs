@@ -7,8 +7,8 @@ use std::{
 
 use rand::{Rng, rngs::StdRng};
 use superblock_verifier::{
-    ATTEMPT_DATAGRAM_COUNT, ClaimKind, ClaimState, Endpoint, Evidence, LinkClock, PeerIndex, RequestId,
-    Round, Timeouts, TipIndex, Verifier,
+    ATTEMPT_DATAGRAM_COUNT, ClaimKind, ClaimRecord, ClaimState, Endpoint, Evidence, LinkClock, PeerIndex,
+    RequestId, Round, Timeouts, TipIndex, Verifier, WIDE_SAMPLE_SIZE, Window,
 };
 use superblock_wire::{Request, datagram::SignedClaim, decode, message::shorten_hash};
 
@@ -196,15 +196,18 @@ impl SyncState {
         !std::mem::replace(&mut self.machines.entry(endpoint).or_default().is_overdue, true)
     }
 
-    /// Returns whether at most half of the peers with a claim have claimed `tip`. A stall of any other tip could not
-    /// let supporters overrule it.
+    /// Returns whether half of a widened sample is known not to serve `tip`. A stall of any other tip could not let
+    /// supporters overrule it. Unheard peers count for `tip`, because under overload the hostile ones are heard first.
     pub(super) fn is_minority_tip(&self, tip: TipIndex) -> bool {
         let evidence = self.evidence();
-        let peer_count = evidence
-            .list_drawn_peers()
-            .filter(|(_, peer)| peer.has_answered() && peer.wrong_reply.is_none())
-            .count();
-        2 * evidence.list_claims(tip).count() <= peer_count
+        let others = evidence.list_drawn_peers().filter(|(index, peer)| {
+            let is_resolved =
+                peer.has_answered() || peer.is_skipped() || !peer.windows.contains(&Window::Open);
+            let is_served =
+                |claim: &ClaimRecord| claim.tip == tip || evidence.is_recent_ancestor(tip, claim.tip);
+            peer.wrong_reply.is_some() || (is_resolved && !evidence.list_peer_claims(*index).any(is_served))
+        });
+        2 * others.count() >= evidence.peers().len().min(WIDE_SAMPLE_SIZE)
     }
 
     pub(super) fn is_flooded(&self) -> bool {

@@ -29,6 +29,8 @@ use crate::requests::Carrier;
 
 /// This many failed connections without any answer show that the cause is no overload.
 const FAILED_REQUEST_COUNT: usize = 3;
+/// A node drops a datagram that has waited for this long.
+const NODE_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(super) struct RetryPolicy {
@@ -66,6 +68,10 @@ impl RetryPolicy {
         let is_unreachable = state.evidence().claims().is_empty()
             && state.list_requests().filter(|(_, entry, _)| entry.failed_attempt_count > 0).count()
                 >= FAILED_REQUEST_COUNT;
+        // While the majority's machines owe data, the omitted ones may be as busy as they are.
+        let is_data_pending = requests.iter().any(|(id, purpose)| {
+            matches!(purpose, Purpose::Round { tip, .. } if state.table.entries()[id].is_sent() && !state.is_minority_tip(*tip))
+        });
         let mut deferred_ids = Vec::new();
         for (id, purpose) in requests {
             let entry = &state.table.entries()[&id];
@@ -93,7 +99,9 @@ impl RetryPolicy {
                     let is_full = peer.candidate.signing_key.is_none()
                         || (entry.first_attempt_at.is_some()
                             && (!entry.uses_datagrams || is_udp_blocked(state) || has_quorum))
-                        || (has_quorum && self.relays.is_omitted(state, id, claim_ids.len()));
+                        || (has_quorum
+                            && !is_data_pending
+                            && self.relays.is_omitted(state, id, claim_ids.len()));
                     // No relay can ask one particular machine.
                     let is_further_machine = plan.awaited_machines.contains(&endpoint)
                         && (peer.has_answered() || endpoint.replica > 0);
@@ -142,6 +150,22 @@ fn send_once(state: &mut SyncState, id: RequestId) {
     state.table.send(&mut state.verifier, id, carrier);
 }
 
+/// Returns the further time for which a round about the majority's tip may wait in a busy node. It doubles with
+/// each earlier round that is unanswered. An audit is too costly to repeat without it.
+fn compute_queue_delay(state: &SyncState, id: RequestId) -> Duration {
+    let rounds = state.list_requests().filter_map(|(id, entry, purpose)| match purpose {
+        Purpose::Round { tip, .. } if entry.progress_at.is_none() && !entry.has_datagram_failure => {
+            Some((id, tip))
+        }
+        _ => None,
+    });
+    let own_round = rounds.clone().find(|(other, tip)| *other == id && !state.is_minority_tip(*tip));
+    let Some((_, tip)) = own_round else { return Duration::ZERO };
+    let earlier_count = rounds.filter(|(other, other_tip)| *other < id && *other_tip == tip).count();
+    let is_audit = !state.evidence().get_tip(tip).unanswered_points().is_empty();
+    NODE_QUEUE_TIMEOUT * ((1 << (earlier_count + usize::from(is_audit)).min(4)) / 2)
+}
+
 /// Returns the time at which all that has been sent of `id` counts as lost.
 fn compute_loss_time(state: &SyncState, id: RequestId) -> Duration {
     let entry = &state.table.entries()[&id];
@@ -150,7 +174,7 @@ fn compute_loss_time(state: &SyncState, id: RequestId) -> Duration {
             time + state.table.get_retransmission_timeout() * 3 / 2
         }
         (0, _) => Duration::ZERO,
-        _ => state.table.compute_loss_time(state.verifier.timeouts(), id),
+        _ => state.table.compute_loss_time(state.verifier.timeouts(), id) + compute_queue_delay(state, id),
     }
 }
 
