@@ -146,9 +146,7 @@ async def measure_hung_node(process_id: int, wallet: Wallet) -> None:
         os.kill(process_id, signal.SIGCONT)
     assert all(report["accepted_peer_count"] >= 5 for report in reports)
     times = sorted(report["elapsed_ms"] for report in reports)
-    print(
-        f"median {times[SEND_COUNT // 2]:.0f} ms, p99 {times[SEND_COUNT * 99 // 100]:.0f} ms, max {times[-1]:.0f} ms"
-    )
+    print(f"median {times[SEND_COUNT // 2]:.0f} ms, p99 {times[SEND_COUNT * 99 // 100]:.0f} ms, max {times[-1]:.0f} ms")
 
 
 async def measure_many_ids(devnet: Devnet, wallet: Wallet) -> None:
