@@ -59,8 +59,16 @@ impl<'a> Queries<'a> {
     }
 
     pub(super) fn with_memory(self, memory: &PeerMemory) -> Self {
-        let unreliable_peers =
-            memory.list_unreliable_peers(&self.session.list_candidates(), self.client.get_unix_time());
+        let has_answered = |peer| {
+            self.peers
+                .iter()
+                .any(|report| report.peer == peer && report.tip.is_some() && report.fault.is_none())
+        };
+        let unreliable_peers = memory.list_unreliable_peers(
+            &self.session.list_candidates(),
+            self.client.get_unix_time(),
+            has_answered,
+        );
         Self { unreliable_peers, ..self }
     }
 

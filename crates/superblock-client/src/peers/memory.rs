@@ -62,7 +62,7 @@ impl PeerMemory {
     /// Adds the learned signing keys to `candidates`, which must be the whole list, and sets
     /// [`Candidate::is_remembered`] for those that a sync may skip.
     pub fn annotate_candidates(&self, candidates: &mut [Candidate], unix_time: u64) {
-        let remembered = self.select_faulty_peers(candidates, unix_time, |record| [record.sync_fault]);
+        let remembered = self.select_faulty_peers(candidates, unix_time, |_, record| [record.sync_fault]);
         for (index, candidate) in candidates.iter_mut().enumerate() {
             let learned_key = self.0.get(&candidate.key).and_then(|record| record.signing_key);
             candidate.signing_key = learned_key.or(candidate.signing_key);
@@ -83,9 +83,17 @@ impl PeerMemory {
         }
     }
 
-    /// Returns the indexes of the `candidates` that recently failed in a sync or in a call about payments.
-    pub(crate) fn list_unreliable_peers(&self, candidates: &[Candidate], unix_time: u64) -> BTreeSet<usize> {
-        self.select_faulty_peers(candidates, unix_time, |record| [record.sync_fault, record.payment_fault])
+    /// Returns the indexes of the `candidates` that recently failed in a call about payments, or in a sync
+    /// unless `has_answered` holds for the index.
+    pub(crate) fn list_unreliable_peers(
+        &self,
+        candidates: &[Candidate],
+        unix_time: u64,
+        has_answered: impl Fn(usize) -> bool,
+    ) -> BTreeSet<usize> {
+        self.select_faulty_peers(candidates, unix_time, |index, record| {
+            [record.sync_fault.filter(|_| !has_answered(index)), record.payment_fault]
+        })
     }
 
     /// Returns the indexes of at most two fifths of `candidates`. Silence counts last, and otherwise the
@@ -94,10 +102,10 @@ impl PeerMemory {
         &self,
         candidates: &[Candidate],
         unix_time: u64,
-        list_faults: impl Fn(&PeerRecord) -> [Option<FaultRecord>; N],
+        list_faults: impl Fn(usize, &PeerRecord) -> [Option<FaultRecord>; N],
     ) -> BTreeSet<usize> {
         let rank_candidate = |(index, candidate): (usize, &Candidate)| {
-            let mut faults = list_faults(self.0.get(&candidate.key)?).into_iter().flatten();
+            let mut faults = list_faults(index, self.0.get(&candidate.key)?).into_iter().flatten();
             let fault = faults.find(|fault| fault.is_current(unix_time))?;
             Some((fault.is_silence, fault.unix_time, candidate.key, index))
         };

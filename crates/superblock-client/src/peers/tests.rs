@@ -99,7 +99,9 @@ fn payment_fault_lets_no_sync_skip_a_peer() {
     memory.record_payment_fault(build_key(1), UNIX_TIME);
     memory.record_sync_fault(build_key(2), PeerFault::Silence, UNIX_TIME);
     assert_eq!(list_remembered(&memory, UNIX_TIME), [2]);
-    assert_eq!(memory.list_unreliable_peers(&annotate_list(&memory, UNIX_TIME), UNIX_TIME), [1, 2].into());
+    let candidates = annotate_list(&memory, UNIX_TIME);
+    assert_eq!(memory.list_unreliable_peers(&candidates, UNIX_TIME, |_| false), [1, 2].into());
+    assert_eq!(memory.list_unreliable_peers(&candidates, UNIX_TIME, |_| true), [1].into());
 }
 
 #[test]

@@ -310,11 +310,19 @@ async fn two_of_24_peers_that_withhold_or_delay_payment_answers_delay_at_most_tw
 }
 
 #[tokio::test(start_paused = true)]
-async fn remembered_peer_is_asked_for_a_payment_that_fewer_than_12_others_deny() {
-    let (network, id) = (TestNetwork::new(8), build_transaction("main", 5).compute_id());
-    network.peers[1..].iter().for_each(|peer| set_inclusion_proof(peer, None));
-    set_inclusion_reaction(&network.peers[0], || Reaction::Ignore);
-    assert_eq!(find_confirmation(&network, id).await, None);
-    set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(4)));
-    assert_eq!(find_confirmation(&network, id).await.unwrap().block.height, 5);
+async fn remembered_peer_is_asked_for_a_payment_that_fewer_than_12_peers_on_the_verified_tip_deny() {
+    for (peer_count, is_fork_served) in [(8, false), (16, true)] {
+        let (network, id) = (TestNetwork::new(peer_count), build_transaction("main", 2900).compute_id());
+        let lighter = build_prover(build_branch("fork", 2000, 2200));
+        for peer in &network.peers[1..] {
+            if is_fork_served { peer.set_prover(&lighter) } else { set_inclusion_proof(peer, None) }
+        }
+        let mut options = network.build_options();
+        options.sync.peer_count = peer_count.into();
+        let client = network.open_with_options(options);
+        set_inclusion_reaction(&network.peers[0], || Reaction::Ignore);
+        assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::NotFound);
+        set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(4)));
+        assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::Confirmed);
+    }
 }

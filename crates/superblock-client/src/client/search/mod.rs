@@ -76,8 +76,8 @@ impl Queries<'_> {
 
     /// Returns the number of peers that an item goes to while it is unproven.
     ///
-    /// As in a sync, an unreliable peer is skipped only if a supporter quorum of others has answered, or if
-    /// everything has a proof. It may be the only honest one.
+    /// As in a sync, an unreliable peer is skipped only if a supporter quorum of others has answered for the
+    /// verified tip, or if everything has a proof. It may be the only honest one.
     async fn ask_peers(
         &mut self,
         verified: &VerifiedChain,
@@ -107,6 +107,7 @@ impl Queries<'_> {
             }
         }
         let mut peer_count = queries.len();
+        let quorum = quorum.max((3 * (peer_count + skipped.len())).div_ceil(5));
         if self.run_schedule(proofs, queries).await? < quorum && proofs.lacks_proof() {
             peer_count += skipped.len();
             self.run_schedule(proofs, skipped).await?;
@@ -114,7 +115,7 @@ impl Queries<'_> {
         Ok(peer_count)
     }
 
-    /// Returns the number of peers that answered about every unproven item.
+    /// Returns the number of peers that answered about every unproven item, for the verified tip.
     async fn run_schedule(
         &mut self,
         proofs: &mut Proofs<'_>,
@@ -126,6 +127,6 @@ impl Queries<'_> {
         if 2 * schedule.slow_peers.len() < peer_count {
             self.slow_peers.extend(schedule.slow_peers);
         }
-        Ok(schedule.finished_peer_count)
+        Ok(schedule.supporter_count)
     }
 }

@@ -227,6 +227,10 @@ impl<'a> Proofs<'a> {
         groups.into_iter().map(build_request).collect()
     }
 
+    pub(super) fn is_verified_tip(&self, claim: &Claim) -> bool {
+        claim.tip.compute_hash() == self.verified.tip().hash
+    }
+
     fn has_block(&self, id: &Hash) -> bool {
         self.findings.payments.get(id).is_some_and(|payment| payment.confirmation.is_some())
     }

@@ -55,8 +55,8 @@ pub(super) struct Schedule<'a, 'b> {
     timely_batches: BTreeSet<usize>,
     /// Whether a batch has ended or become late since the last assignment.
     needs_assignment: bool,
-    /// The peers that answered about every unproven item.
-    pub(super) finished_peer_count: usize,
+    /// The peers that answered about every unproven item, for the verified tip.
+    pub(super) supporter_count: usize,
     /// The peers that took twice as long as a late one.
     pub(super) slow_peers: BTreeSet<usize>,
 }
@@ -78,7 +78,7 @@ impl<'a, 'b> Schedule<'a, 'b> {
             batch_positions: Vec::new(),
             timely_batches: BTreeSet::new(),
             needs_assignment: true,
-            finished_peer_count: 0,
+            supporter_count: 0,
             slow_peers: BTreeSet::new(),
         }
     }
@@ -143,7 +143,7 @@ impl<'a, 'b> Schedule<'a, 'b> {
         self.release_batch(position);
         if self.proofs.unproven.iter().all(|item| self.was_asked(position, item)) {
             self.peers[position].next_round = NextRound::None;
-            self.finished_peer_count += 1;
+            self.supporter_count += usize::from(self.proofs.is_verified_tip(claim));
             // This comes last, because a node of release 0.3 closes the connection on it.
             let ids = self.proofs.list_unseen_ids();
             requests
