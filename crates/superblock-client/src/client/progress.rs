@@ -14,14 +14,30 @@ use crate::{
 /// The time that the first connect gets before the network is diagnosed.
 const CONNECT_ALLOWANCE: Duration = Duration::from_secs(2);
 
+/// Ends a sync whose list seems dead, so that the call has time left for a newer list.
+pub(super) struct ListFallback {
+    pub(super) time: Duration,
+    pub(super) list_version: u64,
+    /// Whether the network file has peers that the list lacks.
+    pub(super) has_other_peers: bool,
+}
+
+impl ListFallback {
+    fn is_due(&self, now: Duration, machine: &SyncMachine, peer_count: usize) -> bool {
+        now >= self.time
+            && 2 * machine.list_answers().count() <= peer_count
+            && (self.has_other_peers
+                || machine.list_answers().any(|(_, version)| version > self.list_version))
+    }
+}
+
 /// Reports the progress of `machine` after each message, and ends it if the call has better use for the time.
 pub(super) struct ProgressMachine<'a> {
     pub(super) client: &'a Client,
     pub(super) machine: SyncMachine,
     pub(super) progress: &'a mut Progress,
     pub(super) monitor: NetworkMonitor,
-    /// From this time on, the sync ends unless a majority has answered.
-    pub(super) minority_deadline: Duration,
+    pub(super) list_fallback: ListFallback,
     pub(super) input_time: Duration,
     /// The time of the first connect. Before it, silence may only show that the network blocks UDP.
     pub(super) connect_time: Duration,
@@ -37,9 +53,7 @@ impl StateMachine for ProgressMachine<'_> {
             Input::Datagram(bytes) | Input::Message(_, bytes) => bytes.len(),
             _ => 0,
         };
-        if now >= self.minority_deadline
-            && 2 * self.progress.answered_peer_count <= self.client.options.sync.peer_count
-        {
+        if self.list_fallback.is_due(now, &self.machine, self.client.options.sync.peer_count) {
             self.machine.shorten_deadline(now);
         }
         self.input_time = now;

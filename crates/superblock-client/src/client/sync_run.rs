@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use superblock_wire::{
-    PeerAddress,
+    PeerList,
     datagram::{DatagramReply, DatagramRequest, Tag},
 };
 use tokio::sync::watch;
 
 use super::{
     Client,
-    progress::ProgressMachine,
+    progress::{ListFallback, ProgressMachine},
     queries::{QUERY_TIMEOUT, Queries},
 };
 use crate::{
@@ -39,7 +39,7 @@ impl Client {
     /// its chain. The session serves the queries that follow.
     pub(super) async fn run_sync(
         &self,
-        list: &[PeerAddress],
+        PeerList { peers: list, version }: &PeerList,
         state: &mut State,
         deadline: Duration,
         progress: &mut Progress,
@@ -57,13 +57,10 @@ impl Client {
             send_udp_probes(&mut session, candidates.len());
         }
 
-        // If the stored list is dead, the shipped peers need time to deliver a newer one.
-        let has_other_peers =
-            state.peer_list.is_some() && self.network.peers.iter().any(|peer| !list.contains(peer));
-        let minority_deadline = if has_other_peers {
-            options.deadline - QUERY_TIMEOUT.min(options.deadline / 4)
-        } else {
-            Duration::MAX
+        let list_fallback = ListFallback {
+            time: options.deadline - QUERY_TIMEOUT.min(options.deadline / 4),
+            list_version: *version,
+            has_other_peers: *version > 0 && self.network.peers.iter().any(|peer| !list.contains(peer)),
         };
         let (list_delay, (answers, answer_receiver)) =
             (options.claim_timeout.min(options.deadline / 2), watch::channel(Vec::new()));
@@ -80,7 +77,7 @@ impl Client {
             machine,
             progress,
             monitor: session.create_monitor(),
-            minority_deadline,
+            list_fallback,
             input_time: Duration::ZERO,
             connect_time: Duration::MAX,
             answers,

@@ -48,8 +48,8 @@ async fn blocked_udp_falls_back_to_tcp_after_a_bounded_delay() {
     let network = create_network();
     network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
     let [(_, new_ms), (_, returning_ms)] = sync_new_and_returning(&network).await;
-    assert!(new_ms <= 750 && returning_ms <= 200, "{new_ms} ms and {returning_ms} ms");
-    assert_eq!(network.count_connections(), 16);
+    assert!(new_ms <= 750 && returning_ms <= 300, "{new_ms} ms and {returning_ms} ms");
+    assert_eq!(network.count_connections(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -105,7 +105,8 @@ async fn forged_replayed_and_malformed_replies_fall_back_to_tcp_and_blame_no_pee
             peer.set_datagram_filter(move |_, reply| Some(mutate(reply, &recorded_reply)));
         }
         sync_new_and_returning(&network).await;
-        assert_eq!(network.count_connections(), 16);
+        // Each sync needs at least a connection to a relay, and at most one per peer.
+        assert!((2..=16).contains(&network.count_connections()), "{}", network.count_connections());
     }
 }
 
@@ -151,9 +152,9 @@ async fn blocked_network_is_remembered_until_a_datagram_is_answered() {
         (report.elapsed.as_millis(), network.count_connections() - connection_count)
     };
     assert!(sync_phone().await.0 > 400);
-    assert_eq!(sync_phone().await, (200, 8));
+    assert_eq!(sync_phone().await, (300, 1));
     network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, reply| Some(reply)));
-    assert_eq!([sync_phone().await, sync_phone().await], [(200, 8), (100, 0)]);
+    assert_eq!([sync_phone().await, sync_phone().await], [(300, 1), (100, 0)]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -202,5 +203,5 @@ async fn blocked_udp_does_not_widen_the_sample() {
     network.set_round_trip(ROUND_TRIP);
     network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
     let report = network.open_client().sync(TIMEOUT).await.unwrap();
-    assert_eq!((report.result.is_ok(), report.peers.len(), network.count_connections()), (true, 8, 8));
+    assert_eq!((report.result.is_ok(), report.peers.len(), network.count_connections()), (true, 8, 1));
 }

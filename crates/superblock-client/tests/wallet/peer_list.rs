@@ -134,10 +134,19 @@ async fn one_live_peer_of_twenty_is_enough_within_one_call() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sync_that_uses_up_its_timeout_still_stores_the_list() {
+async fn sync_with_a_minority_leaves_time_for_the_newer_list() {
     let listed = ListedNetwork::new(8);
     listed.publish_list(5, 20..28);
     listed.stop_peers(1..8);
+    let report = listed.network.open_client().sync(Duration::from_secs(3)).await.unwrap();
+    assert_eq!((report.result.err(), report.list_version), (None, 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_that_uses_up_its_timeout_still_stores_the_list() {
+    let listed = ListedNetwork::new(8);
+    listed.publish_list(5, 20..28);
+    listed.stop_peers(5..8);
     let report = listed.network.open_client().sync(Duration::from_secs(3)).await.unwrap();
     assert_eq!((report.result.unwrap_err().get_code(), report.elapsed.as_secs()), ("deadline", 3));
     listed.expect_peers(20..28).await;

@@ -39,6 +39,7 @@ fn stall_heavier_claim(peer: &MockPeer) {
 async fn dead_replica_costs_one_hedge_and_a_key_counts_once() {
     let mut network = TestNetwork::new(8);
     (0..8).for_each(|index| network.add_replica(index));
+    network.disable_relays();
     network.set_round_trip(ROUND_TRIP);
     network.peers[..4].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
     for report in sync_repeatedly(&network, 10).await {

@@ -146,3 +146,16 @@ async fn payment_is_confirmed_when_the_queue_delays_each_round_trip_by_seconds()
     let report = client.confirm(build_transaction("main", 7).compute_id(), TIMEOUT).await.unwrap();
     assert_eq!(report.confirmation.map(|found| found.confirmation_count), Some(TIP_HEIGHT - 6));
 }
+
+#[tokio::test(start_paused = true)]
+async fn calls_can_run_in_a_spawned_task() {
+    let network = TestNetwork::new(8);
+    let client = network.open_client();
+    let task = tokio::spawn(async move {
+        let id = client.send(b"payment", TIMEOUT).await?.id;
+        let _ = client.confirm(id, TIMEOUT).await?;
+        let _ = client.follow(TIMEOUT, TIMEOUT).wait_for_payments().await?;
+        client.withdraw_send(id).await
+    });
+    assert_eq!(task.await.unwrap().unwrap().unwrap().attempt_count, 1);
+}

@@ -233,6 +233,7 @@ async fn name_with_a_dead_address_answers_at_its_other_one() {
 #[tokio::test]
 async fn name_that_never_resolves_is_a_silent_peer_with_one_lookup_thread() {
     let mut network = TestNetwork::new(9);
+    network.disable_relays();
     for index in 1..9 {
         listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), "127.0.0.1");
     }

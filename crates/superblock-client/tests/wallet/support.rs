@@ -137,6 +137,11 @@ impl TestNetwork {
         link_relays(&self.peers);
     }
 
+    /// Makes every peer omit every claim that it is asked to relay.
+    pub fn disable_relays(&self) {
+        self.peers.iter().for_each(|peer| peer.relay_targets.lock().unwrap().clear());
+    }
+
     pub fn set_round_trip(&self, round_trip: Duration) {
         self.peers.iter().for_each(|peer| *peer.round_trip.lock().unwrap() = round_trip);
     }
