@@ -21,6 +21,7 @@ macro_rules! declare_tests {
             mod honest_faults;
             mod limits;
             mod overruling;
+            mod planning;
             mod replicas;
             pub mod setup;
             mod stored_chain;
