@@ -217,10 +217,12 @@ impl Devnet {
     /// Starts every node, waits until all are ready and the honest ones have caught up, and then
     /// writes the network file and the manifest.
     pub fn start_nodes(&mut self, interrupt: &Interrupt) -> anyhow::Result<()> {
-        self.nodes.iter_mut().try_for_each(DevnetNode::start)?;
-        for node in &mut self.nodes {
-            let minimum_work = if node.role == Role::Honest { self.initial_work } else { 0 };
-            node.wait_until(|status| status.tip.work >= minimum_work, READINESS_TIMEOUT, interrupt)?;
+        // Hostile nodes with one seed mine the same fork only if no honest node adds a block meanwhile.
+        for (role, minimum_work) in [(Role::Hostile, 0), (Role::Honest, self.initial_work)] {
+            self.nodes.iter_mut().filter(|node| node.role == role).try_for_each(DevnetNode::start)?;
+            for node in self.nodes.iter_mut().filter(|node| node.role == role) {
+                node.wait_until(|status| status.tip.work >= minimum_work, READINESS_TIMEOUT, interrupt)?;
+            }
         }
         self.network.save(&self.get_network_path())?;
         let manifest_path = self.directory.join(MANIFEST_FILE_NAME);
