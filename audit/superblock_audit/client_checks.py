@@ -179,7 +179,8 @@ def check_payments(evidence: Evidence, report: Report) -> None:
             continue
         result, blocks = call["confirmation"], containing_blocks[call["transaction_id"]]
         tip = call["sync"]["tip"] and tree.find_block(call["sync"]["tip"])
-        allowed_statuses = ["confirmed"] if result["block"] else ["unknown", call["sync"]["tip"] and "not_found"]
+        allowed_statuses = ["unknown", "not_found", "pending"] if call["sync"]["tip"] else ["unknown"]
+        allowed_statuses = ["confirmed"] if result["block"] else allowed_statuses
         report.check_promise("payment_status", result["payment_status"] in allowed_statuses, call)
         if result["block"]:
             block = tree.find_block(result["block"])

@@ -10,6 +10,7 @@ from superblock_verifier.consensus import Network
 
 from .block_tree import BlockTree
 from .records import Json
+from .relayed_claims import add_relayed_traffic
 
 TIP_MESSAGES = ("started", "tip_changed", "status_changed")
 MAXIMUM_PROBE_GAP_SECONDS = 1.5
@@ -22,6 +23,7 @@ class Evidence:
         self.records: dict[str, list[Json]] = defaultdict(list)
         for record in records:
             self.records[record["type"]].append(record)
+        self.records["call"] = [add_relayed_traffic(network.genesis_hash, call) for call in self.records["call"]]
         self.mined_blocks = [event for event in self.records["event"] if event["message"] == "block_mined"]
         self.tree = BlockTree(network, history_url, self.mined_blocks)
         self.peers = {peer["node"]: peer for peer in self.records["peer"]}

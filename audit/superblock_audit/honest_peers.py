@@ -29,6 +29,8 @@ class Contact:
     """The node exceeded no timeout. That includes one for which the wallet stopped waiting early."""
     first_reply_time: float | None
     last_answered_request_time: float
+    relayed_tips: list[Json]
+    """The claims that other nodes delivered before the decision."""
 
 
 def measure_longest_wait(packets: Sequence[Packet], end_time: float) -> float:
@@ -71,6 +73,7 @@ def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
             # The relay cannot see that the end of an encrypted response is missing.
             and not link["is_cut"]
             and not evidence.is_impaired(link["node"], call),
+            relayed_tips=[tip for time, tip in link["relayed_tips"] if time + TOLERANCE_SECONDS < decision_time],
             first_reply_time=min(reply_times, default=None),
             last_answered_request_time=max(
                 (time for time in request_times if reply_times and time <= reply_times[-1]), default=0
@@ -96,7 +99,9 @@ def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work
         if not states:
             continue
         # The client's report can raise the node's work, but not lower it.
-        is_kept = any(map(has_work_of, states)) and (not claims.get(node) or has_work_of(claims[node]))
+        is_kept = any(map(has_work_of, states)) and all(
+            map(has_work_of, filter(None, [claims.get(node), *contact.relayed_tips]))
+        )
         is_probed = contact.is_intact and evidence.is_reachable(node, call) and not evidence.is_impaired(node, call)
         if is_answering := contact.is_in_time or is_probed:
             report.check_promise("work_of_reachable_peer", is_kept, {"node": node, **call})

@@ -176,6 +176,7 @@ class Recorder:
         command = [str(self._settings.executable)]
         command += ["confirm", "--transaction", transaction_id] if transaction_id else ["sync"]
         command += ["--json", "--network", str(self._settings.network_path), "--state", str(state_path)]
+        command += ["--direct-peers", random.choice(["1", "8", "8"])]
         is_killed = random.random() < 0.03
         start = time.time()
         try:

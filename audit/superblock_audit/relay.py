@@ -11,6 +11,10 @@ from .records import Json, get_key
 
 MAXIMUM_PACKET_BYTES = 65_536
 DATAGRAM_CHANNEL = 0
+# A datagram starts with its type and its tag.
+HEADER_BYTES = 9
+RELAY_REQUEST = 0x14
+DATA_REPLY = 0x92
 
 
 @dataclass(frozen=True)
@@ -40,6 +44,8 @@ class Relay:
         host, port = address.rsplit(":", 1)
         self._node_address, self._fault = (host, int(port)), fault
         self._packets: list[tuple[float, str, int, int]] = []
+        self._recorded_datagrams: list[tuple[float, str]] = []
+        self._relay_headers: set[bytes] = set()
         self._reply_count = 0
         self._stream_numbers = itertools.count(DATAGRAM_CHANNEL + 1)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -58,13 +64,16 @@ class Relay:
     def create_record(self) -> Json:
         """Each packet is a time, an event, a byte count, and `DATAGRAM_CHANNEL` or the number of its stream.
 
-        The events are `request`, `reply`, `close` by the wallet and `failure` of the node.
+        The events are `request`, `reply`, `close` by the wallet and `failure` of the node. The requests for
+        other peers' claims and their replies are also recorded whole.
         """
         return {
             "node": get_key(self._keys),
+            "signing_key": self._keys[64:],
             "is_intact": self._fault == LinkFault(),
             "is_cut": self._reply_count > self._fault.reply_limit,
             "packets": self._packets,
+            "relay_datagrams": self._recorded_datagrams,
         }
 
     async def _cancel_tasks(self) -> None:
@@ -74,6 +83,12 @@ class Relay:
 
     def _record_packet(self, event: str, channel: int, data: bytes = b"") -> None:
         self._packets.append((time.time(), event, len(data), channel))
+        if channel == DATAGRAM_CHANNEL:
+            is_relay_request = event == "request" and data[0] == RELAY_REQUEST
+            if is_relay_request:
+                self._relay_headers.add(bytes([DATA_REPLY]) + data[1:HEADER_BYTES])
+            if is_relay_request or data[:HEADER_BYTES] in self._relay_headers:
+                self._recorded_datagrams.append((time.time(), data.hex()))
 
     async def _admit_reply(self, channel: int, data: bytes, request_time: float) -> bool:
         """Waits for the fault's delay, and returns whether `data` is to be forwarded."""

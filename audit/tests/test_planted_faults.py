@@ -9,12 +9,14 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+from superblock_verifier.consensus import Network
 
 from superblock_audit.check import check_run
 from superblock_audit.evidence import Report
 from superblock_audit.honest_peers import measure_longest_wait
 from superblock_audit.loopback import LoopbackRun, wait_until
 from superblock_audit.records import Json, fetch_json, get_key
+from superblock_audit.relayed_claims import add_relayed_traffic
 
 UNKNOWN_HASH = "ab" * 32
 HISTORY_HEIGHT = 200
@@ -55,7 +57,9 @@ def recorded_run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Loo
 
         def has_evidence() -> bool:
             counts = check_run(run.read_records(), run.network_path, run.history_url, 0).check_counts
-            return min(counts["confirmation_not_hidden"], counts["reorg_reported"]) > 3
+            calls = [record for record in run.read_records() if record.get("sync", {}).get("tip")]
+            has_relays = sum(len(link["relay_datagrams"]) > 1 for call in calls for link in call["links"]) > 3
+            return has_relays and min(counts["confirmation_not_hidden"], counts["reorg_reported"]) > 3
 
         with run.record_clients(wallet_count=10):
             wait_until(lambda: run.nodes[1].fetch_status()["tip"]["height"] > HISTORY_HEIGHT + 4, "mined blocks")
@@ -155,7 +159,10 @@ def exceed_header_budget(recording: Recording) -> None:
 
 
 def omit_given_peer(recording: Recording) -> None:
-    recording.list_verified_calls()[0]["links"][0]["packets"].clear()
+    links = recording.list_verified_calls()[0]["links"]
+    for link in links:
+        link.update(packets=link["packets"][:1], relay_datagrams=[])
+    links[0]["packets"].clear()
 
 
 def decide_before_any_reply(recording: Recording) -> None:
@@ -163,7 +170,7 @@ def decide_before_any_reply(recording: Recording) -> None:
     recording.records = [record for record in recording.records if record["type"] != "probe"]
     for call in recording.list_verified_calls():
         for link in call["links"]:
-            del link["packets"][1:]
+            del link["packets"][1:], link["relay_datagrams"][1:]
 
 
 def deny_payment_without_tip(recording: Recording) -> None:
@@ -231,6 +238,24 @@ def test_twelve_supporters_overrule_an_unreachable_claimant(recorded_run: tuple[
     recording = Recording(*recorded_run)
     overrule_claims(recording, supporter_count=12)
     assert not recording.check_promises().violations
+
+
+def test_relayed_claim_arrives_only_if_it_is_signed_for_its_request(
+    recorded_run: tuple[LoopbackRun, list[Json]],
+) -> None:
+    genesis_hash = Network.read_file(recorded_run[0].network_path).genesis_hash
+    calls = Recording(*recorded_run).list_verified_calls()
+
+    def count_relayed_tips() -> int:
+        return sum(
+            len(link["relayed_tips"]) for call in calls for link in add_relayed_traffic(genesis_hash, call)["links"]
+        )
+
+    assert count_relayed_tips() > 0
+    for datagram in (datagram for call in calls for link in call["links"] for datagram in link["relay_datagrams"]):
+        if datagram[1].startswith("14"):
+            datagram[1] = datagram[1][:34] + "00" * 16 + datagram[1][66:]
+    assert count_relayed_tips() == 0
 
 
 def test_damage_excuses_its_error_and_a_lost_tip(recorded_run: tuple[LoopbackRun, list[Json]]) -> None:

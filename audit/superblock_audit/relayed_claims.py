@@ -1,0 +1,81 @@
+"""The peers that a wallet asked through other nodes, and their claims that reached it."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+
+from superblock_verifier.consensus import InvalidProofError, compute_hash
+from superblock_verifier.datagram import CLAIM_REPLY, read_claim, verify_claim_reply
+from superblock_verifier.encoding import Reader
+
+from .records import Json, get_key
+from .relay import DATAGRAM_CHANNEL, HEADER_BYTES, RELAY_REQUEST
+
+COOKIE_BYTES = KEY_PREFIX_BYTES = 8
+NONCE_BYTES = 16
+
+
+def list_signed_claims(nonce: bytes, body: bytes) -> Iterator[tuple[int, bytes, bytes]]:
+    """Yields each signer's position in the request, the nonce that it must have signed, and its claim as a datagram."""
+    reader, root = Reader(body), compute_hash(0x12, nonce)[:NONCE_BYTES]
+    index = reader.read_varint(16)
+    for depth in range(reader.read_varint(64)):
+        sibling = reader.read_bytes(NONCE_BYTES)
+        root = compute_hash(0x13, *((sibling, root) if index >> depth & 1 else (root, sibling)))[:NONCE_BYTES]
+    for _ in range(reader.read_varint(64)):
+        start = reader.offset
+        read_claim(reader)
+        prefix = bytes([CLAIM_REPLY]).ljust(HEADER_BYTES) + body[start : reader.offset]
+        for _ in range(reader.read_varint(64)):
+            (position,), signature = reader.read_bytes(1), reader.read_bytes(64 + 2)
+            yield position, root, prefix + signature + reader.read_bytes(20 * signature[-1])
+
+
+def list_relay_events(
+    genesis_hash: bytes, links: list[Json], source: Json
+) -> Iterator[tuple[Json, float, Json | None]]:
+    """Yields a link and a time for each peer that was named to `source`, and with its tip for each authentic claim."""
+    links_by_prefix = {bytes.fromhex(link["node"])[:KEY_PREFIX_BYTES]: link for link in links}
+    requests: dict[bytes, tuple[bytes, list[Json]]] = {}
+    chunks: dict[tuple[bytes, int], dict[bytes, bytes]] = defaultdict(dict)
+    for time, text in source["relay_datagrams"]:
+        reader = Reader(datagram := bytes.fromhex(text))
+        with suppress(InvalidProofError):
+            tag = reader.read_bytes(HEADER_BYTES)[1:]
+            if datagram[0] == RELAY_REQUEST:
+                nonce = reader.read_bytes(COOKIE_BYTES + NONCE_BYTES)[COOKIE_BYTES:]
+                named = [links_by_prefix[reader.read_bytes(KEY_PREFIX_BYTES)] for _ in range(reader.read_varint(64))]
+                requests[tag] = nonce, named
+                yield from ((link, time, None) for link in named)
+                continue
+            (nonce, named), length, offset = requests[tag], int.from_bytes(reader.read_bytes(4)), reader.read_bytes(4)
+            chunks[tag, length][offset] = reader.read_bytes(reader.read_varint(64))
+            body = b"".join(chunk for _, chunk in sorted(chunks[tag, length].items()))
+            for position, root, signed in list(list_signed_claims(nonce, body)) if len(body) == length else []:
+                with suppress(InvalidProofError, IndexError):
+                    key, signing_key = (bytes.fromhex(named[position][name]) for name in ("node", "signing_key"))
+                    claim = verify_claim_reply(genesis_hash, key, signing_key, root, signed)
+                    tip = {"hash": claim.hash.hex(), "height": claim.header.height, "work": claim.header.work}
+                    yield named[position], time, tip
+
+
+def add_relayed_traffic(genesis_hash: bytes, call: Json) -> Json:
+    """Returns `call` with each relayed request and claim in the link of its peer, and the claims in `relayed_tips`."""
+    links = [link | {"packets": list(link["packets"]), "relayed_tips": []} for link in call["links"]]
+    for source in filter(lambda link: link.get("relay_datagrams"), links):
+        for link, time, tip in list_relay_events(genesis_hash, links, source):
+            link["packets"].append((time, "reply" if tip else "request", 0, DATAGRAM_CHANNEL))
+            link["relayed_tips"] += [(time, tip)] if tip else []
+    # Noise hides a relay request. If a node answered only there, it may have relayed each claim that the wallet
+    # reports, at any time. A reported claim adds to what the wallet must respect, and is checked against the logs.
+    hidden_times = []
+    for link in call["links"]:
+        reply_times = [time for time, event, _, channel in link["packets"] if event == "reply" and channel]
+        is_only_noise = sum(event == "reply" for _, event, *_ in link["packets"]) == len(reply_times)
+        hidden_times += reply_times if is_only_noise or call["sync"].get("carrier") == "tcp" else []
+    claimants = {get_key(peer["peer"]) for peer in call["sync"].get("peers", []) if peer["tip"]}
+    for link in links:
+        for time in (min(hidden_times), max(hidden_times)) if hidden_times and link["node"] in claimants else ():
+            link["packets"] += [(time, event, 0, DATAGRAM_CHANNEL) for event in ("request", "reply")]
+        link["packets"].sort(key=lambda packet: packet[0])
+    return call | {"links": links}
