@@ -58,3 +58,15 @@ point whenever the adopted proof happened to contain that height. In 10 of 24 ru
 
 The targets of `measure-adversaries` are those of 0.2.0 again. 0.3.0 had raised 750 headers to 999 and 1.5, 5 and 10 s to 20 s, dropped
 the limits on bytes, and accepted any refusal under `close-race`.
+
+## First results with the new client
+
+`scripts/check-release` took 15 minutes at commit 86b6190, before relayed claims, at a load average of 100 to 200. None of the 19 scenarios had
+a violation. Nine missed a bound on time, refusals or retries, most of them with a starved generator. `hostile-third` missed with a generator that kept up:
+3 of 509 syncs refused, and p99 was 21 s.
+
+`measure-adversaries` found no wrong tip and no failed control in 12,768 syncs. It missed the header target 9 times (818 at most), the byte
+targets 806 times (753 KB) and the time targets 2,774 times. 417 syncs with no honest peer ran to the deadline, and 25 with one late honest peer
+refused although the hostile ones answered.
+
+`audit/` found five wrong `not_found` results in 95 checks. In four, honest peers that had agreed with the tip were not asked.

@@ -1,7 +1,8 @@
 //! The valid signatures that this process has seen recently.
 //!
 //! It is off by default, because a wallet never sees one signature twice. A load generator turns it on: its
-//! clients share the signatures of each batch of claims. `journal/generator-speed.md` has the gain.
+//! recorder verifies each claim again, and its clients share the signatures of a batch.
+//! `journal/generator-limits.md` has the measurements.
 
 use std::sync::{Mutex, OnceLock};
 

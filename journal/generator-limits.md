@@ -1,4 +1,4 @@
-# The load generator's descriptors
+# The load generator's descriptors and CPU time
 
 ## Problem
 
@@ -26,3 +26,21 @@ on a shared machine.
 | with workers, of which 3 started | 0 of 7,214 | 6.2 s | 7.8 s | 6 ms |
 
 Two limits remain: 500,000 running clients, and the machine's ephemeral ports for each node, 28,000 by default on Linux.
+
+## CPU time
+
+A relay can forge or replay an honest peer's claim, so the recorder must verify every claim, and no longer one per peer and tip. A
+process-wide cache of valid signatures makes the client's own verification of the same claim a lookup.
+
+20 nodes, 1 million blocks, 100 ms links, 300 syncs/s for 10 s, four threads, one run each at a load average of 140. The times include
+the start and the final check.
+
+| generator | CPU time per sync |
+|---|---|
+| no cache; the recorder verifies one claim per peer and tip | 2.05 ms |
+| the cache; the recorder verifies every claim | 2.21 ms |
+| the same with `--direct-peers 1` | 2.22 ms |
+
+We had hoped that clients would share signatures, but at this rate a batch has about one nonce. The machine was too busy for a
+higher rate, so that gain is unmeasured. The profile is flat: the kernel has 25%, Ed25519 18%, the C library 14% and SHA-256 6%. With a
+backlog of thousands of clients the C library, mostly `malloc`, grew to 30%. Another allocator was not tried, because the node shares the executable.
