@@ -14,7 +14,7 @@ use superblock_chain::{ChainView, Hash, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_client::{Client, ClientOptions};
 use superblock_node::peer::protocol::{Announcement, SyncStatus};
 use superblock_store::StoreView;
-use tokio::task::JoinSet;
+use tokio::runtime::Runtime;
 
 use super::{
     network::Network,
@@ -78,11 +78,11 @@ fn fetch_pool_bytes(node: &DevnetNode) -> anyhow::Result<u64> {
 
 impl Network {
     /// Returns the running flood once it has filled nine tenths of the pool of each of `nodes`.
-    pub(super) fn fill_pools(&self, flood: &PoolFlood, nodes: &[usize]) -> anyhow::Result<JoinSet<()>> {
+    pub(super) fn fill_pools(&self, flood: &PoolFlood, nodes: &[usize]) -> anyhow::Result<Runtime> {
         let network = &self.devnet.network;
         let targets: Vec<_> = nodes.iter().map(|node| network.peers[*node].clone()).collect();
         let genesis = Announcement::read(&StoreView::from_genesis(&network.consensus), SyncStatus::Behind)?;
-        let (tasks, start_time) = (flood.start_senders(&targets, &genesis, &self.runtime), Instant::now());
+        let (senders, start_time) = (flood.start_senders(&targets, &genesis)?, Instant::now());
         for &node in nodes {
             while fetch_pool_bytes(&self.devnet.nodes[node])? < POOL_BYTE_LIMIT / 10 * 9 {
                 ensure!(
@@ -92,7 +92,7 @@ impl Network {
                 self.interrupt.sleep(POLL_INTERVAL)?;
             }
         }
-        Ok(tasks)
+        Ok(senders)
     }
 
     /// Fails unless every payment is accepted and mined in time on the chain of node 0, and that node's

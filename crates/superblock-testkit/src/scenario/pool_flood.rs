@@ -18,8 +18,7 @@ use superblock_wire::{
 };
 use tokio::{
     net::TcpStream,
-    runtime::Handle,
-    task::JoinSet,
+    runtime::Runtime,
     time::{Interval, MissedTickBehavior, interval, sleep},
 };
 
@@ -78,14 +77,14 @@ impl PoolFlood {
         check_range("prefix_count", self.prefix_count, 1..=self.address_count)
     }
 
-    /// Floods `targets` until the returned set is dropped. `genesis` announces the genesis block.
+    /// Floods `targets` until the returned runtime is dropped. On the clients' runtime, the senders would
+    /// delay the measured syncs. `genesis` announces the genesis block.
     pub(super) fn start_senders(
         &self,
         targets: &[PeerAddress],
         genesis: &Announcement,
-        runtime: &Handle,
-    ) -> JoinSet<()> {
-        let mut tasks = JoinSet::new();
+    ) -> io::Result<Runtime> {
+        let runtime = Runtime::new()?;
         let rate = self.rate / f64::from(self.address_count);
         let batch_length = (rate.ceil() as usize).min(match self.sender {
             FloodSender::Wallet => WALLET_BATCH_LENGTH,
@@ -102,13 +101,12 @@ impl PoolFlood {
                     transaction_bytes: self.transaction_bytes,
                     batch_length,
                 };
-                tasks.spawn_on(
+                runtime.spawn(
                     source.keep_sending(self.sender, Duration::from_secs_f64(batch_length as f64 / rate)),
-                    runtime,
                 );
             }
         }
-        tasks
+        Ok(runtime)
     }
 }
 

@@ -20,7 +20,7 @@ struct Timeline<'a> {
     load: Load,
     sampler: MetricsSampler,
     flood: JoinSet<()>,
-    pool_flood: JoinSet<()>,
+    pool_flood: Option<tokio::runtime::Runtime>,
     request_flood: Option<RequestFlood>,
 }
 
@@ -52,7 +52,7 @@ pub(super) fn run_timeline(
         load,
         sampler,
         flood: JoinSet::new(),
-        pool_flood: JoinSet::new(),
+        pool_flood: None,
         request_flood: None,
     };
     let result = timeline.perform_events(scenario);
@@ -164,7 +164,7 @@ impl Timeline<'_> {
             }
             Action::FloodPool(flood) => {
                 self.pool_flood =
-                    self.network.fill_pools(flood, &self.begin_fault(action, flood.nodes.as_ref()))?
+                    Some(self.network.fill_pools(flood, &self.begin_fault(action, flood.nodes.as_ref()))?)
             }
             Action::CheckPayments(check) => self.network.check_payments(check)?,
             &Action::RequestFlood { ref nodes, kind, address_count, socket_count } => {
