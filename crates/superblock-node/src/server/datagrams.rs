@@ -1,6 +1,7 @@
 //! Queues and answers the requests on the UDP socket.
 
 use std::{
+    cell::Cell,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -30,6 +31,10 @@ use super::{
 const DATAGRAMS_PER_TURN: usize = 2048;
 /// The relay's answers that are sent between two checks of the send buffer.
 const ANSWERS_PER_GROUP: usize = 32;
+
+thread_local! {
+    static REPLY_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub(super) struct DatagramService {
     pub server: Arc<Server>,
@@ -136,16 +141,26 @@ impl DatagramService {
         }
         let (requests, paths): (Vec<_>, Vec<_>) =
             datagrams.into_iter().map(|(request, path)| ((path.client, request), path)).unzip();
-        let mut replies = vec![Vec::new(); requests.len()];
-        let mut has_claim = false;
+        let has_claim = requests.iter().any(|(_, request)| matches!(request, DatagramRequest::Claim { .. }));
+        metrics.record_events(Event::Signature, has_claim.into());
+        // The replies to one request leave in one write.
+        let (mut bytes, mut current_index) = (REPLY_BUFFER.take(), None);
+        let send_replies = |bytes: &mut Vec<u8>, index: Option<usize>| {
+            metrics.record_events(Event::DatagramBytes, bytes.len());
+            index.inspect(|index| self.socket.send_datagrams(bytes, paths[*index]));
+            bytes.clear();
+        };
         self.responder.respond(&source, self.start_time.elapsed(), &requests, |index, reply| {
-            if !replies[index].is_empty() {
-                return replies[index].extend(reply.encode());
+            let is_first = current_index != Some(index);
+            if is_first {
+                send_replies(&mut bytes, current_index.replace(index));
             }
-            replies[index] = reply.encode();
+            bytes = reply.append_to(std::mem::take(&mut bytes));
+            if !is_first {
+                return;
+            }
             let outcome = match reply {
                 DatagramReply::Claim { stripe, .. } => {
-                    has_claim = true;
                     if stripe.is_none()
                         && matches!(requests[index].1, DatagramRequest::Claim { stripe: Some(_), .. })
                     {
@@ -158,8 +173,7 @@ impl DatagramService {
             };
             metrics.record_datagrams(outcome, 1);
         });
-        metrics.record_events(Event::Signature, has_claim.into());
-        metrics.record_events(Event::DatagramBytes, replies.iter().map(Vec::len).sum());
-        replies.iter().zip(paths).for_each(|(datagrams, path)| self.socket.send_datagrams(datagrams, path));
+        send_replies(&mut bytes, current_index);
+        REPLY_BUFFER.set(bytes);
     }
 }

@@ -174,7 +174,10 @@ pub enum DatagramReply {
 }
 
 fn encode_datagram(kind: u8, tag: Tag, fields: &impl Serialize) -> Vec<u8> {
-    let mut datagram = Vec::with_capacity(MAXIMUM_DATAGRAM_SIZE);
+    append_datagram(Vec::with_capacity(MAXIMUM_DATAGRAM_SIZE), kind, tag, fields)
+}
+
+fn append_datagram(mut datagram: Vec<u8>, kind: u8, tag: Tag, fields: &impl Serialize) -> Vec<u8> {
     datagram.push(kind);
     datagram.extend(tag.session.to_be_bytes());
     datagram.extend(tag.request.to_be_bytes());
@@ -275,12 +278,17 @@ impl DatagramRequest {
 impl DatagramReply {
     /// Returns the datagram.
     pub fn encode(&self) -> Vec<u8> {
+        self.append_to(Vec::with_capacity(MAXIMUM_DATAGRAM_SIZE))
+    }
+
+    /// Returns `bytes` followed by the datagram.
+    pub fn append_to(&self, bytes: Vec<u8>) -> Vec<u8> {
         match self {
             Self::Claim { tag, signed, cookie, stripe } => {
-                encode_datagram(CLAIM_REPLY, *tag, &(signed, cookie, stripe))
+                append_datagram(bytes, CLAIM_REPLY, *tag, &(signed, cookie, stripe))
             }
-            Self::Data { tag, chunk } => encode_datagram(DATA_REPLY, *tag, chunk),
-            Self::Unavailable { tag } => encode_datagram(UNAVAILABLE_REPLY, *tag, &()),
+            Self::Data { tag, chunk } => append_datagram(bytes, DATA_REPLY, *tag, chunk),
+            Self::Unavailable { tag } => append_datagram(bytes, UNAVAILABLE_REPLY, *tag, &()),
         }
     }
 
