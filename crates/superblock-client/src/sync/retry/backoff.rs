@@ -5,14 +5,19 @@ use std::time::Duration;
 use rand::Rng;
 use superblock_verifier::{RequestId, WIDE_SAMPLE_SIZE};
 
-use super::{compute_loss_time, relays::Relays, send_once};
-use crate::{requests::Carrier, sync::state::SyncState};
+use super::{compute_loss_time, is_udp_blocked, relays::Relays, send_once};
+use crate::{
+    requests::Carrier,
+    sync::state::{Purpose, SyncState},
+};
 
 const FIRST_LIMIT: Duration = Duration::from_millis(500);
 const GROWTH_FACTOR: u32 = 3;
 const LONGEST_LIMIT: Duration = Duration::from_secs(16);
 /// After this many backoffs, one connection is tried too.
 const CONNECTION_BACKOFF_COUNT: u32 = 3;
+/// After this many, one more is, because the first may have gone to a dead machine.
+const SECOND_CONNECTION_BACKOFF_COUNT: u32 = 5;
 /// The backoffs within which a sync without any answer tries half of a widened sample.
 const SEARCH_BACKOFF_COUNT: usize = 4;
 
@@ -21,15 +26,16 @@ pub(super) struct Backoff {
     backoff_count: u32,
     end_time: Option<Duration>,
     /// The requests that have been sent without a backoff.
-    immediate_count: usize,
+    immediate_round_count: usize,
+    has_tried_replica: bool,
 }
 
 impl Backoff {
-    /// Returns whether one request may be sent without a backoff. A source that omits claims is alive, so
-    /// each pays for the search for another, and any relay pays for reaching a peer whose claim it has brought.
+    /// Returns whether a first request for data may go to a machine that is no source, without a backoff. A relay
+    /// that answers shows that the network is at work.
     pub(super) fn take_allowance(&mut self, relays: &Relays) -> bool {
-        let has_allowance = self.immediate_count < 2 * relays.count_answering_sources();
-        self.immediate_count += usize::from(has_allowance);
+        let has_allowance = self.immediate_round_count < 2 * relays.count_answering_sources();
+        self.immediate_round_count += usize::from(has_allowance);
         has_allowance
     }
 
@@ -40,6 +46,9 @@ impl Backoff {
         ids: &[RequestId],
         relays: &Relays,
     ) -> Duration {
+        if relays.count_answering_sources() > 0 {
+            send_covered_requests(state, ids);
+        }
         let Some(loss_time) = ids.iter().map(|id| compute_loss_time(state, *id)).max() else {
             self.end_time = None;
             return Duration::MAX;
@@ -48,7 +57,12 @@ impl Backoff {
             self.end_time = None;
             return loss_time;
         }
-        if !self.take_allowance(relays) {
+        // A peer's first address may be of a family that this network lacks.
+        let has_untried_replica =
+            |id| state.table.entries()[id].endpoint.replica > 0 && !state.table.entries()[id].is_sent();
+        let tries_replica =
+            ids.iter().any(has_untried_replica) && !std::mem::replace(&mut self.has_tried_replica, true);
+        if !tries_replica {
             let (now, limit) =
                 (state.now(), FIRST_LIMIT.saturating_mul(GROWTH_FACTOR.saturating_pow(self.backoff_count)));
             let is_starting = self.end_time.is_none();
@@ -59,7 +73,7 @@ impl Backoff {
                 return now;
             }
             self.backoff_count += u32::from(now >= end_time);
-            self.open_connection(state, ids);
+            self.open_connections(state, ids);
             if now < end_time {
                 return end_time;
             }
@@ -70,26 +84,45 @@ impl Backoff {
         compute_loss_time(state, id)
     }
 
-    /// A connection that has failed costs a node nothing, and is replaced.
-    fn open_connection(&self, state: &mut SyncState, ids: &[RequestId]) {
+    /// A phone that may lack UDP starts sooner. A connection that has failed costs a node nothing, and is replaced.
+    fn open_connections(&self, state: &mut SyncState, ids: &[RequestId]) {
         let is_udp_untested = !state.options.has_used_datagrams && !state.has_datagram_answer();
-        let limit = u32::from(is_udp_untested)
-            + (self.backoff_count + 1)
-                .saturating_sub(CONNECTION_BACKOFF_COUNT - 2 * u32::from(is_udp_untested))
-                .min(2);
-        let entries = state.table.entries();
-        let untried =
-            ids.iter().find(|id| entries[id].first_attempt_at.is_none() && entries[id].uses_datagrams);
-        let retried = || {
-            ids.iter().find(|id| !entries[id].has_connection()).filter(|_| self.end_time <= Some(state.now()))
+        let backoff_counts: &[u32] = match is_udp_untested {
+            true => &[0, 1, SECOND_CONNECTION_BACKOFF_COUNT],
+            false => &[CONNECTION_BACKOFF_COUNT, SECOND_CONNECTION_BACKOFF_COUNT],
         };
-        if let Some(&id) = untried
-            .or_else(retried)
-            .filter(|_| ids.iter().filter(|id| entries[id].has_connection()).count() < limit as usize)
-        {
-            state.table.send(&mut state.verifier, id, Carrier::Stream);
-        }
+        let limit = backoff_counts.iter().filter(|count| **count <= self.backoff_count).count();
+        let (entries, has_ended) = (state.table.entries(), self.end_time <= Some(state.now()));
+        let mut idle_ids = ids.to_vec();
+        idle_ids.retain(|id| !entries[id].has_connection());
+        let count = limit.saturating_sub(ids.len() - idle_ids.len());
+        idle_ids
+            .retain(|id| entries[id].uses_datagrams && (has_ended || entries[id].failed_attempt_count == 0));
+        idle_ids.sort_by_key(|id| entries[id].failed_attempt_count);
+        idle_ids
+            .into_iter()
+            .take(count)
+            .for_each(|id| state.table.send(&mut state.verifier, id, Carrier::Stream));
     }
+}
+
+/// Sends those of `ids` that have only been relayed so far, for as long as more machines have answered directly than
+/// direct requests are unanswered. That is no overload: the sources are hostile, or the peers too slow for a relay.
+fn send_covered_requests(state: &mut SyncState, ids: &[RequestId]) {
+    let is_blocked = is_udp_blocked(state);
+    let claims = state.list_requests().filter(|(.., purpose)| matches!(purpose, Purpose::Claim(_)));
+    let unanswered_count = claims
+        .filter(|(_, entry, _)| entry.first_attempt_at.is_some() || (entry.flight_count > 0 && !is_blocked))
+        .count();
+    let is_untried = |id: &&RequestId| {
+        let entry = &state.table.entries()[id];
+        !entry.is_data_request()
+            && entry.first_attempt_at.is_none()
+            && (entry.flight_count == 0 || is_blocked)
+    };
+    let count = state.table.list_answering_machines().count().saturating_sub(unanswered_count);
+    let untried_ids: Vec<_> = ids.iter().filter(is_untried).take(count).collect();
+    untried_ids.into_iter().for_each(|id| send_once(state, *id));
 }
 
 /// Returns the newest of the requests with the fewest transmissions. The draw is random, so that one is too.

@@ -65,13 +65,15 @@ impl RetryPolicy {
         let mut wake_time = self.relays.send_requests(state, &claim_ids);
 
         let has_quorum = state.evidence().check_quorum().is_ok();
-        let is_unreachable = state.evidence().claims().is_empty()
-            && state.list_requests().filter(|(_, entry, _)| entry.failed_attempt_count > 0).count()
-                >= FAILED_REQUEST_COUNT;
         // While the majority's machines owe data, the omitted ones may be as busy as they are.
         let is_data_pending = requests.iter().any(|(id, purpose)| {
             matches!(purpose, Purpose::Round { tip, .. } if state.table.entries()[id].is_sent() && !state.is_minority_tip(*tip))
         });
+        // A flood stops the clock, and with it every backoff.
+        let skips_backoff = state.is_flooded()
+            || state.evidence().claims().is_empty()
+                && state.list_requests().filter(|(_, entry, _)| entry.failed_attempt_count > 0).count()
+                    >= FAILED_REQUEST_COUNT;
         let mut deferred_ids = Vec::new();
         for (id, purpose) in requests {
             let entry = &state.table.entries()[&id];
@@ -108,7 +110,7 @@ impl RetryPolicy {
                     (is_full, is_unsent && has_quorum && is_further_machine)
                 }
             };
-            if is_full || entry.has_datagram_failure || is_unreachable {
+            if is_full || entry.has_datagram_failure || skips_backoff {
                 if entry.first_attempt_at.is_none() && is_udp_blocked(state) {
                     state.table.send(&mut state.verifier, id, Carrier::Stream);
                 }
