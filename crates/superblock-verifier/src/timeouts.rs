@@ -22,6 +22,9 @@ const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 const WASTED_BYTE_RETRY_DELAY: Duration = Duration::from_micros(200);
 const WASTED_BYTE_ALLOWANCE: u32 = 32_768;
 
+/// A retry that is later than this starts a new attempt.
+const RETRY_TOLERANCE: Duration = Duration::from_millis(250);
+
 /// Why a connection has ended. None of these is authenticated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionFailure {
@@ -194,9 +197,15 @@ impl Timeouts {
         self.update_timer(id, |timer, _| timer.missing_datagram_count = 0);
     }
 
-    /// Records that `id` has been queued on a connection that carries no other request.
+    /// Records that `id` has been queued on a connection that carries no other request. After a long interruption, its
+    /// timer starts again.
     pub fn record_attempt(&mut self, id: RequestId) {
-        self.update_timer(id, |timer, _| timer.attempt_end = Duration::MAX);
+        self.update_timer(id, |timer, _| {
+            if timer.updated_at.saturating_sub(timer.attempt_end) > RETRY_TOLERANCE {
+                timer.counted_duration = Duration::ZERO;
+            }
+            timer.attempt_end = Duration::MAX;
+        });
     }
 
     /// Records that the connect for `id` has completed. The first restarts its timer, until the machine's answers

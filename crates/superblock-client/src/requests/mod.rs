@@ -102,6 +102,8 @@ pub(crate) struct Entry {
     pub(crate) first_attempt_at: Option<Duration>,
     /// The attempts over Noise that have ended without an answer.
     pub(crate) failed_attempt_count: u32,
+    /// Whether the last of them failed in a way that overload does not cause.
+    pub(crate) is_unreachable: bool,
     nonce: Nonce,
     tip: Option<ShortHash>,
     /// The unanswered parts, by their index in the [`DatagramForm`].
@@ -228,6 +230,7 @@ impl RequestTable {
             has_datagram_failure: false,
             first_attempt_at: None,
             failed_attempt_count: 0,
+            is_unreachable: false,
             nonce,
             tip,
             bodies: parts.into_iter().flatten().map(|part| (part, Body::default())).enumerate().collect(),

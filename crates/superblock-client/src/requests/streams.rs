@@ -117,6 +117,9 @@ impl RequestTable {
         failure: ConnectionFailure,
     ) {
         self.idle_connections.retain(|idle| *idle != connection);
+        if let Some((_, entry)) = self.find_entry(connection) {
+            entry.is_unreachable = failure != ConnectionFailure::Reset;
+        }
         if let Some((id, state)) = self.end_attempt(connection) {
             timeouts.record_failure(id, failure, state.unconfirmed_byte_count);
         }

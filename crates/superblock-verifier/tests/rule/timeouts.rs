@@ -164,7 +164,10 @@ fn after_a_failure_only_the_retry_interval_counts() {
     assert_eq!(find_expiry(&[FullAttempt, Wait(3899), reset]), None);
     assert_eq!(find_expiry(&[FullAttempt, Wait(3899), reset, Wait(50), reset]), None);
     assert_eq!(find_expiry(&[FullAttempt, Wait(3900), reset]), Some(4000));
-    assert_eq!(find_expiry(&[FullAttempt, Wait(1000), reset, Wait(2000), Attempt]), Some(3000 + 3400 - 1100));
+    assert_eq!(find_expiry(&[FullAttempt, Wait(1000), reset, Wait(2000), Attempt]), Some(3000 + 3400));
+    let retry_after =
+        |delay| find_expiry(&[Datagram, Wait(1000), FullAttempt, Wait(1000), reset, Wait(delay), Attempt]);
+    assert_eq!([350, 351].map(retry_after), [Some(2350 + 3400 - 1100), Some(2351 + 3400)]);
 }
 
 #[test]

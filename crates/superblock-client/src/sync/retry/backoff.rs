@@ -18,8 +18,8 @@ const LONGEST_LIMIT: Duration = Duration::from_secs(16);
 const CONNECTION_BACKOFF_COUNT: u32 = 3;
 /// After this many, one more is, because the first may have gone to a dead machine.
 const SECOND_CONNECTION_BACKOFF_COUNT: u32 = 5;
-/// The backoffs within which a sync without any answer tries half of a widened sample.
-const SEARCH_BACKOFF_COUNT: usize = 4;
+/// The backoffs over which a sync without any answer spreads its search for a live peer.
+const SEARCH_BACKOFF_COUNT: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Backoff {
@@ -69,7 +69,7 @@ impl Backoff {
             let end_time = *self
                 .end_time
                 .get_or_insert_with(|| now + limit.min(LONGEST_LIMIT).mul_f64(state.generator.random()));
-            if is_starting && draw_further_peers(state) {
+            if is_starting && self.backoff_count > 1 && draw_further_peers(state) {
                 return now;
             }
             self.backoff_count += u32::from(now >= end_time);
@@ -79,29 +79,37 @@ impl Backoff {
             }
         }
         self.end_time = None;
+        let unsent_count = ids.iter().filter(|id| !state.table.entries()[id].is_sent()).count();
+        (1..unsent_count.min(count_search_peers(state).1))
+            .for_each(|_| send_once(state, select_least_tried(state, ids)));
         let id = select_least_tried(state, ids);
         send_once(state, id);
         compute_loss_time(state, id)
     }
 
-    /// A phone that may lack UDP starts sooner. A connection that has failed costs a node nothing, and is replaced.
+    /// A phone that may lack UDP starts sooner. A connection to an unreachable machine costs a node nothing, and is replaced.
     fn open_connections(&self, state: &mut SyncState, ids: &[RequestId]) {
         let is_udp_untested = !state.options.has_used_datagrams && !state.has_datagram_answer();
         let backoff_counts: &[u32] = match is_udp_untested {
-            true => &[0, 1, SECOND_CONNECTION_BACKOFF_COUNT],
+            true => &[0, 2, SECOND_CONNECTION_BACKOFF_COUNT],
             false => &[CONNECTION_BACKOFF_COUNT, SECOND_CONNECTION_BACKOFF_COUNT],
         };
         let limit = backoff_counts.iter().filter(|count| **count <= self.backoff_count).count();
         let (entries, has_ended) = (state.table.entries(), self.end_time <= Some(state.now()));
+        let used = ids.iter().map(|id| &entries[id]).filter(|entry| {
+            entry.has_connection() || (entry.failed_attempt_count > 0 && !entry.is_unreachable && !has_ended)
+        });
+        let count = limit.saturating_sub(used.count());
         let mut idle_ids = ids.to_vec();
-        idle_ids.retain(|id| !entries[id].has_connection());
-        let count = limit.saturating_sub(ids.len() - idle_ids.len());
-        idle_ids
-            .retain(|id| entries[id].uses_datagrams && (has_ended || entries[id].failed_attempt_count == 0));
+        idle_ids.retain(|id| {
+            entries[id].uses_datagrams
+                && !entries[id].has_connection()
+                && (has_ended || entries[id].failed_attempt_count == 0)
+        });
         idle_ids.sort_by_key(|id| entries[id].failed_attempt_count);
         idle_ids
             .into_iter()
-            .take(count)
+            .take(count.min(1))
             .for_each(|id| state.table.send(&mut state.verifier, id, Carrier::Stream));
     }
 }
@@ -134,13 +142,19 @@ fn select_least_tried(state: &SyncState, ids: &[RequestId]) -> RequestId {
     *ids.iter().rev().min_by_key(count_transmissions).expect("`ids` is not empty")
 }
 
-/// All drawn peers may be dead. While none has answered, draws further ones, up to the half of a widened sample
-/// beyond which no quorum is possible. Returns whether it has drawn any.
+/// All drawn peers may be dead. While none has answered, returns the number of peers to try in all, and per backoff.
+/// If half of a widened sample is dead, no quorum is possible. But a new phone's list may be years old, and one live
+/// peer can replace it.
+fn count_search_peers(state: &SyncState) -> (usize, usize) {
+    let sample_size = state.evidence().peers().len().min(WIDE_SAMPLE_SIZE)
+        * usize::from(state.evidence().claims().is_empty());
+    let limit = if state.options.has_used_datagrams { sample_size.div_ceil(2) } else { sample_size };
+    (limit, limit.saturating_sub(state.options.peer_count).div_ceil(SEARCH_BACKOFF_COUNT))
+}
+
+/// Returns whether it has drawn any.
 fn draw_further_peers(state: &mut SyncState) -> bool {
-    let evidence = state.evidence();
-    let limit =
-        evidence.peers().len().min(WIDE_SAMPLE_SIZE).div_ceil(2) * usize::from(evidence.claims().is_empty());
-    let step = limit.saturating_sub(state.options.peer_count).div_ceil(SEARCH_BACKOFF_COUNT);
-    let count = limit.saturating_sub(evidence.list_drawn_peers().count()).min(step);
+    let (limit, step) = count_search_peers(state);
+    let count = limit.saturating_sub(state.evidence().list_drawn_peers().count()).min(step);
     (0..count).filter_map(|_| state.verifier.draw_peer()).count() > 0
 }

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::requests::Carrier;
 
-/// This many failed connections without any answer show that the cause is no overload.
+/// This many unreachable machines without any answer show that the cause is no overload.
 const FAILED_REQUEST_COUNT: usize = 3;
 /// A node drops a datagram that has waited for this long.
 const NODE_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -72,7 +72,7 @@ impl RetryPolicy {
         // A flood stops the clock, and with it every backoff.
         let skips_backoff = state.is_flooded()
             || state.evidence().claims().is_empty()
-                && state.list_requests().filter(|(_, entry, _)| entry.failed_attempt_count > 0).count()
+                && state.list_requests().filter(|(_, entry, _)| entry.is_unreachable).count()
                     >= FAILED_REQUEST_COUNT;
         let mut deferred_ids = Vec::new();
         for (id, purpose) in requests {
