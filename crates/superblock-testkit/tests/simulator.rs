@@ -3,11 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use indicatif::ProgressBar;
+use strum::VariantArray;
 use superblock_chain::{ChainView, MemoryChain};
 use superblock_client::sync::{HEADER_BUDGET, PeerOutcome, UndecidedReason};
 use superblock_proof::Prover;
 use superblock_testkit::{
-    adversary::{Adversary, AdversaryOptions, Strategy},
+    adversary::{Adversary, AdversaryOptions, RelayFault, Strategy},
     simulator::{
         HonestFault, HonestFaultKind, Judgement, MachinePlan, Oracle, PeerRecord, PeerRole, ReplyFilter,
         SimulatedPeer, SyncPlan, SyncSetup, Trial, build_branch, build_false_claim, build_history,
@@ -333,7 +334,6 @@ fn seven_hostile_peers_of_twenty_cause_no_refusal_and_delay_only_a_phones_first_
 }
 
 #[test]
-#[ignore = "the client exceeds this limit"]
 fn a_third_of_100_peers_with_distinct_forks_cost_at_most_600_headers_in_99_percent_of_the_syncs() {
     let report = run_many_forks(1, 30_000, 100, &ProgressBar::hidden());
     assert!(!report.rows.iter().any(ManyForksRow::is_violation), "{report}");
@@ -345,29 +345,60 @@ fn a_deep_partition_costs_at_most_600_headers_in_99_percent_of_the_syncs() {
     assert!(!report.rows.iter().any(PartitionRow::is_violation), "{report}");
 }
 
-#[test]
-fn a_population_is_served_below_the_capacity_of_its_nodes_and_no_faster_above_it() {
-    let run_phase = |cases, phase| {
-        let options = PopulationOptions {
-            seed: 1,
-            cases,
-            phases: vec![phase],
-            scale: 100,
-            has_relays: true,
-            direct_peer_count: 8,
-        };
-        run_population(&options, &ProgressBar::hidden())
+/// Returns the share of the offered load that is verified during `phase`, and whether every sync verifies in the end.
+fn run_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool) -> (f64, bool) {
+    let options = PopulationOptions {
+        seed: 1,
+        cases: vec![case],
+        phases: vec![phase],
+        scale: 200,
+        has_relays,
+        direct_peer_count: 8,
     };
-    let light =
-        run_phase(vec![PopulationCase::Steady, PopulationCase::PowerLoss, PopulationCase::Fork], (2000, 10));
-    assert!(
-        light.rows.iter().all(|row| row.sync_count > 150 && row.verified_count == row.sync_count),
-        "{light}"
-    );
-    assert!(light.rows[0].p99_seconds < 0.5 && light.rows[1].p99_seconds > 3.0, "{light}");
+    let report = run_population(&options, &ProgressBar::hidden());
+    let row = &report.rows[0];
+    println!("{report}");
+    assert!(row.sync_count > 300 && row.wrong_tip_count == 0);
+    (row.verified_rate / f64::from(row.offered_rate), row.verified_count == row.sync_count)
+}
 
-    let heavy = run_phase(vec![PopulationCase::Steady], (60_000, 1));
-    assert!(heavy.rows[0].verified_rate < 10_000.0 && heavy.rows[0].wrong_tip_count == 0, "{heavy}");
+#[test]
+fn relays_carry_an_overload_that_collapses_the_network_without_them() {
+    let [with_relays, control] =
+        [true, false].map(|has_relays| run_phase(PopulationCase::Overload, (30_000, 10), has_relays));
+    assert!(matches!((with_relays, control), ((0.6.., true), (..0.2, _))));
+}
+
+#[test]
+fn every_sync_of_a_burst_of_five_times_the_capacity_verifies() {
+    assert!(run_phase(PopulationCase::Burst, (100_000, 2), true).1);
+}
+
+#[test]
+fn power_losses_a_fork_and_hostile_sources_cause_no_collapse() {
+    use PopulationCase::*;
+    for (case, phase) in [(PowerLoss, (10_000, 20)), (Fork, (5000, 15)), (HostileSources, (14_000, 10))] {
+        assert!(matches!(run_phase(case, phase, true), (0.6.., true)));
+    }
+}
+
+#[test]
+fn the_network_records_only_the_authentic_claims_that_a_relay_delivers() {
+    let honest = build_history(2000, 1);
+    for &relay_fault in RelayFault::VARIANTS {
+        let peer = SimulatedPeer { relay_fault, ..SimulatedPeer::from_prover(&honest) };
+        let mut setup = SyncSetup::new(&honest, vec![peer; 8]);
+        (setup.options.direct_peer_count, setup.options.deadline) = (1, Duration::from_millis(280));
+        let record = setup.run_sync();
+        let is_relayed = |peer: &&PeerRecord| !peer.claims.is_empty();
+        let expected_count = match relay_fault {
+            RelayFault::None | RelayFault::OmitOtherTips => 7,
+            RelayFault::OmitAllButOne => 1,
+            _ => 0,
+        };
+        assert_eq!(record.peers[1..].iter().filter(is_relayed).count(), expected_count, "{relay_fault}");
+        assert_eq!(record.count_asked_peers(), 8);
+    }
 }
 
 #[test]
