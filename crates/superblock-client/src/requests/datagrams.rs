@@ -10,7 +10,7 @@ use super::{Action, Entry, Part, Protocol, RequestTable, body::Insertion};
 
 /// After this many flights, one that follows no reply asks for a single chunk. A machine that is merely
 /// slow answers every flight, and would fill the link with duplicates.
-const FULL_FLIGHT_COUNT: u32 = 2;
+const FULL_FLIGHT_COUNT: u32 = 1;
 
 /// A datagram that can still be answered.
 #[derive(Clone, Copy, Debug)]
