@@ -32,18 +32,13 @@ pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
             && plan.queries.get(&tip).is_some_and(|query| query.extent < Some(ProofExtent::Prefetch))
             && state.evidence().get_tip(tip).proof().is_none()
             && !has_passed_screen(state.evidence().get_tip(tip));
-        // Nothing would carry this round any further, and it would never be overdue, so others would wait for ever.
-        let entry = &state.table.entries()[&id];
-        let is_abandoned = entry.has_datagram_failure
-            && entry.first_attempt_at.is_none()
-            && !plan.queries.contains_key(&tip);
-        is_withdrawn || is_abandoned || is_redundant(state, id, tip)
+        is_withdrawn || is_redundant(state, id, tip)
     });
     let mut queries: Vec<_> = plan.queries.iter().collect();
     queries.sort_by_key(|(tip, _)| {
         (state.get_service(**tip), Reverse(state.evidence().get_tip(**tip).block().work))
     });
-    queries.into_iter().for_each(|(tip, query)| open_tip_rounds(state, *tip, query));
+    queries.into_iter().for_each(|(tip, query)| open_tip_rounds(state, plan, *tip, query));
 }
 
 /// Returns whether others have answered the round `id`, or have overtaken it in the proof.
@@ -66,14 +61,18 @@ fn is_redundant(state: &SyncState, id: RequestId, index: TipIndex) -> bool {
     })
 }
 
-fn list_timely_requests(state: &SyncState) -> impl Iterator<Item = (Endpoint, Purpose)> {
+fn list_timely_requests(state: &SyncState, plan: &Plan) -> impl Iterator<Item = (Endpoint, Purpose)> {
     let requests = state.list_requests().filter(|(id, entry, purpose)| {
         let is_lost = entry.flight_count > 0
             && entry.uses_datagrams
             && entry.progress_at.is_none()
             && !entry.has_connection()
             && !is_in_flight(state, *id);
-        !is_lost && !state.is_overdue(entry, *purpose)
+        // Nothing carries such a round any further, so it would never be overdue.
+        let is_abandoned = entry.has_datagram_failure
+            && entry.first_attempt_at.is_none()
+            && matches!(purpose, Purpose::Round { tip, .. } if !plan.queries.contains_key(tip));
+        !is_lost && !is_abandoned && !state.is_overdue(entry, *purpose)
     });
     requests.map(|(_, entry, purpose)| (entry.endpoint, purpose))
 }
@@ -88,12 +87,12 @@ fn count_refuted_claimants(evidence: &Evidence, tip: TipIndex) -> usize {
 
 /// Returns the machines to ask about `tip` now: none while one is on time, one at first, and for each that has
 /// been slow or wrong two, or six if the round is small.
-fn select_machines(state: &SyncState, tip: TipIndex, is_download: bool) -> Vec<Endpoint> {
+fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: bool) -> Vec<Endpoint> {
     // The majority may be overloaded, and its stalls would change nothing.
     let may_be_busy = state.has_datagram_answer() && !state.is_minority_tip(tip);
     let mut open_rounds = state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip));
     let is_hedge = open_rounds.clone().next().is_some();
-    if list_timely_requests(state).any(|(_, purpose)| is_round_for(purpose, tip))
+    if list_timely_requests(state, plan).any(|(_, purpose)| is_round_for(purpose, tip))
         || (may_be_busy
             && open_rounds.any(|(id, entry, _)| !entry.has_datagram_failure && is_in_flight(state, id)))
     {
@@ -128,23 +127,23 @@ fn select_machines(state: &SyncState, tip: TipIndex, is_download: bool) -> Vec<E
     let machine_count = match machines.first().map(|(_, endpoint)| state.get_machine(*endpoint)) {
         Some(best) if !best.is_slow && !best.answered_rounds.is_empty() => 1,
         // Each round has its own timeout, so a slow machine waits for what prompt ones will add to it.
-        Some(best) if best.is_slow && list_timely_requests(state).any(is_prompt_round) => 0,
+        Some(best) if best.is_slow && list_timely_requests(state, plan).any(is_prompt_round) => 0,
         _ if may_be_busy => (2 * count_refuted_claimants(state.evidence(), tip)).max(1),
         _ => (failed_count * if is_download { 2 } else { 6 }).max(1),
     };
     machines.into_iter().map(|(_, endpoint)| endpoint).take(machine_count).collect()
 }
 
-fn open_tip_rounds(state: &mut SyncState, tip: TipIndex, query: &Query) {
+fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Query) {
     // Proofs share most of their headers, so one is downloaded at a time.
-    let is_downloading = list_timely_requests(state).any(|(_, purpose)| match purpose {
+    let is_downloading = list_timely_requests(state, plan).any(|(_, purpose)| match purpose {
         Purpose::Round { extent, .. } => extent >= Some(ProofExtent::Prefetch),
         _ => purpose == Purpose::Claim(ClaimKind::FirstWithUpdate),
     });
     let extent = query.extent.filter(|extent| !is_downloading || *extent == ProofExtent::Suffix);
     let has_wrong_reply = count_refuted_claimants(state.evidence(), tip) > 0;
     for (position, endpoint) in
-        select_machines(state, tip, extent >= Some(ProofExtent::Prefetch)).into_iter().enumerate()
+        select_machines(state, plan, tip, extent >= Some(ProofExtent::Prefetch)).into_iter().enumerate()
     {
         let answered_rounds = &state.get_machine(endpoint).answered_rounds;
         let is_trial = has_wrong_reply && answered_rounds.is_empty();

@@ -49,6 +49,26 @@ impl Planner<'_> {
         self.draw_peers(self.evidence.count_widening_peers());
     }
 
+    /// Returns the number of peers to draw until the supporter quorum is within reach, for `tip` or for any, if a
+    /// widened sample allows that.
+    fn count_quorum_draws(&self, tip: Option<TipIndex>) -> Option<usize> {
+        let (evidence, mut support) = (self.evidence, Support::default());
+        let drawn_count = evidence.list_drawn_peers().count();
+        let mut peers = evidence.peers()[..drawn_count + evidence.count_widening_peers()].iter().enumerate();
+        let last_index = peers.position(|(index, peer): (usize, &Peer)| {
+            let may_support = evidence.list_peer_claims(PeerIndex(index)).any(|claim| {
+                claim.ready_request.is_some() && tip.is_none_or(|tip| evidence.is_near(tip, claim))
+            });
+            if peer.wrong_reply.is_none() && (may_support || !peer.has_answered()) {
+                support.sample_size += 1;
+                support.supporter_count +=
+                    usize::from(!peer.is_skipped() && !self.is_overdue(PeerIndex(index)));
+            }
+            index + 1 >= drawn_count && support.is_quorum(evidence.policy())
+        })?;
+        Some(last_index + 1 - drawn_count)
+    }
+
     /// A sync that skips a peer needs the supporter quorum, so it draws until that is within reach. If the list
     /// cannot give it, the skipped peers are asked instead.
     pub(super) fn draw_missing_peers(&mut self) {
@@ -57,26 +77,13 @@ impl Planner<'_> {
         if self.state.is_flooded() {
             self.widen_sample();
         }
-        let drawn_count = evidence.list_drawn_peers().count();
         if evidence.list_drawn_peers().any(|(_, peer)| peer.is_skipped()) {
-            let (mut support, common_tip) = (Support::default(), self.find_common_tip());
-            let mut peers =
-                evidence.peers()[..drawn_count + evidence.count_widening_peers()].iter().enumerate();
-            let last_index = peers.position(|(index, peer): (usize, &Peer)| {
-                let may_support = evidence.list_peer_claims(PeerIndex(index)).any(|claim| {
-                    claim.ready_request.is_some() && common_tip.is_none_or(|tip| evidence.is_near(tip, claim))
-                });
-                if peer.wrong_reply.is_none() && (may_support || !peer.has_answered()) {
-                    support.sample_size += 1;
-                    support.supporter_count +=
-                        usize::from(!peer.is_skipped() && !self.is_overdue(PeerIndex(index)));
-                }
-                index + 1 >= drawn_count && support.is_quorum(evidence.policy())
-            });
-            match last_index {
-                Some(index) => self.draw_peers(index + 1 - drawn_count),
-                None => return self.asks_skipped_peers = true,
+            if self.count_quorum_draws(None).is_none() {
+                return self.asks_skipped_peers = true;
             }
+            self.draw_peers(
+                self.count_quorum_draws(self.find_common_tip()).unwrap_or(evidence.count_widening_peers()),
+            );
         }
         self.draw_peers(evidence.count_missing_peers(|peer| self.is_overdue(peer)));
     }
