@@ -69,4 +69,4 @@ a violation. Nine missed a bound on time, refusals or retries, most of them with
 targets 806 times (753 KB) and the time targets 2,774 times. 417 syncs with no honest peer ran to the deadline, and 25 with one late honest peer
 refused although the hostile ones answered.
 
-`audit/` found five wrong `not_found` results in 95 checks. In four, honest peers that had agreed with the tip were not asked.
+`audit/` found five wrong `not_found` results in 95 checks. In four, honest peers that had agreed with the tip were not asked. After the wallet's fix it found none in 61.

@@ -131,7 +131,7 @@ impl SyncChecker<'_> {
     }
 
     fn build_asked_peer(&self, recorded: &RecordedAdoption<'_>, index: usize) -> AskedPeer {
-        let RecordedAdoption { sync, load, .. } = *recorded;
+        let RecordedAdoption { sync, load, tip, .. } = *recorded;
         let (node, period) = (&load.peers[index].key, self.get_period(sync));
         let contact = sync.contacts.iter().find(|contact| contact.peer == index);
         let (mut claims, outcome) = (recorded.list_claims(index), recorded.get_outcome(index));
@@ -141,6 +141,12 @@ impl SyncChecker<'_> {
                 outcome,
                 Some(PeerOutcome::Agreed | PeerOutcome::Ahead | PeerOutcome::Behind | PeerOutcome::Lighter)
             );
+            // Among logged nodes it is hostile and has no promise, so its unknown blocks are no missing evidence.
+            let has_unknown_extension = claims.iter().any(|claim| {
+                (1..=load.k).contains(&claim.tip.height.saturating_sub(tip.height))
+                    && self.tree.is_on_chain((tip.height, tip.hash), &claim.tip).is_none()
+            });
+            let is_accepted = is_accepted && (self.evidence.nodes.is_empty() || !has_unknown_extension);
             let may_be_refuted = outcome == Some(PeerOutcome::WrongReply);
             return AskedPeer {
                 is_honest: is_accepted,

@@ -197,3 +197,15 @@ fn history_without_contacts_leaves_the_first_promise_unchecked() {
         (1, 1)
     );
 }
+
+#[test]
+fn accepted_hostile_claim_may_be_at_most_k_unknown_blocks_ahead() {
+    for (lead, expected_violation_count) in [(32, 0), (33, 2)] {
+        let mut run = Run::new();
+        let BlockReference { height, work, .. } = run.new.tip();
+        run.replies[2].tip = BlockReference { height: height + lead, work: work + 1, ..run.fork.tip() };
+        run.sync.peers[2].outcome = PeerOutcome::Ahead;
+        let report = run.check().unwrap();
+        assert_eq!((report.violation_count, report.unchecked_count), (expected_violation_count, 0));
+    }
+}
