@@ -13,6 +13,7 @@ mod inherited_audit;
 mod late_claims;
 mod link_clock;
 mod paused_client;
+mod relayed_claims;
 mod rising_claims;
 mod slow_link;
 mod timely_peers;
