@@ -2,6 +2,7 @@
 #![expect(clippy::duplicate_mod, reason = "these tests run once per transport")]
 
 mod fixture;
+mod links;
 mod transport;
 mod unauthenticated;
 

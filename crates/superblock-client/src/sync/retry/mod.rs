@@ -176,7 +176,13 @@ fn compute_loss_time(state: &SyncState, id: RequestId) -> Duration {
             time + state.table.get_retransmission_timeout() * 3 / 2
         }
         (0, _) => Duration::ZERO,
-        _ => state.table.compute_loss_time(state.verifier.timeouts(), id) + compute_queue_delay(state, id),
+        (_, attempt_time) => {
+            let handshake_end = attempt_time
+                .filter(|_| entry.failed_attempt_count == 0)
+                .map(|time| time + state.table.get_retransmission_timeout());
+            (state.table.compute_loss_time(state.verifier.timeouts(), id) + compute_queue_delay(state, id))
+                .max(handshake_end.unwrap_or_default())
+        }
     }
 }
 
