@@ -116,6 +116,10 @@ impl Entry {
         self.connection.is_some()
     }
 
+    pub(crate) fn has_partial_body(&self) -> bool {
+        self.bodies.values().any(|(_, body)| !body.bytes.is_empty())
+    }
+
     pub(crate) fn is_sent(&self) -> bool {
         self.flight_count > 0 || self.first_attempt_at.is_some()
     }

@@ -113,6 +113,7 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
     machines.sort_by_key(|(claim, endpoint)| {
         let machine = state.get_machine(*endpoint);
         (
+            !(state.table.has_idle_connection(*endpoint) && state.has_datagram_answer()),
             machine.is_slow,
             !state.is_source(*endpoint),
             machine.answered_rounds.is_empty(),

@@ -73,7 +73,7 @@ impl Backoff {
                 return now;
             }
             self.backoff_count += u32::from(now >= end_time);
-            self.open_connections(state, ids);
+            self.open_connections(state, ids, relays);
             if now < end_time {
                 return end_time;
             }
@@ -88,10 +88,13 @@ impl Backoff {
     }
 
     /// A phone that may lack UDP starts sooner. A connection to an unreachable machine costs a node nothing, and is replaced.
-    fn open_connections(&self, state: &mut SyncState, ids: &[RequestId]) {
+    fn open_connections(&self, state: &mut SyncState, ids: &[RequestId], relays: &Relays) {
         let is_udp_untested = !state.options.has_used_datagrams && !state.has_datagram_answer();
         let backoff_counts: &[u32] = match is_udp_untested {
             true => &[0, 2, SECOND_CONNECTION_BACKOFF_COUNT],
+            false if relays.has_only_failures() => {
+                &[CONNECTION_BACKOFF_COUNT - 1, SECOND_CONNECTION_BACKOFF_COUNT]
+            }
             false => &[CONNECTION_BACKOFF_COUNT, SECOND_CONNECTION_BACKOFF_COUNT],
         };
         let limit = backoff_counts.iter().filter(|count| **count <= self.backoff_count).count();

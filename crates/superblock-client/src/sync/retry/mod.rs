@@ -17,7 +17,7 @@ mod relays;
 
 use std::time::Duration;
 
-use superblock_verifier::{PeerIndex, RequestId};
+use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, PeerIndex, RequestId};
 
 use self::{backoff::Backoff, probes::Probes, relays::Relays};
 use super::{
@@ -81,7 +81,7 @@ impl RetryPolicy {
             let is_stream_only = !entry.uses_datagrams || state.table.has_idle_connection(endpoint);
             let (is_full, is_due) = match purpose {
                 Purpose::Round { tip, .. } => {
-                    let has_gap = entry.progress_at.is_some();
+                    let has_gap = entry.progress_at.is_some() || entry.has_partial_body();
                     let loss_time = state.table.compute_loss_time(state.verifier.timeouts(), id);
                     wake_time = wake_time.min(if has_gap && loss_time > state.now() {
                         loss_time
@@ -89,6 +89,7 @@ impl RetryPolicy {
                         Duration::MAX
                     });
                     let is_full = is_stream_only
+                        || (entry.flight_count > ATTEMPT_DATAGRAM_COUNT && entry.has_partial_body())
                         || (entry.first_attempt_at.is_some() && entry.flight_count == 0)
                         || (has_quorum && state.is_minority_tip(tip));
                     let is_first = is_unsent

@@ -60,6 +60,12 @@ impl Relays {
         answered.map(|relay| relay.source).collect::<BTreeSet<_>>().len()
     }
 
+    /// Returns whether several sources have failed and none has relayed, as on a network that passes only the first replies.
+    pub(super) fn has_only_failures(&self) -> bool {
+        self.0.iter().filter(|relay| relay.state == RelayState::Failed).count() > OMISSION_LIMIT
+            && self.count_answering_sources() == 0
+    }
+
     /// Returns whether a source may still bring the claim of `peer`.
     pub(super) fn is_pending(&self, state: &SyncState, peer: PeerIndex) -> bool {
         let mut pending = self.0.iter().filter(|relay| relay.state == RelayState::Pending);
@@ -147,7 +153,12 @@ impl Relays {
             state.is_source(*source)
                 && ids.iter().any(|id| !list_relays(*source).any(|relay| relay.contains(*id)))
         });
-        if self.0.is_empty() {
+        if let Some(source) = sources
+            .iter()
+            .find(|source| state.table.has_idle_connection(**source) && state.has_datagram_answer())
+        {
+            return Some(*source);
+        } else if self.0.is_empty() {
             return sources.into_iter().min_by_key(|source| state.table.get_answer_time(*source));
         }
         let has_omitted = |source: &Endpoint| {
