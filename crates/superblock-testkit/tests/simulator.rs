@@ -351,7 +351,7 @@ fn run_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool) -> (f64,
         seed: 1,
         cases: vec![case],
         phases: vec![phase],
-        scale: 200,
+        scale: 100,
         has_relays,
         direct_peer_count: 8,
     };
@@ -365,19 +365,19 @@ fn run_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool) -> (f64,
 #[test]
 fn relays_carry_an_overload_that_collapses_the_network_without_them() {
     let [with_relays, control] =
-        [true, false].map(|has_relays| run_phase(PopulationCase::Overload, (30_000, 10), has_relays));
+        [true, false].map(|has_relays| run_phase(PopulationCase::Overload, (18_000, 10), has_relays));
     assert!(matches!((with_relays, control), ((0.6.., true), (..0.2, _))));
 }
 
 #[test]
 fn every_sync_of_a_burst_of_five_times_the_capacity_verifies() {
-    assert!(run_phase(PopulationCase::Burst, (100_000, 2), true).1);
+    assert!(run_phase(PopulationCase::Burst, (60_000, 2), true).1);
 }
 
 #[test]
 fn power_losses_a_fork_and_hostile_sources_cause_no_collapse() {
     use PopulationCase::*;
-    for (case, phase) in [(PowerLoss, (10_000, 20)), (Fork, (5000, 15)), (HostileSources, (14_000, 10))] {
+    for (case, phase) in [(PowerLoss, (6000, 20)), (Fork, (2500, 15)), (HostileSources, (8000, 10))] {
         assert!(matches!(run_phase(case, phase, true), (0.6.., true)));
     }
 }

@@ -77,6 +77,8 @@ impl SyncPlan {
         let Some(honest) = self.find_honest_chain(record) else { return Judgement::EclipsedRefusal };
         let refusal = Refusal { plan: self, record, honest, chains: self.list_standing_chains(record) };
         let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
+        // At the deadline, the client names what it was waiting for.
+        let is_overdue = *reason == Deadline || record.elapsed >= self.setup.options.deadline;
         match reason {
             BelowStoredWork { .. } | SilentHigherClaim { .. } if stored_work > honest.facts.real_work => {
                 Judgement::ContestedRefusal
@@ -90,14 +92,15 @@ impl SyncPlan {
                 Judgement::ContestedRefusal
             }
             StaleChain { .. } if refusal.is_stale() => Judgement::StaleRefusal,
-            TooFewPeers { .. } | Deadline if refusal.is_minority() => Judgement::MinorityRefusal,
+            TooFewPeers { .. } if refusal.is_minority() => Judgement::MinorityRefusal,
+            _ if is_overdue && refusal.is_minority() => Judgement::MinorityRefusal,
             SilentHigherClaim { .. } if refusal.is_blocked(ROUND_TIMEOUT - RETRY_INTERVAL) => {
                 Judgement::UnservedClaimRefusal
             }
-            Deadline if has_widened && refusal.is_blocked(SLOW_ROUND_DURATION) => {
+            _ if is_overdue && has_widened && refusal.is_blocked(SLOW_ROUND_DURATION) => {
                 Judgement::UnservedClaimRefusal
             }
-            Deadline if refusal.has_only_slow_claimants() => Judgement::SlowPeerRefusal,
+            _ if is_overdue && refusal.has_only_slow_claimants() => Judgement::SlowPeerRefusal,
             _ => Judgement::NeedlessRefusal,
         }
     }

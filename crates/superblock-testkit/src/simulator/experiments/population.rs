@@ -54,11 +54,11 @@ impl PopulationCase {
     /// Returns the syncs per second and the seconds of each phase.
     pub fn list_phases(self) -> &'static [(u32, u32)] {
         match self {
-            Self::Steady => &[(10_000, 20)],
-            Self::Overload => &[(5000, 5), (30_000, 20), (5000, 30)],
-            Self::Burst => &[(5000, 5), (100_000, 2), (5000, 30)],
-            Self::PowerLoss => &[(10_000, 5), (10_000, 30), (10_000, 30)],
-            Self::Fork | Self::HostileSources => &[(10_000, 20)],
+            Self::Steady | Self::HostileSources => &[(6000, 20)],
+            Self::Overload => &[(3000, 5), (18_000, 20), (3000, 30)],
+            Self::Burst => &[(3000, 5), (60_000, 2), (3000, 30)],
+            Self::PowerLoss => &[(6000, 5), (6000, 30), (6000, 30)],
+            Self::Fork => &[(2500, 10), (5000, 15), (1000, 30)],
         }
     }
 }

@@ -254,6 +254,7 @@ impl Population<'_> {
             Reply::Datagram(datagram) => Input::Datagram(datagram),
             Reply::Connected(id) => {
                 phone.connections.get_mut(id)?.send_limit = 1;
+                self.queue.send_packet(index, phone.nodes[id.endpoint.peer], Packet::Control);
                 Input::Connected(*id)
             }
             Reply::Message(id, message) => {

@@ -6,7 +6,7 @@ use superblock_node::server::ServerLimits;
 
 /// The time of receiving or of sending one packet on a core of speed 1. These costs give 20 such cores about the
 /// capacity that `docs/performance.md` has for machines behind tunnels.
-pub(super) const PACKET_COST: Duration = Duration::from_micros(30);
+pub(super) const PACKET_COST: Duration = Duration::from_micros(55);
 /// The packets that can wait for their interrupt. Only a packet beyond these is dropped at no cost.
 const RING_LENGTH: u32 = 64;
 /// The handshakes that can wait before connects are dropped.
@@ -14,7 +14,7 @@ const BACKLOG_LENGTH: usize = 8;
 /// Under contention, answered phones get this many times the time of new ones.
 const ADMITTED_WEIGHT: f64 = 6.0;
 
-static LIMITS: LazyLock<ServerLimits> = LazyLock::new(ServerLimits::default);
+pub(super) static LIMITS: LazyLock<ServerLimits> = LazyLock::new(ServerLimits::default);
 
 /// What a job is, as far as the order of work depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

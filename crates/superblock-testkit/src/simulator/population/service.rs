@@ -12,7 +12,7 @@ use superblock_wire::{
 
 use super::{
     Connection, Event, Packet, Population, Reply,
-    node::{JobKind, PACKET_COST},
+    node::{JobKind, LIMITS, PACKET_COST},
     relay::Route,
 };
 use crate::{
@@ -25,8 +25,9 @@ use crate::{
 };
 
 /// The time of any request besides its packets. A claim's signature is shared by a batch.
-const REQUEST_COST: Duration = Duration::from_micros(15);
-const HANDSHAKE_COST: Duration = Duration::from_micros(200);
+const REQUEST_COST: Duration = Duration::from_micros(25);
+/// A key exchange, with the accept and the close of its connection.
+const HANDSHAKE_COST: Duration = Duration::from_micros(500);
 
 pub(super) enum Job {
     Datagram {
@@ -37,6 +38,7 @@ pub(super) enum Job {
         phone: usize,
         id: ConnectionId,
         index: usize,
+        arrival_time: Duration,
     },
     /// The request of the relay `origin`.
     Peer {
@@ -102,7 +104,11 @@ impl Population<'_> {
                 let index = connection.received_count;
                 connection.received_count += 1;
                 let kind = if index == 0 { JobKind::Handshake } else { JobKind::Message };
-                self.nodes[node].core.queue_job(now, kind, Job::Message { phone, id, index });
+                self.nodes[node].core.queue_job(
+                    now,
+                    kind,
+                    Job::Message { phone, id, index, arrival_time: now },
+                );
                 self.schedule_work(node);
             }
         }
@@ -145,7 +151,12 @@ impl Population<'_> {
                 }
                 Some((phone, None, actions))
             }
-            Job::Message { phone, id, index } => {
+            Job::Message { phone, id, index: 0, arrival_time }
+                if arrival_time + LIMITS.handshake_queue_timeout < context.now =>
+            {
+                Some((phone, Some(id), vec![Action::Close]))
+            }
+            Job::Message { phone, id, index, .. } => {
                 let connection = self.find_connection(phone, id)?;
                 let request = decode(&connection.messages[index]).expect("the client encodes valid requests");
                 let mut actions = connection.responder.as_mut()?.0(context, &request);
