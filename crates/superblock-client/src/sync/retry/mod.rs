@@ -29,12 +29,15 @@ use crate::requests::Carrier;
 
 /// This many unreachable machines without any answer show that the cause is no overload.
 const FAILED_REQUEST_COUNT: usize = 3;
+/// By this time, each peer has had one direct request. No relay brings the claim of one that is slower than its timeout.
+const DIRECT_REQUEST_TIME: Duration = Duration::from_secs(20);
 /// A node drops a datagram that has waited for this long.
 const NODE_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(super) struct RetryPolicy {
     has_started: bool,
+    has_loss: bool,
     relays: Relays,
     backoff: Backoff,
     probes: Probes,
@@ -62,6 +65,19 @@ impl RetryPolicy {
         }
         let claims = requests.iter().filter(|(_, purpose)| matches!(purpose, Purpose::Claim(_)));
         let claim_ids: Vec<_> = claims.map(|(id, _)| *id).collect();
+        self.has_loss |= requests.iter().any(|(id, purpose)| {
+            let is_disputed = matches!(purpose, Purpose::Round { tip, .. } if state.is_minority_tip(*tip));
+            state.table.entries()[id].is_sent() && !is_in_flight(state, *id) && !is_disputed
+        });
+        // Until something is lost, further peers are asked like the first, so that no hostile source delays them.
+        let is_healthy = !self.has_loss
+            && state.has_datagram_answer()
+            && state.options.direct_peer_count >= state.options.peer_count;
+        if is_healthy || (state.now() >= DIRECT_REQUEST_TIME && self.relays.count_answering_sources() > 0) {
+            let unsent_ids =
+                Vec::from_iter(claim_ids.iter().filter(|id| !state.table.entries()[id].is_sent()));
+            unsent_ids.into_iter().for_each(|id| send_once(state, *id));
+        }
         let mut wake_time = self.relays.send_requests(state, &claim_ids);
 
         let has_quorum = state.evidence().check_quorum().is_ok();
