@@ -112,7 +112,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         }
         if let Some(outcome) = network.machine.poll_outcome() {
             while let Some(&serial) = network.connections.keys().next() {
-                network.close_connection(serial, false);
+                network.close_connection(serial);
             }
             return SyncRecord { outcome, elapsed: network.now, peers: network.records };
         }
@@ -129,7 +129,7 @@ impl<'a> Network<'a> {
             sync::Action::Send { connection, request } => self.send_message(connection, &request),
             sync::Action::Close { connection } => {
                 trace!(now = ?self.now, ?connection, "closed");
-                self.close_connection(connection.serial, false);
+                self.close_connection(connection.serial);
             }
         }
     }
@@ -233,12 +233,12 @@ impl<'a> Network<'a> {
         assert!(replaced.is_none(), "the client reused the connection serial {}", id.serial);
     }
 
-    fn close_connection(&mut self, serial: u32, has_failed: bool) {
+    fn close_connection(&mut self, serial: u32) {
         let Some(connection) = self.connections.remove(&serial) else { return };
         for index in connection.exchanges.into_keys() {
             let exchange = &mut self.records[connection.id.endpoint.peer].exchanges[index];
             if !exchange.is_answered {
-                (exchange.end_time, exchange.has_failed) = (self.now, has_failed);
+                exchange.end_time = self.now;
             }
         }
     }
@@ -265,7 +265,6 @@ impl<'a> Network<'a> {
             start_time: connection.start_time.take().unwrap_or(self.now),
             end_time: self.now,
             is_answered: false,
-            has_failed: false,
         });
         let complete_actions = |now, actions| match &relay_request {
             Some(request) => self.relays.complete_messages(id.endpoint, now, request, actions),
@@ -415,7 +414,7 @@ impl<'a> Network<'a> {
             None => return,
         };
         trace!(?now, connection = ?id, cause, "disconnected");
-        self.close_connection(serial, true);
+        self.close_connection(serial);
         self.machine
             .handle_input(now, Input::Disconnect { connection: id, failure, cause: cause.to_owned() });
     }

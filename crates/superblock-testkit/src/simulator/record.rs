@@ -42,8 +42,6 @@ pub struct Exchange {
     pub end_time: Duration,
     /// Whether a whole answer other than "unknown tip" reached the client.
     pub is_answered: bool,
-    /// Whether its connection failed before that, and was not closed by the client.
-    pub has_failed: bool,
 }
 
 /// What passed between the client and one candidate, over all its replicas.
@@ -82,23 +80,18 @@ impl PeerRecord {
     }
 
     /// Returns the longest time for which the client asked for a round over Noise and got no whole answer.
-    /// A wait continues after a failed connection, and at most `retry_interval` counts until the next.
+    /// A wait continues across connections only if the client repeats the request within `retry_interval`.
     pub fn measure_longest_wait(&self, retry_interval: Duration) -> Duration {
         let mut rounds = Vec::from_iter(self.exchanges.iter().filter(|exchange| exchange.is_round));
         rounds.sort_by_key(|exchange| exchange.start_time);
-        let (mut longest_wait, mut wait) = (Duration::ZERO, Duration::ZERO);
-        let mut unanswered: Option<&Exchange> = None;
+        let (mut longest_wait, mut unanswered) = (Duration::ZERO, None);
         for exchange in rounds {
-            let previous = unanswered.filter(|last| last.has_failed || exchange.start_time <= last.end_time);
-            let total_wait = previous.map_or(exchange.end_time - exchange.start_time, |last| {
-                let gap = exchange.start_time.saturating_sub(last.end_time).min(retry_interval);
-                wait + gap + exchange.end_time.saturating_sub(exchange.start_time.max(last.end_time))
-            });
-            longest_wait = longest_wait.max(total_wait);
-            if !exchange.is_answered && previous.is_none_or(|last| last.end_time < exchange.end_time) {
-                (unanswered, wait) = (Some(exchange), total_wait);
-            } else if previous.is_none_or(|last| last.end_time <= exchange.start_time) {
-                unanswered = None;
+            let previous =
+                unanswered.filter(|(_, end_time)| exchange.start_time <= *end_time + retry_interval);
+            let (start_time, end_time) = previous.unwrap_or((exchange.start_time, exchange.end_time));
+            longest_wait = longest_wait.max(exchange.end_time - start_time);
+            if !exchange.is_answered {
+                unanswered = Some((start_time, exchange.end_time.max(end_time)));
             }
         }
         longest_wait
