@@ -50,3 +50,33 @@ impl Client {
         poll.work
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use superblock_wire::PublicKey;
+
+    use super::*;
+    use crate::{
+        query::{QueryLimits, QueryMachine},
+        sync::{Action, Candidate, Input, StateMachine},
+    };
+
+    #[test]
+    fn unanswered_poll_sends_one_datagram_to_each_address_of_a_name() {
+        let candidate =
+            Candidate { key: PublicKey([0; 32]), signing_key: None, replica_count: 1, is_remembered: false };
+        let limits =
+            QueryLimits { timeout: SHORT_QUERY_TIMEOUT, deadline: SHORT_QUERY_TIMEOUT, response_bytes: 0 };
+        let mut poll = Poll { uses_datagrams: true, is_started: false, work: None };
+        let mut machine = QueryMachine::new(Exchanges::new(vec![candidate], limits), &mut poll);
+        machine.handle_input(Duration::ZERO, Input::ReplicaCount { peer: 0, count: 2 });
+        while machine.poll_outcome().is_none() {
+            machine.handle_input(machine.poll_timeout(), Input::Timeout);
+        }
+        let replicas = std::iter::from_fn(|| machine.poll_action()).map(|action| match action {
+            Action::SendDatagram { endpoint, .. } => endpoint.replica,
+            action => panic!("unexpected {action:?}"),
+        });
+        assert_eq!(replicas.collect::<Vec<_>>(), [0, 1]);
+    }
+}
