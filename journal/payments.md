@@ -12,6 +12,7 @@ All runs are from one shared 32-core machine with a load average of 50 to 200, 5
 |---|---|---|---|---|
 | 0.3.0 | 1,554 | 609 | 149 | nothing is stored |
 | new | 1,266 | 831 | 0 | 0 |
+| with relayed claims (d52cc8e) | 1,302 | 913 | 0 | 0 |
 
 These options were reasoned about, not measured:
 

@@ -50,7 +50,8 @@ impl Client {
             let report = SyncReport { list_version: list.version, ..SyncReport::new_undecided(reason) };
             return Ok(Attempt { report, findings: Findings::default(), proof: None, has_new_list: false });
         }
-        let (mut session, outcome) = self.run_sync(&list, &mut state, deadline, &mut progress).await;
+        let (mut session, outcome) =
+            self.run_sync(&list, &mut state, deadline, call.silence_limit, &mut progress).await;
         let decision_time = clock.get_elapsed_time();
 
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);

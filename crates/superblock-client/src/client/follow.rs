@@ -23,6 +23,8 @@ const SYNC_PERIOD: Duration = Duration::from_secs(60);
 const OFFLINE_SYNC_PERIOD: Duration = Duration::from_secs(900);
 /// So many unanswered polls in a row start a sync, which reports the outage.
 const MISSED_POLL_LIMIT: u32 = 3;
+/// That sync ends after so long without an answer. The polls that follow it detect the end of the outage.
+const OUTAGE_SILENCE_LIMIT: Duration = Duration::from_secs(19);
 /// A peer whose poll started a needless sync is not polled for so long.
 const FALSE_POLL_PENALTY: Duration = Duration::from_secs(600);
 
@@ -116,6 +118,8 @@ impl<'a> Follower<'a> {
                 blocks: &[],
                 proven_blocks: &proven_blocks,
                 scope: if is_repeated { SearchScope::Sample } else { SearchScope::Waves },
+                silence_limit: (self.last_tip.is_some() && self.missed_poll_count >= MISSED_POLL_LIMIT)
+                    .then_some(OUTAGE_SILENCE_LIMIT),
             };
             let result = self.client.run_call(call, self.timeout).await;
             self.next_sync_time = compute_wake_time(&self.client, self.interval);

@@ -98,6 +98,8 @@ struct Call<'a> {
     /// The results of an earlier call, which need no new proof while their anchors are proof headers.
     proven_blocks: &'a [ProvenBlock],
     scope: SearchScope,
+    /// The sync ends after this time if no peer has answered.
+    silence_limit: Option<Duration>,
 }
 
 impl Client {

@@ -38,6 +38,7 @@ pub(super) struct ProgressMachine<'a> {
     pub(super) progress: &'a mut Progress,
     pub(super) monitor: NetworkMonitor,
     pub(super) list_fallback: ListFallback,
+    pub(super) silence_limit: Option<Duration>,
     pub(super) input_time: Duration,
     /// The time of the first connect. Before it, silence may only show that the network blocks UDP.
     pub(super) connect_time: Duration,
@@ -53,7 +54,9 @@ impl StateMachine for ProgressMachine<'_> {
             Input::Datagram(bytes) | Input::Message(_, bytes) => bytes.len(),
             _ => 0,
         };
-        if self.list_fallback.is_due(now, &self.machine, self.client.options.sync.peer_count) {
+        let is_silent =
+            self.progress.answered_peer_count == 0 && self.silence_limit.is_some_and(|limit| now >= limit);
+        if is_silent || self.list_fallback.is_due(now, &self.machine, self.client.options.sync.peer_count) {
             self.machine.shorten_deadline(now);
         }
         self.input_time = now;

@@ -42,6 +42,7 @@ impl Client {
         PeerList { peers: list, version }: &PeerList,
         state: &mut State,
         deadline: Duration,
+        silence_limit: Option<Duration>,
         progress: &mut Progress,
     ) -> (Session, SyncOutcome) {
         let environment = &self.options.environment;
@@ -78,6 +79,7 @@ impl Client {
             progress,
             monitor: session.create_monitor(),
             list_fallback,
+            silence_limit,
             input_time: Duration::ZERO,
             connect_time: Duration::MAX,
             answers,

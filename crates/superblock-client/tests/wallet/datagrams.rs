@@ -85,6 +85,22 @@ async fn lost_datagram_is_repeated_without_a_stream() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn loss_of_all_eight_datagrams_costs_only_a_new_phone_a_connection() {
+    for (is_returning, connection_limit) in [(true, 0), (false, 1)].into_iter().cycle().take(32) {
+        let network = create_network();
+        if is_returning {
+            expect_verified(&network.open_client()).await;
+        }
+        for peer in &network.peers {
+            let has_lost = AtomicBool::new(false);
+            peer.set_datagram_filter(move |_, reply| has_lost.swap(true, Ordering::Relaxed).then_some(reply));
+        }
+        assert_eq!(expect_verified(&network.open_client()).await.tip.height, TIP_HEIGHT);
+        assert!(network.count_connections() <= connection_limit, "is_returning: {is_returning}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn forged_replayed_and_malformed_replies_fall_back_to_tcp_and_blame_no_peer() {
     let recorded_network = TestNetwork::new(1);
     let request = DatagramRequest::Claim { tag: Tag::default(), nonce: [7; 16], stripe: None };

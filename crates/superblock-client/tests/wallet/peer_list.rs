@@ -215,8 +215,9 @@ async fn peers_of_an_updated_app_replace_a_stored_list_that_is_all_dead() {
 
 #[tokio::test(start_paused = true)]
 async fn lists_of_many_false_versions_are_bounded_and_stop_the_timeouts_while_they_arrive() {
-    let mut durations = Vec::new();
-    for byte_count in [0, MAXIMUM_PEER_LIST_BYTES] {
+    // The duration varies by 181 ms with the sync's random choices, so the shortest ones are compared.
+    let mut durations = [Duration::MAX; 2];
+    for (index, byte_count) in [0, MAXIMUM_PEER_LIST_BYTES].into_iter().enumerate().cycle().take(48) {
         let listed = ListedNetwork::new(20);
         (1..20).for_each(|index| listed.serve_list(index..index + 1, index as u64, &vec![0; byte_count]));
         // The sync waits for this peer's window, and a list is fetched from half the timeout on.
@@ -225,7 +226,7 @@ async fn lists_of_many_false_versions_are_bounded_and_stop_the_timeouts_while_th
         (options.sync.peer_count, options.sync.claim_timeout) = (20, Duration::from_secs(10));
         let report = listed.network.open_with_options(options).sync(Duration::from_secs(16)).await.unwrap();
         assert_eq!((report.result.is_ok(), listed.count_list_requests()), (true, 8), "{report:?}");
-        durations.push(report.elapsed);
+        durations[index] = durations[index].min(report.elapsed);
     }
     assert!(durations[1] > durations[0] + Duration::from_millis(300), "{durations:?}");
 }

@@ -181,6 +181,7 @@ async fn offline_follower_backs_off_and_recovers_within_an_interval() {
     assert!(
         report.result.is_err() && start.elapsed() - report.elapsed <= 3 * INTERVAL + Duration::from_secs(2)
     );
+    assert!(start.elapsed() <= 3 * INTERVAL + Duration::from_secs(2 + 20), "{:?}", start.elapsed());
     assert_eq!(follow_for(&mut follower, 20 * MINUTE).await, 4);
     network.set_behavior(|_| Reaction::Answer);
     assert!(timeout(INTERVAL, follower.wait_for_update()).await.unwrap().unwrap().result.is_ok());
