@@ -85,8 +85,8 @@ impl Evidence {
             winner.is_some_and(|winner| self.is_support(claim, winner, RequestId::default()))
         };
         let peers = self.list_unskipped_peers().filter(move |(index, peer)| {
-            peer.windows.contains(&Window::Open)
-                && peer.wrong_reply.is_none()
+            peer.wrong_reply.is_none()
+                && peer.windows.contains(&Window::Open)
                 && !self.list_peer_claims(*index).any(is_support)
         });
         peers.flat_map(|(PeerIndex(index), peer)| {

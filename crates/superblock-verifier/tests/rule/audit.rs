@@ -27,7 +27,9 @@ fn the_number_of_samples_is_the_fewest_that_reach_the_bound_of_the_tips_ordinal(
     let (honest, fork_height) = build_leader();
     for (ordinal, rival_count) in [(1, 100), (1, 260), (1, 330), (2, 330), (3, 330), (7, 330)] {
         let rival = build_fork(fork_height, rival_count);
-        let earlier = (1..ordinal).map(|depth| Peer::new(&build_honest(TIP_HEIGHT - u64::from(depth))));
+        // A tip with two claimants has one ordinal.
+        let earlier =
+            (1..ordinal).flat_map(|depth| vec![Peer::new(&build_honest(TIP_HEIGHT - u64::from(depth))); 2]);
         let mut driver = Driver::new(Vec::from_iter(earlier.chain([Peer::new(&honest), Peer::new(&rival)])));
         driver.fetch_data(&honest, &[WHOLE_PROOF]);
         driver.locate_fork([&honest, &rival], fork_height);

@@ -132,3 +132,11 @@ fn a_long_proof_is_not_set_aside_for_a_lighter_tip() {
     assert_eq!(driver.find_missing(&lighter), Some(Missing::Comparison(driver.find_tips(&[&long]))));
     driver.expect_adoption(&long);
 }
+
+#[test]
+fn samples_of_one_block_cost_one_header() {
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver = Driver::from_chains(&[&honest]);
+    driver.fetch_samples(&honest, TIP_HEIGHT - 2, 12);
+    assert_eq!(driver.evidence().count_headers(), 2);
+}

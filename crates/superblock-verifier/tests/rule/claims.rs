@@ -1,6 +1,6 @@
 //! Which claims stand, what refutes them, and which one leads.
 
-use superblock_chain::ValidationError;
+use superblock_chain::{Parameters, ValidationError};
 use superblock_proof::{Opening, OpeningRequest, ProofError};
 use superblock_verifier::{ClaimKind, Missing, WrongReply};
 use superblock_wire::Response;
@@ -157,10 +157,12 @@ fn a_false_ancestor_refutes_only_the_peer_that_named_it() {
 
 #[test]
 fn an_ancestor_below_the_contiguous_headers_refutes_nobody() {
-    let honest = build_honest(TIP_HEIGHT);
-    let mut driver = Driver::from_chains(&[&honest]);
-    driver.fetch_data(&honest, &[Request::Proof(5)]);
-    assert_eq!(driver.get_wrong_reply(0), None);
+    let miner = Miner::new(Parameters { m: 1, k: 1, ..Parameters::default() });
+    let honest = miner.mine_at_level(2, 8).mine_at_level(5, BASE_LEVEL).mine_at_level(2, 8).build_chain();
+    assert_eq!(find_proof_height(&honest, honest.tip().height - 3), 2);
+    let mut peer = Peer::new(&honest);
+    peer.details.parents[2] = read_short_hash(&honest, honest.tip().height - 3);
+    Driver::new([peer]).expect_adoption(&honest);
 }
 
 #[test]

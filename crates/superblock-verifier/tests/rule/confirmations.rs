@@ -134,7 +134,8 @@ fn a_new_client_counts_in_the_network_files_reference_or_the_mean_up_to_minimum_
     let cases = [
         (None, Some(64), 64),
         (None, None, 4),
-        (Some(below_minimum), None, 4),
+        (Some(below_minimum.clone()), None, 4),
+        (Some(below_minimum), Some(64), 64),
         (Some(at_minimum), Some(64), 8),
     ];
     for (stored, reference_difficulty, expected) in cases {
@@ -196,4 +197,16 @@ fn a_payment_counts_in_the_difficulty_before_it_less_the_decay_since() {
         (decay, Work::from(count_confirmations(&chain, height, height))),
         (1, 2 * 62 * 2 / (DIFFICULTY - 1))
     );
+}
+
+#[test]
+fn only_a_block_more_than_a_sixteenth_harder_delays_the_fall_of_the_reference() {
+    for (fast_count, peak_difficulty, expected) in [(30, 17, DIFFICULTY), (60, 18, 18), (80, 19, 18)] {
+        // Fast blocks raise the difficulty, and ten slow ones return it to 16.
+        let fast = Miner::fork_honest(TIP_HEIGHT, 1).set_step(1).mine_blocks(fast_count);
+        let chain = fast.clone().build_chain();
+        assert_eq!(chain.view().consensus().compute_block_work(&chain.sealed_tip().header), peak_difficulty);
+        let miner = fast.set_step(60 + fast_count * 59 / 10).mine_blocks(10).set_step(60).mine_blocks(1);
+        assert_eq!(adopt_chain(miner, 500, 20).chain().reference_difficulty, expected);
+    }
 }

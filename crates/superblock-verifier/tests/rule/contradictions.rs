@@ -8,7 +8,8 @@ use crate::{chains::*, harness::*};
 
 /// Returns the reply that refutes a second claimant of `chain`, in both orders of its proof and `height`.
 fn find_contradiction(chain: &Chain, height: u64) -> Option<WrongReply> {
-    let orders = [[WHOLE_PROOF, Request::Block(height)], [Request::Block(height), WHOLE_PROOF]];
+    let [block, other_block] = [height, 5].map(Request::Block);
+    let orders = [[WHOLE_PROOF, other_block, block], [block, other_block, WHOLE_PROOF]];
     let [first, second] = orders.map(|requests| {
         let mut driver = Driver::from_chains(&[chain, chain]);
         requests.into_iter().for_each(|request| driver.fetch_data(chain, &[request]));

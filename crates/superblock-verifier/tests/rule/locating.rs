@@ -1,7 +1,7 @@
 //! The last common block of two tips.
 
 use superblock_proof::OpeningRequest;
-use superblock_verifier::Fork;
+use superblock_verifier::{Fork, compute_work_ratio};
 
 use crate::{chains::*, harness::*};
 
@@ -92,4 +92,22 @@ fn samples_start_at_the_last_known_block_of_the_common_prefix() {
         driver.fetch_data(chain, &[request]);
         assert_eq!(get_fork(&driver, &honest, &rival).start, read_block(&honest, expected_height));
     }
+}
+
+#[test]
+fn a_common_block_with_more_work_than_the_leader_is_no_start() {
+    let miner =
+        Miner::fork_honest(1800, 1).set_step(600).mine_blocks(100).replace_history(&build_honest(1900));
+    let [forgery, honest] = [miner.mine_blocks(1).build_chain(), build_honest(TIP_HEIGHT)];
+    let mut driver = Driver::from_chains(&[&forgery, &honest]);
+    driver.fetch_data(&forgery, &[Request::Prefix(1900)]);
+    driver.fetch_data(&honest, &[Request::Prefix(1900), Request::Block(1899)]);
+    let fork = get_fork(&driver, &forgery, &honest);
+    assert_eq!((fork.common_height, fork.start.height), (1899, 0));
+}
+
+#[test]
+fn the_work_ratio_is_finite_for_a_leader_without_work_after_the_start() {
+    let start = build_honest(5).tip();
+    assert_eq!(compute_work_ratio(&start, start.work, start.work), 0.0);
 }

@@ -2,7 +2,11 @@
 
 use superblock_proof::OpeningRequest;
 use superblock_verifier::{ClaimKind, ProofRange, RequestId, Round};
-use superblock_wire::{Request as WireRequest, Response, encode, message::MAXIMUM_REQUEST_BYTES, respond};
+use superblock_wire::{
+    Request as WireRequest, Response, encode,
+    message::{MAXIMUM_MESSAGE_BYTES, MAXIMUM_REQUEST_BYTES},
+    respond,
+};
 
 use crate::{chains::*, harness::*};
 
@@ -189,4 +193,14 @@ fn an_update_needs_no_ancestry_or_header_that_its_tip_lacks() {
         driver.answer_request(id, &build_honest(height));
         assert_eq!((driver.get_wrong_reply(0), driver.is_open(id)), (None, false));
     }
+}
+
+#[test]
+fn no_size_limit_exceeds_that_of_a_message() {
+    let honest = build_honest(TIP_HEIGHT + 400);
+    let mut driver = Driver::from_chains(&[&honest]);
+    let requests = (0..64).map(|index| Request::Prefix(36 * index + 1)).chain((1..=32).map(Request::Block));
+    let id = driver.open_round(to_endpoint(0), &honest, &Vec::from_iter(requests)).unwrap();
+    driver.verifier.start_attempt(id);
+    assert_eq!(driver.verifier.get_read_limit(id), MAXIMUM_MESSAGE_BYTES);
 }

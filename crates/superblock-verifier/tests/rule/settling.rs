@@ -99,3 +99,11 @@ fn a_rival_is_settled_by_a_claim_of_the_same_peer_that_is_near_and_no_lighter() 
         assert_eq!(driver.run_sync(&honest).err(), expected);
     }
 }
+
+#[test]
+fn only_a_tip_itself_is_on_its_chain_before_any_header_arrives() {
+    let [tip, parent] = [TIP_HEIGHT, TIP_HEIGHT - 1].map(build_honest);
+    let driver = Driver::from_chains(&[&tip, &parent]);
+    let is_on_chain = |other| driver.evidence().is_on_chain(driver.find_tip(&tip), driver.find_tip(other));
+    assert_eq!([&tip, &parent].map(is_on_chain), [true, false]);
+}

@@ -34,7 +34,7 @@ fn an_update_is_all_that_a_new_or_returning_client_needs() {
         let update = Update::build(&honest, rounded_height).unwrap();
         let header_count = update.segment.header_count as usize;
         assert!(add_update(&mut driver, &honest, update));
-        assert!(driver.get_tip(&honest).proof().is_some());
+        assert_eq!(driver.find_missing(&honest), None);
         let relation = driver.expect_adoption(&honest).stored_tip_relation();
         assert_eq!(relation, stored_height.map(|_| StoredTipRelation::Extended));
         assert_eq!(
@@ -128,4 +128,13 @@ fn an_update_must_be_within_its_header_limit_and_answers_no_opening_or_claim_req
     assert!(driver.verifier.add_update(id, &body, header_count));
     let questions = Vec::from_iter(driver.verifier.list_questions(id));
     assert!(driver.is_open(id) && matches!(questions[..], [superblock_wire::Request::Opening(_)]));
+}
+
+#[test]
+fn the_ancestry_of_a_discarded_update_is_not_kept() {
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver = Driver::with_stored(store_chain(&build_honest(1509)), [Peer::new(&honest)]);
+    driver.fetch_data(&honest, &[WHOLE_PROOF]);
+    let update = Update { segment: honest.slice_segment(1..1), ..Update::build(&honest, 1504).unwrap() };
+    check_discarded(driver, &honest, update, Missing::Proof);
 }
