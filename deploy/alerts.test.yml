@@ -9,7 +9,7 @@ tests:
       - { series: superblock_ready, values: 1x180 }
       - { series: superblock_tip_work, values: 100+16x180 }
       - { series: 'superblock_datagrams_total{outcome="claim"}', values: 0+6000x180 }
-      - { series: 'superblock_datagrams_total{outcome="dropped"}', values: 0x90 6000x90 }
+      - { series: 'superblock_datagrams_total{outcome="dropped"}', values: 0x180 }
       - { series: superblock_repairs_total, values: 0x180 }
       - { series: 'superblock_problem{code="clock_skew"}', values: 0x180 }
     promql_expr_test:
