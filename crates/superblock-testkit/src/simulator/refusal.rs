@@ -21,7 +21,7 @@ struct Refusal<'a> {
     plan: &'a SyncPlan,
     record: &'a SyncRecord,
     honest: &'a KnownChain,
-    /// The stored chain, and the claimed ones that an honest machine has not left since.
+    /// `honest`, the stored chain, and the claimed ones that an honest machine has not left since.
     chains: Vec<&'a KnownChain>,
 }
 
@@ -75,7 +75,12 @@ impl SyncPlan {
             return Judgement::NeedlessRefusal;
         }
         let Some(honest) = self.find_honest_chain(record) else { return Judgement::EclipsedRefusal };
-        let refusal = Refusal { plan: self, record, honest, chains: self.list_standing_chains(record) };
+        let refusal = Refusal {
+            plan: self,
+            record,
+            honest,
+            chains: [vec![honest], self.list_standing_chains(record)].concat(),
+        };
         let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
         // At the deadline, the client names what it was waiting for.
         let is_overdue = *reason == Deadline || record.elapsed >= self.setup.options.deadline;
