@@ -82,8 +82,11 @@ impl SyncPlan {
             chains: [vec![honest], self.list_standing_chains(record)].concat(),
         };
         let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
-        // At the deadline, the client names what it was waiting for.
-        let is_overdue = *reason == Deadline || record.elapsed >= self.setup.options.deadline;
+        // At the deadline, the client names any other claim that it was waiting for.
+        let is_disputed = matches!(reason, SilentHigherClaim { .. })
+            && refusal.chains.iter().any(|chain| !honest.contains_block(&chain.facts.tip));
+        let is_overdue =
+            *reason == Deadline || (is_disputed && record.elapsed >= self.setup.options.deadline);
         match reason {
             BelowStoredWork { .. } | SilentHigherClaim { .. } if stored_work > honest.facts.real_work => {
                 Judgement::ContestedRefusal

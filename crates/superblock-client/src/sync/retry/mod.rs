@@ -73,7 +73,9 @@ impl RetryPolicy {
         let is_healthy = !self.has_loss
             && state.has_datagram_answer()
             && state.options.direct_peer_count >= state.options.peer_count;
-        if is_healthy || (state.now() >= DIRECT_REQUEST_TIME && self.relays.count_answering_sources() > 0) {
+        if is_healthy
+            || (state.clock().run_time() >= DIRECT_REQUEST_TIME && self.relays.count_answering_sources() > 0)
+        {
             let unsent_ids =
                 Vec::from_iter(claim_ids.iter().filter(|id| !state.table.entries()[id].is_sent()));
             unsent_ids.into_iter().for_each(|id| send_once(state, *id));
