@@ -79,10 +79,15 @@ impl Evidence {
     }
 
     /// Returns the machines whose windows are open. One machine answers for all of its peer's only if it
-    /// supports `winner`.
+    /// supports `winner`, and is not behind it.
     pub fn list_awaited_machines(&self, winner: Option<TipIndex>) -> impl Iterator<Item = Endpoint> {
         let is_support = move |claim: &ClaimRecord| {
-            winner.is_some_and(|winner| self.is_support(claim, winner, RequestId::default()))
+            // The winner could be a short fork from the tip of a machine that lags.
+            let is_behind = |winner| self.get_tip(claim.tip).block.work < self.get_tip(winner).block.work;
+            winner.is_some_and(|winner| {
+                self.is_support(claim, winner, RequestId::default())
+                    && (self.peers[claim.peer.0].windows.len() == 1 || !is_behind(winner))
+            })
         };
         let peers = self.list_unskipped_peers().filter(move |(index, peer)| {
             peer.wrong_reply.is_none()

@@ -218,11 +218,23 @@ impl SyncState {
         self.list_machines(peer).all(|endpoint| self.get_machine(endpoint).is_slow)
     }
 
+    fn has_overdue_round(&self, peer: PeerIndex) -> bool {
+        self.list_requests().any(|(_, entry, purpose)| {
+            entry.endpoint.peer == peer.0
+                && matches!(purpose, Purpose::Round { .. })
+                && self.is_overdue(entry, purpose)
+        })
+    }
+
     /// Returns the best service of the claimants of `tip`.
     pub(super) fn get_service(&self, tip: TipIndex) -> Service {
         let services = self.evidence().list_claims(tip).map(|claim| match claim.state {
             _ if !self.is_slow(claim.peer) => Service::Prompt,
             ClaimState::Standing => Service::Slow,
+            // A late claim that has lost its timeouts is still examined for as long as it is served promptly.
+            _ if !self.evidence().has_expired(claim) && !self.has_overdue_round(claim.peer) => {
+                Service::Prompt
+            }
             ClaimState::Stalled { .. } => Service::Stalled,
         });
         services.min().unwrap_or(Service::Stalled)

@@ -131,7 +131,8 @@ fn a_late_claim_needs_supporters_and_gets_its_whole_timeout() {
     let record = set_up(30).run_sync();
     assert_adopts(&record, &LIGHTER);
     assert!(record.elapsed >= record.peers[0].claims[0].time + OWED_TIME, "{:?}", record.elapsed);
-    assert_blocked_by(&set_up(11).run_sync(), [0, 1]);
+    assert_ends_within(&record, 12_000);
+assert_blocked_by(&set_up(11).run_sync(), [0, 1]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ fn claim_false_tip_from(milliseconds: u64) -> SimulatedPeer {
 }
 
 /// Returns three peers that stall one after another, for 15 s in total.
-fn list_consecutive_stallers() -> Vec<SimulatedPeer> {
+pub fn list_consecutive_stallers() -> Vec<SimulatedPeer> {
     [0, 4000, 9000].map(claim_false_tip_from).into()
 }
 

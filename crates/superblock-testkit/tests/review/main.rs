@@ -11,9 +11,12 @@ mod fixture;
 mod header_budget;
 mod inherited_audit;
 mod late_claims;
+mod late_first_claim;
 mod link_clock;
 mod paused_client;
+mod relay_choices;
 mod relayed_claims;
+
 mod rising_claims;
 mod slow_link;
 mod timely_peers;

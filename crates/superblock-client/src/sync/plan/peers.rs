@@ -135,13 +135,17 @@ impl Planner<'_> {
     }
 
     fn refresh_claims(&mut self, peers: Vec<PeerIndex>, fresh_from: RequestId) -> Step<()> {
-        let has_expired = |endpoint| {
+        let timeouts = self.state.verifier.timeouts();
+        let has_ended = |endpoint| {
             let request = self.state.get_machine(endpoint).claim_request;
-            request.is_some_and(|(id, _)| id >= fresh_from && self.state.verifier.timeouts().has_expired(id))
+            request.is_some_and(|(id, _)| {
+                id >= fresh_from && (timeouts.has_expired(id) || !timeouts.is_open(id))
+            })
         };
         let is_complete = peers.iter().all(|peer| {
-            self.evidence.list_peer_claims(*peer).any(|claim| claim.request >= fresh_from)
-                || self.state.list_machines(*peer).all(has_expired)
+            let is_fresh = self.evidence.list_peer_claims(*peer).any(|claim| claim.request >= fresh_from);
+            (is_fresh && self.state.list_machines(*peer).count() == 1)
+                || self.state.list_machines(*peer).all(has_ended)
         });
         self.plan.refreshed_peers.extend(peers);
         self.plan.fresh_from = self.plan.fresh_from.max(fresh_from);
