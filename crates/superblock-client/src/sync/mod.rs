@@ -8,9 +8,10 @@
 //! | `plan` | what to ask next: screens, the fork search, audits, further peers |
 //! | `claims`, `rounds` | which machines get those requests |
 //! | `retry` | when each request is sent, and by which carrier |
-//! | `state` | the open requests, and how each machine has answered |
+//! | `state`, `machines` | the open requests, and how each machine has answered |
 
 mod claims;
+mod machines;
 mod options;
 mod plan;
 #[cfg(feature = "random-policy")]

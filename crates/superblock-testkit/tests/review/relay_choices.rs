@@ -1,12 +1,8 @@
 //! A relay chooses the replica that it asks, and how often it answers. A simulated relay asks the nearest replica.
 
-use superblock_testkit::{
-    adversary::Action,
-    simulator::{SimulatedPeer, SyncSetup, build_branch},
-};
-use superblock_wire::datagram::{DatagramRequest, split_body};
+use superblock_testkit::simulator::{SimulatedPeer, SyncSetup, build_branch};
 
-use crate::{fixture::*, late_claims::list_consecutive_stallers, relayed_claims::build_relayed_peer};
+use crate::{fixture::*, late_claims::list_consecutive_stallers};
 
 #[test]
 fn a_lagging_replica_does_not_end_the_window_of_a_machine_that_was_asked() {

@@ -70,11 +70,11 @@ fn a_peer_has_at_least_one_machine_and_never_loses_one() {
 }
 
 #[test]
-fn one_machine_answers_for_its_replicas_only_if_it_supports_the_winner() {
+fn one_machine_answers_for_its_replicas_only_if_it_has_the_winner() {
     let honest = build_honest(TIP_HEIGHT);
     for (first, expected) in [
         (Peer::new(&honest), None),
-        (Peer::new(&build_honest(TIP_HEIGHT - K)), None),
+        (Peer::new(&build_honest(TIP_HEIGHT - 1)), Some(Missing::Claims)),
         (Peer::new(&build_honest(TIP_HEIGHT - K - 1)), Some(Missing::Claims)),
         (Peer::new(&build_fork(TIP_HEIGHT - 2, 1)), Some(Missing::Claims)),
         (Peer::new(&honest).mark_unready(), Some(Missing::Claims)),

@@ -7,7 +7,7 @@ use superblock_verifier::{
 };
 
 use super::Planner;
-use crate::sync::state::Service;
+use crate::sync::machines::Service;
 
 /// The samples after a fork point that a claim answers before anything larger is downloaded for it.
 pub(super) const SCREEN_SAMPLE_COUNT: usize = 12;

@@ -4,7 +4,7 @@ use superblock_proof::Proof;
 use superblock_verifier::{HEADER_BUDGET, Requirement, TipIndex};
 
 use super::{Halt, Planner, ProofExtent, Step, wait_until};
-use crate::sync::state::{Purpose, Service};
+use crate::sync::{machines::Service, state::Purpose};
 
 /// While few peers have answered, a download starts only if the sync has fewer headers than this, and
 /// pauses at half the budget, so that fast liars cannot spend the budget before a slow honest peer is heard.

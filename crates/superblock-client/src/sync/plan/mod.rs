@@ -15,7 +15,7 @@ use superblock_verifier::{
 };
 
 pub(super) use self::audit::has_passed_screen;
-use super::state::{Service, SyncState};
+use super::{machines::Service, state::SyncState};
 
 /// A part of a tip's proof, by ascending size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -3,7 +3,7 @@
 use superblock_verifier::{Peer, PeerIndex, RequestId, Support, TipIndex, WIDE_SAMPLE_SIZE};
 
 use super::{Planner, Step, wait_until};
-use crate::sync::state::Service;
+use crate::sync::machines::Service;
 
 /// The most close races of one sync that are checked with new claims.
 const RACE_CHECK_LIMIT: usize = 3;

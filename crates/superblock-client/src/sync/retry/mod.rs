@@ -17,7 +17,7 @@ mod relays;
 
 use std::time::Duration;
 
-use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, PeerIndex, RequestId};
+use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, PeerIndex, RequestId, TipIndex};
 
 use self::{backoff::Backoff, probes::Probes, relays::Relays};
 use super::{
@@ -25,7 +25,7 @@ use super::{
     plan::Plan,
     state::{Purpose, SyncState},
 };
-use crate::requests::Carrier;
+use crate::requests::{Carrier, Entry};
 
 /// This many unreachable machines without any answer show that the cause is no overload.
 const FAILED_REQUEST_COUNT: usize = 3;
@@ -43,114 +43,148 @@ pub(super) struct RetryPolicy {
     probes: Probes,
 }
 
+/// How a request that the plan needs is sent.
+enum Treatment {
+    /// It gets the full attempt, and can time out.
+    FullAttempt,
+    /// It is sent once, now.
+    Once,
+    /// It waits for a relay or a backoff.
+    Deferred,
+}
+
 impl RetryPolicy {
     /// Sends what is due of the requests that `plan` needs. Returns the time at which more is due.
     pub(super) fn send_requests(&mut self, state: &mut SyncState, plan: &Plan) -> Duration {
         self.probes.send_probe(state);
-        let needed = state.list_requests().filter(|(id, _, purpose)| match purpose {
-            Purpose::Claim(_) => is_awaiting_claim(state, plan, *id),
-            Purpose::Round { tip, .. } => plan.queries.contains_key(tip),
-            Purpose::Relay | Purpose::Probe => false,
+        let needed = state.list_requests().filter_map(|(id, _, purpose)| match purpose {
+            Purpose::Claim(_) => is_awaiting_claim(state, plan, id).then_some((id, None)),
+            Purpose::Round { tip, .. } => plan.queries.contains_key(&tip).then_some((id, Some(tip))),
+            Purpose::Relay | Purpose::Probe => None,
         });
-        let requests: Vec<_> = needed.map(|(id, _, purpose)| (id, purpose)).collect();
-        if !std::mem::replace(&mut self.has_started, true) {
-            // A sync that skips a peer draws more than `peer_count` at first.
-            let options = &state.options;
-            let count = if options.direct_peer_count < options.peer_count {
-                options.direct_peer_count.max(1)
-            } else {
-                usize::MAX
-            };
-            requests.iter().take(count).for_each(|(id, _)| send_once(state, *id));
-        }
-        let claims = requests.iter().filter(|(_, purpose)| matches!(purpose, Purpose::Claim(_)));
-        let claim_ids: Vec<_> = claims.map(|(id, _)| *id).collect();
-        self.has_loss |= requests.iter().any(|(id, purpose)| {
-            let is_disputed = matches!(purpose, Purpose::Round { tip, .. } if state.is_minority_tip(*tip));
-            state.table.entries()[id].is_sent() && !is_in_flight(state, *id) && !is_disputed
+        let requests: Vec<_> = needed.collect();
+        let claim_ids: Vec<_> = requests.iter().filter(|(_, tip)| tip.is_none()).map(|(id, _)| *id).collect();
+        self.has_loss |= requests.iter().any(|(id, tip)| {
+            state.table.entries()[id].is_sent()
+                && !is_in_flight(state, *id)
+                && !tip.is_some_and(|tip| state.is_minority_tip(tip))
         });
-        // Until something is lost, further peers are asked like the first, so that no hostile source delays them.
-        let is_healthy = !self.has_loss
-            && state.has_datagram_answer()
-            && state.options.direct_peer_count >= state.options.peer_count;
-        if is_healthy
-            || (state.clock().run_time() >= DIRECT_REQUEST_TIME && self.relays.count_answering_sources() > 0)
-        {
-            let unsent_ids =
-                Vec::from_iter(claim_ids.iter().filter(|id| !state.table.entries()[id].is_sent()));
-            unsent_ids.into_iter().for_each(|id| send_once(state, *id));
-        }
+        self.send_first_requests(state, &claim_ids);
         let mut wake_time = self.relays.send_requests(state, &claim_ids);
 
-        let has_quorum = state.evidence().check_quorum().is_ok();
-        // While the majority's machines owe data, the omitted ones may be as busy as they are.
-        let is_data_pending = requests.iter().any(|(id, purpose)| {
-            matches!(purpose, Purpose::Round { tip, .. } if state.table.entries()[id].is_sent() && !state.is_minority_tip(*tip))
+        let is_data_pending = requests.iter().any(|(id, tip)| {
+            state.table.entries()[id].is_sent() && tip.is_some_and(|tip| !state.is_minority_tip(tip))
         });
-        // A flood stops the clock, and with it every backoff.
-        let skips_backoff = state.is_flooded()
-            || state.evidence().claims().is_empty()
-                && state.list_requests().filter(|(_, entry, _)| entry.is_unreachable).count()
-                    >= FAILED_REQUEST_COUNT;
+        let skips_backoff = is_backoff_futile(state);
         let mut deferred_ids = Vec::new();
-        for (id, purpose) in requests {
+        for (id, tip) in requests {
             let entry = &state.table.entries()[&id];
-            let (endpoint, is_unsent) = (entry.endpoint, !entry.is_sent());
-            let is_stream_only = !entry.uses_datagrams || state.table.has_idle_connection(endpoint);
-            let (is_full, is_due) = match purpose {
-                Purpose::Round { tip, .. } => {
-                    let has_gap = entry.progress_at.is_some() || entry.has_partial_body();
-                    let loss_time = state.table.compute_loss_time(state.verifier.timeouts(), id);
-                    wake_time = wake_time.min(if has_gap && loss_time > state.now() {
-                        loss_time
-                    } else {
-                        Duration::MAX
-                    });
-                    let is_full = is_stream_only
-                        || (entry.flight_count > ATTEMPT_DATAGRAM_COUNT && entry.has_partial_body())
-                        || (entry.first_attempt_at.is_some() && entry.flight_count == 0)
-                        || (has_quorum && state.is_minority_tip(tip));
-                    let is_first = is_unsent
-                        && !is_full
-                        && (state.is_source(endpoint) || self.backoff.take_allowance(&self.relays));
-                    (is_full, is_first || (has_gap && loss_time <= state.now()))
-                }
-                _ => {
-                    let peer = &state.evidence().peers()[endpoint.peer];
-                    let is_full = peer.candidate.signing_key.is_none()
-                        || (entry.first_attempt_at.is_some()
-                            && (!entry.uses_datagrams || is_udp_blocked(state) || has_quorum))
-                        || (has_quorum
-                            && !is_data_pending
-                            && self.relays.is_omitted(state, id, claim_ids.len()));
-                    // No relay can ask one particular machine.
-                    let is_further_machine = plan.awaited_machines.contains(&endpoint)
-                        && (peer.has_answered() || endpoint.replica > 0);
-                    (is_full, is_unsent && has_quorum && is_further_machine)
+            let peer = PeerIndex(entry.endpoint.peer);
+            let treatment = match tip {
+                _ if skips_backoff || entry.has_datagram_failure => Treatment::FullAttempt,
+                Some(tip) => self.classify_round(state, id, tip),
+                None => {
+                    // While the majority's machines have not sent their data, the omitted ones may be as busy.
+                    let is_omitted = !is_data_pending && self.relays.is_omitted(state, id, claim_ids.len());
+                    classify_claim(state, plan, entry, is_omitted)
                 }
             };
-            if is_full || entry.has_datagram_failure || skips_backoff {
-                if entry.first_attempt_at.is_none() && is_udp_blocked(state) {
-                    state.table.send(&mut state.verifier, id, Carrier::Stream);
+            wake_time = find_gap_time(state, id)
+                .filter(|time| *time > state.now())
+                .map_or(wake_time, |time| time.min(wake_time));
+            match treatment {
+                Treatment::FullAttempt => {
+                    wake_time = wake_time.min(send_full_attempt(state, id));
+                    continue;
                 }
-                wake_time = wake_time.min(state.table.send_full_attempt(&mut state.verifier, id));
-                continue;
-            } else if is_due {
-                send_once(state, id);
+                Treatment::Once => send_once(state, id),
+                Treatment::Deferred => {}
             }
-            if !self.relays.is_pending(state, PeerIndex(endpoint.peer))
-                || matches!(purpose, Purpose::Round { .. })
-            {
+            if tip.is_some() || !self.relays.is_pending(state, peer) {
                 deferred_ids.push(id);
             }
         }
-        if state.evidence().claims().is_empty()
-            && let Some(id) = claim_ids.iter().find(|id| is_in_flight(state, **id))
-        {
-            return wake_time.min(compute_loss_time(state, *id));
+        match claim_ids.iter().find(|id| state.evidence().claims().is_empty() && is_in_flight(state, **id)) {
+            Some(id) => wake_time.min(compute_loss_time(state, *id)),
+            None => wake_time.min(self.backoff.send_request(state, &deferred_ids, &self.relays)),
         }
-        wake_time.min(self.backoff.send_request(state, &deferred_ids, &self.relays))
     }
+
+    /// Sends those of the unsent `claim_ids` that go directly to their peers, and not through a relay.
+    fn send_first_requests(&mut self, state: &mut SyncState, claim_ids: &[RequestId]) {
+        let asks_all = state.options.direct_peer_count >= state.options.peer_count;
+        // Until something is lost, further peers are asked like the first, so that no hostile source delays them.
+        let is_healthy = asks_all && !self.has_loss && state.has_datagram_answer();
+        let is_old =
+            state.clock().run_time() >= DIRECT_REQUEST_TIME && self.relays.count_answering_sources() > 0;
+        let count = match std::mem::replace(&mut self.has_started, true) {
+            false if !asks_all => state.options.direct_peer_count.max(1),
+            true if !is_healthy && !is_old => 0,
+            _ => usize::MAX,
+        };
+        let unsent_ids: Vec<_> =
+            claim_ids.iter().filter(|id| !state.table.entries()[id].is_sent()).take(count).collect();
+        unsent_ids.into_iter().for_each(|id| send_once(state, *id));
+    }
+
+    fn classify_round(&mut self, state: &SyncState, id: RequestId, tip: TipIndex) -> Treatment {
+        let entry = &state.table.entries()[&id];
+        let uses_stream = !entry.uses_datagrams
+            || state.table.has_idle_connection(entry.endpoint)
+            || (entry.is_sent() && entry.flight_count == 0);
+        let has_heavy_loss = entry.flight_count > ATTEMPT_DATAGRAM_COUNT && entry.has_partial_body();
+        if uses_stream || has_heavy_loss || (has_quorum(state) && state.is_minority_tip(tip)) {
+            Treatment::FullAttempt
+        } else if find_gap_time(state, id).is_some_and(|time| time <= state.now())
+            || (!entry.is_sent()
+                && (state.is_source(entry.endpoint) || self.backoff.take_allowance(&self.relays)))
+        {
+            Treatment::Once
+        } else {
+            Treatment::Deferred
+        }
+    }
+}
+
+fn classify_claim(state: &SyncState, plan: &Plan, entry: &Entry, is_omitted: bool) -> Treatment {
+    let (peer, has_attempt) =
+        (&state.evidence().peers()[entry.endpoint.peer], entry.first_attempt_at.is_some());
+    let needs_stream = peer.candidate.signing_key.is_none()
+        || (has_attempt && (!entry.uses_datagrams || is_udp_blocked(state)));
+    // No relay can ask one particular machine.
+    let is_further_machine = plan.awaited_machines.contains(&entry.endpoint)
+        && (peer.has_answered() || entry.endpoint.replica > 0);
+    if needs_stream || ((has_attempt || is_omitted) && has_quorum(state)) {
+        Treatment::FullAttempt
+    } else if is_further_machine && !entry.is_sent() && has_quorum(state) {
+        Treatment::Once
+    } else {
+        Treatment::Deferred
+    }
+}
+
+fn has_quorum(state: &SyncState) -> bool {
+    state.evidence().check_quorum().is_ok()
+}
+
+/// Returns whether the phone has no route to the network, or a flood stops the clock and with it every backoff.
+fn is_backoff_futile(state: &SyncState) -> bool {
+    let unreachable_count = state.list_requests().filter(|(_, entry, _)| entry.is_unreachable).count();
+    state.is_flooded() || (state.evidence().claims().is_empty() && unreachable_count >= FAILED_REQUEST_COUNT)
+}
+
+/// Returns the time at which the rest of a partial answer to `id` is requested again.
+fn find_gap_time(state: &SyncState, id: RequestId) -> Option<Duration> {
+    let entry = &state.table.entries()[&id];
+    (entry.progress_at.is_some() || entry.has_partial_body())
+        .then(|| state.table.compute_loss_time(state.verifier.timeouts(), id))
+}
+
+fn send_full_attempt(state: &mut SyncState, id: RequestId) -> Duration {
+    if state.table.entries()[&id].first_attempt_at.is_none() && is_udp_blocked(state) {
+        state.table.send(&mut state.verifier, id, Carrier::Stream);
+    }
+    state.table.send_full_attempt(&mut state.verifier, id)
 }
 
 /// Returns whether machines have answered, and none of them by datagram.
