@@ -6,14 +6,14 @@ In 0.2.0, twelve safety checks of the client could be disabled together with eve
 whole simulated syncs, where another check usually hid the missing one, and several asserted only that an error occurred.
 A script deleted checks from a fixed list, which covered only the chain and proof crates.
 
-## Design
+## Design of 0.3.0
 
 The verifier's tests answer its `Needs` synchronously from provers in memory, and depend on no other crate of the client.
 Expected values come from `docs/security.md`: sample counts from the bound, and each threshold from both sides. The driver
 stops after 40 rounds, so no mutant has to be caught by a timeout. The suite takes 2 s of CPU with the verifier unoptimized
 (the `mutants` profile), and a mutant about 4 s with its build.
 
-## Results
+## Results of 0.3.0
 
 | pass | tests | compiled | survived |
 |---|---|---|---|
@@ -58,7 +58,7 @@ rounding, size limits and the prover's reuse of a known proof. Only the removals
 - the limit on a header's own work in a score;
 - the last step of the pair check's sum.
 
-That pass is therefore kept, although it matches source text. Its ten substitutions match syntax, so a new check is mutated
+That pass is therefore kept, although it matches source text. Its substitutions match syntax, so a new check is mutated
 without an entry in a list. They miss match arms and an `if` whose condition spans lines. The 49 removals of 0.2.0's fixed list,
 which has the match arms, were run once more and each failed a test.
 
@@ -72,3 +72,31 @@ survivor on a loaded machine, so a test process gets 15 s of CPU time.
 | 0 | 6.4 | 9.9 |
 | 1 | 2.5 | 4.5 |
 | 2 | 2.5 | 4.6 |
+
+## The verifier as the trusted core
+
+The verifier now creates requests, validates replies and judges timeouts, and the client plans. In 0.3.0 the timeouts were in the client,
+where nothing mutated them.
+
+The tests send encoded replies and advance a virtual clock. The client's planner would have hidden checks again, since it fetches
+what they require. So the driver has its own, which knows every chain and needs no search, and a test withholds one fact and
+asserts the `Missing`. The 245 tests take about 2.5 s of CPU. The planner's tests are in the testkit's `decision/planning.rs`, and it is not mutated.
+
+| pass | compiled | survived at first | got a test | exceptions | CPU minutes |
+|---|---|---|---|---|---|
+| `cargo-mutants` | 698 | 5 | 3 | 2 | 75 |
+| removed checks | 390 | 16 | 12 | 4 | 49 |
+| removed statements and operand lines | 135 | 2 | 2 | 0 | 27 |
+
+Each pass ran once, with 8 to 10 jobs on a busy machine: 13, 7 and 4 minutes. After that only the survivors and the changed lines ran again.
+The times include each job's first build, 2 CPU minutes, which the last two passes now share.
+
+No survivor was a bug. The one that mattered most: no test noticed if a later opening replaced that of the block k deep, which skips the check that
+the history ends with the proof. Writing the tests found that a claim stayed stalled when its peer gained a machine, until the next expiry.
+The client always expires requests first, but the verifier must not depend on that.
+
+Three exceptions of 0.3.0 were wrong. They called the steps of the reference difficulty a cost, but those change the stored reference.
+
+The last pass is new. The removals missed an operand in the middle of a condition that spans lines; all three crates now have that substitution. Statements
+are disabled only in the verifier. In the chain and proof crates one run left 7 of 93: five caches or preloads, one early exit, and
+`VerifiedOpening::tip_interlink`, which only the client's explanation reads.

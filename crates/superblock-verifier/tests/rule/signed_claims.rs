@@ -127,7 +127,7 @@ fn a_relay_request_names_at_most_32_drawn_peers_which_count_as_asked() {
 fn relayed_support_replaces_direct_answers_on_both_carriers() {
     let honest = build_honest(TIP_HEIGHT);
     for uses_noise in [false, true] {
-        let mut driver = draw_peers(vec![Peer::new(&honest); 2]);
+        let mut driver = draw_peers(vec![Peer::new(&honest), Peer::new(&build_honest(TIP_HEIGHT - 1))]);
         let id = open_relay_request(&mut driver, 0..2);
         let relayed = build_relayed(&driver, id, &[(0, 0), (1, 1)]);
         if uses_noise {
