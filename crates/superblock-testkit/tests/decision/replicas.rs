@@ -1,6 +1,6 @@
 //! Peers on several machines, and peers that the client remembers as silent.
 
-use superblock_testkit::simulator::SimulatedPeer;
+use superblock_testkit::{adversary::RelayFault, simulator::SimulatedPeer};
 
 use super::setup::*;
 use crate::fixture::*;
@@ -18,6 +18,15 @@ fn a_dead_replica_costs_one_hedge() {
             assert_eq!(record.outcome.peers[0].replica, 1);
             assert_ends_within(&record, 1000);
         }
+    }
+}
+
+#[test]
+fn dead_first_addresses_need_no_backoff_although_sources_omit_their_peers() {
+    let live = SimulatedPeer { relay_fault: RelayFault::OmitAll, ..SimulatedPeer::from_prover(&HONEST) };
+    for record in run_both_clients(vec![add_replica(SimulatedPeer::new_silent(), live); 8]) {
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 2000);
     }
 }
 

@@ -66,9 +66,12 @@ impl Backoff {
             let (now, limit) =
                 (state.now(), FIRST_LIMIT.saturating_mul(GROWTH_FACTOR.saturating_pow(self.backoff_count)));
             let is_starting = self.end_time.is_none();
-            let end_time = *self
-                .end_time
-                .get_or_insert_with(|| now + limit.min(LONGEST_LIMIT).mul_f64(state.generator.random()));
+            // The connection that a new phone opens with its first backoff gets the time for its handshake.
+            let is_connecting = self.backoff_count == 0 && is_udp_untested(state);
+            let start_time = now + state.table.get_retransmission_timeout() * u32::from(is_connecting);
+            let end_time = *self.end_time.get_or_insert_with(|| {
+                start_time + limit.min(LONGEST_LIMIT).mul_f64(state.generator.random())
+            });
             if is_starting && self.backoff_count > 1 && draw_further_peers(state) {
                 return now;
             }
@@ -89,8 +92,7 @@ impl Backoff {
 
     /// A phone that may lack UDP starts sooner. A connection to an unreachable machine costs a node nothing, and is replaced.
     fn open_connections(&self, state: &mut SyncState, ids: &[RequestId], relays: &Relays) {
-        let is_udp_untested = !state.options.has_used_datagrams && !state.has_datagram_answer();
-        let backoff_counts: &[u32] = match is_udp_untested {
+        let backoff_counts: &[u32] = match is_udp_untested(state) {
             true => &[0, 2, SECOND_CONNECTION_BACKOFF_COUNT],
             false if relays.has_only_failures() => {
                 &[CONNECTION_BACKOFF_COUNT - 1, SECOND_CONNECTION_BACKOFF_COUNT]
@@ -117,6 +119,10 @@ impl Backoff {
     }
 }
 
+fn is_udp_untested(state: &SyncState) -> bool {
+    !state.options.has_used_datagrams && !state.has_datagram_answer()
+}
+
 /// Sends those of `ids` that have only been relayed so far, for as long as more machines have answered directly than
 /// direct requests are unanswered. That is no overload: the sources are hostile, or the peers too slow for a relay.
 fn send_covered_requests(state: &mut SyncState, ids: &[RequestId]) {
@@ -132,8 +138,10 @@ fn send_covered_requests(state: &mut SyncState, ids: &[RequestId]) {
             && (entry.flight_count == 0 || is_blocked)
     };
     let count = state.table.list_answering_machines().count().saturating_sub(unanswered_count);
-    let untried_ids: Vec<_> = ids.iter().filter(is_untried).take(count).collect();
-    untried_ids.into_iter().for_each(|id| send_once(state, *id));
+    // A peer's first address may be of a family that this network lacks, so its others need no cover.
+    let (replica_ids, first_ids): (Vec<&RequestId>, Vec<_>) =
+        ids.iter().filter(is_untried).partition(|id| state.table.entries()[id].endpoint.replica > 0);
+    first_ids.into_iter().take(count).chain(replica_ids).for_each(|id| send_once(state, *id));
 }
 
 /// Returns the newest of the requests with the fewest transmissions. The draw is random, so that one is too.
