@@ -91,6 +91,7 @@ impl Measurement<'_> {
         Ok(Reading {
             time: Instant::now(),
             answered_count: match kind {
+                FloodKind::UdpRelay | FloodKind::Relay => sum_series("superblock_relay_answers_total"),
                 _ if kind.is_datagram() => sum_series("superblock_datagrams_total") - dropped_count,
                 FloodKind::JoinPeerNetwork => sum_series("superblock_accepted_connections_total"),
                 FloodKind::UnknownTip => sum_series("superblock_unknown_tips_total"),
@@ -122,7 +123,12 @@ impl Measurement<'_> {
         let options =
             FloodOptions { kind, address_count, socket_count, thread_count: self.arguments.thread_count };
         let (targets, start_time) = ([self.network.get_target().peer_address().clone()], get_unix_micros());
-        let flood = RequestFlood::start(options, &targets, &*self.network.initial_chain)?;
+        let flood = RequestFlood::start(
+            options,
+            &targets,
+            self.network.get_listed_peers(),
+            &*self.network.initial_chain,
+        )?;
         thread::sleep(ramp_duration);
         let first = self.take_reading(kind)?;
         let measure_calls =

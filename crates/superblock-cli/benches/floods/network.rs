@@ -114,6 +114,10 @@ impl Network {
         &self.devnet.nodes[1]
     }
 
+    pub fn get_listed_peers(&self) -> &[superblock_wire::PeerAddress] {
+        &self.devnet.network.peers
+    }
+
     /// Returns phones that do not know the miner.
     pub fn create_phones(&self) -> Result<Phones> {
         let (mut network, tip) = (self.devnet.network.clone(), self.initial_chain.read_tip()?.header);

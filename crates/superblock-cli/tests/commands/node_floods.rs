@@ -25,7 +25,7 @@ fn start_node(workspace: &Workspace, setup_command: &str, arguments: &str) -> (P
 fn start_flood(workspace: &Workspace, node: &Value, kind: FloodKind, socket_count: u64) -> RequestFlood {
     let options = FloodOptions { kind, address_count: 100, socket_count, thread_count: 1 };
     let chain = StoreView::open(workspace.get_path("history")).unwrap();
-    RequestFlood::start(options, &[node["peer"].as_str().unwrap().parse().unwrap()], &*chain).unwrap()
+    RequestFlood::start(options, &[node["peer"].as_str().unwrap().parse().unwrap()], &[], &*chain).unwrap()
 }
 
 /// Returns the value of the series `superblock_{name}`, or 0 if it has none yet.
@@ -52,6 +52,7 @@ fn the_node_answers_every_kind_of_flood_and_a_wallet_meanwhile() {
         let metric = match kind {
             FloodKind::UdpClaim => r#"datagrams_total{outcome="claim"}"#.into(),
             FloodKind::UdpWrongCookie => r#"datagrams_total{outcome="unavailable"}"#.into(),
+            FloodKind::UdpRelay | FloodKind::Relay => "relay_answers_total".into(),
             _ if kind.is_datagram() => r#"datagrams_total{outcome="data"}"#.into(),
             FloodKind::Handshake => "served_connections_total".into(),
             FloodKind::JoinPeerNetwork => continue,

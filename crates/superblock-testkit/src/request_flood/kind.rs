@@ -9,6 +9,7 @@ use superblock_wire::{
     datagram::{ByteRange, Cookie, DatagramRequest, Tag},
     encode,
     message::{MAXIMUM_PENDING_IDS, shorten_hash},
+    relay::{KeyPrefix, RelayRequest},
 };
 
 use crate::adversary::DEFAULT_FORK_DEPTH;
@@ -34,6 +35,8 @@ pub enum FloodKind {
     UdpRecentOpening,
     /// Openings of 32 blocks of the whole chain.
     UdpOpening,
+    /// Relayed claims of up to 32 listed peers.
+    UdpRelay,
     /// One claim per connection.
     Handshake,
     /// Connections that join the peer network and send nothing more.
@@ -66,6 +69,14 @@ pub enum FloodKind {
     OfferPeerList,
     /// One transaction of the largest size, again and again.
     OfferTransaction,
+    /// Relayed claims of up to 32 listed peers.
+    Relay,
+}
+
+/// What a flood's requests can name.
+pub(super) struct KnownIds {
+    pub transaction_ids: Vec<Hash>,
+    pub peers: Vec<KeyPrefix>,
 }
 
 impl FloodKind {
@@ -74,8 +85,12 @@ impl FloodKind {
         (self as usize) < Self::Handshake as usize
     }
 
-    /// Returns a new request about the chain of `claim`, which contains `transaction_ids`.
-    pub(super) fn draw_request(self, claim: &Claim, transaction_ids: &[Hash]) -> Request {
+    /// Returns a new request about the chain of `claim`.
+    pub(super) fn draw_request(
+        self,
+        claim: &Claim,
+        KnownIds { transaction_ids, peers }: &KnownIds,
+    ) -> Request {
         let tip = claim.tip.header;
         let draw_height = || random_range(0..=tip.height);
         let draw_opening = |block_count: u64, prefix_count| {
@@ -103,6 +118,9 @@ impl FloodKind {
             Self::Opening => draw_opening(tip.height, MAXIMUM_PREFIX_SIZES),
             Self::Handshake | Self::Claim => Request::Claim,
             Self::JoinPeerNetwork => Request::JoinPeerNetwork,
+            Self::UdpRelay | Self::Relay => {
+                Request::Relay(RelayRequest { nonce: random(), peers: peers.clone() })
+            }
             Self::Details => Request::Details,
             Self::Argument => Request::Argument { after_height: 0 },
             Self::RepeatedInclusion => request_inclusion(transaction_ids.first()),
@@ -131,11 +149,14 @@ impl FloodKind {
         }
     }
 
-    pub(super) fn draw_datagram(self, claim: &Claim, cookie: Cookie) -> DatagramRequest {
+    pub(super) fn draw_datagram(self, claim: &Claim, ids: &KnownIds, cookie: Cookie) -> DatagramRequest {
         let (tag, tip) = (Tag::default(), shorten_hash(&claim.tip.compute_hash()));
-        let request = self.draw_request(claim, &[]);
-        let Request::Update { stored_height } = request else {
-            return DatagramRequest::Query { tag, tip, cookie, offset: 0, length: u32::MAX, request };
+        let stored_height = match self.draw_request(claim, ids) {
+            Request::Update { stored_height } => stored_height,
+            Request::Relay(request) => return DatagramRequest::Relay { tag, cookie, request },
+            request => {
+                return DatagramRequest::Query { tag, tip, cookie, offset: 0, length: u32::MAX, request };
+            }
         };
         let range = ByteRange { rounded_height: stored_height, offset: 0, length: u32::MAX };
         match self {

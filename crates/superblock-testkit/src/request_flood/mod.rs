@@ -16,6 +16,7 @@ use superblock_wire::{
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
     decode, encode,
     message::{MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, MAXIMUM_REQUEST_BYTES},
+    relay::{MAXIMUM_RELAYED_PEERS, shorten_key},
     transport::{self, ByteCounter},
 };
 use tokio::{
@@ -26,6 +27,7 @@ use tokio::{
 };
 
 pub use self::kind::FloodKind;
+use self::kind::KnownIds;
 
 /// Above the addresses of a load's clients. Only Linux has these on loopback by default.
 const FIRST_SOURCE: Ipv4Addr = Ipv4Addr::new(127, 200, 0, 1);
@@ -61,21 +63,24 @@ struct Sender {
     destination: SocketAddr,
     target: PeerAddress,
     genesis_hash: Hash,
-    transaction_ids: Arc<[Hash]>,
+    ids: Arc<KnownIds>,
 }
 
 impl RequestFlood {
-    /// Floods `targets`, which serve `chain` and must have IPv4 loopback addresses.
+    /// Floods `targets`, which serve `chain`, relay for `listed_peers` and must have IPv4 loopback addresses.
     pub fn start(
         options: FloodOptions,
         targets: &[PeerAddress],
+        listed_peers: &[PeerAddress],
         chain: &dyn ChainView,
     ) -> anyhow::Result<Self> {
         let mut transaction_ids = Vec::new();
         for height in (0..=chain.tip_height()).rev().take(1000) {
             transaction_ids.extend(chain.read_transactions(height)?.last().map(|last| last.compute_id()));
         }
-        let transaction_ids: Arc<[Hash]> = transaction_ids.into();
+        let peers =
+            listed_peers.iter().take(MAXIMUM_RELAYED_PEERS).map(|peer| shorten_key(&peer.key)).collect();
+        let ids = Arc::new(KnownIds { transaction_ids, peers });
         let runtime =
             Builder::new_multi_thread().worker_threads(options.thread_count).enable_all().build()?;
         let socket_count = options.socket_count.div_ceil(targets.len().max(1) as u64);
@@ -90,7 +95,7 @@ impl RequestFlood {
                     destination,
                     target: target.clone(),
                     genesis_hash: chain.consensus().genesis().hash,
-                    transaction_ids: transaction_ids.clone(),
+                    ids: ids.clone(),
                 };
                 runtime.spawn(sender.run_sender(RAMP_DURATION.mul_f64(index as f64 / socket_count as f64)));
             }
@@ -133,7 +138,7 @@ impl Sender {
         let start_time = Instant::now();
         while start_time.elapsed() < COOKIE_RENEWAL_INTERVAL {
             for _ in 0..16 {
-                socket.send(&self.kind.draw_datagram(&claim, cookie).encode()).await?;
+                socket.send(&self.kind.draw_datagram(&claim, &self.ids, cookie).encode()).await?;
             }
             yield_now().await;
         }
@@ -156,7 +161,7 @@ impl Sender {
                 connection.reader.read_message(limit).await?;
             },
         };
-        let draw_request = || encode(&kind.draw_request(&claim, &self.transaction_ids));
+        let draw_request = || encode(&kind.draw_request(&claim, &self.ids));
         let attachment = kind.create_attachment();
         if attachment.is_some() || *kind == FloodKind::UnknownTip {
             loop {

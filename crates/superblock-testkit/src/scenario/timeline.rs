@@ -172,7 +172,8 @@ impl Timeline<'_> {
                 let nodes = self.begin_fault(action, nodes.as_ref());
                 let targets: Vec<_> = nodes.iter().map(|node| devnet.network.peers[*node].clone()).collect();
                 let options = FloodOptions { kind, address_count, socket_count, thread_count: 1 };
-                self.request_flood = Some(RequestFlood::start(options, &targets, &**initial_chain)?);
+                self.request_flood =
+                    Some(RequestFlood::start(options, &targets, &devnet.network.peers, &**initial_chain)?);
             }
             Action::Flood { nodes, idle_count, slow_count } => {
                 let Network { devnet, runtime, .. } = &*self.network;
