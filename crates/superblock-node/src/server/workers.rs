@@ -84,10 +84,12 @@ impl Workers {
         while start_time.elapsed() < TURN_DURATION {
             let answer_datagrams = |class, datagrams| service.answer_datagrams(class, datagrams);
             // On a full link the backlog must form in the scheduler too, where it is fair.
-            if service.socket.flush_datagrams().is_pending()
-                || !(service.send_relay_answers()
-                    || service.server.scheduler.run_next(classes, answer_datagrams))
-            {
+            if service.socket.flush_datagrams().is_pending() {
+                return false;
+            }
+            // A flood's answers can take longer than the queue timeout, so a job follows each group of them.
+            let has_sent = service.send_relay_answers();
+            if !service.server.scheduler.run_next(classes, answer_datagrams) && !has_sent {
                 return false;
             }
         }

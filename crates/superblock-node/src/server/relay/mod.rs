@@ -50,7 +50,7 @@ pub(super) struct Relay {
     queue: Mutex<RequestQueue<(RelayRequest, Recipient)>>,
     /// Notified when `queue` gets its first request, and when it has a full batch.
     queue_changes: Notify,
-    /// Workers send these before they take another job, which bounds their number.
+    /// Workers send a group of these before each job, which bounds their number.
     unsent_answers: Mutex<VecDeque<(Tag, ReplyPath, Answer)>>,
 }
 
