@@ -32,6 +32,7 @@ evicted history and a flood of openings, a claim and its update took 8 to 46 ms 
 | Least finish time first, with a head start of 5 ms for a new source | With 100 addresses on TCP, `confirm` took 1.3 to 1.5 s against 1.25 s with one address. Afterwards both took 1.13 s. The client changed in between, so only the difference counts. |
 | A kernel filter that samples a flooding source | Before: a UDP flood of openings overflowed the socket, and a sync's p99 was 1.8 to 3.3 s. After: 0.76 s, and twice the openings a second. The later run also had a higher priority on the busy machine. |
 | The filter estimates from queued instead of dropped requests | Drops arrive 250 ms late, so the first rule oscillated. The node read 8.5 times what it served, and now 2 times. |
+| One job after each 32 relay answers, instead of all answers first | Under a UDP flood of relay requests, a sync's p99 fell from 5.7 s to 0.72 s. |
 | Jobs wait while the UDP send buffer of 128 KiB is full | On a 10 Mbit/s interface flooded with updates by one address, 10 of 10 phones got a claim and an update in 0.44 s. With 0.3.0 none did. |
 
 Wrong guess: we expected that reading a datagram costs too little to matter. At 250,000 a second, reading, decoding and dropping took
