@@ -71,14 +71,19 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Spawns `serve` for each connection. A task ends when `table` evicts it or this future is dropped.
+/// `get_delay` returns the pause before the next accept.
 pub(crate) async fn accept_connections<F>(
     listener: TcpListener,
     table: ConnectionTable,
+    get_delay: impl Fn() -> Option<Duration>,
     serve: impl Fn(TcpStream, ConnectionSlot) -> F,
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
     loop {
+        if let Some(delay) = get_delay() {
+            tokio::time::sleep(delay).await;
+        }
         let descriptor = table.reserve_descriptor().await;
         match listener.accept().await {
             Ok((stream, address)) => table.spawn_connection(address, descriptor, |slot| serve(stream, slot)),

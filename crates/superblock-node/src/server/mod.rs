@@ -19,6 +19,7 @@ mod relay;
 mod scheduler;
 mod source;
 mod source_filter;
+mod starvation;
 mod tip_cache;
 mod workers;
 
@@ -43,6 +44,7 @@ use self::{
     relay::Relay,
     scheduler::Scheduler,
     source::Caches,
+    starvation::StarvationMonitor,
     tip_cache::TipCache,
     workers::{DISK_THREADS_PER_CORE, Workers},
 };
@@ -65,6 +67,7 @@ struct Server {
     metrics: ServerMetrics,
     limits: ServerLimits,
     scheduler: Arc<Scheduler>,
+    starvation: StarvationMonitor,
     tips: TipCache,
     caches: Caches,
     relay: Relay,
@@ -104,6 +107,7 @@ pub async fn run(
         scheduler: Scheduler::new(limits, metrics.clone()),
         metrics,
         limits,
+        starvation: StarvationMonitor::default(),
         tips: TipCache::new(limits.tip_retention),
         caches: Caches::default(),
         relay: Relay::new(sockets.source_ip),
@@ -143,7 +147,11 @@ fn spawn_tasks(
     tasks.spawn(relay::start_batches(server.clone()));
     tasks.spawn(workers.shed_load());
     let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());
-    tasks.spawn(listener::accept_connections(listener, table, move |stream, slot| {
+    let get_delay = {
+        let server = server.clone();
+        move || server.starvation.get_accept_delay(Instant::now())
+    };
+    tasks.spawn(listener::accept_connections(listener, table, get_delay, move |stream, slot| {
         connection::serve(server.clone(), stream, slot)
     }));
     Ok(tasks)

@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cpu_time::ThreadTime;
 use nix::sys::resource::{UsageWho, getrusage};
 use parking_lot::Mutex;
 use tokio::{
@@ -22,11 +23,10 @@ use super::{
     metrics::Event,
     scheduler::Class,
     source_filter::{FILTER_INTERVAL, SourceFilter},
+    starvation::{StarvationMonitor, TURN_DURATION},
 };
 use crate::priority::lower_thread_priority;
 
-/// A worker runs jobs for this long before it reads the sockets again.
-const TURN_DURATION: Duration = Duration::from_millis(1);
 /// The least time from a turn that empties the socket until the next. An idle node answers at once, and
 /// a busy one gathers many claims for each wake-up and signature.
 const TURN_INTERVAL: Duration = Duration::from_millis(2);
@@ -79,9 +79,9 @@ impl Workers {
     }
 
     /// Runs jobs of `classes` for one turn. Returns false if it ended early.
-    fn run_jobs(&self, classes: &[Class]) -> bool {
-        let (service, start_time) = (&self.service, Instant::now());
-        while start_time.elapsed() < TURN_DURATION {
+    fn run_jobs(&self, classes: &[Class], monitor: &StarvationMonitor) -> bool {
+        let (service, start_time, start_cpu_time) = (&self.service, Instant::now(), ThreadTime::now());
+        while monitor.continue_turn(start_time, Instant::now(), || start_cpu_time.elapsed()) {
             let answer_datagrams = |class, datagrams| service.answer_datagrams(class, datagrams);
             // On a full link the backlog must form in the scheduler too, where it is fair.
             if service.socket.flush_datagrams().is_pending() {
@@ -108,9 +108,11 @@ impl Workers {
                 let workers = self.clone();
                 spawn_blocking(move || {
                     LOWERED_PRIORITY.with(|_| {});
-                    while workers.run_jobs(&[Class::Admitted]) && workers.disk.lock().is_cold(Instant::now())
-                    {
-                    }
+                    // A wait for the disk is no starvation of the server.
+                    let monitor = StarvationMonitor::default();
+                    while workers.run_jobs(&[Class::Admitted], &monitor)
+                        && workers.disk.lock().is_cold(Instant::now())
+                    {}
                     drop(permit);
                     let scheduler = &workers.service.server.scheduler;
                     if scheduler.has_job(&[Class::Admitted])
@@ -152,7 +154,7 @@ impl Workers {
                 let is_cold = self.disk.lock().is_cold(start_time);
                 let classes: &[Class] = if is_cold { &[Class::Claim, Class::Handshake] } else { &Class::ALL };
                 let has_unread = self.service.receive_datagrams(start_time);
-                self.run_jobs(classes);
+                self.run_jobs(classes, &server.starvation);
                 let has_backlog = server.scheduler.end_turn(classes) || server.relay.has_answer();
                 if socket.flush_datagrams().is_pending() {
                     timeout(TURN_INTERVAL, socket.wait_until_writable()).await.ok();

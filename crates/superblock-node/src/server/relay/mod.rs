@@ -117,7 +117,9 @@ pub(super) async fn start_batches(server: Arc<Server>) {
     loop {
         let length = relay.queue.lock().count_waiting();
         if length >= MAXIMUM_RELAY_BATCH_LENGTH || (length > 0 && Instant::now() >= next_time) {
-            next_time = Instant::now() + server.limits.relay_batch_interval;
+            let now = Instant::now();
+            next_time = now
+                + server.starvation.scale_batch_interval(server.limits.relay_batch_interval, now.into_std());
             batches.spawn(run_batch(server.clone(), relay.queue.lock().take_batch()));
             continue;
         }

@@ -1,0 +1,83 @@
+//! What the server changes while something else, usually the kernel's packet processing, takes most of its CPU time.
+//!
+//! The work outside the scheduler must then shrink too, or none of the remaining time is left for jobs: turns
+//! become longer, and accepts and relay batches rarer. `journal/relay-load.md` has the gain of each.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// A worker runs jobs for this long before it reads the sockets again.
+pub(super) const TURN_DURATION: Duration = Duration::from_millis(1);
+/// The same for a worker that gets less than half of that time.
+const STARVED_TURN_DURATION: Duration = Duration::from_millis(30);
+/// How long the server counts as starved after a turn of [`STARVED_TURN_DURATION`].
+const STARVATION_DURATION: Duration = Duration::from_millis(500);
+const STARVED_ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
+const STARVED_BATCH_INTERVAL_FACTOR: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct StarvationMonitor {
+    starved_until: Mutex<Option<Instant>>,
+}
+
+impl StarvationMonitor {
+    /// Returns whether the turn that began at `start_time` runs another job. `get_cpu_time` returns the turn's CPU time.
+    pub(super) fn continue_turn(
+        &self,
+        start_time: Instant,
+        now: Instant,
+        get_cpu_time: impl FnOnce() -> Duration,
+    ) -> bool {
+        let duration = now - start_time;
+        if duration >= TURN_DURATION && 2 * get_cpu_time() >= duration {
+            return false;
+        }
+        if duration >= STARVED_TURN_DURATION {
+            *self.starved_until.lock() = Some(now + STARVATION_DURATION);
+        }
+        duration < STARVED_TURN_DURATION
+    }
+
+    fn is_starved(&self, now: Instant) -> bool {
+        self.starved_until.lock().is_some_and(|time| now < time)
+    }
+
+    /// Returns the pause after an accept. The listener's backlog then fills, and the kernel drops further SYNs.
+    pub(super) fn get_accept_delay(&self, now: Instant) -> Option<Duration> {
+        self.is_starved(now).then_some(STARVED_ACCEPT_INTERVAL)
+    }
+
+    /// Returns the time between two relay batches. Each costs a signature and a verification per peer.
+    pub(super) fn scale_batch_interval(&self, interval: Duration, now: Instant) -> Duration {
+        if self.is_starved(now) { STARVED_BATCH_INTERVAL_FACTOR * interval } else { interval }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the milliseconds of a turn with a backlog, in which the worker gets `cpu_share` of the time.
+    fn measure_turn(monitor: &StarvationMonitor, start_time: Instant, cpu_share: f64) -> Option<u64> {
+        (0..1000).find(|milliseconds| {
+            let duration = Duration::from_millis(*milliseconds);
+            !monitor.continue_turn(start_time, start_time + duration, || duration.mul_f64(cpu_share))
+        })
+    }
+
+    #[test]
+    fn only_a_preempted_worker_lengthens_turns_and_delays_accepts_and_batches() {
+        let (monitor, now, interval) =
+            (StarvationMonitor::default(), Instant::now(), Duration::from_millis(50));
+        let get_delays =
+            |time| (monitor.get_accept_delay(time), monitor.scale_batch_interval(interval, time));
+        assert_eq!(measure_turn(&monitor, now, 0.6), Some(1));
+        assert!(!monitor.continue_turn(now, now + STARVED_TURN_DURATION, || STARVED_TURN_DURATION));
+        assert!(monitor.continue_turn(now, now + STARVED_TURN_DURATION / 2, || Duration::ZERO));
+        assert_eq!(get_delays(now), (None, interval));
+        assert_eq!(measure_turn(&monitor, now, 0.4), Some(30));
+        assert_eq!(get_delays(now + STARVATION_DURATION), (Some(STARVED_ACCEPT_INTERVAL), 3 * interval));
+        assert_eq!(get_delays(now + STARVED_TURN_DURATION + STARVATION_DURATION), (None, interval));
+    }
+}
