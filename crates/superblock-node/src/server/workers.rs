@@ -32,8 +32,12 @@ use crate::priority::lower_thread_priority;
 const TURN_INTERVAL: Duration = Duration::from_millis(2);
 /// More threads than cores keep a disk busy while the page cache is cold.
 pub(super) const DISK_THREADS_PER_CORE: usize = 4;
-/// How long admitted jobs stay on the disk threads after one has waited for the disk.
-const COLD_DURATION: Duration = Duration::from_secs(30);
+/// How long admitted jobs stay on the disk threads after one has waited for the disk. They lose their priority there,
+/// so one stray page fault must not keep them.
+const FIRST_COLD_DURATION: Duration = Duration::from_millis(50);
+/// That time doubles with each wait that follows its end within this interval.
+const REPEATED_WAIT_INTERVAL: Duration = Duration::from_millis(250);
+const LONGEST_COLD_DURATION: Duration = Duration::from_secs(30);
 
 thread_local! {
     /// At this nice value, the disk threads of one core together weigh as much as its worker.
@@ -41,7 +45,9 @@ thread_local! {
 }
 
 /// Decides from page faults whether the chain is being read from the disk.
+#[derive(Default)]
 struct DiskMonitor {
+    cold_duration: Duration,
     major_fault_count: i64,
     cold_until: Option<Instant>,
 }
@@ -51,7 +57,14 @@ impl DiskMonitor {
     fn record_long_turn(&mut self, major_fault_count: i64, now: Instant) -> bool {
         let has_waited =
             std::mem::replace(&mut self.major_fault_count, major_fault_count) != major_fault_count;
-        self.cold_until = self.cold_until.max(has_waited.then_some(now + COLD_DURATION));
+        if has_waited {
+            self.cold_duration = match self.cold_until.is_some_and(|time| now < time + REPEATED_WAIT_INTERVAL)
+            {
+                true => LONGEST_COLD_DURATION.min(2 * self.cold_duration),
+                false => FIRST_COLD_DURATION,
+            };
+            self.cold_until = Some(now + self.cold_duration);
+        }
         has_waited
     }
 
@@ -73,7 +86,8 @@ pub(super) struct Workers {
 
 impl Workers {
     pub(super) fn new(service: DatagramService, core_count: usize) -> Arc<Self> {
-        let disk = Mutex::new(DiskMonitor { major_fault_count: count_major_faults(), cold_until: None });
+        let disk =
+            Mutex::new(DiskMonitor { major_fault_count: count_major_faults(), ..DiskMonitor::default() });
         let disk_threads = Arc::new(Semaphore::new(DISK_THREADS_PER_CORE * core_count));
         Arc::new(Self { service, disk, disk_threads })
     }
@@ -189,11 +203,29 @@ mod tests {
 
     #[test]
     fn only_a_long_turn_with_a_new_major_fault_moves_jobs_to_the_disk_threads() {
-        let (mut monitor, now) = (DiskMonitor { major_fault_count: 5, cold_until: None }, Instant::now());
+        let (mut monitor, now) =
+            (DiskMonitor { major_fault_count: 5, ..DiskMonitor::default() }, Instant::now());
         monitor.record_long_turn(5, now);
         assert!(!monitor.is_cold(now));
         monitor.record_long_turn(6, now);
-        monitor.record_long_turn(6, now + COLD_DURATION / 2);
-        assert_eq!([COLD_DURATION / 2, COLD_DURATION].map(|age| monitor.is_cold(now + age)), [true, false]);
+        monitor.record_long_turn(6, now + FIRST_COLD_DURATION / 2);
+        assert_eq!(
+            [FIRST_COLD_DURATION / 2, FIRST_COLD_DURATION].map(|age| monitor.is_cold(now + age)),
+            [true, false]
+        );
+    }
+
+    #[test]
+    fn only_repeated_waits_keep_jobs_on_the_disk_threads() {
+        for (interval, expected) in [
+            (REPEATED_WAIT_INTERVAL, LONGEST_COLD_DURATION),
+            (2 * REPEATED_WAIT_INTERVAL, FIRST_COLD_DURATION),
+        ] {
+            let (mut monitor, now) = (DiskMonitor::default(), Instant::now());
+            for count in 1..=20 {
+                monitor.record_long_turn(count.into(), now + interval * count);
+            }
+            assert_eq!(monitor.cold_until, Some(now + 20 * interval + expected));
+        }
     }
 }
