@@ -182,6 +182,10 @@ impl RequestTable {
         self.round_trip.get_retransmission_timeout()
     }
 
+    pub(crate) fn get_spread_allowance(&self) -> Duration {
+        self.round_trip.get_spread_allowance()
+    }
+
     /// Returns the machines that have answered by datagram.
     pub(crate) fn list_datagram_sources(&self) -> impl Iterator<Item = Endpoint> + Clone {
         self.cookies.keys().copied()

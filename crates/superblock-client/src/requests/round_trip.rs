@@ -24,8 +24,14 @@ impl RoundTripEstimate {
     /// It grows with the spread of the samples, because repeating what only waits in a busy node's queue
     /// doubles that node's load.
     pub(super) fn get_retransmission_timeout(&self) -> Duration {
-        self.0.map_or(FIRST_TIMEOUT, |(lowest, highest)| {
-            (2 * lowest).max(SHORTEST_TIMEOUT) + (4 * (highest - lowest)).min(LONGEST_SPREAD_ALLOWANCE)
+        self.0.map_or(FIRST_TIMEOUT, |(lowest, _)| (2 * lowest).max(SHORTEST_TIMEOUT))
+            + self.get_spread_allowance()
+    }
+
+    /// Returns the part of the retransmission timeout that is due to the spread of the samples.
+    pub(super) fn get_spread_allowance(&self) -> Duration {
+        self.0.map_or(Duration::ZERO, |(lowest, highest)| {
+            (4 * (highest - lowest)).min(LONGEST_SPREAD_ALLOWANCE)
         })
     }
 }

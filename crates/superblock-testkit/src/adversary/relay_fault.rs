@@ -68,8 +68,8 @@ impl RelayFault {
                 .is_none_or(|own| get_tip(own) == get_tip(&signed))
                 .then_some((position, signed))
         };
-        let claim_limit = if self == Self::OmitAllButOne { 1 } else { usize::MAX };
-        let claims = Vec::from_iter((0..request.peers.len()).filter_map(select_claim).take(claim_limit));
-        batch.build_reply(0, claims.iter().map(|(position, signed)| (*position, signed)))
+        let claims = Vec::from_iter((0..request.peers.len()).filter_map(select_claim));
+        let omitted_count = if self == Self::OmitAllButOne { claims.len().saturating_sub(1) } else { 0 };
+        batch.build_reply(0, claims[omitted_count..].iter().map(|(position, signed)| (*position, signed)))
     }
 }
