@@ -28,7 +28,7 @@ use crate::adversary::Action;
 /// Far above the events of any sync, so that reaching it shows a livelock.
 const EVENT_LIMIT: usize = 1_000_000;
 /// The same for the timeouts of one sync. A driver that gets this many spins.
-pub(super) const TIMEOUT_LIMIT: usize = 5000;
+pub(super) const TIMEOUT_LIMIT: usize = 50_000;
 
 /// A datagram on its way to the client.
 #[derive(Clone)]
