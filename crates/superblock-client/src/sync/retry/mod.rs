@@ -208,6 +208,9 @@ fn send_once(state: &mut SyncState, id: RequestId) {
 /// Returns the further time for which a round about the majority's tip may wait in a busy node. It doubles with
 /// each earlier round that is unanswered. An audit is too costly to repeat without it.
 fn compute_queue_delay(state: &SyncState, id: RequestId) -> Duration {
+    if !state.table.entries()[&id].is_data_request() {
+        return Duration::ZERO;
+    }
     let rounds = state.list_requests().filter_map(|(id, entry, purpose)| match purpose {
         Purpose::Round { tip, .. } if entry.progress_at.is_none() && !entry.has_datagram_failure => {
             Some((id, tip))
