@@ -48,7 +48,8 @@ The aim was 1,700 trusted lines. [security.md](../docs/security.md#what-is-trust
 5. **A retry after "unknown tip" brings a new claim each time.** Seven peers spent the header budget on forks of one block in 5 of 20 schedules. That reply is
    authenticated, so it is now final.
 6. **One machine's support cannot answer for its replicas if it is an ancestor.** A replica two blocks behind supported a fork of one block from its own tip, and the sync ended before the
-   current machine answered. Only a machine that has the winner itself now answers for the others.
+   current machine answered. Only a machine that has the winner itself now answers for the others. The first fix exempted peers of one machine, to save
+   a direct request after each new block. A third review broke that: a name that is only relayed is never resolved, so it counts as one machine.
 
 A second review objected to the third point: an honest peer that answers after a second is remembered too, and may be skipped for a day. No observation tells it from a hostile peer that
 delays every sync, and skipping needs the supporter quorum, so it stays.

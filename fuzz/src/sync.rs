@@ -123,10 +123,17 @@ pub fn check_sync(bytes: &[u8]) {
             Some(connection)
                 if is_disconnected || delivery.bytes.len() > machine.get_read_limit(connection) =>
             {
-                Input::Disconnect { connection, failure: superblock_client::sync::ConnectionFailure::Reset, cause: String::new() }
+                Input::Disconnect {
+                    connection,
+                    failure: superblock_client::sync::ConnectionFailure::Reset,
+                    cause: String::new(),
+                }
             }
             Some(connection) => {
-                machine.handle_input(now, Input::Bytes { connection: Some(connection), byte_count: delivery.bytes.len() });
+                machine.handle_input(
+                    now,
+                    Input::Bytes { connection: Some(connection), byte_count: delivery.bytes.len() },
+                );
                 Input::Message(connection, &delivery.bytes)
             }
         };

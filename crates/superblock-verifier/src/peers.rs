@@ -82,11 +82,11 @@ impl Evidence {
     /// supports `winner`, and is not behind it.
     pub fn list_awaited_machines(&self, winner: Option<TipIndex>) -> impl Iterator<Item = Endpoint> {
         let is_support = move |claim: &ClaimRecord| {
-            // The winner could be a short fork from the tip of a machine that lags.
+            // The winner could be a short fork from the tip of a machine that lags. A relay can choose such a machine
+            // even if the client knows only one of that peer.
             let is_behind = |winner| self.get_tip(claim.tip).block.work < self.get_tip(winner).block.work;
             winner.is_some_and(|winner| {
-                self.is_support(claim, winner, RequestId::default())
-                    && (self.peers[claim.peer.0].windows.len() == 1 || !is_behind(winner))
+                self.is_support(claim, winner, RequestId::default()) && !is_behind(winner)
             })
         };
         let peers = self.list_unskipped_peers().filter(move |(index, peer)| {

@@ -230,6 +230,39 @@ async fn name_with_a_dead_address_answers_at_its_other_one() {
     assert!(network.list_datagrams().len() >= 8);
 }
 
+/// A relay asks the lagging machine, and the seven other peers serve a short fork from that machine's tip.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn relayed_claim_of_a_lagging_machine_does_not_answer_for_the_other_address_of_its_name() {
+    let mut network = TestNetwork::new(8);
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 10, TIP_HEIGHT - 5)));
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 10));
+    network.add_replica(0);
+    for index in 0..8 {
+        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), "127.0.0.1");
+    }
+    let address = (Ipv4Addr::new(127, 0, 0, 2), network.network_file.peers[0].port);
+    let sockets = (TcpListener::bind(address).await.unwrap(), UdpSocket::bind(address).await.unwrap());
+    listen_as(&mut network, 8, sockets, "127.0.0.2");
+    let mut options = build_socket_options(&network, None).0;
+    options.environment.resolver = Arc::new(move |_| Ok(vec![Ipv4Addr::LOCALHOST.into(), address.0.into()]));
+    // A phone whose network blocks UDP uses this count by default.
+    options.sync.direct_peer_count = 1;
+    // The first case is the control: without the current machine, the fork wins.
+    for (host, address_count, expected_height) in
+        [("127.0.0.1", 8, TIP_HEIGHT - 5), ("127.0.0.1", 9, TIP_HEIGHT), ("node.test", 8, TIP_HEIGHT)]
+    {
+        let (mut network_file, mut heights) = (network.network_file.clone(), Vec::new());
+        network_file.peers.truncate(address_count);
+        network_file.peers[0].host = host.parse().unwrap();
+        for _ in 0..8 {
+            let client = Client::new(network_file.clone(), None, options.clone()).unwrap();
+            heights.push(expect_verified(&client).await.tip.height);
+        }
+        assert_eq!(heights, [expected_height; 8], "host {host}, address_count {address_count}");
+    }
+}
+
 #[tokio::test]
 async fn name_that_never_resolves_is_a_silent_peer_with_one_lookup_thread() {
     let mut network = TestNetwork::new(9);

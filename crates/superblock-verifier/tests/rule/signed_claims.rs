@@ -127,7 +127,7 @@ fn a_relay_request_names_at_most_32_drawn_peers_which_count_as_asked() {
 fn relayed_support_replaces_direct_answers_on_both_carriers() {
     let honest = build_honest(TIP_HEIGHT);
     for uses_noise in [false, true] {
-        let mut driver = draw_peers(vec![Peer::new(&honest), Peer::new(&build_honest(TIP_HEIGHT - 1))]);
+        let mut driver = draw_peers(vec![Peer::new(&honest), Peer::new(&honest)]);
         let id = open_relay_request(&mut driver, 0..2);
         let relayed = build_relayed(&driver, id, &[(0, 0), (1, 1)]);
         if uses_noise {
@@ -153,9 +153,10 @@ fn a_relayed_heavier_claim_has_arrived_and_is_not_late() {
 }
 
 #[test]
-fn a_peer_whose_relayed_claim_is_no_support_must_be_asked_directly() {
+fn a_peer_whose_relayed_claim_is_unready_or_behind_must_be_asked_directly() {
     let honest = build_honest(TIP_HEIGHT);
-    for other in [Peer::new(&honest).mark_unready(), Peer::new(&build_honest(1000))] {
+    let [lagging, stale] = [TIP_HEIGHT - 1, 1000].map(|height| Peer::new(&build_honest(height)));
+    for other in [Peer::new(&honest).mark_unready(), lagging, stale] {
         let mut driver = draw_peers(vec![Peer::new(&honest), other.clone()]);
         relay_all_claims(&mut driver);
         assert_eq!(driver.expect_missing(&honest), Missing::Claims);
