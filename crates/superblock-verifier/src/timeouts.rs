@@ -69,6 +69,8 @@ struct Timer {
 
     /// The time until which a connection attempt counts: `Duration::MAX` while one is pending.
     attempt_end: Duration,
+    /// The run time of that end, had the link stayed idle since the failure.
+    retry_run_time: Option<Duration>,
     /// The time that has counted, up to `updated_at`.
     counted_duration: Duration,
     updated_at: Duration,
@@ -152,6 +154,7 @@ impl Timeouts {
             missing_datagram_count: if uses_datagrams { ATTEMPT_DATAGRAM_COUNT } else { 0 },
             restarted_duration: None,
             attempt_end: Duration::ZERO,
+            retry_run_time: None,
             counted_duration: Duration::ZERO,
             updated_at: self.clock.now(),
 
@@ -204,7 +207,7 @@ impl Timeouts {
             if timer.updated_at.saturating_sub(timer.attempt_end) > RETRY_TOLERANCE {
                 timer.counted_duration = Duration::ZERO;
             }
-            timer.attempt_end = Duration::MAX;
+            (timer.attempt_end, timer.retry_run_time) = (Duration::MAX, None);
         });
     }
 
@@ -223,6 +226,7 @@ impl Timeouts {
 
     /// Records that the connection of `id` has failed, after `wasted_byte_count` bytes that formed no message.
     pub fn record_failure(&mut self, id: RequestId, failure: ConnectionFailure, wasted_byte_count: u32) {
+        let busy_duration = self.clock.run_time() - self.clock.now();
         self.update_timer(id, |timer, machine| {
             machine.wasted_byte_count = machine.wasted_byte_count.saturating_add(wasted_byte_count);
             let excess_count = machine.wasted_byte_count.saturating_sub(WASTED_BYTE_ALLOWANCE);
@@ -232,6 +236,7 @@ impl Timeouts {
                 ConnectionFailure::Corrupt => Duration::MAX,
             };
             timer.attempt_end = timer.attempt_end.min(timer.updated_at + delay.min(timer.limit.window / 2));
+            timer.retry_run_time = (delay <= REFUSAL_RETRY_DELAY).then(|| timer.attempt_end + busy_duration);
         });
     }
 
@@ -244,7 +249,13 @@ impl Timeouts {
 
     /// Returns the time at which `id` needs its next connection attempt, so that its timer keeps running.
     pub fn get_retry_time(&self, id: RequestId) -> Duration {
-        self.timers.get(&id).map_or(Duration::MAX, |timer| timer.attempt_end)
+        // A busy link stops the timer, and must not make the retries rarer.
+        let busy_duration = self.clock.run_time() - self.clock.now();
+        self.timers.get(&id).map_or(Duration::MAX, |timer| {
+            timer
+                .attempt_end
+                .min(timer.retry_run_time.map_or(Duration::MAX, |time| time.saturating_sub(busy_duration)))
+        })
     }
 
     /// Returns the bytes that failed connections to `endpoint` have wasted.
