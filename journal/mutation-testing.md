@@ -88,7 +88,8 @@ asserts the `Missing`. The 245 tests take about 2.5 s of CPU. The planner's test
 | removed checks | 390 | 16 | 12 | 4 | 49 |
 | removed statements and operand lines | 135 | 2 | 2 | 0 | 27 |
 
-Each pass ran once, with 8 to 10 jobs on a busy machine: 13, 7 and 4 minutes. After that only the survivors and the changed lines ran again.
+The passes ran with 8 to 10 jobs on a busy machine: 13, 7 and 4 minutes. After that only the survivors and the changed lines ran again.
+A second whole run of `cargo-mutants`, at 6843133, left 0 of 706.
 The times include each job's first build, 2 CPU minutes, which the last two passes now share.
 
 No survivor was a bug. The one that mattered most: no test noticed if a later opening replaced that of the block k deep, which skips the check that
