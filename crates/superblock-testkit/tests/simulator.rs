@@ -81,11 +81,25 @@ fn a_report_depends_on_the_seed_and_not_on_the_threads() {
 #[test]
 fn the_plain_rule_prefers_a_lighter_superblock_fork_that_the_client_rejects() {
     let honest = build_history(12_000, 1);
-    for (strategy, is_preferred) in [(Strategy::SuperblockFork, true), (Strategy::PrivateFork, false)] {
-        let options = AdversaryOptions { fork_depth: 10_000, ..AdversaryOptions::new(strategy, 1) };
+    let cases = [(Strategy::SuperblockFork, true), (Strategy::PrivateFork, false)];
+    for ((strategy, is_preferred), is_forged) in
+        cases.into_iter().flat_map(|case| [(case, false), (case, true)])
+    {
+        let options = AdversaryOptions {
+            fork_depth: 10_000,
+            has_forged_ancestors: Some(is_forged),
+            ..AdversaryOptions::new(strategy, 1)
+        };
         let adversary = Adversary::build(options, honest.view().clone()).unwrap();
         assert_eq!(is_preferred_by_plain_rule(&honest, adversary.prover()), is_preferred);
         let mut peers = vec![SimulatedPeer::from_adversary(&adversary); 7];
+        let control = SyncSetup::new(&honest, peers.clone()).run_sync().outcome.result;
+        let expected = if is_forged {
+            Err(UndecidedReason::NoVerifiableProof { tried_count: 7 })
+        } else {
+            Ok(adversary.tip())
+        };
+        assert_eq!(control.map(|adopted| adopted.tip()), expected, "{}", adversary.variant());
         peers.push(SimulatedPeer::from_prover(&honest));
         assert_eq!(SyncSetup::new(&honest, peers).run_sync().outcome.result.unwrap().tip(), honest.tip());
     }

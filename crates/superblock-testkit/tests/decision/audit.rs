@@ -82,13 +82,17 @@ fn seven_liars_are_examined_in_parallel() {
 
 #[test]
 fn a_rival_with_a_higher_score_costs_samples_and_no_refusal() {
+    let mut adoptable_count = 0;
     for seed in 0..6 {
-        let rival =
-            SimulatedPeer::from_adversary(&build_adversary(Strategy::SuperblockFork, Fault::None, seed));
+        let adversary = build_adversary(Strategy::SuperblockFork, Fault::None, seed);
+        let rival = SimulatedPeer::from_adversary(&adversary);
+        let control = set_up_new_client(vec![rival.clone(); 7]).run_sync().outcome.result;
+        adoptable_count += usize::from(control.is_ok_and(|adopted| adopted.tip() == adversary.tip()));
         let record = set_up_new_client(outnumber_honest_peer(rival)).run_sync();
         assert_adopts_honest_tip(&record);
         assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::Lighter; 7]);
     }
+    assert!(adoptable_count > 0, "no seed gives a fork that wins without the honest peer");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod changing_claims;
 mod cheap_chains;
 mod confirmations;
 mod connect_allowance;
+mod deep_forks;
 mod extreme_options;
 #[path = "../decision/fixture.rs"]
 #[expect(dead_code, reason = "these tests use a part of the decision tests' fixture")]

@@ -20,7 +20,7 @@ fn run_returning_client(peers: Vec<SimulatedPeer>) -> SyncRecord {
 
 #[test]
 fn the_lighter_forks_of_these_tests_win_without_an_honest_peer() {
-    for fork in [LIGHTER.clone(), build_fork(20, 9), build_fork(6, 5)] {
+    for fork in [LIGHTER.clone(), build_fork(20, 9), build_fork(6, 5), build_fork(2, 1)] {
         assert_adopts(&run_returning_client(list_peers(&fork, 8)), &fork);
     }
 }
@@ -133,4 +133,16 @@ fn an_honest_peer_whose_connect_and_answers_each_take_2600_ms_wins_against_12() 
             &SyncSetup { blocks_udp, ..SyncSetup::new(&HONEST, oppose_peer(distant, 12)) }.run_sync(),
         );
     }
+}
+
+#[test]
+fn an_honest_peer_wins_against_12_on_a_link_that_resets_half_of_all_connections() {
+    let mut reset_count = 0;
+    for seed in 0..100 {
+        let setup = SyncSetup::new(&HONEST, oppose_peer(SimulatedPeer::from_prover(&HONEST), 12));
+        let record = SyncSetup { seed, blocks_udp: true, reset_probability: 0.5, ..setup }.run_sync();
+        assert_adopts_honest_tip(&record);
+        reset_count += record.peers[0].link_reset_count;
+    }
+    assert!(reset_count >= 50, "reset_count is {reset_count}");
 }
