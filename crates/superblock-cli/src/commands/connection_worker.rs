@@ -7,7 +7,10 @@ use crate::output::{ExitStatus, Output};
 
 /// Hold connections for `load` or `scenario`, which start this when they run short of descriptors.
 #[derive(clap::Args)]
-#[command(hide = true)]
+#[command(
+    hide = true,
+    after_help = "Example, which starts workers: superblock load --network network.toml --rate 5000 --block-udp"
+)]
 pub struct Arguments {}
 
 #[tokio::main(flavor = "current_thread")]
