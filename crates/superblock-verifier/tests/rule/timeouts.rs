@@ -147,6 +147,25 @@ fn the_retry_interval_depends_on_the_failure_and_is_at_most_half_a_timeout() {
 }
 
 #[test]
+fn a_retry_interval_of_at_most_250_ms_also_elapses_while_the_link_is_busy() {
+    for (failure, flood_duration, expected_delay) in [
+        (Failure(Reset, 0), 60, 40),
+        (Failure(Reset, 0), 3000, 0),
+        (Failure(Unreachable, 0), 60, 190),
+        (Failure(Reset, 33_523), 60, 251),
+        (Failure(Corrupt, 0), 60, 2000),
+    ] {
+        let mut timeouts = create_timeouts(&[10]);
+        let events = [FullAttempt, Flood(500), Wait(1000), failure, Flood(flood_duration)];
+        let id = run_request(&mut timeouts, &events);
+        let delay = timeouts.get_retry_time(id).saturating_sub(timeouts.clock().now());
+        assert_eq!(delay, to_duration(expected_delay), "{events:?}");
+        timeouts.record_attempt(id);
+        assert_eq!(timeouts.get_retry_time(id), Duration::MAX);
+    }
+}
+
+#[test]
 fn wasted_bytes_accumulate_for_each_machine() {
     let mut timeouts = create_timeouts(&[10]);
     let ids = [32_768, 500]
