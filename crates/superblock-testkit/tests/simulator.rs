@@ -22,6 +22,7 @@ use superblock_testkit::{
             population::{PopulationCase, PopulationOptions, run_population},
             proof_size::run_proof_size,
             race::{RaceOptions, run_race},
+            replay::{ReplayOptions, ReplayedExperiment, describe_sync},
             silent_score::run_silent_score,
         },
     },
@@ -45,6 +46,21 @@ fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
     assert!(total.get_count(Judgement::NeedlessRefusal) <= 5, "{report}");
     assert!(total.maximum_header_count <= HEADER_BUDGET, "{report}");
     assert!(report.draw_plot().unwrap().contains("plain rule, superblock-fork"));
+}
+
+/// Only one of its races was recorded, so the other made all claims stale after every input, without end.
+#[test]
+fn a_sync_with_two_close_races_at_once_ends() {
+    let options = ReplayOptions {
+        experiment: ReplayedExperiment::Forks,
+        seed: 1,
+        maximum_depth: 5000,
+        block_count: 0,
+        trial_index: 105,
+        sync_index: 81,
+    };
+    let description = describe_sync(options).unwrap();
+    assert!(description.starts_with("judgement: contested_refusal"), "{description}");
 }
 
 #[test]

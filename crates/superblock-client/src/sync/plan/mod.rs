@@ -49,8 +49,8 @@ pub(super) struct Plan {
     pub(super) refreshed_peers: Vec<PeerIndex>,
     pub(super) fresh_from: RequestId,
     draw_count: usize,
-    /// The rival whose close race is being checked with new claims.
-    race_rival: Option<TipIndex>,
+    /// The rivals whose close races are being checked with new claims, each with its first such request.
+    race_checks: BTreeMap<TipIndex, RequestId>,
     /// The refusal for the slow claims that hold up a tip.
     blocker: Option<UndecidedReason>,
 }
@@ -88,7 +88,7 @@ pub(super) fn build_plan(state: &mut SyncState) -> Plan {
                 state.evidence().get_tip(tip).proof().is_none() && state.verifier.merge_known_headers(tip);
         }
         if !has_changed {
-            state.race_checks.extend(plan.race_rival.map(|rival| (rival, plan.fresh_from)));
+            state.race_checks.extend(&plan.race_checks);
             return plan;
         }
     }

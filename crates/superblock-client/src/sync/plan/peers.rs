@@ -130,7 +130,7 @@ impl Planner<'_> {
         let fresh_from = checks.get(&rival).copied().unwrap_or(self.state.verifier.timeouts().next_id());
         let mut peers = evidence.list_claimants(&[leader, rival]);
         peers.retain(|peer| evidence.list_peer_claims(*peer).all(|claim| claim.request < fresh_from));
-        self.plan.race_rival = Some(rival);
+        self.plan.race_checks.insert(rival, fresh_from);
         self.refresh_claims(peers, fresh_from)
     }
 
