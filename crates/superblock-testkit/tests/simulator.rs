@@ -48,19 +48,27 @@ fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
     assert!(report.draw_plot().unwrap().contains("plain rule, superblock-fork"));
 }
 
-/// Only one of its races was recorded, so the other made all claims stale after every input, without end.
-#[test]
-fn a_sync_with_two_close_races_at_once_ends() {
+fn assert_judgement(trial_index: u64, sync_index: u64, expected: Judgement) {
     let options = ReplayOptions {
         experiment: ReplayedExperiment::Forks,
         seed: 1,
         maximum_depth: 5000,
         block_count: 0,
-        trial_index: 105,
-        sync_index: 81,
+        trial_index,
+        sync_index,
     };
     let description = describe_sync(options).unwrap();
-    assert!(description.starts_with("judgement: contested_refusal"), "{description}");
+    assert!(description.starts_with(&format!("judgement: {expected}")), "{description}");
+}
+
+#[test]
+fn a_sync_with_two_close_races_at_once_ends() {
+    assert_judgement(105, 81, Judgement::ContestedRefusal);
+}
+
+#[test]
+fn a_source_without_a_listed_signing_key_is_not_asked_to_relay_its_own_claim() {
+    assert_judgement(266, 23, Judgement::HonestTip);
 }
 
 #[test]

@@ -194,8 +194,9 @@ impl Relays {
             let ids = due_ids.drain(..due_ids.len().min(MAXIMUM_RELAYED_PEERS));
             let claims: Vec<_> = ids.map(|id| (id, state.table.entries()[&id].endpoint)).collect();
             // After a new block, only the source's own claim lets it serve the tip that the others name.
+            let own = state.evidence().peers()[source.peer].candidate.signing_key.map(|_| &source);
             let endpoints =
-                claims.iter().map(|(_, endpoint)| endpoint).chain([&source]).take(MAXIMUM_RELAYED_PEERS);
+                claims.iter().map(|(_, endpoint)| endpoint).chain(own).take(MAXIMUM_RELAYED_PEERS);
             let id = state
                 .open_relay_request(source, &endpoints.map(|endpoint| PeerIndex(endpoint.peer)).collect());
             let carrier =
