@@ -35,13 +35,15 @@ At a3ce721 the scheduler and the rule were those of 0.3.0, with the new memory. 
 
 ## What it found in the new client
 
-No wrong tip. These are needless refusals in 19,000 syncs, unless stated.
+These are needless refusals in 19,000 syncs, unless stated.
 
 | finding | before | after |
 |---|---|---|
 | an underflow when a forged proof reaches genesis | 24 panics | 0 |
 | the link clock's busy time exceeded its run time after a pause | 2 panics in 2,560 | 0 |
 | four deadlocks of the plan, fixed together with three new causes in the judge | 161 | 11 |
+| of two close races in one plan, one was never recorded, which caused relay requests without end | 1 sync in 38,000 | 0 |
+| a source without a listed signing key relayed its own heavier claim, and the client dropped it | 3 wrong tips in 38,000 | 0 |
 | with relays, slow peers were never asked directly; now each is, once, after 20 s | 29 in 2,560 | 9 |
 
 The p99 of headers in `many-forks` at 30,000 blocks, with 600 syncs, for the rows with stalls and with every strategy:
@@ -66,5 +68,5 @@ Asking for one chunk in a flight that follows no reply cut the most bytes agains
 - A phone had first "met" a peer once it had asked it. But a peer can answer well at first, so the sync with a peer's first fault
   no longer counts as a later one. That was changed after seeing later syncs of 5 s, and excuses at most seven syncs of a phone.
 - Two early overrulings in 38,000 syncs had retries 0.6 to 0.8 s late. The judge was changed to add up the pending time, and then changed
-  back: the client now restarts such a timer.
+  back: the client now times its retries by run time.
 - Excusing every reason at the deadline failed the judge's own test. Only `silent_higher_claim` can stand for the deadline.
