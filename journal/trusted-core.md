@@ -33,11 +33,12 @@ The aim was 1,700 trusted lines. [security.md](../docs/security.md#what-is-trust
    | Late claims stall on arrival, as in 0.3.0 | An honest claim at 4.5 s is never examined. |
    | A short timeout of 1 s for claims after 10 s | Calculated worst case 38 s, and 55 s with slow connects. |
    | One shared allowance for all late claims | The same, once each needs a floor. |
-   | **They lose their timeouts once the sync is 15 s old, and a late claim or their own peer has failed** | Built. Seven peers in turn cost under 20 s. |
+   | They lose their timeouts once the sync is 15 s old, and any late claim or their own peer has failed | Built first. Seven peers in turn cost under 20 s. It breaks promise 1 for an honest peer's second claim. |
+   | **The same, but only by a failure of their own peer** | Built. The test of seven peers in turn takes about 39 s, and its limit rose from 20 to 40 s. By calculation, a better schedule can reach the deadline. |
+   | As the last, without counting the peer's own expired late claims | One peer that keeps changing its claim causes a refusal. |
 
-   The adversary gains nothing that it lacked: overruling still needs 12 fresh supporters, and with those it could have ended the sync before the late claim.
-   The plan still examines such a claim while its machine is prompt. A model's review called the exception a breach of the rule that a late arrival never
-   stalls a claim. It is one, and promise 1 now says that it is about the first claim, which is what the judge of 0.3.0 checked too.
+   The argument for the first was that overruling still needs 12 fresh supporters. Two model reviews objected, and the promise was narrowed to the first claim, which was wrong. One of 42,000 syncs
+   with a random policy (trial 659, sync 31) then overruled the second claim of a timely honest peer. The promise is whole again, and the target of 20 s gives way.
 2. **A restart for each round's first connect doubles every hostile round**, because a peer can close each connection and delay the next. Two windows and three rounds
    then exceed 45 s. The first fix allowed each machine 5 s of restarts in all. The review broke it: a hostile claimant of the same tip made the client cancel the
    honest peer's rounds, which used up that allowance. Now only the time that an answer really needed is charged. Three hostile peers that time everything

@@ -372,19 +372,25 @@ impl Verifier {
         self.stall_claims();
     }
 
-    /// Late claims have the same timeouts as others. But hostile peers could take turns with one late claim after
-    /// another until any deadline, so in an old sync they lose them once their own peer, or any late claim, has failed.
+    /// Late claims have the same timeouts as others. But hostile peers could make one after another until any deadline.
+    /// So in an old sync, a peer loses those timeouts by a failure of its own: a missed round, an expired late claim, or
+    /// a missed window once any late claim has failed. A peer that answers in time never does.
     fn stall_claims(&mut self) {
         let (evidence, fresh_from) = (&mut self.evidence, self.timeouts.next_id());
         let is_old = self.timeouts.clock().now() >= evidence.policy.get_late_claim_limit();
-        let mut late_claims = evidence.claims.iter().filter(|claim| claim.is_late);
-        let has_late_failure = late_claims
-            .any(|claim| evidence.has_expired(claim) || evidence.peers[claim.peer.0].wrong_reply.is_some());
+        let failed_claims = evidence.claims.iter().filter(|claim| {
+            claim.is_late
+                && (evidence.has_expired(claim) || evidence.peers[claim.peer.0].wrong_reply.is_some())
+        });
+        let failed_peers = BTreeSet::from_iter(failed_claims.map(|claim| claim.peer));
         for index in 0..evidence.claims.len() {
             let claim = &evidence.claims[index];
+            let has_missed_window = || evidence.list_peer_claims(claim.peer).all(|other| other.is_late);
             let lacks_timeouts = claim.is_late
                 && is_old
-                && (has_late_failure || evidence.peers[claim.peer.0].has_missed_round);
+                && (evidence.peers[claim.peer.0].has_missed_round
+                    || failed_peers.contains(&claim.peer)
+                    || (!failed_peers.is_empty() && has_missed_window()));
             evidence.claims[index].state = match (lacks_timeouts || evidence.has_expired(claim), claim.state)
             {
                 (false, _) => ClaimState::Standing,

@@ -66,7 +66,8 @@ fn false_claims_at_the_ends_of_two_windows_cause_no_refusal() {
 #[test]
 fn peers_that_take_turns_with_one_late_claim_each_cause_no_refusal() {
     let changing = (0..7).map(|index| stall_from(to_duration(5000 * index), Duration::ZERO, 1000 + index));
-    assert_no_veto(&Vec::from_iter(changing), 20_000);
+    // Each of these peers has answered in time so far, so its new claim gets the whole timeout.
+    assert_no_veto(&Vec::from_iter(changing), 40_000);
     let delayed =
         (0..7).map(|index| stall_from(Duration::ZERO, to_duration(3500 + 4500 * index), 1000 + index));
     assert_no_veto(&Vec::from_iter(delayed), 20_000);

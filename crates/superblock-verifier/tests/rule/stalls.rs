@@ -105,16 +105,14 @@ fn a_late_claim_keeps_its_timeouts_while_only_other_peers_timely_claims_fail() {
 }
 
 #[test]
-fn from_15_s_on_a_late_claim_stalls_if_its_peer_or_any_late_claim_has_failed() {
-    let failures: [fn(&mut Driver, &Chain); 3] = [
+fn from_15_s_on_a_late_claim_stalls_if_its_own_peer_has_failed() {
+    let failures: [fn(&mut Driver, &Chain); 2] = [
         |driver, chain| driver.time_out_round(to_endpoint(0), chain),
         |driver, _| {
-            let late = add_late_claim(driver, 1);
-            driver.time_out_round(to_endpoint(1), &late);
-        },
-        |driver, _| {
-            add_late_claim(driver, 1);
-            driver.refute_peer(1);
+            let late = build_honest(110);
+            driver.send_claim(to_endpoint(0), ClaimKind::Refresh, &Peer::new(&late));
+            let id = start_round(driver, &late);
+            driver.send_responses(id, &[build_unknown_tip(&build_honest(111))]);
             driver.advance_time(5000);
         },
     ];
@@ -126,6 +124,27 @@ fn from_15_s_on_a_late_claim_stalls_if_its_peer_or_any_late_claim_has_failed() {
         assert_eq!(list_stalls(&driver)[1..4], [false; 3]);
         driver.advance_time(1);
         assert_eq!(list_stalls(&driver)[1..4], [false, false, true]);
+    }
+}
+
+#[test]
+fn the_failure_of_another_late_claim_stalls_only_a_peer_that_missed_its_window() {
+    let chain = build_honest(100);
+    for (state, expected) in [(PeerState::Answered, false), (PeerState::Silent, true)] {
+        for is_refuted in [false, true] {
+            let mut driver = Driver::new([Peer { state, ..Peer::new(&chain) }, Peer::new(&chain)]);
+            let index = driver.evidence().claims().len();
+            let [_, other] = [0, 1].map(|peer| add_late_claim(&mut driver, peer));
+            driver.advance_time(15_000);
+            assert!(!list_stalls(&driver)[index]);
+            if is_refuted {
+                driver.refute_peer(1);
+            } else {
+                driver.time_out_round(to_endpoint(1), &other);
+            }
+            driver.advance_time(1);
+            assert_eq!(list_stalls(&driver)[index], expected, "{state:?}, is_refuted {is_refuted}");
+        }
     }
 }
 
