@@ -60,3 +60,9 @@ The scheduler's accounts cost the claim path 3 to 4% in a profile. Reusing one r
 A paused node used to answer the requests in its socket as ready. A lease alone leaves a race: the watchdog renews it before the
 node has read its peers' announcements. An expired lease is therefore a fault for one second. A node that runs, but does not get the
 blocks that its seeds announce, is still ended by `behind_peers` after 5 s, and a silent partition by the peer timeout of 10 s.
+
+## Paced accepts undo the fairness
+
+The floods were measured before a starved node began to [pace its accepts](relay-load.md) at 100 a second. Repeated afterwards, at the default priority with a load average of 100 on 32 cores,
+133 figures missed their limits, and `confirm` or `send` failed under dozens of floods. Most of those rows held few connections, so the likely cause is the pacing: the kernel's backlog is one queue, and a flood fills it.
+Floods of relay requests by UDP made syncs fail too. Pacing has to be per source. Before that pacing and the longer turns, 20 one-core provers collapsed at 18,000 syncs a second, so a change needs both measurements.

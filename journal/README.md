@@ -1,0 +1,59 @@
+# Journal
+
+Each entry records one decision with its options, measurements and wrong guesses. Its figures are those of its time.
+
+| entry | subject | superseded by |
+|---|---|---|
+| [baseline](baseline.md) | The baseline | |
+| [bindings](bindings.md) | Asynchronous calls and packages | |
+| [catch-up](catch-up.md) | Catching up | |
+| [chain-length](chain-length.md) | Costs that grew with the chain | |
+| [checker-reachability](checker-reachability.md) | Who was reachable | [checks-that-can-fail](checks-that-can-fail.md) |
+| [checks-that-can-fail](checks-that-can-fail.md) | Checks that can fail | |
+| [cluster-load](cluster-load.md) | Load across machines: from 15,000 syncs a second to 40,000 | [relay-load](relay-load.md) |
+| [datagram-claims](datagram-claims.md) | Claims by datagram | partly: [relayed-claims](relayed-claims.md) |
+| [decision-protocol](decision-protocol.md) | The client's decision protocol | [trusted-core](trusted-core.md) |
+| [decision-rule](decision-rule.md) | The rule of 0.3, and its scheduler | [trusted-core](trusted-core.md) |
+| [devnet-and-verify](devnet-and-verify.md) | The devnet's processes, and what `verify` may claim | |
+| [disk-bounds](disk-bounds.md) | Staged forks, a full disk and a lost tip | |
+| [ergo-comparison](ergo-comparison.md) | Comparing with ergo-nipopow | |
+| [fair-pool](fair-pool.md) | A fair transaction pool | |
+| [final-check](final-check.md) | The final check | |
+| [fuzzing](fuzzing.md) | Fuzzing behind puzzles and checksums | |
+| [generator-limits](generator-limits.md) | The load generator's descriptors and CPU time | |
+| [generator-speed](generator-speed.md) | Generating histories quickly | |
+| [header-and-proof-layout](header-and-proof-layout.md) | The header and the proof | |
+| [history-checker](history-checker.md) | Recording and checking a run | |
+| [hostile-nodes](hostile-nodes.md) | Hostile nodes that play well | |
+| [hostile-peers-and-machine-faults](hostile-peers-and-machine-faults.md) | Hostile peers and faults of one machine | |
+| [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |
+| [mutation-testing](mutation-testing.md) | Mutation testing | |
+| [node-faults](node-faults.md) | How a node learns that it is wrong about itself | |
+| [node-scheduler](node-scheduler.md) | One scheduler for all client work | |
+| [overload](overload.md) | Overload: a long queue for connections, and admission before a sync starts | [relayed-claims](relayed-claims.md) |
+| [payments](payments.md) | Sends, resends and the search for payments | |
+| [peer-network](peer-network.md) | A network of 1,000 nodes | |
+| [performance-0.2](performance-0.2.md) | The figures of 0.2.0 | [relay-load](relay-load.md) |
+| [population-model](population-model.md) | Overload on a virtual clock | |
+| [prover-speed](prover-speed.md) | Prover CPU per sync | |
+| [readiness](readiness.md) | When a node vouches for its tip | |
+| [relay-carrier](relay-carrier.md) | The carrier of relayed claims | |
+| [relay-load](relay-load.md) | Relayed claims on separate machines | |
+| [relayed-claims](relayed-claims.md) | Relayed claims: the phone's side | |
+| [remaining-cpu](remaining-cpu.md) | What is left in the client's and the prover's CPU time | |
+| [request-timing](request-timing.md) | When to ask for the update, and the hedge delay | [relayed-claims](relayed-claims.md) |
+| [second-verifier](second-verifier.md) | A second verifier, written from the protocol page | |
+| [security-holes](security-holes.md) | Holes found in the design and in the first implementation | |
+| [signed-lists](signed-lists.md) | Signed lists: the network's name, superseded lists and key rotation | |
+| [simulator](simulator.md) | The simulator and its oracle | |
+| [simulator-judge](simulator-judge.md) | A judge without exemptions | |
+| [stateless-load](stateless-load.md) | The stateless prover under load | [relay-load](relay-load.md) |
+| [stateless-server](stateless-server.md) | The stateless server | partly: [node-scheduler](node-scheduler.md) |
+| [storage](storage.md) | Segments and a log, against redb | |
+| [storage-faults](storage-faults.md) | Damage under a running node | |
+| [suffix-length-and-close-race](suffix-length-and-close-race.md) | The default k and the close-race threshold | |
+| [transport](transport.md) | Transport: Noise NK, with AWS-LC on the node | |
+| [trusted-core](trusted-core.md) | A trusted core that judges every timeout | |
+| [wallet-api](wallet-api.md) | The wallet API, its state and its payment proofs | |
+| [wallet-daily-work](wallet-daily-work.md) | Sending, many payments and cheap following | partly: [payments](payments.md) |
+| [wallet-networks](wallet-networks.md) | The wallet on real networks: dead machines, names, blocked UDP and slow links | partly: [trusted-core](trusted-core.md) |
