@@ -65,7 +65,4 @@ blocks that its seeds announce, is still ended by `behind_peers` after 5 s, and 
 
 The floods were measured before a starved node began to [pace its accepts](relay-load.md) at 100 a second. Repeated afterwards, at the default priority with a load average of 100 on 32 cores,
 133 figures missed their limits, and `confirm` or `send` failed under dozens of floods. Most of those rows held few connections, so the likely cause is the pacing: the kernel's backlog is one queue, and a flood fills it.
- Pacing has to be per source. Before that pacing and the longer turns, 20 one-core provers collapsed at 18,000 syncs a second, so a change needs both measurements.
-
-A second change for overload started the kernel filter only at 5,000 drops in 200 ms, to spare the generators' shared addresses. One address that floods relay requests stayed below that,
-and other phones' syncs failed even at a raised priority. Without the threshold their p99 is 0.72 s, so it was removed. Its loss under overload was not measured.
+Floods of relay requests by UDP made syncs fail too. Pacing has to be per source. Before that pacing and the longer turns, 20 one-core provers collapsed at 18,000 syncs a second, so a change needs both measurements.

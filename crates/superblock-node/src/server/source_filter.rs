@@ -13,6 +13,9 @@ use super::scheduler::JobCounts;
 pub(super) const FILTER_INTERVAL: Duration = Duration::from_millis(200);
 /// The datagrams per interval that any source may send beyond twice its served ones.
 const FREE_DATAGRAM_COUNT: f64 = 50.0;
+/// No source is newly sampled until the scheduler drops this many datagrams in an interval. Fewer fit in the socket,
+/// and sampling would also drop the requests with a cookie of the phones behind a busy NAT.
+const FLOOD_DATAGRAM_COUNT: u64 = 5000;
 /// The filter's program then fits in the 20 KiB that older kernels permit.
 const SOURCE_LIMIT: usize = 256;
 
@@ -26,12 +29,15 @@ impl SourceFilter {
     /// Adapts to the `counts` of the last interval, in which a source may occur more than once. Returns
     /// whether the filter changed.
     pub(super) fn update_probabilities(&mut self, counts: Vec<(IpAddr, JobCounts)>) -> bool {
+        let dropped_count: u64 =
+            counts.iter().map(|(_, counts)| counts.ended_count.saturating_sub(counts.served_count)).sum();
         let compute_probability = |(source, counts): (IpAddr, JobCounts)| {
             let allowed_count = 2.0 * counts.served_count as f64 + FREE_DATAGRAM_COUNT;
             let probability = self.probabilities.get(&source);
             let sent_count = counts.queued_count as f64 / probability.unwrap_or(&1.0);
             // A burst that is still queued is no flood.
-            let is_flooding = probability.is_some() || allowed_count < counts.ended_count as f64;
+            let is_flooding = probability.is_some()
+                || (dropped_count >= FLOOD_DATAGRAM_COUNT && allowed_count < counts.ended_count as f64);
             (is_flooding && allowed_count < sent_count).then_some((source, allowed_count / sent_count))
         };
         let mut sources = Vec::from_iter(counts.into_iter().filter_map(compute_probability));
@@ -119,6 +125,7 @@ mod tests {
             (10_000, 5000, 10_000, None),
             (5000, 100, 100, None),
             (50, 0, 50, None),
+            (5000, 100, 5000, None),
             (32_000, 100, 32_000, Some(1.0 / 128.0)),
             (250, 100, 32_000, Some(1.0 / 128.0)),
             (250, 225, 225, Some(1.0 / 64.0)),
