@@ -66,3 +66,8 @@ blocks that its seeds announce, is still ended by `behind_peers` after 5 s, and 
 The floods were measured before a starved node began to [pace its accepts](relay-load.md) at 100 a second. Repeated afterwards, at the default priority with a load average of 100 on 32 cores,
 133 figures missed their limits, and `confirm` or `send` failed under dozens of floods. Most of those rows held few connections, so the likely cause is the pacing: the kernel's backlog is one queue, and a flood fills it.
 Floods of relay requests by UDP made syncs fail too. Pacing has to be per source. Before that pacing and the longer turns, 20 one-core provers collapsed at 18,000 syncs a second, so a change needs both measurements.
+
+## An open fault: floods of relay requests
+
+In a whole run, one address that floods relay requests by UDP makes other phones' syncs fail, even at a raised priority. With `--kinds udp-relay` alone, their p99 is 0.74 s, so the state that earlier
+floods leave probably matters. The first guess was the kernel filter's threshold, which was removed after a run of that one kind without a control. Both results are the same with and without it, so it was restored.
