@@ -80,7 +80,7 @@ where nothing mutated them.
 
 The tests send encoded replies and advance a virtual clock. The client's planner would have hidden checks again, since it fetches
 what they require. So the driver has its own, which knows every chain and needs no search, and a test withholds one fact and
-asserts the `Missing`. The 245 tests take about 2.5 s of CPU. The planner's tests are in the testkit's `decision/planning.rs`, and it is not mutated.
+asserts the `Missing`. The 245 tests take about 2.5 s of CPU. The planner's tests are in the client's `tests/decision/planning.rs`, and it is not mutated.
 
 | pass | compiled | survived at first | got a test | exceptions | CPU minutes |
 |---|---|---|---|---|---|

@@ -198,7 +198,7 @@ The stripped x86-64 library has 2.3 MB, against a target of 3 MB.
 
 ### The node
 
-`cargo run --release -p superblock-testkit --example measure_node -- single`, beside three peers.
+`cargo run --release -p superblock-harness --example measure_node -- single`, beside three peers.
 
 | measure | figure | target |
 |---|---|---|
@@ -210,7 +210,7 @@ Publication is CPU time on one thread, so it takes longer when all cores are bus
 
 ### 1,000 nodes
 
-`cargo run --release -p superblock-testkit --example measure_node -- network --partition-duration 30s`, one run on a
+`cargo run --release -p superblock-harness --example measure_node -- network --partition-duration 30s`, one run on a
 family 26 machine: 1,000 processes on 50 ms links. Each of 10 blocks reached 99% of the nodes in 0.61 to 0.67 s, against a
 target of 2 s. After a partition, the last node had adopted the heavier side's branch in 2.3 s.
 

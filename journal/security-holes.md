@@ -26,7 +26,7 @@ and future timestamps. These were found later.
 ## A model's review of the client
 
 A language model that had written none of the code read the proof against the chain, proof and client
-crates. Its counterexamples run on the simulator with 30,000 blocks: `cargo test -p superblock-testkit --test decision -- anchor denial`.
+crates. Its counterexamples run on the simulator with 30,000 blocks: `cargo test -p superblock-client --test decision -- anchor denial`.
 
 ### What broke
 
@@ -81,7 +81,7 @@ request can cross that close. `an_idle_timeout_never_sets_a_claim_aside` adopts 
 
 A language model that had written none of the code read `docs/security.md` against the verifier, the scheduler, the
 datagram code, the wallet and the server, and then read each fix. Its counterexamples run on the simulator with 30,000
-blocks: `cargo test -p superblock-testkit --test review --test decision`. No hole was in the audit's bound. Most were in one
+blocks: `cargo test -p superblock-client --test decision`. No hole was in the audit's bound. Most were in one
 sentence of the proof, "a timely peer has not stalled", which the scheduler has to make true.
 
 ### What broke

@@ -4,11 +4,9 @@ use std::{fmt::Debug, fs, path::Path, str::FromStr, time::Duration};
 
 use sha2::{Digest, Sha256};
 use superblock_chain::Hash;
+use superblock_checker::{Evidence, check_history};
 use superblock_client::{import_chain, sync::StoredChain};
-use superblock_testkit::{
-    checker::{Evidence, check_history},
-    scenario::Scenario,
-};
+use superblock_harness::scenario::Scenario;
 use superblock_wire::{
     KeyPair, KeyRotation, NetworkFile, PeerAddress, PeerList, PublicKey, SignedPeerList, TextFile,
 };

@@ -14,11 +14,11 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde_json::Value;
 use superblock_chain::ChainView;
+use superblock_harness::devnet::{Devnet, DevnetOptions};
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, Strategy},
     client_state::OFFLINE_BLOCK_COUNT,
-    devnet::{Devnet, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
     percentile::compute_percentiles,

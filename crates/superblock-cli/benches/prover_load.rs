@@ -17,18 +17,22 @@ use rustix::{
     fs::{Advice, fadvise},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
-use superblock_store::StoreView;
-use superblock_testkit::{
-    adversary::{AdversaryOptions, Strategy},
-    checker::{Evidence, check_history},
-    devnet::{Devnet, DevnetOptions},
-    generator::HistoryOptions,
-    interrupt::Interrupt,
-    link::LinkProfile,
-    load::{ClientGroup, Load, LoadOptions, LoadPeer, fetch_metrics},
+use superblock_checker::{
+    Evidence, check_history,
     recording::{
         MetricsRecord, NodeChange, Record, Recorder, SyncRecords, SyncResult, get_unix_micros, read_records,
     },
+};
+use superblock_harness::{
+    devnet::{Devnet, DevnetOptions},
+    load::{ClientGroup, Load, LoadOptions, LoadPeer, fetch_metrics},
+};
+use superblock_store::StoreView;
+use superblock_testkit::{
+    adversary::{AdversaryOptions, Strategy},
+    generator::HistoryOptions,
+    interrupt::Interrupt,
+    link::LinkProfile,
 };
 
 const WARM_UP_DURATION: Duration = Duration::from_secs(1);

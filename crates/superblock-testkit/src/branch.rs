@@ -5,8 +5,6 @@ use std::{ops::RangeInclusive, sync::Arc};
 use superblock_chain::{ChainState, ChainView, MemoryChain, ReadError, Transaction, Work};
 use superblock_store::Block;
 
-use crate::recording::{BlockRecord, Record, Recorder};
-
 /// A branch in place of a chain's newest blocks.
 pub struct MinedBranch {
     /// The chain that ends with the branch.
@@ -15,18 +13,13 @@ pub struct MinedBranch {
     pub fork_height: u64,
 }
 
+/// A callback that receives each newly mined branch.
+pub type BranchObserver = Box<dyn Fn(&MinedBranch) -> Result<(), ReadError> + Send>;
+
 impl MinedBranch {
     /// Returns the heights of the new blocks.
-    pub(crate) fn list_heights(&self) -> RangeInclusive<u64> {
+    pub fn list_heights(&self) -> RangeInclusive<u64> {
         self.fork_height + 1..=self.chain.tip_height()
-    }
-
-    /// Writes the new blocks to a history, so that the checker knows them.
-    pub(crate) fn record_blocks(&self, recorder: &Recorder) -> Result<(), ReadError> {
-        for height in self.list_heights() {
-            recorder.write_record(&Record::Block(BlockRecord::read(&self.chain, height)?));
-        }
-        Ok(())
     }
 }
 

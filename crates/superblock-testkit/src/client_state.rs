@@ -6,7 +6,7 @@ use superblock_chain::{ChainView, MemoryChain};
 use superblock_client::import_chain;
 use superblock_proof::Prover;
 
-use crate::simulator::build_stored_chain;
+use crate::chains::build_stored_chain;
 
 /// The blocks that a returning client has missed in the demo and the measurements: three days.
 pub const OFFLINE_BLOCK_COUNT: u64 = 4320;

@@ -3,7 +3,7 @@
 use comfy_table::{CellAlignment, Table, presets};
 
 /// Returns a Markdown table, for the documentation.
-pub(crate) fn format_markdown_table<const N: usize>(
+pub fn format_markdown_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
@@ -11,7 +11,7 @@ pub(crate) fn format_markdown_table<const N: usize>(
 }
 
 /// Returns a table without borders, in which every column but the first is right-aligned.
-pub(crate) fn format_plain_table<const N: usize>(
+pub fn format_plain_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {

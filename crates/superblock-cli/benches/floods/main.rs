@@ -14,11 +14,9 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use superblock_checker::recording::get_unix_micros;
+use superblock_harness::request_flood::{FloodKind, FloodOptions, RequestFlood};
 use superblock_node::duration::DurationText;
-use superblock_testkit::{
-    recording::get_unix_micros,
-    request_flood::{FloodKind, FloodOptions, RequestFlood},
-};
 use tokio::runtime::Runtime;
 
 use crate::{

@@ -15,14 +15,14 @@ use superblock_chain::{
     ChainState, ChainView, Transaction,
     payload::{self, MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
 };
+use superblock_checker::recording::{NodeChange, Record, SyncRecords, read_records};
+use superblock_harness::devnet::{Devnet, DevnetNode, DevnetOptions};
 use superblock_node::READINESS_LEASE;
 use superblock_store::{Block, Store, StoreView};
 use superblock_testkit::{
     adversary::{AdversaryOptions, Strategy},
-    devnet::{Devnet, DevnetNode, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
-    recording::{NodeChange, Record, SyncRecords, read_records},
 };
 use superblock_wire::datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE};
 

@@ -10,10 +10,10 @@ use std::{
 
 use superblock_chain::{Hash, Work};
 use superblock_client::{Client, ClientOptions, DatagramSocket, Environment};
+use superblock_harness::request_flood::connect_from;
 use superblock_testkit::{
     link::{Link, LinkProfile},
     percentile::compute_percentiles,
-    request_flood::connect_from,
 };
 use superblock_wire::{NetworkFile, PeerAddress, datagram::MAXIMUM_DATAGRAM_SIZE};
 use tokio::{io::ReadBuf, net::UdpSocket, task::JoinSet, time::sleep_until};

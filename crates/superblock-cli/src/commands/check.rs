@@ -3,11 +3,8 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{bail, ensure};
+use superblock_checker::{DiskInspector, Evidence, Report, check_history, recording::Recorder};
 use superblock_store::StoreView;
-use superblock_testkit::{
-    checker::{DiskInspector, Evidence, Report, check_history},
-    recording::Recorder,
-};
 use superblock_wire::PublicKey;
 
 use crate::output::{ExitStatus, Output};

@@ -1,7 +1,7 @@
 //! `superblock connection-worker`.
 
 use anyhow::Context;
-use superblock_testkit::load::serve_connections;
+use superblock_harness::load::serve_connections;
 
 use crate::output::{ExitStatus, Output};
 

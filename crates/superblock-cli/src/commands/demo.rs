@@ -11,11 +11,11 @@ use indicatif::HumanCount;
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_client::{Client, ClientOptions, SyncReport, sync::SyncOptions};
+use superblock_harness::devnet::{Devnet, DevnetOptions};
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy},
     client_state::OFFLINE_BLOCK_COUNT,
-    devnet::{Devnet, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
 };

@@ -5,10 +5,10 @@ use std::{path::PathBuf, thread, time::Duration};
 use anyhow::Context;
 use clap::builder::RangedU64ValueParser;
 use superblock_chain::ChainView;
+use superblock_harness::devnet::{Devnet, DevnetOptions, MAXIMUM_DEVNET_SIZE};
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Fault, Strategy},
-    devnet::{Devnet, DevnetOptions, MAXIMUM_DEVNET_SIZE},
     generator::HistoryOptions,
     interrupt::Interrupt,
 };

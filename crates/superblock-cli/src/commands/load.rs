@@ -9,18 +9,16 @@ use std::{
 
 use anyhow::Context;
 use superblock_chain::ChainView;
-use superblock_node::duration::{DurationText, parse_duration};
-use superblock_store::StoreView;
-use superblock_testkit::{
-    checker::{Evidence, check_history},
+use superblock_checker::{Evidence, check_history, recording::Recorder};
+use superblock_harness::{
     devnet::HISTORY_DIRECTORY_NAME,
-    interrupt::Interrupt,
-    link::LinkProfile,
     load::{
         ClientGroup, Load, LoadOptions, LoadPeer, MetricsSampler, check_duration, check_range, fetch_metrics,
     },
-    recording::Recorder,
 };
+use superblock_node::duration::{DurationText, parse_duration};
+use superblock_store::StoreView;
+use superblock_testkit::{interrupt::Interrupt, link::LinkProfile};
 use superblock_wire::{NetworkFile, PeerAddress};
 
 use super::check::print_report;

@@ -3,14 +3,8 @@
 use std::path::PathBuf;
 
 use clap::value_parser;
-use superblock_testkit::{
-    adversary::{
-        Strategy,
-        measurement::{MeasurementOptions, measure_adversaries},
-    },
-    generator::HistoryOptions,
-    interrupt::Interrupt,
-};
+use superblock_harness::measurement::{MeasurementOptions, measure_adversaries};
+use superblock_testkit::{adversary::Strategy, generator::HistoryOptions, interrupt::Interrupt};
 
 use crate::output::{ExitStatus, Output};
 

@@ -1,7 +1,7 @@
 //! `superblock measure-forgeries`.
 
 use clap::value_parser;
-use superblock_testkit::adversary::costs::{CostOptions, measure_costs};
+use superblock_simulator::costs::{CostOptions, measure_costs};
 
 use crate::output::{ExitStatus, Output};
 

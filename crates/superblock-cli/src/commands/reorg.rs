@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use superblock_testkit::{recording::Recorder, reorg::Reorg};
+use superblock_checker::recording::Recorder;
+use superblock_harness::reorg::Reorg;
 use superblock_wire::PeerAddress;
 
 use crate::output::{ExitStatus, Output};

@@ -3,11 +3,11 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::ensure;
-use superblock_testkit::{
-    interrupt::Interrupt,
+use superblock_harness::{
     load::check_range,
     scenario::{RunPaths, Scenario, run_scenario},
 };
+use superblock_testkit::interrupt::Interrupt;
 
 use super::check::print_report;
 use crate::output::{ExitStatus, Output};

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use clap::{builder::RangedU64ValueParser, value_parser};
 use indicatif::ProgressBar;
 use serde_json::json;
-use superblock_testkit::simulator::experiments::{
+use superblock_simulator::experiments::{
     audit_bound::{AUDIT_CASES, AuditRow, run_audit_bound},
     delay::{DELAY_CASES, DelayRow, run_delay},
     denial::{DenialRow, list_attacks, run_denial},

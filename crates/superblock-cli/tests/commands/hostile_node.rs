@@ -8,9 +8,9 @@ use superblock_client::{
     io::Session,
     sync::{SyncOptions, SyncOutcome},
 };
+use superblock_harness::devnet::{Devnet, DevnetOptions};
 use superblock_testkit::{
     adversary::{AdversaryOptions, DatagramFault, Fault, Strategy},
-    devnet::{Devnet, DevnetOptions},
     generator::HistoryOptions,
     interrupt::Interrupt,
 };

@@ -6,8 +6,8 @@ use std::{net::TcpStream, process::Command};
 
 use clap::ValueEnum;
 use serde_json::Value;
+use superblock_harness::request_flood::{FloodKind, FloodOptions, RequestFlood};
 use superblock_store::StoreView;
-use superblock_testkit::request_flood::{FloodKind, FloodOptions, RequestFlood};
 
 use crate::support::{Process, Workspace, fetch_body, wait_until};
 

@@ -1,7 +1,7 @@
 //! `superblock peer-list check` against node processes.
 
 use serde_json::{Value, json};
-use superblock_testkit::devnet::ReservedPort;
+use superblock_testkit::port::ReservedPort;
 use superblock_wire::PeerAddress;
 use tokio::{io::copy_bidirectional, net::TcpListener, runtime::Runtime};
 

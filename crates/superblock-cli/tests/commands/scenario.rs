@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use serde_json::Value;
-use superblock_testkit::scenario::Scenario;
+use superblock_harness::scenario::Scenario;
 
 use crate::support::Workspace;
 

@@ -32,7 +32,7 @@ pub enum Action {
 
 impl Action {
     /// Returns the steps that send each of `datagrams` at its delay after the first step.
-    pub(crate) fn schedule_datagrams(datagrams: impl IntoIterator<Item = (Duration, Vec<u8>)>) -> Vec<Self> {
+    pub fn schedule_datagrams(datagrams: impl IntoIterator<Item = (Duration, Vec<u8>)>) -> Vec<Self> {
         let mut elapsed = Duration::ZERO;
         let build_steps = |(delay, datagram): (Duration, _)| {
             let wait = delay.saturating_sub(mem::replace(&mut elapsed, delay));
@@ -42,7 +42,7 @@ impl Action {
     }
 
     /// Returns whether this step sends [`Response::UnknownTip`].
-    pub(crate) fn is_unknown_tip(&self) -> bool {
+    pub fn is_unknown_tip(&self) -> bool {
         self.get_message().is_some_and(|message| matches!(decode(message), Ok(Response::UnknownTip { .. })))
     }
 

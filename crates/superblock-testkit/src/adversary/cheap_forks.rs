@@ -13,7 +13,7 @@ use super::{
 const FUTURE_SECONDS: u64 = 22 * 3600;
 
 /// Returns how many maximal timestamp steps a client's clock tolerance allows.
-pub(super) fn count_future_steps(consensus: &Consensus) -> u64 {
+pub fn count_future_steps(consensus: &Consensus) -> u64 {
     FUTURE_SECONDS / consensus.maximum_timestamp_step()
 }
 

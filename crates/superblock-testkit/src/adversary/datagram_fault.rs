@@ -71,7 +71,7 @@ pub enum DatagramFault {
 
 impl DatagramFault {
     /// Returns the latency class of a peer with this fault.
-    pub(crate) fn get_responsiveness(self) -> Responsiveness {
+    pub fn get_responsiveness(self) -> Responsiveness {
         match self {
             Self::RefuseStream | Self::ResetStream | Self::SilentStream => Responsiveness::Silent,
             Self::LateFallback | Self::LateClaim | Self::RisingClaims | Self::LateStream => {

@@ -95,7 +95,7 @@ const DRIP_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Fault {
     /// Returns the latency class of a peer with this fault.
-    pub(crate) fn get_responsiveness(self) -> Responsiveness {
+    pub fn get_responsiveness(self) -> Responsiveness {
         match self {
             Self::Silence
             | Self::Reset

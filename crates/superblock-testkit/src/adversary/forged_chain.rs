@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use superblock_chain::{ChainView, Header, Level, MemoryChain, ReadError, Transaction, Work};
+use superblock_chain::{ChainView, Consensus, Header, Level, MemoryChain, ReadError, Transaction, Work};
 
 use super::{context::Fork, miner::Miner, sewn_forks::sew_blocks, sewn_view::SewnView};
 
@@ -58,6 +58,16 @@ impl ForgedChain {
         let history: Arc<dyn ChainView> = Arc::new(forged.miner.chain.clone());
         forged.miner.switch_chain(SewnView::new(honest, u64::MAX, history.clone()), fork_height)?;
         Ok(Self { history: Some(history), fork_height, expected_hash_count: 0, ..forged })
+    }
+
+    /// Returns the rules of the chain.
+    pub fn consensus(&self) -> &Consensus {
+        self.miner.consensus()
+    }
+
+    /// Returns the difficulty that the next block needs to be valid.
+    pub fn compute_next_difficulty(&self) -> Work {
+        self.miner.compute_next_difficulty()
     }
 
     /// Returns the last block's header.

@@ -10,13 +10,11 @@ mod action;
 mod behaviour;
 mod cheap_forks;
 mod context;
-pub mod costs;
 mod datagram_fault;
 mod difficulty_forks;
 mod fault;
 mod forged_chain;
 mod hostile_tip;
-pub mod measurement;
 mod miner;
 mod node;
 mod options;
@@ -41,13 +39,14 @@ use superblock_proof::Prover;
 
 pub use self::{
     action::Action,
-    cheap_forks::build_cheap_tip,
+    cheap_forks::{build_cheap_tip, count_future_steps},
     datagram_fault::DatagramFault,
     fault::{Fault, Responsiveness},
     forged_chain::ForgedChain,
     miner::HashMeter,
     node::{HostileNodeOptions, run_hostile_node},
-    options::{AdversaryOptions, BuildError, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE},
+    options::{AdversaryOptions, BuildError, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, check_hash_share},
+    query::convert_script,
     relay_fault::RelayFault,
     session::Session,
     strategy::Strategy,
@@ -58,7 +57,6 @@ use self::{
     context::{BuildContext, Fork},
     hostile_tip::HostileTip,
 };
-pub(crate) use self::{options::check_hash_share, query::convert_script};
 
 /// The number of tips of a peer that makes one claim after another.
 const RISING_TIP_COUNT: usize = 8;
@@ -160,6 +158,11 @@ impl Adversary {
     /// Returns the prover of the first tip. Its view is the whole chain that the interlink leads to.
     pub fn prover(&self) -> &Prover {
         &self.tips[0].prover
+    }
+
+    /// Returns the prover of the first tip whose view has the blocks of that tip's history tree.
+    pub fn history_prover(&self) -> &Prover {
+        &self.tips[0].history_prover
     }
 
     /// Returns the prover of every tip that a connection may claim.

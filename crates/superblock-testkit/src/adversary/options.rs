@@ -67,13 +67,13 @@ impl AdversaryOptions {
     }
 
     /// Returns the options of `node_count` nodes that serve this fork. They alternate between its roles, if it has any.
-    pub(crate) fn list_for_shared_fork(self, node_count: usize) -> Vec<Self> {
+    pub fn list_for_shared_fork(self, node_count: usize) -> Vec<Self> {
         let role_count = if self.strategy == Strategy::SharedCheapTip { 2 } else { 1 };
         (0..node_count as u64).map(|index| Self { seed: self.seed ^ (index % role_count), ..self }).collect()
     }
 
     /// Returns the flags of `superblock hostile-node` for the options that it can set.
-    pub(crate) fn build_arguments(&self) -> Vec<String> {
+    pub fn build_arguments(&self) -> Vec<String> {
         let values = [
             ("--strategy", self.strategy.to_string()),
             ("--seed", self.seed.to_string()),
@@ -100,6 +100,7 @@ pub enum BuildError {
     Read(#[from] ReadError),
 }
 
-pub(crate) fn check_hash_share(hash_share: f64) -> Result<(), BuildError> {
+/// Checks the range of an adversary's share of the total hash rate.
+pub fn check_hash_share(hash_share: f64) -> Result<(), BuildError> {
     (hash_share > 0.0 && hash_share < 0.5).then_some(()).ok_or(BuildError::HashShare(hash_share))
 }

@@ -13,7 +13,7 @@ use super::Action;
 ///
 /// A chunk leaves when the script has produced its last byte. A script that falls silent omits the last chunk,
 /// a flood fills the largest body, and "unknown tip" or a close without a message becomes "unavailable".
-pub(crate) fn convert_script(
+pub fn convert_script(
     script: &[Action],
     tag: Tag,
     offset: u32,

@@ -37,7 +37,7 @@ pub enum RelayFault {
 
 impl RelayFault {
     /// Returns the wait that it adds before the reply, or `None` if there is no reply.
-    pub(crate) fn get_delay(self) -> Option<Duration> {
+    pub fn get_delay(self) -> Option<Duration> {
         match self {
             Self::Ignore => None,
             Self::ShortDelay => Some(SHORT_DELAY),
@@ -48,7 +48,7 @@ impl RelayFault {
 
     /// Returns the reply to `request`. `fetch_claim` returns the claim for a nonce of the peer at a position in
     /// `request`, or without a position that of the node itself.
-    pub(crate) fn build_reply(
+    pub fn build_reply(
         self,
         request: &RelayRequest,
         mut fetch_claim: impl FnMut(Option<usize>, Nonce) -> Option<SignedClaim>,

@@ -117,7 +117,7 @@ impl Strategy {
     }
 
     /// Returns the faults among which the seed chooses. A repeated fault is likelier.
-    pub(super) fn list_faults(self) -> &'static [Fault] {
+    pub fn list_faults(self) -> &'static [Fault] {
         use Fault::*;
         match self {
             Self::Impostor => &[Thin, Truncate, Mix, Fragment, WrongOpening, Silence, Reset, Trickle, Delay],

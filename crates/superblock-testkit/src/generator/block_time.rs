@@ -22,7 +22,7 @@ impl BlockTimeModel {
     }
 
     /// Returns a valid timestamp for the child of `parent`, mined at the positive `hash_rate`.
-    pub(crate) fn draw_timestamp(&mut self, consensus: &Consensus, parent: &Header, hash_rate: f64) -> u64 {
+    pub fn draw_timestamp(&mut self, consensus: &Consensus, parent: &Header, hash_rate: f64) -> u64 {
         let difficulty = consensus.compute_difficulty(parent.height + 1, parent.timestamp);
         let mean_seconds = consensus.parameters().block_interval as f64 * difficulty as f64 / hash_rate;
         // Unlike `f64::ln`, `libm::log` returns the same bits on every platform.

@@ -1,5 +1,7 @@
 //! Derives a network's genesis block from a history's end time, and mines that history.
 
+use std::time::SystemTime;
+
 use serde::{Deserialize, Serialize};
 use superblock_chain::{
     BlockTemplate, ChainState, ConnectedBlock, Consensus, Header, Level, MemoryChain, ParameterError,
@@ -7,14 +9,13 @@ use superblock_chain::{
 };
 
 use super::{BlockTimeModel, HashRateSchedule, ScheduleError, transactions::build_transactions};
-use crate::recording::get_unix_micros;
 
 /// The longest history. It takes about 20 minutes to mine.
 const MAXIMUM_BLOCK_COUNT: u64 = 400_000_000;
 
 /// Returns the system clock as Unix time in seconds.
 pub fn get_unix_time() -> u64 {
-    get_unix_micros() / 1_000_000
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 /// Describes a history. Equal options with an `end_time` give the same blocks.

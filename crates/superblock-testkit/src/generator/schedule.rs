@@ -60,7 +60,7 @@ impl Default for HashRateSchedule {
 
 impl HashRateSchedule {
     /// Returns the schedule through the `(position, hash_rate)` pairs, without oscillation.
-    pub(crate) fn from_points(points: impl IntoIterator<Item = (f64, f64)>) -> Self {
+    pub fn from_points(points: impl IntoIterator<Item = (f64, f64)>) -> Self {
         let points = points.into_iter().map(|(position, hash_rate)| HashRatePoint { position, hash_rate });
         Self {
             points: points.collect(),

@@ -7,7 +7,10 @@ use superblock_chain::{ChainView, Hash, MemoryChain, ReadError, Transaction};
 use superblock_node::peer::protocol::{PeerRequest, PeerResponse, SyncStatus};
 
 use super::PeerScript;
-use crate::{branch::MinedBranch, generator::get_unix_time, recording::Recorder};
+use crate::{
+    branch::{BranchObserver, MinedBranch},
+    generator::get_unix_time,
+};
 
 /// How far ahead future blocks reach, and a false clock is.
 const LEAD_SECONDS: u64 = 2 * 86_400;
@@ -42,18 +45,18 @@ pub enum Behaviour {
 }
 
 impl Behaviour {
-    /// Returns the script for the tip of `base`. Valid new blocks go to `recorder`, since nodes may adopt them.
+    /// Returns the script for the tip of `base`. Valid new blocks go to `observer`, since nodes may adopt them.
     pub(super) fn build_script(
         self,
         base: Arc<dyn ChainView>,
         silent_socket: SocketAddr,
-        recorder: Option<&Recorder>,
+        observer: Option<&BranchObserver>,
     ) -> Result<PeerScript, ReadError> {
         let fork_height = base.tip_height();
         let mut branch = MinedBranch { chain: MemoryChain::fork(base, fork_height)?, fork_height };
         self.extend_chain(&mut branch.chain);
-        if let (Self::FutureBlocks, Some(recorder)) = (self, recorder) {
-            branch.record_blocks(recorder)?;
+        if let (Self::FutureBlocks, Some(observer)) = (self, observer) {
+            observer(&branch)?;
         }
         let mut script = PeerScript::new(&branch.chain)?;
         script.gossiped_socket = (self == Self::AddressFlood).then_some(silent_socket);

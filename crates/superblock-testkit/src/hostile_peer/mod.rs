@@ -22,7 +22,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::recording::Recorder;
+use crate::branch::BranchObserver;
 
 /// The time between two readings of the honest chain, and before a closed connection is reopened.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,7 +43,7 @@ struct ScriptBuilder {
     published: Option<(Hash, Behaviour)>,
     scripts: watch::Sender<PeerScript>,
     silent_socket: SocketAddr,
-    recorder: Option<Recorder>,
+    observer: Option<BranchObserver>,
 }
 
 impl ScriptBuilder {
@@ -54,7 +54,7 @@ impl ScriptBuilder {
             self.scripts.send_replace(self.behaviour.build_script(
                 chain,
                 self.silent_socket,
-                self.recorder.as_ref(),
+                self.observer.as_ref(),
             )?);
             self.published = inputs;
         }
@@ -75,11 +75,11 @@ pub struct HostilePeers {
 }
 
 impl HostilePeers {
-    /// Starts `count` listeners that follow `read_chain`. `recorder` receives the valid blocks that they mine.
+    /// Starts `count` listeners that follow `read_chain`. `observer` receives the valid blocks that they mine.
     pub async fn start(
         count: usize,
         read_chain: ChainSource,
-        recorder: Option<Recorder>,
+        observer: Option<BranchObserver>,
     ) -> anyhow::Result<Self> {
         let silent_listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let (behaviour, silent_socket) = (Behaviour::None, silent_listener.local_addr()?);
@@ -92,7 +92,7 @@ impl HostilePeers {
             tasks.spawn(server);
         }
         let builder =
-            ScriptBuilder { read_chain, behaviour, published: None, scripts, silent_socket, recorder };
+            ScriptBuilder { read_chain, behaviour, published: None, scripts, silent_socket, observer };
         let builder = Arc::new(Mutex::new(builder));
         tasks.spawn(follow_chain(builder.clone()));
         Ok(Self {

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::{Link, UdpSockets, datagram::ShapedSocket};
-use crate::devnet::ReservedPort;
+use crate::port::ReservedPort;
 
 /// Forwards connections, and the datagrams of one socket, to one peer. Dropping it closes them.
 #[derive(Debug)]

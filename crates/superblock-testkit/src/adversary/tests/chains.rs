@@ -7,8 +7,8 @@ use superblock_proof::{Comparison, KnownHeaders, Proof, compare_proofs};
 
 use super::super::*;
 use crate::{
+    chains::{HISTORY_END_TIME, build_branch, build_history},
     generator::{HistoryOptions, HistoryPlan},
-    simulator::{HISTORY_END_TIME, build_branch, build_history},
 };
 
 const BLOCK_COUNT: u64 = 6000;

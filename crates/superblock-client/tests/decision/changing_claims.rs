@@ -1,0 +1,74 @@
+//! Seven hostile peers of 20 that claim another tip in each reply.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use superblock_proof::Prover;
+use superblock_simulator::{SimulatedPeer, SyncSetup};
+use superblock_testkit::chains::build_false_claim;
+use superblock_wire::{TipSource, message::ShortHash};
+
+use crate::fixture::*;
+
+struct ChangingTips {
+    provers: Vec<Arc<Prover>>,
+    index: usize,
+    serves_tips: bool,
+}
+
+impl TipSource for ChangingTips {
+    fn get_current_prover(&self) -> Arc<Prover> {
+        self.provers[self.index % self.provers.len()].clone()
+    }
+
+    fn find_prover(&self, tip: &ShortHash) -> Option<Arc<Prover>> {
+        self.provers.iter().find_map(|prover| prover.find_prover(tip)).filter(|_| self.serves_tips)
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+}
+
+/// Asserts the honest tip against peers that answer one of `period` requests with "unknown tip".
+fn assert_no_refusal(provers: Vec<Arc<Prover>>) {
+    let mut failures = Vec::new();
+    for (period, delay) in [1, 2, 3, usize::MAX]
+        .into_iter()
+        .flat_map(|period| [0, 100, 200, 400, 700].map(|delay| (period, delay)))
+    {
+        let hostile = provers.chunks(provers.len() / 7).map(|provers| {
+            let (provers, request_count) = (provers.to_vec(), AtomicUsize::new(1));
+            let peer = SimulatedPeer::from_source(move |_| {
+                let index = request_count.fetch_add(1, Ordering::Relaxed);
+                ChangingTips { provers: provers.clone(), index, serves_tips: !index.is_multiple_of(period) }
+            });
+            let peer = if period <= 3 { peer.withhold_datagram_data() } else { peer };
+            peer.add_pause(to_duration(0)..to_duration(delay))
+        });
+        let record = SyncSetup::new(&HONEST, hostile.chain(list_peers(&HONEST, 13)).collect()).run_sync();
+        let result = record.outcome.result.map(|chain| chain.tip()).map_err(|reason| reason.get_code());
+        let summary = format!(
+            "period {period}, delay {delay}: {:?} after {:?} and {} headers",
+            result.err(),
+            record.elapsed,
+            record.outcome.header_count
+        );
+        failures.extend((result != Ok(HONEST.tip())).then_some(summary));
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn changing_forks_of_one_block_cause_no_refusal() {
+    assert_no_refusal(
+        (0..140).map(|index| build_fork((60.0 * 1.04_f64.powi(index * 37 % 140)) as u64, 1)).collect(),
+    );
+}
+
+#[test]
+fn changing_false_claims_cause_no_refusal() {
+    assert_no_refusal((0..140).map(|index| build_false_claim(&HONEST, 3000 + 10 * index, 2.0)).collect());
+}

@@ -1,0 +1,47 @@
+//! Hostile bytes on the client's link, which stop the clock of the timeouts.
+
+use superblock_simulator::{SimulatedPeer, SyncSetup};
+use superblock_testkit::{adversary::Action, chains::build_false_claim};
+use superblock_wire::{Request, message::MAXIMUM_MESSAGE_BYTES};
+
+use crate::fixture::*;
+
+#[test]
+fn frames_that_fail_authentication_delay_a_sync_by_at_most_20_seconds() {
+    let build_peer = |index: u64| {
+        let prover = build_false_claim(&HONEST, 3000 + 100 * index, 2.0);
+        let tip = prover.proof().tip().header;
+        SimulatedPeer::from_prover(&prover).withhold_datagram_data().alter_responses(
+            move |_, request, actions| match request {
+                Request::Opening(opening) if opening.count_blocks() > 0 => {
+                    vec![Action::SendRaw(vec![
+                        0;
+                        opening.compute_byte_limit(&tip).min(MAXIMUM_MESSAGE_BYTES)
+                    ])]
+                }
+                Request::Opening(_) => [vec![Action::Delay(to_duration(4000))], actions].concat(),
+                _ => actions,
+            },
+        )
+    };
+    let peers = [(0..7).map(build_peer).collect(), list_peers(&HONEST, 13)].concat();
+    // The simulator cannot pace such a frame, so the link does.
+    let record = SyncSetup { link_bits_per_second: 400_000, ..SyncSetup::new(&HONEST, peers) }.run_sync();
+    assert_adopts_honest_tip(&record);
+    assert_ends_within(&record, 20_000);
+}
+
+#[test]
+fn the_time_of_an_earlier_flood_does_not_shorten_a_later_timeout() {
+    for delay in [2500, 3500, 4300] {
+        let flooder = SimulatedPeer::from_prover(&LIGHTER).add_flood(2000);
+        let peers = [oppose_peer(delay_rounds(&HONEST, to_duration(delay)), 6), vec![flooder]].concat();
+        let setup = SyncSetup::new(&HONEST, [peers, list_peers(&LIGHTER, 12)].concat());
+        let outcome = SyncSetup { link_bits_per_second: 4_000_000, ..setup }.run_sync().outcome;
+        assert!(
+            !outcome.peers[0].is_overruled,
+            "delay {delay}: {:?}",
+            outcome.result.map(|chain| chain.tip())
+        );
+    }
+}

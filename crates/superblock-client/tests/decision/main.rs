@@ -1,0 +1,55 @@
+//! One test for each rule of the client's decision in `docs/security.md`, on the simulator.
+#![expect(clippy::duplicate_mod, reason = "these tests run once per transport")]
+
+mod changing_claims;
+mod cheap_chains;
+mod confirmations;
+mod connect_allowance;
+mod deep_forks;
+mod extreme_options;
+mod fixture;
+mod header_budget;
+mod inherited_audit;
+mod late_claims;
+mod late_first_claim;
+mod link_clock;
+mod links;
+mod paused_client;
+mod relay_choices;
+mod relayed_claims;
+mod rising_claims;
+mod slow_link;
+mod timely_peers;
+mod transport;
+mod unauthenticated;
+mod uplink;
+mod vetoes;
+mod wrong_tips;
+
+macro_rules! declare_tests {
+    ($name:ident, $transport:ident) => {
+        #[path = "."]
+        mod $name {
+            const TRANSPORT: superblock_client::sync::Transport =
+                superblock_client::sync::Transport::$transport;
+
+            mod anchor;
+            mod audit;
+            mod claims;
+            mod denial;
+            mod faulty_forks;
+            mod hearing;
+            mod honest_faults;
+            mod limits;
+            mod overruling;
+            mod planning;
+            mod replicas;
+            pub mod setup;
+            mod stored_chain;
+            mod unserved_claims;
+        }
+    };
+}
+
+declare_tests!(datagrams, Datagrams);
+declare_tests!(streams, Streams);

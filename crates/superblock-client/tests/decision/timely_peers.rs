@@ -1,0 +1,50 @@
+//! Promise 1: no number of supporters overrules an honest peer that answers each request in time.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use superblock_chain::{MemoryChain, Transaction, payload};
+use superblock_proof::Prover;
+use superblock_simulator::{SimulatedPeer, SyncSetup};
+
+use crate::fixture::*;
+
+/// Asserts that a sync of `setup` refuses, or adopts at least the work of `honest`.
+#[track_caller]
+fn assert_no_lighter_tip(setup: &SyncSetup, honest: &Prover) {
+    let outcome = setup.run_sync().outcome;
+    let is_lighter = outcome.result.is_ok_and(|adopted| adopted.tip().work < honest.tip().work);
+    assert!(!is_lighter, "the honest peer's report is {:?}", outcome.peers[0]);
+}
+
+/// Returns the honest chain, followed by 3m valid blocks of each of `levels`, the highest first.
+fn fill_windows(levels: RangeInclusive<u8>) -> Arc<Prover> {
+    let consensus = HONEST.view().consensus();
+    let parameters = consensus.parameters();
+    let mut chain = MemoryChain::fork(HONEST.view().clone(), HONEST_HEIGHT).unwrap();
+    for level in levels.rev().flat_map(|level| vec![level; 3 * parameters.m as usize]) {
+        let timestamp = chain.state().tip().header.timestamp + parameters.block_interval;
+        let build_block = |attempt: u32| vec![Transaction(attempt.to_be_bytes().to_vec())];
+        let has_level = |transactions: &Vec<Transaction>| {
+            let mut state = chain.state().clone();
+            state.mine_block(timestamp, payload::compute_root(transactions));
+            consensus.compute_level(&state.tip().hash) == level
+        };
+        let transactions = (0..).map(build_block).find(has_level).unwrap();
+        chain.mine_block(timestamp, transactions);
+    }
+    Arc::new(Prover::new(Arc::new(chain)).unwrap())
+}
+
+#[test]
+fn a_valid_chain_with_a_proof_above_the_allowance_is_not_overruled() {
+    let honest = fill_windows(4..=17);
+    assert!(honest.proof().headers().len() > 600, "{} headers", honest.proof().headers().len());
+    let setup = SyncSetup::new(&HONEST, oppose_peer(SimulatedPeer::from_prover(&honest), 19));
+    assert_no_lighter_tip(&setup, &honest);
+}
+
+#[test]
+fn a_slow_clock_does_not_overrule_an_unready_peer() {
+    let setup = SyncSetup::new(&HONEST, oppose_peer(SimulatedPeer::from_syncing_prover(&HONEST), 19));
+    assert_no_lighter_tip(&SyncSetup { clock_offset_seconds: -3 * 60 * 60, ..setup }, &HONEST);
+}

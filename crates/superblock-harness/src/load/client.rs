@@ -1,0 +1,237 @@
+//! One client: the wallet's session and state machine, with its stored chain, link and retries.
+
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_pcg::Pcg64Mcg;
+use superblock_checker::recording::{
+    PeerRecord, Record, RecordId, Recorder, SyncRecord, SyncResult, get_unix_micros,
+};
+use superblock_client::{
+    DatagramSocket, Environment, PeerOutcome,
+    io::Session,
+    sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport},
+};
+use superblock_testkit::link::{Link, LinkProfile};
+use superblock_wire::{NetworkFile, PeerAddress};
+
+use super::{
+    ClientGroup,
+    connector::Connector,
+    contacts::{SyncTraffic, observe_environment},
+    messages::ObservedMachine,
+    observer::Observer,
+    payments::Confirmations,
+    peers::AddressBook,
+    sockets::SharedSocket,
+    stored_chains::StoredChains,
+};
+
+/// The reason of a sync that was not started, because the process has too many clients.
+const CLIENT_LIMIT_REASON: &str = "load_generator_descriptor_limit";
+
+/// What all clients of one load share.
+pub(super) struct LoadContext {
+    pub id: RecordId,
+    pub network: NetworkFile,
+    pub address_book: Arc<AddressBook>,
+    /// A client uses one of them.
+    pub sockets: Vec<Arc<SharedSocket>>,
+    pub connector: Arc<Connector>,
+    pub recorder: Recorder,
+    pub observer: Arc<Observer>,
+}
+
+/// What all clients of one group share.
+pub(super) struct GroupContext {
+    pub load: Arc<LoadContext>,
+    pub settings: ClientGroup,
+    pub environment: Environment,
+    /// The chains with which returning clients start.
+    pub stored_chains: Arc<StoredChains>,
+    /// Receives the chains that the group's clients adopt.
+    pub adopted_chains: Arc<StoredChains>,
+    pub confirmations: Confirmations,
+}
+
+impl GroupContext {
+    /// Runs and records the attempts of one client that was due at `scheduled_us`.
+    pub(super) async fn run_client(&self, scheduled_us: u64, seed: u64) {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let ClientGroup { send_share, confirm_share, .. } = self.settings;
+        if send_share + confirm_share > 0.0 {
+            // These futures are boxed, so that they do not enlarge that of every sync.
+            match random.random::<f64>() - send_share {
+                ..0.0 => return Box::pin(self.run_send(scheduled_us, &mut random)).await,
+                draw if draw < confirm_share => {
+                    return Box::pin(self.run_confirmation(scheduled_us, &mut random)).await;
+                }
+                _ => {}
+            }
+        }
+        let is_fresh = random.random_bool(self.settings.fresh_share);
+        let mut stored = if is_fresh { None } else { self.stored_chains.draw_chain(&mut random) };
+        let (link, options) = self.draw_client_settings(stored.is_some(), &mut random);
+        for attempt in 0..=self.settings.retry_count {
+            let is_last = attempt == self.settings.retry_count;
+            let stored = if is_last { stored.take() } else { stored.clone() };
+            let (mut record, retry_after) =
+                self.run_attempt(scheduled_us, stored, (link, options.clone()), &mut random).await;
+            let delay =
+                if self.settings.obeys_retry_after { retry_after } else { Some(self.settings.retry_delay) };
+            let delay = delay.filter(|_| !is_last && matches!(record.result, SyncResult::Undecided { .. }));
+            (record.attempt, record.is_retried) = (attempt, delay.is_some());
+            self.load.recorder.write_record(&Record::Sync(record));
+            let Some(delay) = delay else { return };
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    /// Returns the link of one client, and the options that a wallet has on it.
+    pub(super) fn draw_client_settings(
+        &self,
+        is_returning: bool,
+        random: &mut Pcg64Mcg,
+    ) -> (LinkProfile, SyncOptions) {
+        let ClientGroup {
+            mut link, blocked_udp_share, known_blocked_share, direct_peer_count, timeout, ..
+        } = self.settings;
+        let mut is_drawn = |share| share > 0.0 && random.random_bool(share);
+        link.blocks_udp |= is_drawn(blocked_udp_share);
+        let uses_udp = !(link.blocks_udp && is_drawn(known_blocked_share));
+        let options = SyncOptions {
+            minimum_work: self.load.network.minimum_work,
+            reference_difficulty: self.load.network.reference_difficulty,
+            deadline: timeout,
+            has_used_datagrams: is_returning && uses_udp,
+            transport: if uses_udp { Transport::Datagrams } else { Transport::Streams },
+            direct_peer_count: if uses_udp { direct_peer_count } else { 1 },
+            ..SyncOptions::default()
+        };
+        (link, options)
+    }
+
+    /// Records a client that could not be started as a miss.
+    pub(super) fn record_skipped_client(&self, scheduled_us: u64) {
+        self.load.recorder.write_record(&Record::Sync(self.create_skipped_record(scheduled_us)));
+    }
+
+    fn create_skipped_record(&self, scheduled_us: u64) -> SyncRecord {
+        let time_us = get_unix_micros();
+        SyncRecord {
+            load: self.load.id,
+            group: self.settings.name.clone(),
+            scheduled_us,
+            start_us: time_us,
+            end_us: time_us,
+            timeout_us: self.settings.timeout.as_micros() as u64,
+            attempt: 0,
+            is_retried: false,
+            stored_tip: None,
+            reference_difficulty: None,
+            result: SyncResult::Undecided { reason: CLIENT_LIMIT_REASON.to_owned() },
+            header_count: 0,
+            byte_count: 0,
+            peers: Vec::new(),
+            contacts: Vec::new(),
+        }
+    }
+
+    /// Returns the record, and the `retry_after` of a refusal.
+    async fn run_attempt(
+        &self,
+        scheduled_us: u64,
+        stored: Option<StoredChain>,
+        (link, options): (LinkProfile, SyncOptions),
+        random: &mut Pcg64Mcg,
+    ) -> (SyncRecord, Option<Duration>) {
+        let LoadContext { network, address_book, observer, .. } = &*self.load;
+        let mut record = self.create_skipped_record(scheduled_us);
+        record.stored_tip = stored.as_ref().map(|stored| {
+            let mut tip = stored.proof.tip().to_reference();
+            tip.work = stored.shown_work;
+            tip
+        });
+        let stored_reference = stored.as_ref().map_or(0, |stored| stored.reference_difficulty);
+        record.reference_difficulty =
+            network.reference_difficulty.map(|work| work.max(stored_reference) as f64);
+        let indexes = address_book.draw_candidates(&self.settings, random);
+        let mut addresses = Vec::with_capacity(indexes.len());
+        for index in &indexes {
+            let start = addresses.len();
+            addresses.extend_from_slice(address_book.get_replicas(*index));
+            addresses[start..].shuffle(random);
+        }
+        let traffic = Arc::new(SyncTraffic::new(address_book.clone(), observer.clone()));
+        let environment = observe_environment(self.create_environment(link, random.random()), &traffic);
+        let mut session = Session::new(&network.consensus, &addresses, environment);
+        let machine = session.create_sync(options, session.list_candidates(), stored);
+        let outcome = session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), |_| {}).await;
+        record.end_us = get_unix_micros();
+        record.contacts = std::mem::take(&mut *traffic.contacts.lock()).finish_contacts(record.end_us);
+        (record.header_count, record.byte_count) = (outcome.header_count as u64, session.count_bytes());
+        let replies = std::mem::take(&mut *traffic.replies.lock()).finish_replies(observer);
+        record.peers = build_peer_records(outcome.peers, &indexes, &replies);
+        record.result = match outcome.result {
+            Ok(adopted) => {
+                self.adopted_chains.insert_chain(adopted.chain());
+                SyncResult::Verified {
+                    tip: adopted.tip(),
+                    stable_tip: adopted.stable_tip(),
+                    proof: observer.observe_proof(adopted.proof()),
+                    is_stored_tip_reorged: matches!(
+                        adopted.stored_tip_relation(),
+                        Some(StoredTipRelation::Reorged { .. })
+                    ),
+                }
+            }
+            Err(reason) => SyncResult::Undecided { reason: reason.get_code().to_owned() },
+        };
+        (record, outcome.retry_after)
+    }
+
+    /// Returns an environment whose traffic shares one new link, unless nothing is shaped.
+    pub(super) fn create_environment(&self, link: LinkProfile, seed: u64) -> Environment {
+        let LoadContext { address_book, sockets, connector, .. } = &*self.load;
+        let socket = sockets[seed as usize % sockets.len()].clone();
+        let create_socket = move || Box::new(socket.create_client_socket()) as Box<dyn DatagramSocket>;
+        let source = self
+            .settings
+            .distinct_sources
+            .then(|| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (seed % (1 << 23)) as u32));
+        let direct = Environment {
+            dialer: Some(connector.clone().create_dialer(source)),
+            datagram_socket: Some(Arc::new(create_socket)),
+            ..self.environment.clone()
+        };
+        let extra_delays = address_book.extra_delays.clone();
+        if link == LinkProfile::default() && extra_delays.is_empty() {
+            return direct;
+        }
+        let get_extra_delay = move |peer: &PeerAddress| extra_delays.get(peer).copied().unwrap_or_default();
+        Link::new(link, seed).create_environment(&direct, get_extra_delay)
+    }
+}
+
+/// Returns the peers of `reports`, and as silent ones any others that sent one of `replies`.
+fn build_peer_records(
+    reports: Vec<PeerReport>,
+    indexes: &[usize],
+    replies: &[(usize, RecordId)],
+) -> Vec<PeerRecord> {
+    let create_record = |peer, outcome, cause| {
+        let replies = replies.iter().filter(|(sender, _)| *sender == peer).map(|(_, id)| *id).collect();
+        PeerRecord { peer, outcome, cause, replies }
+    };
+    let records = reports.into_iter().map(|report| {
+        let cause = report.cause.filter(|_| report.outcome == PeerOutcome::WrongReply);
+        create_record(indexes[report.peer], report.outcome, cause)
+    });
+    let mut records: Vec<_> = records.collect();
+    for (peer, _) in replies {
+        if records.iter().all(|record| record.peer != *peer) {
+            records.push(create_record(*peer, PeerOutcome::Silent, None));
+        }
+    }
+    records
+}

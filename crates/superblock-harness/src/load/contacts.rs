@@ -1,0 +1,249 @@
+//! Records a client's datagrams between the client and its link.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use parking_lot::Mutex;
+use superblock_checker::recording::{ContactLog, get_unix_micros};
+use superblock_client::{DatagramSocket, Environment, io::UdpSockets};
+use superblock_wire::{
+    Claim, PeerAddress, Request,
+    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce},
+    decode,
+    message::{ShortHash, shorten_hash},
+    relay::{RelayRequest, RelayedClaims, shorten_key},
+};
+
+use super::{
+    observer::Observer,
+    peers::AddressBook,
+    replies::{Body, SyncReplies, join_chunks},
+};
+
+/// What the link of one sync has carried.
+pub(super) struct SyncTraffic {
+    address_book: Arc<AddressBook>,
+    pub observer: Arc<Observer>,
+    pub contacts: Mutex<ContactLog>,
+    pub replies: Mutex<SyncReplies>,
+}
+
+impl SyncTraffic {
+    pub(super) fn new(address_book: Arc<AddressBook>, observer: Arc<Observer>) -> Self {
+        Self { address_book, observer, contacts: Mutex::default(), replies: Mutex::default() }
+    }
+
+    /// Records an authentic `claim` that answers a request of `request_us`, and returns its tip.
+    pub(super) fn add_claim(&self, peer: usize, claim: &Claim, request_us: u64, time_us: u64) -> ShortHash {
+        let (id, tip) = self.replies.lock().add_claim(&self.observer, peer, claim);
+        self.contacts.lock().record_claim(peer, id, request_us, time_us);
+        shorten_hash(&tip.hash)
+    }
+
+    /// Records each peer that `request` names as asked.
+    pub(super) fn add_relay_request(&self, request: &RelayRequest, time_us: u64) {
+        for peer in request.peers.iter().filter_map(|prefix| self.address_book.find_index(prefix)) {
+            self.contacts.lock().record_request(peer, time_us);
+        }
+    }
+
+    /// Records those of the `relayed` claims that their peers have signed for the nonce of `request`.
+    pub(super) fn add_relayed_claims(
+        &self,
+        request: &RelayRequest,
+        relayed: &RelayedClaims,
+        request_us: u64,
+        time_us: u64,
+    ) {
+        let Some(root) = relayed.compute_root(&request.nonce) else { return };
+        for (position, signed) in relayed.list_claims() {
+            if let Some(peer) =
+                request.peers.get(position).and_then(|prefix| self.address_book.find_index(prefix))
+                && let Some(claim) =
+                    self.observer.authenticate_claim(&self.address_book.get_replicas(peer)[0], &root, &signed)
+            {
+                self.add_claim(peer, &claim, request_us, time_us);
+            }
+        }
+    }
+}
+
+/// Returns `inner` with its datagrams recorded in `traffic`.
+pub(super) fn observe_environment(inner: Environment, traffic: &Arc<SyncTraffic>) -> Environment {
+    let (create_inner, traffic) = (inner.datagram_socket.clone(), traffic.clone());
+    let create_socket = move || -> Box<dyn DatagramSocket> {
+        let inner =
+            create_inner.as_ref().map_or_else(|| Box::<UdpSockets>::default() as _, |create| create());
+        Box::new(ObservedSocket {
+            inner,
+            traffic: traffic.clone(),
+            requests: Vec::new(),
+            relay_chunks: Vec::new(),
+        })
+    };
+    Environment { datagram_socket: Some(Arc::new(create_socket)), ..inner }
+}
+
+struct SentRequest {
+    time_us: u64,
+    peer: PeerAddress,
+    request: DatagramRequest,
+}
+
+struct ObservedSocket {
+    inner: Box<dyn DatagramSocket>,
+    traffic: Arc<SyncTraffic>,
+    requests: Vec<SentRequest>,
+    /// The parts of incomplete relay replies, with their nonces, by ascending offset.
+    relay_chunks: Vec<(Nonce, Chunk)>,
+}
+
+impl ObservedSocket {
+    /// Returns the time at which `nonce` first left the client.
+    fn find_request_time(&self, nonce: &Nonce) -> Option<u64> {
+        self.requests.iter().find_map(|sent| match &sent.request {
+            DatagramRequest::Claim { nonce: other, .. }
+            | DatagramRequest::Relay { request: RelayRequest { nonce: other, .. }, .. } => {
+                (other == nonce).then_some(sent.time_us)
+            }
+            _ => None,
+        })
+    }
+
+    /// A reply counts only if it comes from the address of its request.
+    fn observe_reply(&mut self, source: SocketAddr, datagram: &[u8]) -> Option<()> {
+        let reply = DatagramReply::decode(datagram)?;
+        let (DatagramReply::Claim { tag, .. } | DatagramReply::Data { tag, .. }) = reply else { return None };
+        let SentRequest { peer, request, .. } = self
+            .requests
+            .iter()
+            .rfind(|sent| sent.request.get_tag() == tag && sent.peer.to_socket_address() == Some(source))?;
+        let index = self.traffic.address_book.find_index(&shorten_key(&peer.key))?;
+        let (tip, body, chunk) = match (request, reply) {
+            (
+                DatagramRequest::Claim { nonce, stripe: range, .. },
+                DatagramReply::Claim { signed, stripe, .. },
+            ) => {
+                let claim = self.traffic.observer.authenticate_claim(peer, nonce, &signed)?;
+                let tip =
+                    self.traffic.add_claim(index, &claim, self.find_request_time(nonce)?, get_unix_micros());
+                (tip, Body::Update { rounded_height: range.as_ref()?.rounded_height }, stripe?)
+            }
+            (DatagramRequest::Data { tip, range, .. }, DatagramReply::Data { chunk, .. }) => {
+                (*tip, Body::Update { rounded_height: range.rounded_height }, chunk)
+            }
+            (
+                &DatagramRequest::Query {
+                    tip,
+                    request: Request::Proof { after_height, before_height, .. },
+                    ..
+                },
+                DatagramReply::Data { chunk, .. },
+            ) => (tip, Body::Proof { after_height, before_height }, chunk),
+            (DatagramRequest::Relay { request, .. }, DatagramReply::Data { chunk, .. }) => {
+                let body = (request.nonce, chunk.body_length);
+                let is_part = |(nonce, part): &(Nonce, Chunk)| (*nonce, part.body_length) == body;
+                let position = self.relay_chunks.partition_point(|(_, part)| part.offset <= chunk.offset);
+                self.relay_chunks.insert(position, (request.nonce, chunk));
+                let bytes = join_chunks(
+                    self.relay_chunks.iter().filter(|entry| is_part(entry)).map(|(_, part)| part),
+                )?;
+                self.relay_chunks.retain(|entry| !is_part(entry));
+                let request_us = self.find_request_time(&request.nonce)?;
+                self.traffic.add_relayed_claims(
+                    request,
+                    &decode(&bytes).ok()?,
+                    request_us,
+                    get_unix_micros(),
+                );
+                return Some(());
+            }
+            _ => return None,
+        };
+        self.traffic.replies.lock().add_chunk(index, tip, body, chunk);
+        Some(())
+    }
+}
+
+impl DatagramSocket for ObservedSocket {
+    fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
+        let time_us = get_unix_micros();
+        if let Some(index) = self.traffic.address_book.find_index(&shorten_key(&peer.key)) {
+            self.traffic.contacts.lock().record_request(index, time_us);
+        }
+        let request = DatagramRequest::decode(datagram);
+        if let Some(DatagramRequest::Relay { request, .. }) = &request {
+            self.traffic.add_relay_request(request, time_us);
+        }
+        self.requests.extend(request.map(|request| SentRequest { time_us, peer: peer.clone(), request }));
+        self.inner.send_datagram(peer, datagram)
+    }
+
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        let (source, datagram) = ready!(self.inner.poll_datagram(context));
+        self.observe_reply(source, &datagram);
+        Poll::Ready((source, datagram))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use superblock_checker::recording::Recorder;
+    use superblock_testkit::chains::build_history;
+    use superblock_wire::{
+        ClaimDetails, KeyPair, build_claim,
+        datagram::{Cookie, SignedClaim, Tag, split_body},
+        encode,
+        relay::RelayBatch,
+    };
+
+    use super::*;
+    use crate::load::LoadPeer;
+
+    #[test]
+    fn every_named_peer_is_asked_and_only_its_fresh_signed_claim_arrives() {
+        let (prover, file) = (build_history(200, 1), tempfile::NamedTempFile::new().unwrap());
+        let (consensus, source) = (prover.view().consensus(), SocketAddr::from(([127, 0, 0, 1], 1)));
+        let keys: Vec<_> = (0..20).map(|_| KeyPair::generate()).collect();
+        let addresses: Vec<_> = keys.iter().map(|key| PeerAddress::from_key_pair(key, source)).collect();
+        let address_book = AddressBook::new(LoadPeer::list_by_rank(&addresses, 0.0)).unwrap();
+        let observer = Observer::new(consensus.clone(), Recorder::create(file.path()).unwrap());
+        let traffic = Arc::new(SyncTraffic::new(Arc::new(address_book), Arc::new(observer)));
+        let request = RelayRequest {
+            nonce: [1; 16],
+            peers: addresses.iter().map(|peer| shorten_key(&peer.key)).collect(),
+        };
+        let batch = RelayBatch::new(&[[2; 16], request.nonce]);
+        let sign_claim = |key, nonce| {
+            let (claim, details) = (build_claim(&prover, true), ClaimDetails::default());
+            SignedClaim::sign_batch(&consensus.genesis().hash, key, claim, details, &[nonce]).remove(0)
+        };
+        // Peer 0 is replayed, peer 1 is forged and peer 19 is omitted.
+        let mut claims: Vec<_> = keys[..19].iter().map(|key| sign_claim(key, batch.root())).collect();
+        (claims[0], claims[1]) = (sign_claim(&keys[0], [3; 16]), claims[2].clone());
+
+        traffic.add_relay_request(&request, 5);
+        let request = DatagramRequest::Relay { tag: Tag::default(), cookie: Cookie::default(), request };
+        let requests = vec![SentRequest { time_us: 5, peer: addresses[2].clone(), request }];
+        let mut socket = ObservedSocket {
+            inner: Box::<UdpSockets>::default(),
+            traffic: traffic.clone(),
+            requests,
+            relay_chunks: Vec::new(),
+        };
+        let body = encode(&batch.build_reply(1, claims.iter().enumerate()));
+        let replies = Vec::from_iter(split_body(Tag::default(), &body, 0, body.len() as u32));
+        assert!(replies.len() > 1);
+        for reply in replies.iter().rev() {
+            socket.observe_reply(source, &reply.encode());
+        }
+        let contacts = std::mem::take(&mut *traffic.contacts.lock()).finish_contacts(10);
+        let silent_peers =
+            contacts.iter().filter(|contact| contact.answered_us.is_none()).map(|contact| contact.peer);
+        assert_eq!((contacts.len(), Vec::from_iter(silent_peers)), (20, vec![0, 1, 19]));
+    }
+}

@@ -1,0 +1,175 @@
+//! Open-loop load of real clients, which verify every answer and are recorded in a history.
+
+mod client;
+mod connector;
+mod contacts;
+mod group;
+mod messages;
+mod metrics;
+mod observer;
+mod payments;
+mod peers;
+mod replies;
+mod scheduler;
+mod sockets;
+mod stored_chains;
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        mpsc::{self, Sender},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, anyhow};
+pub use connector::serve_connections;
+pub use group::{ClientGroup, MAXIMUM_DURATION, MAXIMUM_RATE, check_duration, check_link, check_range};
+pub use metrics::{MetricsSampler, fetch_metrics};
+pub use peers::LoadPeer;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use superblock_chain::ChainView;
+use superblock_checker::recording::{LoadRecord, Record, Recorder};
+use superblock_client::Environment;
+use superblock_testkit::interrupt::Interrupt;
+use superblock_wire::NetworkFile;
+use tokio::{runtime::Handle, sync::Semaphore};
+
+use self::{
+    client::{GroupContext, LoadContext},
+    connector::Connector,
+    observer::{Observer, compute_id},
+    payments::Confirmations,
+    peers::AddressBook,
+    scheduler::{Arrivals, Command, Scheduler},
+    sockets::SharedSocket,
+    stored_chains::StoredChains,
+};
+
+const MAXIMUM_RUNNING_CLIENTS: usize = 500_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Describes a load.
+pub struct LoadOptions {
+    /// The `superblock` executable, for the processes that hold further connections.
+    pub executable: PathBuf,
+    /// The network. Its address book is not used.
+    pub network: NetworkFile,
+    /// The address book.
+    pub peers: Vec<LoadPeer>,
+    /// The client groups, whose settings have been checked.
+    pub groups: Vec<ClientGroup>,
+    /// The network's chain, from which returning clients' stored chains are built. Without it they
+    /// hold a tip that their own group adopted during the run.
+    pub chain: Option<Arc<dyn ChainView>>,
+    /// Determines the arrival times and each client's stored chain, peers and link.
+    pub seed: u64,
+}
+
+/// A running load. Dropping it stops the arrivals.
+pub struct Load {
+    commands: Sender<(Instant, Command)>,
+    scheduler: JoinHandle<()>,
+    permits: Arc<Semaphore>,
+}
+
+impl Load {
+    /// Starts each group at its initial rate. The clients run on `runtime`.
+    pub fn start(options: LoadOptions, recorder: &Recorder, runtime: &Handle) -> anyhow::Result<Self> {
+        superblock_wire::enable_signature_cache();
+        let mut random = Pcg64Mcg::seed_from_u64(options.seed);
+        let contexts = build_group_contexts(options, recorder, runtime, &mut random)?;
+        let start = Instant::now();
+        let groups = contexts.into_iter().map(|context| {
+            let (random, rate) = (Pcg64Mcg::seed_from_u64(random.random()), context.settings.rate);
+            let mut arrivals = Arrivals { context: Arc::new(context), random, rate, next_time: start };
+            arrivals.schedule_after(start);
+            arrivals
+        });
+        let permits = Arc::new(Semaphore::new(MAXIMUM_RUNNING_CLIENTS));
+        let scheduler =
+            Scheduler { groups: groups.collect(), runtime: runtime.clone(), permits: permits.clone() };
+        let (commands, receiver) = mpsc::channel();
+        Ok(Self { commands, scheduler: thread::spawn(move || scheduler.run(&receiver)), permits })
+    }
+
+    /// Changes the syncs per second of the group with index `group`.
+    pub fn set_rate(&self, group: usize, rate: f64) {
+        self.send_command(Command::SetRate { group, rate });
+    }
+
+    /// Starts `count` clients of the group with index `group` at once.
+    pub(crate) fn start_burst(&self, group: usize, count: u64) {
+        self.send_command(Command::StartBurst { group, count });
+    }
+
+    /// [`Self::finish`] reports a scheduler that has ended.
+    fn send_command(&self, command: Command) {
+        let _ = self.commands.send((Instant::now(), command));
+    }
+
+    /// Stops the arrivals and waits until every client has ended and is recorded.
+    pub fn finish(self, interrupt: &Interrupt) -> anyhow::Result<()> {
+        self.send_command(Command::Stop);
+        self.scheduler.join().map_err(|_| anyhow!("the load's scheduler panicked"))?;
+        while self.permits.available_permits() < MAXIMUM_RUNNING_CLIENTS {
+            interrupt.check()?;
+            thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+}
+
+fn build_group_contexts(
+    LoadOptions { executable, network, peers, groups, chain, .. }: LoadOptions,
+    recorder: &Recorder,
+    runtime: &Handle,
+    random: &mut Pcg64Mcg,
+) -> anyhow::Result<Vec<GroupContext>> {
+    let id = compute_id([rand::random::<u64>()]);
+    recorder.write_record(&Record::Load(LoadRecord {
+        id,
+        genesis_hash: network.genesis_hash(),
+        k: network.consensus.suffix_length(),
+        peers: peers.iter().map(|peer| peer.address.clone()).collect(),
+    }));
+    let _context = runtime.enter();
+    let sockets = (0..runtime.metrics().num_workers()).map(|_| SharedSocket::bind().map(Arc::new));
+    let load = Arc::new(LoadContext {
+        id,
+        connector: Arc::new(Connector::new(executable).context("cannot raise the descriptor limit")?),
+        address_book: Arc::new(AddressBook::new(peers)?),
+        sockets: sockets.collect::<Result<_, _>>().context("cannot bind a UDP socket")?,
+        recorder: recorder.clone(),
+        observer: Arc::new(Observer::new(network.consensus.clone(), recorder.clone())),
+        network,
+    });
+    let adopted_chains: Vec<Arc<StoredChains>> = groups.iter().map(|_| Arc::default()).collect();
+    let build_context = |(index, group): (usize, &ClientGroup)| {
+        let stored_chains = match (&group.stored_from, &chain) {
+            (Some(name), _) => adopted_chains[find_group(&groups, name)?].clone(),
+            (None, Some(chain)) => Arc::new(StoredChains::build_from_chain(chain, group, random)?),
+            (None, None) => adopted_chains[index].clone(),
+        };
+        Ok(GroupContext {
+            load: load.clone(),
+            settings: group.clone(),
+            environment: Environment::with_clock_offset(group.clock_offset_seconds),
+            stored_chains,
+            confirmations: Confirmations::new(chain.as_ref(), group, random)?,
+            adopted_chains: adopted_chains[index].clone(),
+        })
+    };
+    groups.iter().enumerate().map(build_context).collect()
+}
+
+/// Returns the index of the group called `name`.
+pub fn find_group(groups: &[ClientGroup], name: &str) -> anyhow::Result<usize> {
+    groups
+        .iter()
+        .position(|group| group.name == name)
+        .with_context(|| format!("no client group is named {name:?}"))
+}

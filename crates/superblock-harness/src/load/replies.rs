@@ -1,0 +1,178 @@
+//! The claims and proof data that one sync received.
+
+use superblock_chain::BlockReference;
+use superblock_checker::recording::RecordId;
+use superblock_proof::{Segment, Update};
+use superblock_wire::{
+    Claim, Response,
+    datagram::Chunk,
+    decode,
+    message::{ShortHash, shorten_hash},
+};
+
+use super::observer::Observer;
+
+/// What a series of chunks holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Body {
+    Update { rounded_height: u64 },
+    Proof { after_height: u64, before_height: u64 },
+}
+
+impl Body {
+    fn decode_segments(self, bytes: &[u8]) -> Vec<Segment> {
+        let get_segment =
+            |response| if let Response::Segment { segment, .. } = response { Some(segment) } else { None };
+        match self {
+            Self::Update { .. } => Vec::from_iter(decode::<Update>(bytes).map(|update| update.segment)),
+            Self::Proof { .. } => {
+                decode::<Vec<Response>>(bytes).into_iter().flatten().filter_map(get_segment).collect()
+            }
+        }
+    }
+}
+
+struct ReceivedChunk {
+    peer: usize,
+    tip: ShortHash,
+    body: Body,
+    chunk: Chunk,
+}
+
+/// A `peer` is an index into the address book.
+#[derive(Default)]
+pub(super) struct SyncReplies {
+    claimed_tips: Vec<BlockReference>,
+    chunks: Vec<ReceivedChunk>,
+    /// With their peers, in order of arrival.
+    ids: Vec<(usize, RecordId)>,
+}
+
+/// Returns the bytes of a body, if its `chunks`, which are sorted by offset, leave no gap.
+pub(super) fn join_chunks<'a>(chunks: impl Iterator<Item = &'a Chunk>) -> Option<Vec<u8>> {
+    let mut chunks = chunks.peekable();
+    let length = chunks.peek()?.body_length as usize;
+    let mut bytes = Vec::with_capacity(length);
+    for chunk in chunks {
+        let overlap = bytes.len().checked_sub(chunk.offset as usize)?;
+        bytes.extend_from_slice(chunk.bytes.get(overlap..).unwrap_or_default());
+    }
+    (bytes.len() == length).then_some(bytes)
+}
+
+impl SyncReplies {
+    fn add_id(&mut self, peer: usize, id: RecordId) {
+        if !self.ids.contains(&(peer, id)) {
+            self.ids.push((peer, id));
+        }
+    }
+
+    fn find_tip(&self, hash: &ShortHash) -> Option<BlockReference> {
+        self.claimed_tips.iter().copied().find(|tip| shorten_hash(&tip.hash) == *hash)
+    }
+
+    /// Adds an authentic `claim`, and returns its id and its tip.
+    pub(super) fn add_claim(
+        &mut self,
+        observer: &Observer,
+        peer: usize,
+        claim: &Claim,
+    ) -> (RecordId, BlockReference) {
+        let tip = claim.tip.header.to_reference(claim.tip.compute_hash());
+        self.claimed_tips.push(tip);
+        let id = observer.observe_claim(tip, claim.is_ready);
+        self.add_id(peer, id);
+        (id, tip)
+    }
+
+    /// Adds a `segment` that `peer` sent for `tip`.
+    pub(super) fn add_segment(
+        &mut self,
+        observer: &Observer,
+        peer: usize,
+        tip: &ShortHash,
+        segment: &Segment,
+    ) {
+        if let Some((id, _)) = self.find_tip(tip).and_then(|tip| observer.observe_segment(tip, segment)) {
+            self.add_id(peer, id);
+        }
+    }
+
+    /// Adds a `chunk` of `body` that `peer` sent for `tip`.
+    pub(super) fn add_chunk(&mut self, peer: usize, tip: ShortHash, body: Body, chunk: Chunk) {
+        self.chunks.push(ReceivedChunk { peer, tip, body, chunk });
+    }
+
+    /// Returns each reply with its peer. A segment of a complete body counts for each peer that sent a part
+    /// of that body. One that does not end in its tip counts only if one peer sent all of it.
+    pub(super) fn finish_replies(mut self, observer: &Observer) -> Vec<(usize, RecordId)> {
+        let mut chunks = std::mem::take(&mut self.chunks);
+        let identify_body =
+            |received: &ReceivedChunk| (received.tip, received.body, received.chunk.body_length);
+        chunks.sort_by_key(|received| (identify_body(received), received.chunk.offset));
+        for chunks in chunks.chunk_by(|left, right| identify_body(left) == identify_body(right)) {
+            let Some((tip, bytes)) =
+                self.find_tip(&chunks[0].tip).zip(join_chunks(chunks.iter().map(|received| &received.chunk)))
+            else {
+                continue;
+            };
+            let has_one_author = chunks.iter().all(|other| other.peer == chunks[0].peer);
+            for segment in chunks[0].body.decode_segments(&bytes) {
+                let observation = observer.observe_segment(tip, &segment);
+                if let Some((id, _)) = observation.filter(|(_, ends_in_tip)| *ends_in_tip || has_one_author) {
+                    chunks.iter().for_each(|received| self.add_id(received.peer, id));
+                }
+            }
+        }
+        self.ids
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use superblock_checker::recording::Recorder;
+    use superblock_testkit::chains::build_history;
+    use superblock_wire::{Request, build_claim, datagram::encode_query_body, encode};
+
+    use super::*;
+
+    /// Returns the peers that are recorded with a segment of `body`, after `senders` have sent its halves.
+    fn list_authors(body: Body, senders: &[usize], is_corrupt: bool) -> Vec<usize> {
+        let (prover, file) = (build_history(200, 1), tempfile::NamedTempFile::new().unwrap());
+        let observer =
+            Observer::new(prover.view().consensus().clone(), Recorder::create(file.path()).unwrap());
+        let bytes = match body {
+            Body::Update { rounded_height } => {
+                let mut update = Update::build(&prover, rounded_height).unwrap();
+                *update.segment.body.last_mut().unwrap() ^= u8::from(is_corrupt);
+                encode(&update)
+            }
+            Body::Proof { after_height, before_height } => {
+                encode_query_body(&prover, &Request::Proof { after_height, before_height, header_limit: 999 })
+                    .unwrap()
+                    .unwrap()
+            }
+        };
+        let mut replies = SyncReplies::default();
+        let tip = shorten_hash(&replies.add_claim(&observer, 9, &build_claim(&prover, true)).1.hash);
+        let half_length = bytes.len().div_ceil(2);
+        for (index, (peer, half)) in senders.iter().zip(bytes.chunks(half_length)).enumerate().rev() {
+            let (body_length, offset) = (bytes.len() as u32, (index * half_length) as u32);
+            replies.add_chunk(*peer, tip, body, Chunk { body_length, offset, bytes: half.to_vec() });
+        }
+        let mut authors: Vec<_> =
+            replies.finish_replies(&observer)[1..].iter().map(|(peer, _)| *peer).collect();
+        authors.dedup();
+        authors
+    }
+
+    #[test]
+    fn a_segment_is_recorded_only_for_peers_that_are_responsible_for_it() {
+        let update = Body::Update { rounded_height: 0 };
+        assert_eq!(list_authors(update, &[1, 2], false), [1, 2]);
+        assert_eq!(list_authors(update, &[1, 1], true), [1]);
+        assert!(list_authors(update, &[1, 2], true).is_empty());
+        assert!(list_authors(update, &[1], false).is_empty());
+        assert_eq!(list_authors(Body::Proof { after_height: 0, before_height: 150 }, &[1, 1], false), [1]);
+    }
+}

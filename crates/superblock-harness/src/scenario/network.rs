@@ -1,0 +1,279 @@
+//! A scenario's node processes, and the faults that act on them.
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, bail};
+use superblock_chain::ChainView;
+use superblock_checker::{
+    DiskInspector,
+    recording::{
+        FaultRecord, REPLACE_DISK_ACTION, Record, Recorder, SyncRecords, get_unix_micros, read_records,
+    },
+};
+use superblock_node::MAXIMUM_CLOCK_DRIFT;
+use superblock_store::{Store, StoreView};
+use superblock_testkit::{
+    branch::{MinedBranch, mine_branch, read_blocks},
+    generator::get_unix_time,
+    hostile_peer::{Behaviour, HostilePeers},
+    interrupt::Interrupt,
+    link::{Link, LinkProfile, LinkProxy},
+};
+use tokio::runtime::Handle;
+
+use super::{
+    Scenario,
+    event::Disk,
+    machine_faults::{enable_machine_faults, start_hostile_peers},
+};
+use crate::{
+    devnet::{Devnet, DevnetOptions},
+    reorg::{REORG_ATTEMPT_COUNT, Reorg},
+};
+
+/// The limit on a catch-up. It detects a stalled network and is no speed target.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// The running nodes of a scenario.
+pub(super) struct Network {
+    pub devnet: Devnet,
+    /// The heaviest chain before the start.
+    pub initial_chain: Arc<StoreView>,
+    pub honest_count: usize,
+    pub recorder: Recorder,
+    pub runtime: Handle,
+    pub interrupt: Interrupt,
+    pub hostile_peers: Option<HostilePeers>,
+    /// With the indexes of the dialing and the listening node.
+    proxies: Vec<([usize; 2], LinkProxy)>,
+    /// By honest node, its side of the partition.
+    sides: Vec<Option<usize>>,
+    is_paused: Vec<bool>,
+    next_branch_seed: u64,
+}
+
+impl Network {
+    /// Starts every node and waits until all are ready.
+    pub(super) fn start(
+        scenario: &Scenario,
+        options: &DevnetOptions,
+        recorder: Recorder,
+        runtime: Handle,
+        interrupt: Interrupt,
+    ) -> anyhow::Result<Self> {
+        let mut devnet = Devnet::prepare(options, &interrupt)?;
+        let has_proxies = scenario.nodes.link != LinkProfile::default()
+            || scenario
+                .events
+                .iter()
+                .any(|event| matches!(event.get_ref().action, super::Action::Partition { .. }));
+        let (mut proxies, mut chains) = (Vec::new(), Vec::new());
+        for (index, node) in devnet.nodes[..options.honest_count].iter_mut().enumerate() {
+            chains.push(StoreView::open(node.get_data_directory())?);
+            // The history comes from the nodes' logs, whatever this process's log level is.
+            node.arguments.splice(0..0, ["env".to_owned(), "RUST_LOG=info".to_owned()]);
+            node.arguments.push("--json".to_owned());
+            if has_proxies {
+                node.arguments.push("--no-discovery".to_owned());
+                let mut proxied_peers = HashMap::new();
+                let relayed_peers = node.network.iter_mut().flat_map(|network| &mut network.peers);
+                for peer in node.peers.iter_mut().chain(relayed_peers) {
+                    let target = devnet
+                        .network
+                        .peers
+                        .iter()
+                        .position(|listed| listed == peer)
+                        .context("unknown peer")?;
+                    if let Entry::Vacant(entry) = proxied_peers.entry(target) {
+                        let link =
+                            Link::new(scenario.nodes.link, scenario.seed.wrapping_add(proxies.len() as u64));
+                        let proxy = runtime.block_on(LinkProxy::start(peer.clone(), link, Duration::ZERO))?;
+                        entry.insert(proxy.peer().clone());
+                        proxies.push(([index, target], proxy));
+                    }
+                    *peer = proxied_peers[&target].clone();
+                }
+            }
+        }
+        enable_machine_faults(scenario, &mut devnet)?;
+        let hostile_peers = runtime.block_on(start_hostile_peers(scenario, &mut devnet, &recorder))?;
+        devnet.start_nodes(&interrupt)?;
+        Ok(Self {
+            is_paused: vec![false; devnet.nodes.len()],
+            devnet,
+            initial_chain: chains
+                .into_iter()
+                .max_by_key(|chain| chain.tip_height())
+                .context("no honest node")?,
+            honest_count: options.honest_count,
+            recorder,
+            runtime,
+            interrupt,
+            hostile_peers,
+            proxies,
+            sides: vec![None; options.honest_count],
+            next_branch_seed: scenario.seed,
+        })
+    }
+
+    pub(super) fn record_fault(&self, action: &str, nodes: &[usize]) {
+        let nodes = nodes.iter().map(|node| self.devnet.network.peers[*node].key).collect();
+        let fault =
+            FaultRecord { time_us: get_unix_micros(), action: action.to_owned(), nodes, heights: None };
+        self.recorder.write_record(&Record::Fault(fault));
+    }
+
+    /// Fails if a node has ended by itself.
+    pub(super) fn check_processes(&mut self) -> anyhow::Result<()> {
+        for (index, node) in self.devnet.nodes.iter_mut().enumerate() {
+            if let Some(status) = node.poll_exit()? {
+                bail!("node {index} ended with {status}; {}", node.quote_log());
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn kill_nodes(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
+        for &node in nodes {
+            self.devnet.nodes[node].kill()?;
+            self.is_paused[node] = false;
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_paused(&mut self, nodes: &[usize], is_paused: bool) -> anyhow::Result<()> {
+        for &index in nodes {
+            let node = &self.devnet.nodes[index];
+            if is_paused { node.pause() } else { node.resume() }?;
+            self.is_paused[index] = is_paused;
+        }
+        Ok(())
+    }
+
+    /// Kills all `nodes`, and then starts them all on `disk`.
+    pub(super) fn restart_nodes(&mut self, nodes: &[usize], disk: Disk) -> anyhow::Result<()> {
+        self.kill_nodes(nodes)?;
+        if disk != Disk::Same {
+            self.record_fault(REPLACE_DISK_ACTION, nodes);
+            nodes.iter().try_for_each(|node| self.replace_disk(*node, disk))?;
+        }
+        nodes.iter().try_for_each(|node| self.devnet.nodes[*node].start())
+    }
+
+    fn replace_disk(&mut self, node: usize, disk: Disk) -> anyhow::Result<()> {
+        let (directory, consensus) =
+            (self.devnet.nodes[node].get_data_directory(), &self.devnet.network.consensus);
+        match disk {
+            Disk::Same => {}
+            Disk::Empty => self.devnet.nodes[node].erase_disk()?,
+            Disk::Old { depth } => {
+                let store = Store::open(directory, consensus)?;
+                store.commit(store.view().tip_height().saturating_sub(depth), [])?;
+            }
+            Disk::Fork { depth, work_ratio } => {
+                let store = Store::open(directory, consensus)?;
+                let branch = self.mine_recorded_branch(store.view(), depth, work_ratio)?;
+                store.commit(branch.fork_height, read_blocks(&branch.chain, branch.fork_height)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn mine_recorded_branch(
+        &mut self,
+        base: Arc<StoreView>,
+        depth: u64,
+        work_ratio: f64,
+    ) -> anyhow::Result<MinedBranch> {
+        self.next_branch_seed = self.next_branch_seed.wrapping_add(1);
+        let branch = mine_branch(base, depth, work_ratio, self.next_branch_seed)?;
+        self.recorder.write_branch(&branch)?;
+        Ok(branch)
+    }
+
+    /// Offers a heavier branch to `node` as a peer would, and waits until the node has saved it.
+    pub(super) fn inject_reorg(&mut self, node: usize, depth: u64, work_ratio: f64) -> anyhow::Result<()> {
+        let (node, seed) = (&self.devnet.nodes[node], self.next_branch_seed.wrapping_add(1));
+        self.next_branch_seed = self.next_branch_seed.wrapping_add(REORG_ATTEMPT_COUNT);
+        let reorg = Reorg { depth, work_ratio, seed };
+        self.runtime.block_on(reorg.inject_branch(
+            node.peer_address(),
+            &node.get_data_directory(),
+            &self.recorder,
+        ))?;
+        Ok(())
+    }
+
+    /// Without `sides` this heals the network.
+    pub(super) fn set_partition(&mut self, sides: &[Vec<usize>]) {
+        for (node, side) in self.sides.iter_mut().enumerate() {
+            *side = sides.iter().position(|nodes| nodes.contains(&node));
+        }
+        for ([source, target], proxy) in &self.proxies {
+            // A hostile node is on no side.
+            proxy.set_blocked(self.sides.get(*target).is_some_and(|side| *side != self.sides[*source]));
+        }
+    }
+
+    pub(super) fn is_running(&self, node: usize) -> bool {
+        self.devnet.nodes[node].get_pid().is_some() && !self.is_paused[node]
+    }
+
+    /// Waits until each running node of `nodes` is ready, and an honest one has the work that the
+    /// heaviest running node on its side has on disk now.
+    pub(super) fn wait_until_caught_up(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
+        let mut works = Vec::new();
+        for node in (0..self.honest_count).filter(|node| self.is_running(*node)) {
+            // A node that has just started on an empty disk has no chain yet.
+            if let Ok(view) = StoreView::open(self.devnet.nodes[node].get_data_directory()) {
+                // A node whose clock was ahead removes its blocks from the future.
+                let tip = view.read_tip()?.header;
+                let is_due = tip.timestamp <= get_unix_time() + MAXIMUM_CLOCK_DRIFT.as_secs();
+                works.extend(is_due.then_some((self.sides[node], tip.work)));
+            }
+        }
+        for &node in nodes {
+            let side_works = works.iter().filter(|(side, _)| self.sides.get(node) == Some(side));
+            let work = side_works.map(|(_, work)| *work).max().unwrap_or(0);
+            if self.is_running(node) {
+                self.devnet.nodes[node]
+                    .wait_until(|status| status.tip.work >= work, CATCH_UP_TIMEOUT, &self.interrupt)
+                    .with_context(|| format!("node {node} did not catch up to work {work}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends every fault, and waits until all honest nodes have caught up.
+    pub(super) fn recover_nodes(&mut self) -> anyhow::Result<()> {
+        let nodes: Vec<_> = (0..self.honest_count).collect();
+        self.set_partition(&[]);
+        self.set_paused(&nodes, false)?;
+        self.step_clocks(&nodes, 0)?;
+        self.set_logs_blocked(&nodes, false)?;
+        self.set_behaviour(Behaviour::None, &[])?;
+        let stopped_nodes: Vec<_> = nodes.iter().copied().filter(|node| !self.is_running(*node)).collect();
+        self.restart_nodes(&stopped_nodes, Disk::Same)?;
+        self.wait_until_caught_up(&nodes)
+    }
+
+    /// Kills every node, and records the honest ones' events and revalidated disks.
+    pub(super) fn record_nodes(&mut self) -> anyhow::Result<()> {
+        self.devnet.nodes.iter_mut().try_for_each(|node| node.kill())?;
+        let mut inspector = DiskInspector::default();
+        for node in &self.devnet.nodes[..self.honest_count] {
+            self.interrupt.check()?;
+            self.recorder
+                .write_record(&inspector.inspect_disk(node.peer_address().key, &node.get_data_directory()));
+            read_records(&node.get_event_log_path(), SyncRecords::Skip, |record| {
+                self.recorder.write_record(&record);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}

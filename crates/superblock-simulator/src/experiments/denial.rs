@@ -1,0 +1,170 @@
+//! Phones that sync many times with 13 honest and 7 hostile peers on 100 ms links.
+
+use std::{fmt, iter, mem};
+
+use indicatif::ProgressBar;
+use rand::Rng;
+use rayon::prelude::*;
+use serde::Serialize;
+use strum::VariantArray;
+use superblock_testkit::adversary::Strategy;
+
+use super::{
+    hostile_pool::{ChainKind, HostilePool, SHORT_BLOCK_COUNT},
+    summary::{Outcome, OutcomeSummary, format_summaries},
+};
+use crate::{
+    PeerRole,
+    phone::{AttackSchedule, Phone, SyncRun},
+    random::{derive_random, draw_element},
+    timing::TimingKind,
+};
+
+const HOSTILE_COUNT: usize = 7;
+const LIST_LENGTH: usize = 20;
+pub(super) const SYNCS_PER_PHONE: usize = 16;
+/// The limit on the 99th percentile of a phone's syncs until it has met every hostile peer.
+const FIRST_SYNC_LIMIT_SECONDS: f64 = 20.0;
+/// The limit on each of its later syncs.
+const LATER_SYNC_LIMIT_SECONDS: f64 = 1.0;
+
+/// The attack of one row.
+#[derive(Clone, Copy)]
+pub struct Attack {
+    /// `None` is any kind.
+    chain: Option<ChainKind>,
+    timing: Option<TimingKind>,
+    schedule: AttackSchedule,
+}
+
+/// Returns the attack of each row.
+pub fn list_attacks() -> Vec<Attack> {
+    let chains = Strategy::ALL.iter().copied().map(ChainKind::Strategy).chain([ChainKind::ForgedRace]);
+    let always = |chain, timing| Attack { chain, timing, schedule: AttackSchedule::Always };
+    let mut attacks = Vec::from_iter(chains.map(|chain| always(Some(chain), None)));
+    attacks.push(always(None, Some(TimingKind::Random)));
+    attacks
+        .extend(TimingKind::VARIANTS.iter().map(|timing| always(Some(ChainKind::FalseClaim), Some(*timing))));
+    let staller = always(Some(ChainKind::FalseClaim), Some(TimingKind::StallOnSamples));
+    attacks.extend(
+        [AttackSchedule::Alternate, AttackSchedule::OneAtATime]
+            .map(|schedule| Attack { schedule, ..staller }),
+    );
+    attacks
+}
+
+/// Returns the syncs of phone number `index`. The hostile peers share their chain or their timing, both or
+/// neither, and may be much closer to the phone.
+pub(super) fn run_phone(pool: &HostilePool, attack: Attack, index: u64) -> impl Iterator<Item = SyncRun> {
+    let mut random = derive_random(pool.seed, index);
+    let choices = pool.list_peers(|kind| attack.chain.is_none_or(|chain| chain == kind));
+    let common_peer = random.random_bool(0.3).then(|| draw_element(&mut random, &choices));
+    let common_timing = attack.timing.filter(|_| random.random()).map(|kind| kind.draw_timing(&mut random));
+    let round_trip_divisor = draw_element(&mut random, &[1, 5]);
+    let hostile_peers = [(); HOSTILE_COUNT].map(|()| {
+        let timing = common_timing.or_else(|| attack.timing.map(|kind| kind.draw_timing(&mut random)));
+        let (mut peer, role) =
+            common_peer.unwrap_or_else(|| draw_element(&mut random, &choices)).build_peer(timing);
+        peer.round_trip /= round_trip_divisor;
+        (peer, role)
+    });
+    let mut phone = Phone::new();
+    (0..SYNCS_PER_PHONE as u64).map(move |sync_index| {
+        let is_remembered = phone.list_remembered_peers(LIST_LENGTH);
+        let select_behaviour =
+            |peer: usize| match attack.schedule.is_attacking(peer, sync_index, &is_remembered) {
+                true => hostile_peers[peer].clone(),
+                false => pool.build_accomplice(),
+            };
+        let list = (0..HOSTILE_COUNT).map(select_behaviour).chain(iter::repeat(pool.build_honest_peer()));
+        phone.run_sync(pool.draw_plan(list.take(LIST_LENGTH).collect(), &mut random), &mut random)
+    })
+}
+
+/// Returns each sync of a phone, and whether it had met every hostile peer before: it had asked each while that
+/// attacked, and finds no first fault of one in this sync. A peer can hide its fault from any number of syncs.
+fn measure_phone(pool: &HostilePool, attack: Attack, phone_index: u64) -> Vec<(Outcome, bool)> {
+    let (mut is_asked, mut has_fault) = ([false; HOSTILE_COUNT], [false; HOSTILE_COUNT]);
+    let measure_sync = |(index, run): (usize, SyncRun)| {
+        let (mut is_later, (plan, record)) = (!is_asked.contains(&false), &run);
+        for report in record.iter().flat_map(|record| &record.outcome.peers) {
+            if let (PeerRole::Hostile(..), Some(key_index)) =
+                (&plan.roles[report.peer], plan.setup.peers[report.peer].key_index)
+            {
+                is_asked[key_index] = true;
+                is_later &= report.fault.is_none() || mem::replace(&mut has_fault[key_index], true);
+            }
+        }
+        (Outcome::new(index, &run, |record| record.elapsed.as_secs_f64()), is_later)
+    };
+    (phone_index as usize * SYNCS_PER_PHONE..)
+        .zip(run_phone(pool, attack, phone_index))
+        .map(measure_sync)
+        .collect()
+}
+
+/// The result for one attack.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct DenialRow {
+    /// The hostile chains, their timing and their schedule.
+    pub attack: String,
+    /// The syncs until a phone has asked every hostile peer, and those with the first fault of one, measured in seconds.
+    pub first_seconds: OutcomeSummary,
+    /// The later syncs, measured in seconds.
+    pub later_seconds: OutcomeSummary,
+}
+
+/// The result of [`run_denial`].
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct DenialReport {
+    /// One row per attack.
+    pub rows: Vec<DenialRow>,
+}
+
+impl DenialRow {
+    /// Returns whether a sync adopted a wrong tip, refused without a real close race, or was too slow.
+    pub fn is_violation(&self) -> bool {
+        let (first, later) = (&self.first_seconds, &self.later_seconds);
+        [first, later].iter().any(|summary| summary.is_violation() || summary.uncontested_refusal_count > 0)
+            || first.p99 >= FIRST_SYNC_LIMIT_SECONDS
+            || later.maximum >= LATER_SYNC_LIMIT_SECONDS
+    }
+}
+
+/// Runs `phone_count` phones for each of [`list_attacks`], and advances `progress` by one for each phone.
+pub fn run_denial(seed: u64, phone_count: u64, progress: &ProgressBar) -> DenialReport {
+    let pool = HostilePool::build(seed, SHORT_BLOCK_COUNT);
+    let run_row = |attack: Attack| {
+        let outcomes = (0..phone_count).into_par_iter().inspect(|_| progress.inc(1));
+        let outcomes: Vec<_> = outcomes.flat_map_iter(|index| measure_phone(&pool, attack, index)).collect();
+        let [first_seconds, later_seconds] = [false, true].map(|is_selected| {
+            let selected = outcomes.iter().filter(|(_, is_later)| *is_later == is_selected);
+            OutcomeSummary::new(selected.map(|(outcome, _)| *outcome).collect())
+        });
+        DenialRow { attack: attack.to_string(), first_seconds, later_seconds }
+    };
+    DenialReport { rows: list_attacks().into_par_iter().map(run_row).collect() }
+}
+
+impl fmt::Display for Attack {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.chain {
+            None => write!(formatter, "any"),
+            Some(ChainKind::Strategy(strategy)) => write!(formatter, "{strategy}"),
+            Some(ChainKind::FalseClaim) => write!(formatter, "false-claim"),
+            Some(ChainKind::ValidFork) => write!(formatter, "valid-fork"),
+            Some(ChainKind::ForgedRace) => write!(formatter, "forged-race"),
+        }?;
+        self.timing.map_or(Ok(()), |timing| write!(formatter, ", {timing}, {}", self.schedule))
+    }
+}
+
+impl fmt::Display for DenialReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = self.rows.iter().enumerate().flat_map(|(index, row)| {
+            [("first", &row.first_seconds), ("later", &row.later_seconds)]
+                .map(|(name, summary)| (index, format!("{}: {name} syncs", row.attack), summary))
+        });
+        format_summaries(formatter, "denial", "s", rows)
+    }
+}

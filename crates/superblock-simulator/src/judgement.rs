@@ -1,0 +1,169 @@
+//! The check of an adoption. It takes only the adopted tip from the client: who was asked, who
+//! could answer and whose claim arrived come from the plan of the sync and the network's record.
+
+use serde::Serialize;
+use superblock_chain::BlockReference;
+use superblock_checker::adoption::{Adoption, AskedPeer, ROUND_TIMEOUT, ReceivedClaim};
+use superblock_client::sync::{PeerFault, PeerOutcome};
+
+use super::{DeliveredClaim, PeerRole, SyncPlan, SyncRecord, plan::RETRY_INTERVAL};
+
+/// How one sync ended. *Lighter* means less real work or an unmined block, and excludes an ancestor at
+/// most k deep. The *honest chain* is the heaviest of an asked honest machine that is ready and timely.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Judgement {
+    /// The client adopted an honest node's tip, which is lighter than no honest claim.
+    HonestTip,
+    /// The client adopted a fully mined hostile chain, which is lighter than no honest claim.
+    HeavierFork,
+    /// The tip is lighter than the claim of an honest peer that then stopped answering, and has the support
+    /// that the second promise demands.
+    OverruledClaim,
+    /// The tip is hostile, and no honest peer with a heavier chain was timely or was heard.
+    UnopposedTip,
+    /// A violation of the first promise: the tip is lighter than that of an honest peer that could
+    /// answer in time, or than the stored chain.
+    WrongTip,
+    /// A violation of the second promise: the tip is lighter than an honest claim that arrived, and
+    /// lacks the quorum of fresh supporters.
+    UnsupportedTip,
+    /// A violation: an honest peer was overruled, and had left no round unanswered for its whole timeout.
+    EarlyOverruling,
+    /// A violation: the draw skipped a peer, and the tip lacks the quorum of supporters.
+    UnsupportedSkip,
+    /// The client refused while a claimed or the stored chain was really heavier than the honest
+    /// chain, or really in a close race.
+    ContestedRefusal,
+    /// The client refused, and no asked honest machine was ready and timely.
+    EclipsedRefusal,
+    /// The client refused for a claim that was really unserved, and the timely supporters were no quorum.
+    UnservedClaimRefusal,
+    /// The client refused for lack of answers, and at most half of the asked peers could answer.
+    MinorityRefusal,
+    /// The client refused a stale chain, and the honest chain was stale too.
+    StaleRefusal,
+    /// The deadline passed while each claimant of the heaviest honest tip answered seconds late.
+    SlowPeerRefusal,
+    /// The deadline passed while junk from hostile peers filled nine tenths of the link.
+    SaturatedLinkRefusal,
+    /// The client refused because its process was really suspended.
+    SuspendedRefusal,
+    /// The client refused for any other cause.
+    NeedlessRefusal,
+    /// The sync panicked or never finished.
+    Panic,
+}
+
+impl Judgement {
+    /// Returns whether the client broke a rule.
+    pub fn is_violation(self) -> bool {
+        use Judgement::*;
+        matches!(self, WrongTip | UnsupportedTip | EarlyOverruling | UnsupportedSkip | Panic)
+    }
+}
+
+impl SyncPlan {
+    /// Returns the number of honest peers that `record` reports for a wrong reply.
+    pub fn count_blamed_honest_peers(&self, record: &SyncRecord) -> usize {
+        let reports = record
+            .outcome
+            .peers
+            .iter()
+            .filter(|report| !matches!(self.roles[report.peer], PeerRole::Hostile(..)));
+        reports
+            .filter(|report| {
+                report.outcome == PeerOutcome::WrongReply || report.fault == Some(PeerFault::WrongReply)
+            })
+            .count()
+    }
+
+    /// Returns the number of peers that precede an asked one and were never asked.
+    pub(super) fn count_skipped_peers(&self, record: &SyncRecord) -> usize {
+        let awaited = self.list_awaited_peers(record);
+        awaited.last().map_or(0, |last_index| last_index + 1 - awaited.len())
+    }
+
+    /// A peer counts as timely if a timely machine has a tip that `is_heavier` than the adopted one.
+    fn describe_peer(
+        &self,
+        record: &SyncRecord,
+        peer: usize,
+        is_heavier: impl Fn(&BlockReference) -> bool,
+    ) -> AskedPeer {
+        let (role, traffic) = (&self.roles[peer], &record.peers[peer]);
+        let (mut is_timely, mut unheard_tips) = (false, Vec::new());
+        for (replica, machine) in self.list_timely_machines(record, peer) {
+            let claimed_tip = traffic.find_heaviest_tip(replica);
+            is_timely |= is_heavier(&claimed_tip.unwrap_or(machine.initial_tip));
+            unheard_tips.extend(claimed_tip.is_none().then_some(machine.initial_tip));
+        }
+        let convert_claim = |delivered: &DeliveredClaim| ReceivedClaim {
+            tip: delivered.compute_tip(),
+            is_ready: delivered.claim.is_ready,
+            request_time: delivered.request_time,
+            arrival_time: delivered.time,
+        };
+        AskedPeer {
+            is_honest: role.is_honest(),
+            is_timely,
+            may_be_refuted: matches!(role, PeerRole::Hostile(..))
+                && traffic.message_count > 0
+                && traffic.byte_count > 0,
+            claims: traffic.claims.iter().map(convert_claim).collect(),
+            unheard_tips,
+        }
+    }
+
+    /// Classifies the adoption of `tip` at the end of `record`.
+    pub fn judge_adoption(&self, record: &SyncRecord, tip: BlockReference) -> Judgement {
+        let Some(adopted) = self.chains.find_chain(&tip.hash) else { return Judgement::WrongTip };
+        let adoption = Adoption {
+            tip: adopted.get_credited_tip(),
+            suffix_length: self.setup.consensus.suffix_length(),
+            peers: &[],
+            skipped_peer_count: self.count_skipped_peers(record),
+            minimum_stall_delay: ROUND_TIMEOUT,
+            is_ancestor: &|block, tip| {
+                Some(self.chains.find_chain(&tip.hash).is_some_and(|chain| chain.contains_block(block)))
+            },
+        };
+        let awaited = self.list_awaited_peers(record);
+        let is_heavier = |tip: &BlockReference| adoption.has_work_of(tip) != Some(true);
+        let peers = Vec::from_iter(awaited.iter().map(|peer| self.describe_peer(record, *peer, is_heavier)));
+        let verdict = Adoption { peers: &peers, ..adoption }.judge();
+        let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
+        let is_any_answering = verdict.heavier_tips.iter().any(|heavier| {
+            record.peers[awaited[heavier.peer_index]].measure_longest_wait(RETRY_INTERVAL) + RETRY_INTERVAL
+                < ROUND_TIMEOUT
+        });
+        let mut honest_machines =
+            self.roles.iter().filter(|role| role.is_honest()).flat_map(PeerRole::list_machines);
+        if verdict.keeps_first_promise() != Some(true) || adopted.facts.real_work < stored_work {
+            Judgement::WrongTip
+        } else if verdict.keeps_second_promise() != Some(true) {
+            Judgement::UnsupportedTip
+        } else if is_any_answering {
+            Judgement::EarlyOverruling
+        } else if verdict.keeps_skipping_rule() != Some(true) {
+            Judgement::UnsupportedSkip
+        } else if !verdict.heavier_tips.is_empty() {
+            Judgement::OverruledClaim
+        } else if honest_machines.any(|machine| [machine.initial_tip, machine.final_tip].contains(&tip)) {
+            Judgement::HonestTip
+        } else if adopted.facts.is_fully_mined && !self.is_eclipsed(record) {
+            Judgement::HeavierFork
+        } else {
+            Judgement::UnopposedTip
+        }
+    }
+
+    /// Classifies `record`, the result of this plan.
+    pub fn judge_sync(&self, record: &SyncRecord) -> Judgement {
+        match &record.outcome.result {
+            Ok(adopted) => self.judge_adoption(record, adopted.tip()),
+            Err(reason) => self.judge_refusal(record, reason),
+        }
+    }
+}

@@ -1,0 +1,421 @@
+//! The event loop of one simulated sync. It moves bytes and time, and holds no policy of the client.
+
+use std::{collections::BTreeMap, iter, time::Duration};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use superblock_client::sync::{
+    self, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine, SyncMachine,
+};
+use superblock_testkit::adversary::Action;
+use superblock_wire::{
+    ClaimDetails, Request, Response,
+    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
+    decode,
+    message::{MAXIMUM_REQUEST_BYTES, ShortHash},
+    relay::RelayRequest,
+};
+use tracing::trace;
+
+use super::{
+    DatagramService, DeliveredClaim, Exchange, PeerContext, PeerRecord, SimulatedPeer, SyncRecord, SyncSetup,
+    alteration::unpack_requests,
+    relay::{Relays, find_relay_request},
+    setup::skip_ranges,
+    stream::{Content, Loss, Stream},
+};
+
+/// Far above the events of any sync, so that reaching it shows a livelock.
+const EVENT_LIMIT: usize = 1_000_000;
+/// The same for the timeouts of one sync. A driver that gets this many spins.
+pub(super) const TIMEOUT_LIMIT: usize = 50_000;
+
+/// A datagram on its way to the client.
+#[derive(Clone)]
+struct Reply {
+    endpoint: Endpoint,
+    /// The index in [`PeerRecord::datagrams`] of the request that caused it.
+    request_index: usize,
+    bytes: Vec<u8>,
+}
+
+/// The first transmission of a query.
+#[derive(Clone)]
+struct Query {
+    tip: ShortHash,
+    request: Request,
+    time: Duration,
+    round_index: usize,
+}
+
+struct Connection<'a> {
+    id: ConnectionId,
+    stream: Stream<'a>,
+    /// The details that precede the next claim.
+    details: Option<ClaimDetails>,
+    /// The time of the connect, until the first message.
+    start_time: Option<Duration>,
+    /// The indexes in [`PeerRecord::exchanges`] of its messages, each with its request for relayed claims.
+    exchanges: BTreeMap<usize, Option<RelayRequest>>,
+}
+
+/// What the client's link delivers next.
+#[derive(Clone, Copy)]
+enum Source {
+    Datagram,
+    Stream { serial: u32 },
+}
+
+struct Network<'a> {
+    setup: &'a SyncSetup,
+    machine: SyncMachine,
+    random: Pcg64Mcg,
+    now: Duration,
+    downlink_free_time: Duration,
+    uplink_free_time: Duration,
+    /// By the time at which each reaches the client's link, and then by the order of creation.
+    replies: BTreeMap<(Duration, usize), Reply>,
+    reply_count: usize,
+    timeout_count: usize,
+    /// The replies that have reached [`SyncSetup::reply_filter`].
+    filtered_count: usize,
+    /// The open connections, by serial.
+    connections: BTreeMap<u32, Connection<'a>>,
+    records: Vec<PeerRecord>,
+    relays: Relays<'a>,
+    /// By peer.
+    queries: Vec<Vec<Query>>,
+}
+
+pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
+    let mut random = Pcg64Mcg::seed_from_u64(setup.seed);
+    let machine = setup.create_machine(setup.list_candidates(), true, &mut random);
+    let mut network = Network {
+        setup,
+        machine,
+        random,
+        now: Duration::ZERO,
+        downlink_free_time: Duration::ZERO,
+        uplink_free_time: Duration::ZERO,
+        replies: BTreeMap::new(),
+        reply_count: 0,
+        timeout_count: 0,
+        filtered_count: 0,
+        connections: BTreeMap::new(),
+        relays: Relays::new(setup),
+        queries: vec![Vec::new(); setup.peers.len()],
+        records: vec![PeerRecord::default(); setup.peers.len()],
+    };
+    for _ in 0..EVENT_LIMIT {
+        while let Some(action) = network.machine.poll_action() {
+            network.perform_action(action);
+        }
+        if let Some(outcome) = network.machine.poll_outcome() {
+            while let Some(&serial) = network.connections.keys().next() {
+                network.close_connection(serial);
+            }
+            return SyncRecord { outcome, elapsed: network.now, peers: network.records };
+        }
+        network.deliver_event();
+    }
+    panic!("the sync with seed {} has no outcome after {EVENT_LIMIT} events", setup.seed);
+}
+
+impl<'a> Network<'a> {
+    fn perform_action(&mut self, action: sync::Action) {
+        match action {
+            sync::Action::SendDatagram { endpoint, datagram } => self.send_datagram(endpoint, &datagram),
+            sync::Action::Connect { connection } => self.open_connection(connection),
+            sync::Action::Send { connection, request } => self.send_message(connection, &request),
+            sync::Action::Close { connection } => {
+                trace!(now = ?self.now, ?connection, "closed");
+                self.close_connection(connection.serial);
+            }
+        }
+    }
+
+    /// Records that `endpoint` is asked, and returns its behaviour.
+    fn contact_endpoint(&mut self, endpoint: Endpoint) -> &'a SimulatedPeer {
+        self.records[endpoint.peer].asked_time.get_or_insert(self.now);
+        self.setup.peers[endpoint.peer].get_replica(endpoint.replica)
+    }
+
+    /// Returns the time at which `byte_count` more bytes have left the client.
+    fn occupy_uplink(&mut self, byte_count: usize) -> Duration {
+        self.uplink_free_time =
+            self.uplink_free_time.max(self.now) + self.setup.compute_transfer_time(byte_count);
+        self.uplink_free_time
+    }
+
+    fn draw_context(&mut self, endpoint: Endpoint, now: Duration, index: usize) -> PeerContext {
+        self.setup.build_context(endpoint, now, index, self.random.random())
+    }
+
+    /// Draws no random number for a `probability` of 0.
+    fn draw_event(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.random.random_bool(probability)
+    }
+
+    fn is_datagram_lost(&mut self) -> bool {
+        self.setup.blocks_udp || self.random.random_bool(self.setup.loss_probability)
+    }
+
+    fn send_datagram(&mut self, endpoint: Endpoint, datagram: &[u8]) {
+        assert!(datagram.len() <= MAXIMUM_DATAGRAM_SIZE, "the client sent {} bytes at once", datagram.len());
+        let request = DatagramRequest::decode(datagram).expect("the client encodes valid datagrams");
+        let peer = self.contact_endpoint(endpoint);
+        let request_index = self.records[endpoint.peer].datagrams.len();
+        trace!(now = ?self.now, ?endpoint, ?request, "datagram sent");
+        let query_round_index = self.record_query(endpoint.peer, &request);
+        if let DatagramRequest::Relay { request, .. } = &request {
+            self.relays.record_request(&mut self.records, self.now, request);
+        }
+        self.records[endpoint.peer].datagrams.push((self.now, request.clone()));
+        let arrival_time = self.occupy_uplink(datagram.len()) + peer.round_trip / 2;
+        if self.is_datagram_lost()
+            || peer.datagrams != DatagramService::Answered
+            || !peer.is_reachable(arrival_time)
+        {
+            return;
+        }
+        let mut time = peer.draw_service_time(arrival_time, &mut self.random);
+        let context = PeerContext { query_round_index, ..self.draw_context(endpoint, time, request_index) };
+        let mut actions = (peer.answer_datagram)(context, datagram);
+        if let DatagramRequest::Relay { request, .. } = &request {
+            actions = self.relays.complete_datagrams(endpoint, time, request, actions);
+        }
+        for action in actions {
+            match action {
+                Action::Delay(delay) => time += delay,
+                Action::Send(bytes) | Action::SendRaw(bytes) => {
+                    self.queue_reply(time + peer.round_trip / 2, Reply { endpoint, request_index, bytes });
+                }
+                _ => break,
+            }
+        }
+    }
+
+    /// Records `datagram` if it is a new query, and returns its [`PeerContext::query_round_index`].
+    fn record_query(&mut self, peer: usize, datagram: &DatagramRequest) -> usize {
+        let DatagramRequest::Query { tip, request, .. } = datagram else { return 0 };
+        let queries = &mut self.queries[peer];
+        if let Some(query) = queries.iter().find(|query| query.tip == *tip && query.request == *request) {
+            return query.round_index;
+        }
+        let round_index =
+            queries.last().map_or(0, |last| last.round_index + usize::from(last.time < self.now));
+        queries.push(Query { tip: *tip, request: request.clone(), time: self.now, round_index });
+        self.records[peer].requests.push(request.clone());
+        round_index
+    }
+
+    fn queue_reply(&mut self, time: Duration, reply: Reply) {
+        let copy_count = 1 + usize::from(self.draw_event(self.setup.duplicate_probability));
+        for reply in iter::repeat_n(reply, if self.is_datagram_lost() { 0 } else { copy_count }) {
+            self.replies.insert((time, self.reply_count), reply);
+            self.reply_count += 1;
+        }
+    }
+
+    fn open_connection(&mut self, id: ConnectionId) {
+        let (peer, index) = (self.contact_endpoint(id.endpoint), id.endpoint.peer);
+        let context = self.draw_context(id.endpoint, self.now, self.records[index].connection_count);
+        let record = &mut self.records[index];
+        record.connection_count += 1;
+        let mut stream = Stream::connect(peer, context, Loss::new(self.setup, &mut self.random, record));
+        if self.draw_event(self.setup.reset_probability) {
+            stream.schedule_link_reset(peer.round_trip.mul_f64(self.random.random_range(0.0..1.5)));
+        }
+        trace!(now = ?self.now, connection = ?id, "connect started");
+        let connection =
+            Connection { id, stream, details: None, start_time: Some(self.now), exchanges: BTreeMap::new() };
+        let replaced = self.connections.insert(id.serial, connection);
+        assert!(replaced.is_none(), "the client reused the connection serial {}", id.serial);
+    }
+
+    fn close_connection(&mut self, serial: u32) {
+        let Some(connection) = self.connections.remove(&serial) else { return };
+        for index in connection.exchanges.into_keys() {
+            let exchange = &mut self.records[connection.id.endpoint.peer].exchanges[index];
+            if !exchange.is_answered {
+                exchange.end_time = self.now;
+            }
+        }
+    }
+
+    fn send_message(&mut self, id: ConnectionId, message: &[u8]) {
+        assert!(
+            message.len() <= MAXIMUM_REQUEST_BYTES,
+            "the client sent a request of {} bytes",
+            message.len()
+        );
+        let request: Request = decode(message).expect("the client encodes valid requests");
+        let (time, relay_request) = (self.occupy_uplink(message.len()), find_relay_request(&request));
+        relay_request
+            .iter()
+            .for_each(|request| self.relays.record_request(&mut self.records, self.now, request));
+        let connection =
+            self.connections.get_mut(&id.serial).expect("the client sends only on open connections");
+        let record = &mut self.records[id.endpoint.peer];
+        let exchange_index = record.exchanges.len();
+        connection.exchanges.insert(exchange_index, relay_request.clone());
+        record.exchanges.push(Exchange {
+            replica: id.endpoint.replica,
+            is_round: matches!(request, Request::Batch { tip: Some(_), .. }),
+            start_time: connection.start_time.take().unwrap_or(self.now),
+            end_time: self.now,
+            is_answered: false,
+        });
+        let complete_actions = |now, actions| match &relay_request {
+            Some(request) => self.relays.complete_messages(id.endpoint, now, request, actions),
+            None => actions,
+        };
+        let loss = Loss::new(self.setup, &mut self.random, record);
+        connection.stream.send_request(time, &request, exchange_index, complete_actions, loss);
+        trace!(now = ?self.now, connection = ?id, requests = ?unpack_requests(&request), "message sent");
+        record.message_count += 1;
+        record.requests.extend(unpack_requests(&request));
+    }
+
+    /// Returns the packet that has waited longest for the client's link, with the time of its last byte.
+    fn find_next_packet(&self) -> Option<(Duration, Source)> {
+        let datagram = self.replies.first_key_value().map(|((ready_time, _), reply)| {
+            let is_passed = self.setup.reply_filter.is_passed(self.filtered_count);
+            ((*ready_time, if is_passed { reply.bytes.len() } else { 0 }), Source::Datagram)
+        });
+        let segments = self.connections.iter().filter_map(|(&serial, connection)| {
+            Some((connection.stream.peek_packet()?, Source::Stream { serial }))
+        });
+        let ((ready_time, byte_count), source) =
+            datagram.into_iter().chain(segments).min_by_key(|((ready_time, _), _)| *ready_time)?;
+        Some((ready_time.max(self.downlink_free_time) + self.setup.compute_transfer_time(byte_count), source))
+    }
+
+    /// Delivers the next packet or timeout, whichever is earlier. A process that resumes with both
+    /// pending may see either first.
+    fn deliver_event(&mut self) {
+        let timeout = self.machine.poll_timeout();
+        let packet = self.find_next_packet();
+        let event_time = packet.map_or(timeout, |(time, _)| time.min(timeout)).max(self.now);
+        self.now = skip_ranges(&self.setup.suspensions, event_time);
+        let is_due = |time: Duration| time <= self.now;
+        let packet = packet.filter(|(time, _)| is_due(*time));
+        match packet.filter(|_| !is_due(timeout) || self.random.random()) {
+            None => {
+                self.timeout_count += 1;
+                assert!(
+                    self.timeout_count <= TIMEOUT_LIMIT,
+                    "the client has set {TIMEOUT_LIMIT} timers by {:?}",
+                    self.now
+                );
+                self.machine.handle_input(self.now, Input::Timeout);
+            }
+            Some((time, source)) => {
+                self.downlink_free_time = time;
+                match source {
+                    Source::Datagram => self.deliver_datagram(),
+                    Source::Stream { serial } => self.deliver_segment(serial, time),
+                }
+            }
+        }
+    }
+
+    fn deliver_datagram(&mut self) {
+        let (_, Reply { endpoint, request_index, bytes }) =
+            self.replies.pop_first().expect("a reply is queued");
+        self.filtered_count += 1;
+        if !self.setup.reply_filter.is_passed(self.filtered_count - 1) {
+            return;
+        }
+        trace!(now = ?self.now, ?endpoint, kind = bytes.first(), length = bytes.len(), "datagram received");
+        let record = &mut self.records[endpoint.peer];
+        let reply = DatagramReply::decode(&bytes);
+        record.byte_count += bytes.len();
+        record.junk_byte_count += if reply.is_none() { bytes.len() } else { 0 };
+        // A reply whose tag the path has corrupted is addressed to no request, and so is lost.
+        if let DatagramRequest::Claim { nonce, tag, .. } = &record.datagrams[request_index].1
+            && let Some(DatagramReply::Claim { signed, tag: reply_tag, .. }) = &reply
+            && reply_tag == tag
+            && let Some((claim, details)) = self.setup.verify_claim(endpoint.peer, signed, nonce)
+        {
+            let first_request = record.datagrams.iter().find(
+                |(_, request)| matches!(request, DatagramRequest::Claim { nonce: other, .. } if other == nonce),
+            );
+            record.claims.push(DeliveredClaim {
+                time: self.now,
+                request_time: first_request.expect("the answered request has this nonce").0,
+                replica: endpoint.replica,
+                claim,
+                details: Some(details),
+            });
+        } else if let DatagramRequest::Relay { tag, request, .. } = &record.datagrams[request_index].1
+            && let Some(DatagramReply::Data { tag: reply_tag, chunk }) = reply
+            && reply_tag == *tag
+        {
+            let request = request.clone();
+            self.relays.record_chunk(&mut self.records, self.now, &request, chunk);
+        }
+        self.machine.handle_input(self.now, Input::Datagram(&bytes));
+    }
+
+    fn deliver_segment(&mut self, serial: u32, arrival_time: Duration) {
+        let connection = self.connections.get_mut(&serial).expect("the packet is from an open connection");
+        let (id, now) = (connection.id, self.now);
+        let record = &mut self.records[id.endpoint.peer];
+        let packet =
+            connection.stream.read_packet(arrival_time, Loss::new(self.setup, &mut self.random, record));
+        record.byte_count += packet.byte_count;
+        let is_oversized =
+            packet.announced_length.is_some_and(|length| length > self.machine.get_read_limit(id));
+        if packet.byte_count > 0 {
+            self.machine
+                .handle_input(now, Input::Bytes { connection: Some(id), byte_count: packet.byte_count });
+        }
+        let (failure, cause) = match packet.content {
+            _ if is_oversized => (ConnectionFailure::Corrupt, "the message exceeds the read limit"),
+            Some(Content::Refusal) => (ConnectionFailure::Unreachable, "the connection was refused"),
+            Some(Content::Failure) => {
+                record.link_reset_count += u32::from(connection.stream.is_reset_by_link());
+                (
+                    if packet.byte_count > 0 { ConnectionFailure::Corrupt } else { ConnectionFailure::Reset },
+                    "the connection failed",
+                )
+            }
+            Some(Content::Connected) => {
+                trace!(?now, connection = ?id, "connected");
+                return self.machine.handle_input(now, Input::Connected(id));
+            }
+            Some(Content::Message { bytes: message, exchange_index, is_last }) => {
+                trace!(?now, connection = ?id, kind = message.first(), length = message.len(), "message received");
+                let exchange = &mut record.exchanges[exchange_index];
+                (exchange.end_time, exchange.is_answered) = (now, is_last);
+                let request_time = exchange.start_time;
+                let claimed = match decode(&message) {
+                    Ok(Response::RelayedClaims(reply)) => {
+                        let request = connection.exchanges[&exchange_index].as_ref();
+                        request.inspect(|request| {
+                            self.relays.record_reply(&mut self.records, now, request, &reply)
+                        });
+                        None
+                    }
+                    Ok(Response::Details { details, .. }) => {
+                        connection.details = Some(details);
+                        None
+                    }
+                    Ok(Response::Claim(claim)) => Some((claim, connection.details.take())),
+                    Ok(Response::UnknownTip { claim, details }) => Some((claim, Some(details))),
+                    _ => None,
+                };
+                self.records[id.endpoint.peer].claims.extend(claimed.map(|(claim, details)| {
+                    DeliveredClaim { time: now, request_time, replica: id.endpoint.replica, claim, details }
+                }));
+                return self.machine.handle_input(now, Input::Message(id, &message));
+            }
+            None => return,
+        };
+        trace!(?now, connection = ?id, cause, "disconnected");
+        self.close_connection(serial);
+        self.machine
+            .handle_input(now, Input::Disconnect { connection: id, failure, cause: cause.to_owned() });
+    }
+}

@@ -1,0 +1,177 @@
+//! The relays of a population: each asks a named node once per batch, however many phones wait.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
+
+use superblock_client::sync::ConnectionId;
+use superblock_testkit::adversary::Action;
+use superblock_wire::{
+    Response,
+    datagram::{Nonce, SignedClaim, Tag, split_body},
+    encode,
+    relay::{RelayBatch, RelayRequest},
+};
+
+use super::{Event, Population, node::JobKind, service::Job};
+use crate::relay::RELAY_TIMEOUT;
+
+/// The least time between two batches of one relay.
+const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// The one-way delay between two nodes.
+const NODE_DELAY: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy)]
+pub(super) enum Route {
+    Datagram(Tag),
+    Stream(ConnectionId),
+}
+
+struct WaitingPhone {
+    phone: usize,
+    route: Route,
+    nonce: Nonce,
+    /// The named nodes, in the order of the request.
+    nodes: Vec<usize>,
+}
+
+struct Batch {
+    tree: RelayBatch,
+    /// The phones that have no reply yet, by the index of their nonce.
+    phones: BTreeMap<usize, WaitingPhone>,
+    claims: BTreeMap<usize, SignedClaim>,
+    asked_nodes: BTreeSet<usize>,
+}
+
+#[derive(Default)]
+pub(super) struct Relay {
+    waiting_phones: Vec<WaitingPhone>,
+    next_batch_time: Duration,
+    /// By root.
+    batches: BTreeMap<Nonce, Batch>,
+    /// The nodes that no reply waits for, because their last request timed out.
+    silent_nodes: BTreeSet<usize>,
+}
+
+pub(super) enum RelayEvent {
+    StartBatch,
+    /// The request of the relay `origin` arrives.
+    Request {
+        origin: usize,
+        root: Nonce,
+    },
+    Claim {
+        signer: usize,
+        root: Nonce,
+        signed: Box<SignedClaim>,
+    },
+    Timeout {
+        root: Nonce,
+    },
+}
+
+impl Population<'_> {
+    pub(super) fn queue_relay_request(
+        &mut self,
+        node: usize,
+        phone: usize,
+        route: Route,
+        request: &RelayRequest,
+    ) {
+        let nodes = request
+            .peers
+            .iter()
+            .map(|prefix| self.setup.find_peer(prefix).expect("phones name listed nodes"));
+        let relay = &mut self.nodes[node].relay;
+        if relay.waiting_phones.is_empty() {
+            self.queue
+                .schedule_event(relay.next_batch_time, Event::Relay { node, event: RelayEvent::StartBatch });
+        }
+        relay.waiting_phones.push(WaitingPhone {
+            phone,
+            route,
+            nonce: request.nonce,
+            nodes: nodes.collect(),
+        });
+    }
+
+    /// Sends the claim of `node` for `root` to the relay `origin`.
+    pub(super) fn answer_relay(&mut self, node: usize, origin: usize, root: Nonce) {
+        if let Some((_, signed)) = self.setup.peers[node].request_claim(self.draw_context(node), root) {
+            let event = RelayEvent::Claim { signer: node, root, signed: Box::new(signed) };
+            self.queue.schedule_event(self.queue.now + NODE_DELAY, Event::Relay { node: origin, event });
+        }
+    }
+
+    pub(super) fn handle_relay_event(&mut self, index: usize, event: RelayEvent) {
+        let (node, now) = (&mut self.nodes[index], self.queue.now);
+        let (relay, is_lost) =
+            (&mut node.relay, self.setup.peers[index].is_down(now) || node.core.is_ring_full(now));
+        match event {
+            RelayEvent::StartBatch if relay.waiting_phones.is_empty() => {}
+            RelayEvent::StartBatch => {
+                let phones = mem::take(&mut relay.waiting_phones);
+                let tree = RelayBatch::new(&Vec::from_iter(phones.iter().map(|phone| phone.nonce)));
+                let (root, asked_nodes) =
+                    (tree.root(), BTreeSet::from_iter(phones.iter().flat_map(|phone| phone.nodes.clone())));
+                for &node in &asked_nodes {
+                    self.queue.schedule_event(
+                        now + NODE_DELAY,
+                        Event::Relay { node, event: RelayEvent::Request { origin: index, root } },
+                    );
+                }
+                self.queue.schedule_event(
+                    now + RELAY_TIMEOUT,
+                    Event::Relay { node: index, event: RelayEvent::Timeout { root } },
+                );
+                let phones = phones.into_iter().enumerate().collect();
+                relay.batches.insert(root, Batch { tree, phones, claims: BTreeMap::new(), asked_nodes });
+                relay.next_batch_time = now + BATCH_INTERVAL;
+            }
+            RelayEvent::Request { .. } | RelayEvent::Claim { .. } if is_lost => {}
+            RelayEvent::Request { origin, root } => {
+                node.core.queue_job(now, JobKind::Peer, Job::Peer { origin, root })
+            }
+            RelayEvent::Claim { signer, root, signed } => {
+                relay.silent_nodes.remove(&signer);
+                relay.batches.entry(root).and_modify(|batch| _ = batch.claims.insert(signer, *signed));
+                self.queue_replies(index, root);
+            }
+            RelayEvent::Timeout { root } => {
+                let Some(batch) = relay.batches.get(&root) else { return };
+                relay
+                    .silent_nodes
+                    .extend(batch.asked_nodes.iter().filter(|node| !batch.claims.contains_key(node)));
+                self.queue_replies(index, root);
+                self.nodes[index].relay.batches.remove(&root);
+            }
+        }
+        self.schedule_work(index);
+    }
+
+    /// Queues the reply to each phone of a batch that waits for no further claim.
+    fn queue_replies(&mut self, node: usize, root: Nonce) {
+        let node = &mut self.nodes[node];
+        let Some(Batch { tree, phones, claims, .. }) = node.relay.batches.get_mut(&root) else { return };
+        let is_resolved =
+            |named: &usize| claims.contains_key(named) || node.relay.silent_nodes.contains(named);
+        for (index, WaitingPhone { phone, route, nodes, .. }) in
+            phones.extract_if(.., |_, phone| phone.nodes.iter().all(is_resolved))
+        {
+            let claims =
+                nodes.iter().enumerate().filter_map(|(position, node)| Some((position, claims.get(node)?)));
+            let reply = tree.build_reply(index, claims);
+            let (id, messages) = match route {
+                Route::Datagram(tag) => (
+                    None,
+                    split_body(tag, &encode(&reply), 0, u32::MAX).map(|reply| reply.encode()).collect(),
+                ),
+                Route::Stream(id) => (Some(id), vec![encode(&Response::RelayedClaims(reply))]),
+            };
+            let actions = messages.into_iter().map(Action::Send).collect();
+            node.core.queue_job(self.queue.now, JobKind::Message, Job::Reply { phone, id, actions });
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! The nodes' side of a population: packets become jobs, and the real responders answer them.
+
+use std::time::Duration;
+
+use rand::Rng;
+use superblock_client::sync::{ConnectionId, Endpoint};
+use superblock_testkit::adversary::{Action, RelayFault};
+use superblock_wire::{
+    datagram::{DatagramReply, DatagramRequest, Nonce},
+    decode,
+    relay::RelayRequest,
+};
+
+use super::{
+    Connection, Event, Packet, Population, Reply,
+    node::{JobKind, LIMITS, PACKET_COST},
+    relay::Route,
+};
+use crate::{
+    PeerContext,
+    relay::find_relay_request,
+    stream::{CONNECT_RETRANSMISSION_DELAY, PACKET_BYTES, RETRANSMISSION_DELAY},
+};
+
+/// The time of any request besides its packets. A claim's signature is shared by a batch.
+const REQUEST_COST: Duration = Duration::from_micros(25);
+/// A key exchange, with the accept and the close of its connection.
+const HANDSHAKE_COST: Duration = Duration::from_micros(500);
+
+pub(super) enum Job {
+    Datagram {
+        phone: usize,
+        datagram: Vec<u8>,
+    },
+    Message {
+        phone: usize,
+        id: ConnectionId,
+        index: usize,
+        arrival_time: Duration,
+    },
+    /// The request of the relay `origin`.
+    Peer {
+        origin: usize,
+        root: Nonce,
+    },
+    /// A reply with relayed claims, on the connection `id` or by datagram.
+    Reply {
+        phone: usize,
+        id: Option<ConnectionId>,
+        actions: Vec<Action>,
+    },
+}
+
+impl Population<'_> {
+    fn find_connection(&mut self, phone: usize, id: ConnectionId) -> Option<&mut Connection> {
+        self.phones.get_mut(&phone)?.connections.get_mut(&id)
+    }
+
+    pub(super) fn draw_context(&mut self, node: usize) -> PeerContext {
+        self.setup.build_context(Endpoint { peer: node, replica: 0 }, self.queue.now, 0, self.random.random())
+    }
+
+    fn send_reply(&mut self, phone: usize, node: usize, time: Duration, reply: Reply) {
+        self.queue
+            .schedule_event(time + self.setup.peers[node].round_trip / 2, Event::Reply { phone, reply });
+    }
+
+    pub(super) fn receive_packet(&mut self, phone: usize, node: usize, packet: Packet, loss_count: u32) {
+        let (peer, now, context) = (&self.setup.peers[node], self.queue.now, self.draw_context(node));
+        let core = &mut self.nodes[node].core;
+        let is_received = !peer.is_down(now)
+            && core.receive_packet(now)
+            && !(matches!(packet, Packet::Connect(_)) && core.is_backlog_full());
+        let (id, timeout) = match packet {
+            Packet::Datagram(datagram) if is_received => {
+                let cookie = DatagramRequest::decode(&datagram).and_then(|request| request.get_cookie());
+                core.queue_job(
+                    now,
+                    cookie.map_or(JobKind::Claim, |_| JobKind::Data),
+                    Job::Datagram { phone, datagram },
+                );
+                return self.schedule_work(node);
+            }
+            Packet::Datagram(_) | Packet::Control => return,
+            Packet::Connect(id) => (id, CONNECT_RETRANSMISSION_DELAY),
+            Packet::Message(id) => (id, peer.round_trip + RETRANSMISSION_DELAY),
+        };
+        let Some(connection) = self.find_connection(phone, id) else { return };
+        match &connection.responder {
+            _ if !is_received => {
+                let event = Event::Packet { phone, node, packet, loss_count: loss_count + 1 };
+                self.queue.schedule_event(now + timeout * (1 << loss_count), event);
+            }
+            None => {
+                connection.responder = Some(((peer.accept_connection)(context), context.restart_count));
+                self.send_reply(phone, node, now, Reply::Connected(id));
+            }
+            Some((_, restart_count)) if *restart_count != context.restart_count => {
+                self.send_reply(phone, node, now, Reply::Reset(id));
+            }
+            Some(_) => {
+                let index = connection.received_count;
+                connection.received_count += 1;
+                let kind = if index == 0 { JobKind::Handshake } else { JobKind::Message };
+                self.nodes[node].core.queue_job(
+                    now,
+                    kind,
+                    Job::Message { phone, id, index, arrival_time: now },
+                );
+                self.schedule_work(node);
+            }
+        }
+    }
+
+    pub(super) fn schedule_work(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        if node.core.has_jobs() && !node.has_work_event {
+            node.has_work_event = true;
+            self.queue.schedule_event(node.core.free_time, Event::Work { node: index });
+        }
+    }
+
+    /// Takes over the last of `actions`, which omits every claim, if `node` relays properly.
+    fn defer_relayed_claims(
+        &mut self,
+        node: usize,
+        phone: usize,
+        route: Route,
+        request: &RelayRequest,
+        actions: &mut Vec<Action>,
+    ) {
+        if self.setup.peers[node].relay_fault == RelayFault::None {
+            actions.pop();
+            self.queue_relay_request(node, phone, route, request);
+        }
+    }
+
+    /// Returns the phone, the connection and the script of the reply to `job`, if it has one.
+    fn answer_job(&mut self, node: usize, job: Job) -> Option<(usize, Option<ConnectionId>, Vec<Action>)> {
+        let context = self.draw_context(node);
+        match job {
+            Job::Datagram { phone, datagram } => {
+                let mut actions = (self.setup.peers[node].answer_datagram)(context, &datagram);
+                if let Some(DatagramRequest::Relay { tag, request, .. }) = DatagramRequest::decode(&datagram)
+                    && let Some(DatagramReply::Data { .. }) =
+                        DatagramReply::decode(actions.last()?.get_message()?)
+                {
+                    self.defer_relayed_claims(node, phone, Route::Datagram(tag), &request, &mut actions);
+                }
+                Some((phone, None, actions))
+            }
+            Job::Message { phone, id, index: 0, arrival_time }
+                if arrival_time + LIMITS.handshake_queue_timeout < context.now =>
+            {
+                Some((phone, Some(id), vec![Action::Close]))
+            }
+            Job::Message { phone, id, index, .. } => {
+                let connection = self.find_connection(phone, id)?;
+                let request = decode(&connection.messages[index]).expect("the client encodes valid requests");
+                let mut actions = connection.responder.as_mut()?.0(context, &request);
+                if let Some(request) = find_relay_request(&request) {
+                    self.defer_relayed_claims(node, phone, Route::Stream(id), &request, &mut actions);
+                }
+                Some((phone, Some(id), actions))
+            }
+            Job::Peer { origin, root } => {
+                self.answer_relay(node, origin, root);
+                None
+            }
+            Job::Reply { phone, id, actions } => Some((phone, id, actions)),
+        }
+    }
+
+    /// Runs the next job of `node`, if it is free. Of a script, only messages and a close have an effect.
+    pub(super) fn run_job(&mut self, node: usize) {
+        let (now, core) = (self.queue.now, &mut self.nodes[node].core);
+        if core.free_time <= now
+            && let Some((kind, job)) = core.take_job(now)
+        {
+            let (phone, id, actions) = self.answer_job(node, job).unwrap_or_default();
+            let lengths = actions.iter().filter_map(Action::get_message).map(<[u8]>::len);
+            let packet_count =
+                if id.is_some() { lengths.sum::<usize>().div_ceil(PACKET_BYTES) } else { lengths.count() };
+            let cost = match kind {
+                JobKind::Handshake => HANDSHAKE_COST,
+                // Both sides of the exchange. The number of batches does not fall with that of the phones.
+                JobKind::Peer => (REQUEST_COST + 4 * PACKET_COST) / self.scale,
+                _ => REQUEST_COST,
+            };
+            self.nodes[node].core.charge_job(now, kind, cost + packet_count as u32 * PACKET_COST);
+            for action in actions {
+                let reply = match (action, id) {
+                    (Action::Send(datagram), None) => Reply::Datagram(datagram),
+                    (Action::Send(message), Some(id)) => Reply::Message(id, message),
+                    (Action::Close, Some(id)) => Reply::Reset(id),
+                    _ => continue,
+                };
+                self.send_reply(phone, node, self.nodes[node].core.free_time, reply);
+            }
+        }
+        self.nodes[node].has_work_event = false;
+        self.schedule_work(node);
+    }
+}

@@ -1,0 +1,194 @@
+//! The check of a refusal. Each reason is excused only by its own cause, which comes from the plan of the
+//! sync and the network's record.
+
+use std::time::Duration;
+
+use superblock_checker::adoption::{ROUND_TIMEOUT, Support};
+use superblock_client::sync::UndecidedReason;
+
+use super::{
+    HonestFaultKind, Judgement, MachinePlan, PeerRecord, SyncPlan, SyncRecord, known_chains::KnownChain,
+    plan::RETRY_INTERVAL,
+};
+
+/// The peers that a client must have asked before it refuses for lack of answers or of support.
+const WIDENED_PEER_COUNT: usize = 32;
+/// Rounds that take this long can add up to the deadline.
+const SLOW_ROUND_DURATION: Duration = Duration::from_secs(2);
+
+/// A refused sync in which an honest machine was ready and timely.
+struct Refusal<'a> {
+    plan: &'a SyncPlan,
+    record: &'a SyncRecord,
+    honest: &'a KnownChain,
+    /// `honest`, the stored chain, and the claimed ones that an honest machine has not left since.
+    chains: Vec<&'a KnownChain>,
+}
+
+impl SyncPlan {
+    /// Returns the heaviest chain of an awaited honest machine that is ready and timely.
+    fn find_honest_chain(&self, record: &SyncRecord) -> Option<&KnownChain> {
+        let peers = self.list_awaited_peers(record).into_iter().filter(|peer| self.roles[*peer].is_honest());
+        let tips = peers.flat_map(|peer| {
+            let machines = self.list_timely_machines(record, peer).filter(|(_, machine)| machine.is_ready);
+            machines.map(move |(replica, machine)| {
+                record.peers[peer].find_heaviest_tip(replica).unwrap_or(machine.initial_tip)
+            })
+        });
+        self.chains.find_chain(&tips.max_by_key(|tip| tip.work)?.hash)
+    }
+
+    /// Returns whether no asked honest machine was ready and timely.
+    pub fn is_eclipsed(&self, record: &SyncRecord) -> bool {
+        self.find_honest_chain(record).is_none()
+    }
+
+    fn list_standing_chains(&self, record: &SyncRecord) -> Vec<&KnownChain> {
+        let mut hashes = Vec::from_iter(self.setup.stored.iter().map(|stored| stored.proof.tip().hash));
+        for (role, traffic) in self.roles.iter().zip(&record.peers) {
+            for delivered in &traffic.claims {
+                let current_tip = traffic.find_heaviest_tip(delivered.replica).filter(|_| role.is_honest());
+                hashes.push(current_tip.unwrap_or(delivered.compute_tip()).hash);
+            }
+        }
+        hashes.sort_unstable();
+        hashes.dedup();
+        hashes.iter().filter_map(|hash| self.chains.find_chain(hash)).collect()
+    }
+
+    /// Returns the cause that excuses a refusal for `reason` at the end of `record`.
+    pub fn judge_refusal(&self, record: &SyncRecord, reason: &UndecidedReason) -> Judgement {
+        use UndecidedReason::*;
+        let was_suspended = self.setup.suspensions.iter().any(|range| range.start <= record.elapsed);
+        if was_suspended && matches!(reason, Suspended | Deadline) {
+            return Judgement::SuspendedRefusal;
+        }
+        let junk_duration =
+            self.setup.compute_transfer_time(record.peers.iter().map(|peer| peer.junk_byte_count).sum());
+        if junk_duration >= self.setup.options.deadline * 9 / 10 {
+            return Judgement::SaturatedLinkRefusal;
+        }
+        let has_widened = record.count_asked_peers() >= self.roles.len().min(WIDENED_PEER_COUNT);
+        let needs_widening =
+            matches!(reason, NoVerifiableProof { .. } | TooFewPeers { .. } | SilentHigherClaim { .. });
+        if *reason == Suspended || (needs_widening && !has_widened) {
+            return Judgement::NeedlessRefusal;
+        }
+        let Some(honest) = self.find_honest_chain(record) else { return Judgement::EclipsedRefusal };
+        let refusal = Refusal {
+            plan: self,
+            record,
+            honest,
+            chains: [vec![honest], self.list_standing_chains(record)].concat(),
+        };
+        let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
+        // At the deadline, the client names any other claim that it was waiting for.
+        let is_disputed = matches!(reason, SilentHigherClaim { .. })
+            && refusal.chains.iter().any(|chain| !honest.contains_block(&chain.facts.tip));
+        let is_overdue =
+            *reason == Deadline || (is_disputed && record.elapsed >= self.setup.options.deadline);
+        match reason {
+            BelowStoredWork { .. } | SilentHigherClaim { .. } if stored_work > honest.facts.real_work => {
+                Judgement::ContestedRefusal
+            }
+            CloseRace { .. } | HeaderBudget | SilentHigherClaim { .. } if refusal.has_close_race() => {
+                Judgement::ContestedRefusal
+            }
+            SilentHigherClaim { .. } | NoReadyPeer | FutureChain { .. } | StaleChain { .. }
+                if refusal.has_heavier_chain() =>
+            {
+                Judgement::ContestedRefusal
+            }
+            StaleChain { .. } if refusal.is_stale() => Judgement::StaleRefusal,
+            TooFewPeers { .. } if refusal.is_minority() => Judgement::MinorityRefusal,
+            _ if is_overdue && refusal.is_minority() => Judgement::MinorityRefusal,
+            SilentHigherClaim { .. } if refusal.is_blocked(ROUND_TIMEOUT - RETRY_INTERVAL) => {
+                Judgement::UnservedClaimRefusal
+            }
+            _ if is_overdue && has_widened && refusal.is_blocked(SLOW_ROUND_DURATION) => {
+                Judgement::UnservedClaimRefusal
+            }
+            _ if is_overdue && refusal.has_only_slow_claimants() => Judgement::SlowPeerRefusal,
+            _ => Judgement::NeedlessRefusal,
+        }
+    }
+}
+
+impl Refusal<'_> {
+    fn list_asked_peers(&self) -> impl Iterator<Item = (usize, &PeerRecord)> {
+        self.record.peers.iter().enumerate().filter(|(_, traffic)| traffic.asked_time.is_some())
+    }
+
+    /// A race between two chains that are both lighter than the honest one does not count.
+    fn has_close_race(&self) -> bool {
+        let mut leaders =
+            self.chains.iter().filter(|chain| chain.facts.real_work >= self.honest.facts.real_work);
+        leaders.any(|leader| self.chains.iter().any(|rival| leader.is_in_close_race(rival)))
+    }
+
+    /// A short extension of the honest chain does not count, because the same peers support both.
+    fn has_heavier_chain(&self) -> bool {
+        let honest = &self.honest.facts;
+        self.chains
+            .iter()
+            .any(|chain| chain.facts.real_work > honest.real_work && !chain.has_recent_block(&honest.tip))
+    }
+
+    fn is_stale(&self) -> bool {
+        let setup = &self.plan.setup;
+        let client_time = setup.unix_time.saturating_add_signed(setup.clock_offset_seconds);
+        self.honest.read_stable_timestamp() + setup.options.clock_tolerance.as_secs() < client_time
+    }
+
+    /// Returns whether at most half of the asked peers follow the protocol, and were heard or timely.
+    fn is_minority(&self) -> bool {
+        let can_answer = |(peer, traffic): &(usize, &PeerRecord)| {
+            let is_heard = !traffic.claims.is_empty() && !self.plan.roles[*peer].list_machines().is_empty();
+            is_heard || self.plan.list_timely_machines(self.record, *peer).next().is_some()
+        };
+        2 * self.list_asked_peers().filter(can_answer).count() <= self.record.count_asked_peers()
+    }
+
+    /// Returns whether a peer that is hostile or not timely has left a round unanswered for `wait`, and the
+    /// peers that must support the honest chain are no quorum.
+    fn is_blocked(&self, wait: Duration) -> bool {
+        let (mut support, mut is_unserved) = (Support::default(), false);
+        let count_supporting_tips = |machine: &MachinePlan| {
+            let tips = [machine.initial_tip, machine.final_tip].into_iter().filter(|_| machine.is_ready);
+            let is_extension = |chain: &KnownChain| chain.has_recent_block(&self.honest.facts.tip);
+            tips.filter(|tip| {
+                self.honest.has_recent_block(tip)
+                    || self.plan.chains.find_chain(&tip.hash).is_some_and(is_extension)
+            })
+            .count()
+        };
+        for (peer, traffic) in self.list_asked_peers() {
+            let machines = Vec::from_iter(self.plan.list_timely_machines(self.record, peer));
+            let is_timely = |replica| machines.iter().any(|(index, _)| *index == replica);
+            let is_reliable =
+                !machines.is_empty() && traffic.claims.iter().all(|delivered| is_timely(delivered.replica));
+            let tip_count = machines.iter().map(|(_, machine)| count_supporting_tips(machine)).max();
+            support.supporter_count += usize::from(is_reliable && tip_count == Some(2));
+            // A peer that is unready or on a third chain leaves the sample.
+            support.sample_size += usize::from(!is_reliable || tip_count != Some(0));
+            is_unserved |= !is_reliable && traffic.measure_longest_wait(self.record.elapsed) >= wait;
+        }
+        is_unserved && support.has_quorum() != Some(true)
+    }
+
+    fn has_only_slow_claimants(&self) -> bool {
+        let is_slow = |machine: &MachinePlan| {
+            machine.fault.is_some_and(|fault| {
+                fault.kind == HonestFaultKind::Latency && fault.duration >= SLOW_ROUND_DURATION
+            })
+        };
+        self.list_asked_peers().all(|(peer, traffic)| {
+            let mut machines = self.plan.list_timely_machines(self.record, peer);
+            machines.all(|(replica, machine)| {
+                is_slow(machine)
+                    || traffic.find_heaviest_tip(replica).unwrap_or(machine.initial_tip)
+                        != self.honest.facts.tip
+            })
+        })
+    }
+}

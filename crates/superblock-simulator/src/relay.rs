@@ -1,0 +1,238 @@
+//! Relayed claims in one simulated sync. A peer's own responder omits every claim, and this completes that reply.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use rand::Rng;
+use rand_pcg::Pcg64Mcg;
+use superblock_client::sync::Endpoint;
+use superblock_testkit::adversary::Action;
+use superblock_wire::{
+    Request, Response,
+    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, Tag, split_body},
+    decode, encode,
+    relay::{KeyPrefix, RelayRequest, RelayedClaims, shorten_key},
+};
+
+use super::{
+    DatagramService, DeliveredClaim, PeerContext, PeerRecord, SimulatedPeer, SyncSetup,
+    alteration::unpack_requests, random::derive_random,
+};
+
+/// The longest that a relay waits for a claim.
+pub(super) const RELAY_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// One nonce of the client, however often it is sent.
+struct SentRequest {
+    time: Duration,
+    /// By peer, the machine whose claim the relay has fetched.
+    replicas: BTreeMap<usize, usize>,
+    /// The chunks of its reply that have reached the client, by offset.
+    chunks: BTreeMap<u32, Vec<u8>>,
+}
+
+pub(super) struct Relays<'a> {
+    setup: &'a SyncSetup,
+    random: Pcg64Mcg,
+    requests: BTreeMap<Nonce, SentRequest>,
+    /// Each relay with the peers that it does not wait for, because their last request timed out.
+    silent_peers: BTreeSet<(Endpoint, usize)>,
+}
+
+/// Returns the request for relayed claims in `message`.
+pub(super) fn find_relay_request(message: &Request) -> Option<RelayRequest> {
+    unpack_requests(message).into_iter().find_map(|request| match request {
+        Request::Relay(request) => Some(request),
+        _ => None,
+    })
+}
+
+impl SyncSetup {
+    pub(super) fn find_peer(&self, prefix: &KeyPrefix) -> Option<usize> {
+        (0..self.peers.len())
+            .find(|index| shorten_key(&self.peers[*index].get_key_pair(*index).public_key()) == *prefix)
+    }
+}
+
+impl SimulatedPeer {
+    /// Returns its first claim for `nonce`, with the wait before it.
+    pub(super) fn request_claim(
+        &self,
+        context: PeerContext,
+        nonce: Nonce,
+    ) -> Option<(Duration, SignedClaim)> {
+        let request = DatagramRequest::Claim { tag: Tag::default(), nonce, stripe: None };
+        let mut delay = Duration::ZERO;
+        for action in (self.answer_datagram)(context, &request.encode()) {
+            match (action.get_message().and_then(DatagramReply::decode), action) {
+                (Some(DatagramReply::Claim { signed, .. }), _) => return Some((delay, signed)),
+                (_, Action::Delay(wait)) => delay += wait,
+                _ => {}
+            }
+        }
+        None
+    }
+}
+
+impl<'a> Relays<'a> {
+    pub fn new(setup: &'a SyncSetup) -> Self {
+        Self {
+            setup,
+            random: derive_random(setup.seed, 0),
+            requests: BTreeMap::new(),
+            silent_peers: BTreeSet::new(),
+        }
+    }
+
+    /// Records that the client sends `request`, which asks each peer that it names.
+    pub fn record_request(&mut self, records: &mut [PeerRecord], now: Duration, request: &RelayRequest) {
+        self.requests.entry(request.nonce).or_insert(SentRequest {
+            time: now,
+            replicas: BTreeMap::new(),
+            chunks: BTreeMap::new(),
+        });
+        for peer in request.peers.iter().filter_map(|prefix| self.setup.find_peer(prefix)) {
+            records[peer].asked_time.get_or_insert(now);
+        }
+    }
+
+    /// Returns the claim of one machine and its delay. Nodes are half as far from each other as from the client.
+    fn fetch_claim(
+        &mut self,
+        endpoint: Endpoint,
+        now: Duration,
+        nonce: Nonce,
+    ) -> Option<(Duration, SignedClaim)> {
+        let machine = self.setup.peers[endpoint.peer].get_replica(endpoint.replica);
+        let arrival_time = now + machine.round_trip / 4;
+        if machine.datagrams != DatagramService::Answered || !machine.is_reachable(arrival_time) {
+            return None;
+        }
+        let time = machine.draw_service_time(arrival_time, &mut self.random);
+        let (delay, signed) = machine
+            .request_claim(self.setup.build_context(endpoint, time, 1, self.random.random()), nonce)?;
+        Some((time + delay + machine.round_trip / 4 - now, signed))
+    }
+
+    /// Returns the reply of `relay` to a `request` that it starts to serve at `now`, with its delay.
+    fn build_reply(
+        &mut self,
+        relay: Endpoint,
+        now: Duration,
+        request: &RelayRequest,
+    ) -> Option<(Duration, RelayedClaims)> {
+        let setup = self.setup;
+        let machine = setup.peers[relay.peer].get_replica(relay.replica);
+        let (delay, mut wait) = (machine.relay_fault.get_delay()?, Duration::ZERO);
+        let reply = machine.relay_fault.build_reply(request, |position, nonce| {
+            let peer =
+                position.map_or(Some(relay.peer), |position| setup.find_peer(&request.peers[position]))?;
+            let first = if peer == relay.peer {
+                let claim =
+                    machine.request_claim(setup.build_context(relay, now, 1, self.random.random()), nonce);
+                claim.map(|(_, signed)| (relay.replica, (Duration::ZERO, signed)))
+            } else {
+                let replicas = 0..=setup.peers[peer].replicas.len();
+                let claims = replicas.filter_map(|replica| {
+                    Some((replica, self.fetch_claim(Endpoint { peer, replica }, now, nonce)?))
+                });
+                claims.min_by_key(|(_, (delay, _))| *delay)
+            };
+            let Some((replica, (delay, signed))) = first.filter(|(_, (delay, _))| *delay <= RELAY_TIMEOUT)
+            else {
+                wait = wait.max(RELAY_TIMEOUT * u32::from(self.silent_peers.insert((relay, peer))));
+                return None;
+            };
+            self.silent_peers.remove(&(relay, peer));
+            self.requests.get_mut(&request.nonce)?.replicas.insert(peer, replica);
+            wait = wait.max(delay);
+            Some(signed)
+        });
+        Some((delay + wait, reply))
+    }
+
+    /// Returns the `actions` of `relay` for a datagram, with the claims in its reply.
+    pub fn complete_datagrams(
+        &mut self,
+        relay: Endpoint,
+        now: Duration,
+        request: &RelayRequest,
+        actions: Vec<Action>,
+    ) -> Vec<Action> {
+        let complete_action = |action: Action| match action.get_message().and_then(DatagramReply::decode) {
+            Some(DatagramReply::Data { tag, chunk }) if chunk.bytes == encode(&RelayedClaims::default()) => {
+                let Some((delay, reply)) = self.build_reply(relay, now, request) else { return Vec::new() };
+                Action::schedule_datagrams(
+                    split_body(tag, &encode(&reply), 0, u32::MAX).map(|reply| (delay, reply.encode())),
+                )
+            }
+            _ => vec![action],
+        };
+        actions.into_iter().flat_map(complete_action).collect()
+    }
+
+    /// Returns the `actions` of `relay` on a stream, with the claims in its reply.
+    pub fn complete_messages(
+        &mut self,
+        relay: Endpoint,
+        now: Duration,
+        request: &RelayRequest,
+        actions: Vec<Action>,
+    ) -> Vec<Action> {
+        let omission = Action::Send(encode(&Response::RelayedClaims(RelayedClaims::default())));
+        let complete_action =
+            |action| match (action == omission).then(|| self.build_reply(relay, now, request)) {
+                Some(Some((delay, reply))) => {
+                    vec![Action::Delay(delay), Action::Send(encode(&Response::RelayedClaims(reply)))]
+                }
+                Some(None) => vec![Action::StaySilent],
+                None => vec![action],
+            };
+        actions.into_iter().flat_map(complete_action).collect()
+    }
+
+    /// Records a `chunk` of the reply to `request` that has reached the client.
+    pub fn record_chunk(
+        &mut self,
+        records: &mut [PeerRecord],
+        now: Duration,
+        request: &RelayRequest,
+        chunk: Chunk,
+    ) {
+        let chunks = &mut self.requests.get_mut(&request.nonce).expect("the request was recorded").chunks;
+        chunks.insert(chunk.offset, chunk.bytes);
+        let body = Vec::from_iter(chunks.values().flatten().copied());
+        if let (true, Ok(reply)) = (body.len() == chunk.body_length as usize, decode(&body)) {
+            chunks.clear();
+            self.record_reply(records, now, request, &reply);
+        }
+    }
+
+    /// Records the authentic claims in a `reply` to `request` that has reached the client.
+    pub fn record_reply(
+        &self,
+        records: &mut [PeerRecord],
+        now: Duration,
+        request: &RelayRequest,
+        reply: &RelayedClaims,
+    ) {
+        let (sent, root) = (&self.requests[&request.nonce], reply.compute_root(&request.nonce));
+        for (position, signed) in reply.list_claims() {
+            if let Some((peer, root)) =
+                request.peers.get(position).and_then(|prefix| self.setup.find_peer(prefix)).zip(root)
+                && let Some((claim, details)) = self.setup.verify_claim(peer, &signed, &root)
+            {
+                let replica = sent.replicas.get(&peer).copied().unwrap_or(0);
+                records[peer].claims.push(DeliveredClaim {
+                    time: now,
+                    request_time: sent.time,
+                    replica,
+                    claim,
+                    details: Some(details),
+                });
+            }
+        }
+    }
+}
