@@ -13,16 +13,15 @@ use crate::{
     output::{ExitStatus, Output},
 };
 
-const AFTER_HELP: &str = "\
-Example:
-  superblock demo
-
+const EXAMPLE: &str =
+    if cfg!(feature = "test-tools") { "superblock demo" } else { "superblock sync --network network.toml" };
+const HELP_FOOTER: &str = "\
 Exit status: 0 success, 1 error or violated promise, 2 usage, 3 cannot decide.
 Logs go to standard error. RUST_LOG sets their level, for example RUST_LOG=debug.";
 
 /// A proof-of-work node network that serves compact chain proofs, and its light client.
 #[derive(Parser)]
-#[command(name = "superblock", version, after_help = AFTER_HELP)]
+#[command(name = "superblock", version, after_help = format!("Example:\n  {EXAMPLE}\n\n{HELP_FOOTER}"))]
 struct Arguments {
     /// Print results and logs as JSON.
     #[arg(long, global = true, display_order = 998)]
