@@ -12,6 +12,21 @@ tests:
       - { series: 'superblock_datagrams_total{outcome="dropped"}', values: 0x180 }
       - { series: superblock_repairs_total, values: 0x180 }
       - { series: 'superblock_problem{code="clock_skew"}', values: 0x180 }
+      - { series: 'superblock_problem_reports_total{code="chain_stalled"}', values: 2x180 }
+      - { series: 'superblock_problem_reports_total{code="catching_up"}', values: 0+1x180 }
+      - { series: superblock_kernel_dropped_datagrams_total, values: 0+1x180 }
+      - { series: superblock_pool_shared_bytes, values: 80x180 }
+      - { series: superblock_pool_shared_limit_bytes, values: 100x180 }
+      - { series: superblock_listed, values: 1x180 }
+      - { series: superblock_peer_list_version, values: 7x180 }
+      - { series: superblock_relay_peers, values: 23x180 }
+      - { series: superblock_relay_unresponsive_peers, values: 0x180 }
+      - { series: superblock_relay_served_requests_total, values: 0+600x180 }
+      - { series: superblock_reorg_depth_count, values: 0+1x180 }
+      - { series: 'superblock_reorg_depth_bucket{le="16.0"}', values: 0+1x180 }
+      - { series: 'superblock_listed{instance="miner"}', values: 0x180 }
+      - { series: 'superblock_relay_peers{instance="miner"}', values: 24x180 }
+      - { series: 'superblock_relay_served_requests_total{instance="miner"}', values: 0x180 }
     promql_expr_test:
       - { expr: "count_over_time(ALERTS[3h])", eval_time: 3h, exp_samples: [] }
 
@@ -26,6 +41,25 @@ tests:
       - { series: 'superblock_repairs_total{instance="repaired"}', values: 0x20 1x20 }
       - { series: 'superblock_datagrams_total{instance="udp",outcome="dropped"}', values: 0+600x40 }
       - { series: 'superblock_refused_connections_total{instance="tcp",reason="overload"}', values: 0+600x40 }
+      - { series: 'superblock_kernel_dropped_datagrams_total{instance="kernel"}', values: 0+600x40 }
+      - { series: 'superblock_problem_reports_total{instance="paused",code="chain_stalled"}', values: 0x30 1x10 }
+      - { series: 'superblock_disk_waits_total{instance="disk"}', values: 0+600x40 }
+      - { series: 'superblock_unsegmented_replies_total{instance="route"}', values: 0+9000x40 }
+      - { series: 'superblock_pool_shared_bytes{instance="pool"}', values: 95x40 }
+      - { series: 'superblock_pool_shared_limit_bytes{instance="pool"}', values: 100x40 }
+      - { series: 'superblock_relay_peers{instance="outbound"}', values: 23x40 }
+      - { series: 'superblock_relay_unresponsive_peers{instance="outbound"}', values: 23x40 }
+      - { series: 'superblock_relay_peers{instance="inbound"}', values: 23x40 }
+      - { series: 'superblock_relay_unresponsive_peers{instance="inbound"}', values: 1x40 }
+      - { series: 'superblock_listed{instance="inbound"}', values: 1x40 }
+      - { series: 'superblock_relay_served_requests_total{instance="inbound"}', values: 5x40 }
+      - { series: 'superblock_relay_invalid_claims_total{instance="key"}', values: 0+20x40 }
+      - { series: 'superblock_listed{instance="removed"}', values: 1x20 0x20 }
+      - { series: 'superblock_peer_list_version{instance="current"}', values: 8x40 }
+      - { series: 'superblock_peer_list_version{instance="old"}', values: 7x40 }
+      - { series: 'superblock_peer_penalties_total{instance="bans"}', values: 0+1x40 }
+      - { series: 'superblock_reorg_depth_count{instance="reorg"}', values: 3x20 4x20 }
+      - { series: 'superblock_reorg_depth_bucket{instance="reorg",le="16.0"}', values: 3x40 }
     promql_expr_test:
       - expr: sum by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 35m
@@ -36,3 +70,16 @@ tests:
           - { labels: '{alertname="SuperblockRepairedHistory",instance="repaired"}', value: 1 }
           - { labels: '{alertname="SuperblockOverloaded",instance="udp"}', value: 1 }
           - { labels: '{alertname="SuperblockOverloaded",instance="tcp"}', value: 1 }
+          - { labels: '{alertname="SuperblockOverloaded",instance="kernel"}', value: 1 }
+          - { labels: '{alertname="SuperblockPastFault",instance="paused"}', value: 1 }
+          - { labels: '{alertname="SuperblockWaitsForDisk",instance="disk"}', value: 1 }
+          - { labels: '{alertname="SuperblockNoSegmentationOffload",instance="route"}', value: 1 }
+          - { labels: '{alertname="SuperblockPoolFull",instance="pool"}', value: 1 }
+          - { labels: '{alertname="SuperblockCannotRelay",instance="outbound"}', value: 1 }
+          - { labels: '{alertname="SuperblockNotRelayed",instance="inbound"}', value: 1 }
+          - { labels: '{alertname="SuperblockListedPeerUnresponsive"}', value: 1 }
+          - { labels: '{alertname="SuperblockInvalidClaims",instance="key"}', value: 1 }
+          - { labels: '{alertname="SuperblockRemovedFromList",instance="removed"}', value: 1 }
+          - { labels: '{alertname="SuperblockOldPeerList",instance="old"}', value: 1 }
+          - { labels: '{alertname="SuperblockBansPeers",instance="bans"}', value: 1 }
+          - { labels: '{alertname="SuperblockDeepReorg",instance="reorg"}', value: 1 }

@@ -15,6 +15,14 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}." }
 
+      # An expired readiness lease, as after a pause, is a `chain_stalled` that ends between two scrapes.
+      - alert: SuperblockPastFault
+        expr: >
+          increase(superblock_problem_reports_total{code=~"chain_stalled|behind_peers"}[15m]) > 0
+          unless superblock_problem == 1
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} reported {{ $labels.code }} in the last 15 minutes." }
+
       - alert: SuperblockNotCaughtUp
         expr: superblock_problem{code=~"no_peers|below_minimum_work|connecting|catching_up|unconfirmed_tip"} == 1
         for: 10m
@@ -55,7 +63,77 @@ groups:
       - alert: SuperblockOverloaded
         expr: >
           sum without (outcome) (rate(superblock_datagrams_total{outcome="dropped"}[5m])) > 1
+          or rate(superblock_kernel_dropped_datagrams_total[5m]) > 1
           or sum without (reason) (rate(superblock_refused_connections_total{reason=~"overload|evicted"}[5m])) > 1
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} drops requests: it is flooded, or needs more cores or a replica." }
+
+      - alert: SuperblockWaitsForDisk
+        expr: rate(superblock_disk_waits_total[5m]) > 1
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} reads the chain from the disk: it needs more memory." }
+
+      - alert: SuperblockNoSegmentationOffload
+        expr: rate(superblock_unsegmented_replies_total[5m]) > 100
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has a route that refuses UDP segmentation offload, which costs CPU time." }
+
+      - alert: SuperblockPoolFull
+        expr: superblock_pool_shared_bytes >= 0.9 * superblock_pool_shared_limit_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has a full transaction pool: it is flooded, or nobody mines." }
+
+      - alert: SuperblockCannotRelay
+        expr: superblock_relay_unresponsive_peers > superblock_relay_peers / 2
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} gets no claim from most listed peers: check its outbound UDP." }
+
+      - alert: SuperblockNotRelayed
+        expr: >
+          rate(superblock_relay_served_requests_total[5m]) == 0
+          and superblock_listed == 1 and superblock_relay_peers > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has no relay link from any peer: check its inbound UDP and its listed address." }
+
+      # Every node sees the same dead peer, so this is one alert per job.
+      - alert: SuperblockListedPeerUnresponsive
+        expr: max by (job) (superblock_relay_unresponsive_peers <= superblock_relay_peers / 2) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} listed peers do not answer by UDP. The status pages name them." }
+
+      - alert: SuperblockInvalidClaims
+        expr: increase(superblock_relay_invalid_claims_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} gets claims that do not verify: a listed address has another key." }
+
+      - alert: SuperblockRemovedFromList
+        expr: superblock_listed == 0 and max_over_time(superblock_listed[6h]) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is no longer in the list that wallets use." }
+
+      - alert: SuperblockOldPeerList
+        expr: superblock_peer_list_version < on (job) group_left max by (job) (superblock_peer_list_version)
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} lacks the newest signed list: check its network file's publisher." }
+
+      - alert: SuperblockBansPeers
+        expr: increase(superblock_peer_penalties_total[1h]) > 3
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} keeps getting invalid data from peers, which its log names." }
+
+      - alert: SuperblockDeepReorg
+        expr: >
+          increase(superblock_reorg_depth_count[1h])
+          > ignoring (le) increase(superblock_reorg_depth_bucket{le="16.0"}[1h]) + 0.5
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} replaced more than 16 blocks, so confirmed payments may be orphaned." }

@@ -1,7 +1,7 @@
 //! The interface between the node's core and its proof server and HTTP API.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     net::SocketAddr,
     sync::Arc,
 };
@@ -15,6 +15,7 @@ use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{
     Clock, NodeMetrics, PeerListStore, Problem, ProblemSet, Snapshot, SubmitError,
+    lost_peers::{LostPeers, PeerIdentity},
     peer::{Peer, PeerError, protocol::SyncStatus},
     pool::{Origin, RankClass, TransactionPool},
     readiness::{ChainProgress, SeedReports},
@@ -53,15 +54,6 @@ pub struct Reorg {
     pub new_tip: BlockReference,
 }
 
-/// Why the latest connection to a seed failed or ended.
-#[derive(Clone)]
-pub(crate) struct SeedFailure {
-    /// Unix time in seconds.
-    pub timestamp: u64,
-    pub cause: String,
-    pub was_connected: bool,
-}
-
 /// The queues that the node's core reads.
 pub struct NodeInbox {
     /// The connections passed to [`NodeHandle::accept_peer`].
@@ -83,7 +75,7 @@ struct SharedState {
     progress: ChainProgress,
     seeds: watch::Sender<Vec<PeerAddress>>,
     seed_reports: Mutex<SeedReports>,
-    seed_failures: Mutex<HashMap<PublicKey, SeedFailure>>,
+    lost_peers: Mutex<LostPeers>,
     survey_requests: Notify,
     inbound_peers: mpsc::Sender<(Connection, SocketAddr)>,
     corrupt_heights: mpsc::Sender<u64>,
@@ -109,11 +101,11 @@ impl NodeHandle {
             peers: Mutex::default(),
             reorgs: Mutex::default(),
             clock: Clock::default(),
-            problems: ProblemSet::new(metrics.problems.clone()),
+            problems: ProblemSet::new(&metrics),
             progress: ChainProgress::default(),
             seeds: watch::Sender::default(),
             seed_reports: Mutex::default(),
-            seed_failures: Mutex::default(),
+            lost_peers: Mutex::default(),
             survey_requests: Notify::new(),
             metrics,
             inbound_peers: inbound_sender,
@@ -125,6 +117,21 @@ impl NodeHandle {
     /// Returns the current snapshot without taking a lock.
     pub fn load_snapshot(&self) -> Arc<Snapshot> {
         self.0.snapshot.load_full()
+    }
+
+    /// Returns whether the node vouches for the tip of `snapshot` now.
+    pub(crate) fn is_ready(&self, snapshot: &Snapshot) -> bool {
+        // The watchdog ends readiness before it renews an expired lease.
+        snapshot.is_ready() && !self.0.progress.lease.is_expired() && self.0.snapshot.load().is_ready()
+    }
+
+    /// Returns why the node does not vouch for the tip of `snapshot`, or is about to stop.
+    pub(crate) fn find_unready_reason(&self, snapshot: &Snapshot) -> Option<Problem> {
+        let is_lease_expired = self.0.progress.lease.is_expired();
+        match snapshot.is_ready() && !self.0.problems.has_fault() {
+            true => is_lease_expired.then_some(Problem::ChainStalled),
+            false => Some(self.0.problems.get_reason()),
+        }
     }
 
     /// Makes `snapshot` current. Its chain must have been flushed.
@@ -225,6 +232,7 @@ impl NodeHandle {
 
     /// Makes `seeds` the node's seeds, and disconnects the previous ones that it lacks.
     pub fn replace_seeds(&self, seeds: Vec<PeerAddress>) {
+        self.lock_lost_peers().retain_seeds(&seeds);
         self.0.seeds.send_replace(seeds.into_iter().map(PeerAddress::remove_signing_key).collect());
     }
 
@@ -242,17 +250,28 @@ impl NodeHandle {
         self.0.seed_reports.lock()
     }
 
-    /// An eviction is the local node's choice, so it clears the failure of the seed with `key`.
-    pub(crate) fn record_seed_disconnection(&self, key: PublicKey, error: &PeerError, was_connected: bool) {
-        let (timestamp, mut failures) = (self.clock().read_time().as_secs(), self.0.seed_failures.lock());
-        match error {
-            PeerError::Evicted => failures.remove(&key),
-            _ => failures.insert(key, SeedFailure { timestamp, cause: error.to_string(), was_connected }),
-        };
+    /// Removes the peer with `peer_id`, whose connection ended with `error`.
+    pub(crate) fn record_disconnection(&self, peer_id: u64, error: &PeerError) {
+        let Some(peer) = self.remove_peer(peer_id) else { return };
+        let identity = PeerIdentity::from(&*peer);
+        let is_survey = identity.key.is_none() && peer.announcement.borrow().tip.height == 0;
+        if !is_survey && !matches!(error, PeerError::Evicted) {
+            let (is_seed, now) = (self.is_seed(identity.key), self.clock().read_time().as_secs());
+            self.lock_lost_peers().record_disconnection(identity, is_seed, error, now);
+        }
     }
 
-    pub(crate) fn find_seed_failure(&self, key: &PublicKey) -> Option<SeedFailure> {
-        self.0.seed_failures.lock().get(key).cloned()
+    pub(crate) fn record_failed_dial(&self, address: &PeerAddress, error: &PeerError) {
+        let (is_seed, now) = (self.is_seed(Some(address.key)), self.clock().read_time().as_secs());
+        self.lock_lost_peers().record_failed_dial(address.into(), is_seed, error, now);
+    }
+
+    fn is_seed(&self, key: Option<PublicKey>) -> bool {
+        self.0.seeds.borrow().iter().any(|seed| Some(seed.key) == key)
+    }
+
+    pub(crate) fn lock_lost_peers(&self) -> MutexGuard<'_, LostPeers> {
+        self.0.lost_peers.lock()
     }
 
     pub(crate) fn survey_requests(&self) -> &Notify {
@@ -274,13 +293,14 @@ impl NodeHandle {
     }
 
     pub(crate) fn insert_peer(&self, peer: Arc<Peer>) {
+        self.lock_lost_peers().remove_peer(&PeerIdentity::from(&*peer));
         self.0.peers.lock().insert(peer.id, peer);
         self.0.metrics.peer_count.inc();
     }
 
-    pub(crate) fn remove_peer(&self, peer_id: u64) {
-        if self.0.peers.lock().remove(&peer_id).is_some() {
-            self.0.metrics.peer_count.dec();
-        }
+    pub(crate) fn remove_peer(&self, peer_id: u64) -> Option<Arc<Peer>> {
+        let peer = self.0.peers.lock().remove(&peer_id)?;
+        self.0.metrics.peer_count.dec();
+        Some(peer)
     }
 }

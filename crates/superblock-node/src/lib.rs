@@ -12,6 +12,7 @@ pub mod duration;
 mod events;
 mod handle;
 pub mod http;
+mod lost_peers;
 mod metrics;
 mod miner;
 mod node;

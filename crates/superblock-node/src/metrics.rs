@@ -11,7 +11,7 @@ use prometheus_client::{
     registry::{Metric, Registry},
 };
 
-use crate::{Snapshot, readiness::ProblemGauges};
+use crate::{Snapshot, readiness::ProblemMetrics};
 
 macro_rules! define_metrics {
     ($(#[doc = $help:literal] $field:ident as $name:literal: $kind:ty = $initial:expr,)*) => {
@@ -49,7 +49,11 @@ define_metrics! {
     /// 1 if the node vouches for its tip, 0 while it is syncing.
     ready as "ready": Gauge = Gauge::default(),
     /// 1 for each current problem.
-    problems as "problem": ProblemGauges = ProblemGauges::default(),
+    problems as "problem": ProblemMetrics<Gauge> = ProblemMetrics::default(),
+    /// Times that each problem began, even between two scrapes.
+    problem_report_counts as "problem_reports": ProblemMetrics<Counter> = ProblemMetrics::default(),
+    /// Version of the signed peer list, or 0.
+    peer_list_version as "peer_list_version": Gauge = Gauge::default(),
     /// Log lines that were dropped instead of written.
     dropped_log_line_count as "dropped_log_lines": Counter = Counter::default(),
     /// Unix time of the tip.
@@ -86,6 +90,8 @@ define_metrics! {
     penalty_count as "peer_penalties": Counter = Counter::default(),
     /// Header batches served to peers.
     served_batch_count as "served_header_batches": Counter = Counter::default(),
+    /// The pool space that wallets and peers share.
+    pool_byte_limit as "pool_shared_limit_bytes": Gauge = Gauge::default(),
     /// Transactions in the pool.
     pool_transaction_count as "pool_transactions": Gauge = Gauge::default(),
     /// Used part of the pool space that wallets and peers share.

@@ -20,7 +20,12 @@ use superblock_chain::{
 use superblock_store::StoreView;
 
 use super::{ApiError, HttpState};
-use crate::{NodeHandle, Snapshot, SubmitError, chain_service::run_blocking};
+use crate::{NodeHandle, Problem, Snapshot, SubmitError, chain_service::run_blocking};
+
+/// The hexadecimal digits of a hash that the pages print.
+pub(super) const SHORT_HASH_LENGTH: usize = 16;
+/// No index has short hashes, so only this many blocks below the tip are searched for one.
+const SHORT_HASH_DEPTH: usize = 10_000;
 
 #[derive(Serialize)]
 pub(super) struct Status {
@@ -39,9 +44,10 @@ pub(super) struct Status {
 pub(super) async fn get_status(State(state): State<Arc<HttpState>>) -> Json<Status> {
     let snapshot = state.node.load_snapshot();
     let consensus = snapshot.view().consensus();
+    let reason = state.node.find_unready_reason(&snapshot);
     Json(Status {
-        ready: snapshot.is_ready(),
-        reason: (!snapshot.is_ready()).then(|| state.node.problems().get_reason().get_code()),
+        ready: reason.is_none(),
+        reason: reason.map(Problem::get_code),
         warnings: state.node.problems().describe_problems(),
         tip: snapshot.tip(),
         tip_timestamp: snapshot.prover().sealed_tip().header.timestamp,
@@ -55,9 +61,9 @@ pub(super) async fn get_status(State(state): State<Arc<HttpState>>) -> Json<Stat
 
 /// The first line is the readiness, and each further line one problem.
 pub(super) async fn get_health(State(state): State<Arc<HttpState>>) -> (StatusCode, String) {
-    let (status, readiness) = match state.node.load_snapshot().is_ready() {
-        true => (StatusCode::OK, "ready"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "syncing"),
+    let (status, readiness) = match state.node.find_unready_reason(&state.node.load_snapshot()) {
+        None => (StatusCode::OK, "ready"),
+        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "syncing"),
     };
     let lines = [readiness.to_owned()].into_iter().chain(state.node.problems().describe_problems());
     (status, lines.map(|line| line + "\n").collect())
@@ -85,6 +91,7 @@ pub(super) async fn get_proof(State(state): State<Arc<HttpState>>, request_heade
 pub(super) enum BlockSelector {
     Height(u64),
     Hash(Hash),
+    ShortHash(u64),
 }
 
 impl BlockSelector {
@@ -92,6 +99,14 @@ impl BlockSelector {
         match self {
             Self::Height(height) => Ok(Some(height).filter(|height| *height <= view.tip_height())),
             Self::Hash(hash) => view.find_height(&hash),
+            Self::ShortHash(prefix) => {
+                for height in (0..=view.tip_height()).rev().take(SHORT_HASH_DEPTH) {
+                    if view.read_record(height)?.hash.0.starts_with(&prefix.to_be_bytes()) {
+                        return Ok(Some(height));
+                    }
+                }
+                Ok(None)
+            }
         }
     }
 }
@@ -100,8 +115,11 @@ impl FromStr for BlockSelector {
     type Err = ApiError;
 
     fn from_str(text: &str) -> Result<Self, ApiError> {
+        if let (SHORT_HASH_LENGTH, Ok(prefix)) = (text.len(), u64::from_str_radix(text, 16)) {
+            return Ok(Self::ShortHash(prefix));
+        }
         text.parse().map(Self::Hash).or_else(|_| text.parse().map(Self::Height)).map_err(|_| {
-            let message = format!("block {text:?} is neither a height nor a hash of 64 hexadecimal digits");
+            let message = format!("block {text:?} is neither a height nor a hash of {SHORT_HASH_LENGTH} or 64 hexadecimal digits");
             ApiError::new(StatusCode::BAD_REQUEST, message)
         })
     }
@@ -159,8 +177,13 @@ pub(super) async fn find_block(
     text: &str,
 ) -> Result<BlockDetails, ApiError> {
     let selector = text.parse()?;
-    search_chain(node, snapshot, format!("block {text}"), move |view| read_block_details(view, selector))
-        .await
+    let subject = match selector {
+        BlockSelector::ShortHash(_) => {
+            format!("a block with short hash {text} and a depth below {SHORT_HASH_DEPTH}")
+        }
+        _ => format!("block {text}"),
+    };
+    search_chain(node, snapshot, subject, move |view| read_block_details(view, selector)).await
 }
 
 /// Returns what `search` finds in the chain of `snapshot`. Errors call it `subject`.

@@ -23,7 +23,9 @@ pub(super) fn build_registry(node: &NodeHandle, server_metrics: &ServerMetrics) 
 }
 
 pub(super) async fn get_metrics(State(state): State<Arc<HttpState>>) -> impl IntoResponse {
-    let mut text = String::new();
+    let (node, mut text) = (&state.node, String::new());
+    node.metrics().ready.set(node.find_unready_reason(&node.load_snapshot()).is_none().into());
+    node.metrics().peer_list_version.set(node.peer_list().get_version().try_into().unwrap_or(i64::MAX));
     encode(&mut text, &state.registry).expect("writing to a string cannot fail");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
@@ -41,7 +43,8 @@ fn encode_metric(
 }
 
 /// Returns a size from Linux's `/proc/self/status`.
-fn find_status_bytes(status: &str, field: &str) -> Option<i64> {
+pub(super) fn read_status_bytes(field: &str) -> Option<i64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let line = status.lines().find_map(|line| line.strip_prefix(field))?;
     Some(line.trim().strip_suffix(" kB")?.parse::<i64>().ok()? * 1024)
 }
@@ -50,12 +53,11 @@ impl Collector for ProcessCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
         let cpu_seconds = ConstCounter::new(cpu_time::ProcessTime::now().as_duration().as_secs_f64());
         encode_metric(&mut encoder, "process_cpu_seconds", "User and system CPU time.", cpu_seconds)?;
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         for (field, name, help) in [
             ("VmRSS:", "process_resident_memory_bytes", "Resident memory, mapped chain files included."),
             ("RssAnon:", "process_private_memory_bytes", "Resident memory that no file backs."),
         ] {
-            if let Some(byte_count) = find_status_bytes(&status, field) {
+            if let Some(byte_count) = read_status_bytes(field) {
                 encode_metric(&mut encoder, name, help, ConstGauge::new(byte_count))?;
             }
         }

@@ -8,7 +8,10 @@ mod metrics;
 mod status_page;
 mod transactions;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Router,
@@ -49,6 +52,8 @@ const MAXIMUM_HEADER_BYTES: usize = 32 << 10;
 
 struct HttpState {
     node: NodeHandle,
+    server_metrics: ServerMetrics,
+    start_time: Instant,
     traffic: TrafficHistory,
     registry: Registry,
 }
@@ -56,7 +61,8 @@ struct HttpState {
 /// Serves HTTP/1.1 on `listener`. Dropping the future closes the listener and every connection.
 pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: ServerMetrics) {
     let registry = metrics::build_registry(&node, &server_metrics);
-    let state = Arc::new(HttpState { node, traffic: TrafficHistory::new(server_metrics), registry });
+    let traffic = TrafficHistory::new(server_metrics.clone());
+    let state = Arc::new(HttpState { node, server_metrics, start_time: Instant::now(), traffic, registry });
     let router = Router::new()
         .route("/", get(status_page::get_status_page))
         .route("/block", get(status_page::get_block_page))

@@ -21,7 +21,7 @@ use tokio::{
 use super::{
     PeerError, Violation,
     link::{Link, LinkReader, LinkWriter},
-    protocol::{Announcement, MAXIMUM_PENDING_REQUESTS, Message, PeerRequest, PeerResponse},
+    protocol::{Announcement, GossipAddress, MAXIMUM_PENDING_REQUESTS, Message, PeerRequest, PeerResponse},
 };
 
 /// The number of keepalive messages per timeout.
@@ -50,8 +50,8 @@ pub(crate) struct Peer {
     pub socket_address: SocketAddr,
     /// The authenticated address of an outbound peer.
     pub address: Option<PeerAddress>,
-    /// The unverified key in the `Hello` of the peer, if that has one.
-    pub advertised_key: OnceLock<PublicKey>,
+    /// The unverified address in the `Hello` of the peer, if that has one.
+    pub advertised_address: OnceLock<GossipAddress>,
     pub announcement: watch::Sender<Announcement>,
     pub pool_sequence: watch::Sender<u64>,
     /// The headers validated in the current attempt to follow this peer.
@@ -89,7 +89,7 @@ impl Peer {
             socket_address,
             is_clock_pending: AtomicBool::new(address.is_some()),
             address,
-            advertised_key: OnceLock::new(),
+            advertised_address: OnceLock::new(),
             announcement: watch::Sender::new(announcement),
             pool_sequence: watch::Sender::new(0),
             validated_header_count: AtomicU64::new(0),

@@ -213,7 +213,7 @@ impl PeerNetwork {
                 }
             }
             ConnectionEvent::Closed { peer_id, endpoint, error, duration } => {
-                self.context.chain.handle.remove_peer(peer_id);
+                self.context.chain.handle.record_disconnection(peer_id, &error);
                 if let Endpoint::Outbound(address) = &endpoint
                     && !matches!(error, PeerError::Evicted)
                 {
@@ -234,8 +234,8 @@ impl PeerNetwork {
         if let Some(address) = address {
             let was_stable = duration >= STABLE_DURATION || matches!(error, PeerError::Evicted);
             let failure_count = self.selector.book.record_disconnection(address, was_stable, Instant::now());
-            if self.selector.book.is_seed(address) {
-                self.context.chain.handle.record_seed_disconnection(address.key, error, !duration.is_zero());
+            if duration.is_zero() {
+                self.context.chain.handle.record_failed_dial(address, error);
             }
             if self.selector.book.is_seed(address) && failure_count >= 4 && failure_count.is_power_of_two() {
                 tracing::warn!(peer = name, failure_count, %error, "cannot stay connected to a seed");
@@ -275,7 +275,7 @@ impl PeerNetwork {
         self.next_peer_id += 1;
         let (peer, driver) =
             Peer::new(self.next_peer_id, socket_address, address, hello.announcement, latency);
-        hello.advertised_address.map(|gossip| peer.advertised_key.set(gossip.key));
+        hello.advertised_address.map(|gossip| peer.advertised_address.set(gossip));
         let (context, relay, timeout) = (self.context.clone(), self.relay.clone(), self.config.timeout);
         let tip_work = context.chain.handle.load_snapshot().tip().work;
         if let Some(evicted) = self.selector.select_eviction(&self.list_peers(), &peer, tip_work) {

@@ -64,6 +64,7 @@ pub(crate) struct TransactionPool {
 
 impl TransactionPool {
     pub fn new(metrics: &NodeMetrics, seed: u64) -> Self {
+        metrics.pool_byte_limit.set(source::SHARED_BYTE_LIMIT as i64);
         Self {
             state: Mutex::new(State { epoch: seed, ..State::default() }),
             changes: Notify::new(),

@@ -13,7 +13,7 @@ pub use self::{
 };
 pub(crate) use self::{
     monitor::{ReadinessMonitor, record_announcement},
-    problems::ProblemGauges,
+    problems::{ClearedProblem, ProblemMetrics},
     seed_reports::{ClockVerdict, SeedReports, TimeSample},
     watchdog::{ChainProgress, run_watchdog},
 };

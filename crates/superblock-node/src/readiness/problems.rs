@@ -1,9 +1,12 @@
 //! What is currently wrong with a node. The log, the metrics and the HTTP API all read this one set.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{collections::BTreeMap, fmt::Display, time::Instant};
 
-use prometheus_client::metrics::{family::Family, gauge::Gauge};
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 use tokio::sync::watch;
+
+use crate::NodeMetrics;
 
 /// What a problem means for the node.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,7 +45,7 @@ macro_rules! define_problems {
 }
 
 define_problems! {
-    /// A commit or the peer network's task makes no progress, or the process has just been paused.
+    /// A commit, the peer network or the proof server makes no progress, or the process has just been paused.
     ChainStalled as "chain_stalled": Fault,
     /// Stored blocks are missing or corrupt, so the node cannot serve an audit.
     CorruptHistory as "corrupt_history": Fault,
@@ -80,24 +83,45 @@ define_problems! {
     ReloadFailed as "reload_failed": Warning,
 }
 
-/// The gauge of each problem, by its code.
-pub(crate) type ProblemGauges = Family<[(&'static str, &'static str); 1], Gauge>;
+/// One metric for each problem, by its code.
+pub(crate) type ProblemMetrics<M> = Family<[(&'static str, &'static str); 1], M>;
+
+/// The last end of a fault or a warning.
+#[derive(Clone)]
+pub(crate) struct ClearedProblem {
+    pub message: String,
+    pub end_time: Instant,
+    /// How often the problem had begun by then.
+    pub report_count: u64,
+}
 
 /// The current problems, each with a message that gives its values.
 pub struct ProblemSet {
     messages: watch::Sender<BTreeMap<Problem, String>>,
-    gauges: ProblemGauges,
+    cleared_problems: Mutex<BTreeMap<Problem, ClearedProblem>>,
+    gauges: ProblemMetrics<Gauge>,
+    report_counts: ProblemMetrics<Counter>,
 }
 
 impl ProblemSet {
-    pub(crate) fn new(gauges: ProblemGauges) -> Self {
-        let problems = Self { messages: watch::Sender::default(), gauges };
-        Problem::ALL.iter().for_each(|problem| problems.set_gauge(*problem, false));
+    pub(crate) fn new(metrics: &NodeMetrics) -> Self {
+        let problems = Self {
+            messages: watch::Sender::default(),
+            cleared_problems: Mutex::default(),
+            gauges: metrics.problems.clone(),
+            report_counts: metrics.problem_report_counts.clone(),
+        };
+        for problem in Problem::ALL {
+            problems.record_metrics(*problem, false);
+        }
         problems
     }
 
-    fn set_gauge(&self, problem: Problem, is_present: bool) {
-        self.gauges.get_or_create(&[("code", problem.get_code())]).set(is_present.into());
+    /// Returns how often `problem` has begun.
+    fn record_metrics(&self, problem: Problem, is_present: bool) -> u64 {
+        let label = [("code", problem.get_code())];
+        self.gauges.get_or_create(&label).set(is_present.into());
+        self.report_counts.get_or_create(&label).inc_by(is_present.into()) + u64::from(is_present)
     }
 
     /// Adds `problem` or replaces its message. Only the addition is logged.
@@ -118,13 +142,18 @@ impl ProblemSet {
     /// Reports `problem` if `message` is set, and clears it otherwise.
     pub fn update_problem(&self, problem: Problem, message: Option<String>) {
         let is_changed = self.messages.send_if_modified(|messages| {
-            let was_present = match &message {
-                Some(message) => messages.insert(problem, message.clone()).is_some(),
-                None => messages.remove(&problem).is_some(),
+            let previous_message = match &message {
+                Some(message) => messages.insert(problem, message.clone()),
+                None => messages.remove(&problem),
             };
-            let is_changed = was_present != message.is_some();
+            let is_changed = previous_message.is_some() != message.is_some();
             if is_changed {
-                self.set_gauge(problem, message.is_some());
+                let report_count = self.record_metrics(problem, message.is_some());
+                if let Some(message) = previous_message.filter(|_| problem.get_severity() != Severity::Stage)
+                {
+                    let cleared = ClearedProblem { message, end_time: Instant::now(), report_count };
+                    self.cleared_problems.lock().insert(problem, cleared);
+                }
             }
             is_changed
         });
@@ -142,6 +171,10 @@ impl ProblemSet {
     pub fn describe_problems(&self) -> Vec<String> {
         let describe = |(problem, message): (&Problem, &String)| format!("{}: {message}", problem.get_code());
         self.messages.borrow().iter().map(describe).collect()
+    }
+
+    pub(crate) fn list_cleared_problems(&self) -> BTreeMap<Problem, ClearedProblem> {
+        self.cleared_problems.lock().clone()
     }
 
     /// Returns whether `problem` is present.

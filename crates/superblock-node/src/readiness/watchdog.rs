@@ -59,11 +59,12 @@ impl Drop for MonitoredOperation<'_> {
     }
 }
 
-/// The tasks without which the tip cannot follow the network.
+/// The tasks without which the tip cannot follow the network, or reach a wallet.
 #[derive(Default)]
 pub(crate) struct ChainProgress {
     pub commit: ProgressMonitor,
     pub peer_network: ProgressMonitor,
+    pub proof_server: ProgressMonitor,
     pub lease: ReadinessLease,
 }
 
@@ -77,10 +78,14 @@ pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
         tokio::select! {
             Ok(()) = changes.changed() => {}
             _ = ticks.tick() => {
-                let stalls = [("a commit", &progress.commit), ("the peer network", &progress.peer_network)]
-                    .map(|(name, monitor)| {
-                        Some(format!("{name} has made no progress for {} s", monitor.record_tick()?.as_secs()))
-                    });
+                let stalls = [
+                    ("a commit", &progress.commit),
+                    ("the peer network", &progress.peer_network),
+                    ("the proof server", &progress.proof_server),
+                ]
+                .map(|(name, monitor)| {
+                    Some(format!("{name} has made no progress for {} s", monitor.record_tick()?.as_secs()))
+                });
                 let is_deciding = progress.peer_network.idle_tick_count.load(Relaxed) <= RENEWAL_TICK_COUNT;
                 renewal_times = is_deciding.then(|| (Instant::now(), SystemTime::now()));
                 recovery_tick_count = match progress.lease.is_expired() {
@@ -111,7 +116,7 @@ mod tests {
     use crate::{Node, NodeConfig, Snapshot};
 
     #[tokio::test]
-    async fn stalled_commit_ends_readiness_until_it_finishes() {
+    async fn stalled_commit_or_server_ends_readiness_until_it_finishes() {
         let (directory, consensus) =
             (tempfile::tempdir().unwrap(), Consensus::new(Parameters::default()).unwrap());
         let node = Node::start(NodeConfig::new(NetworkFile::new(consensus), directory.path())).await.unwrap();
@@ -157,6 +162,7 @@ mod tests {
                 assert!(request_readiness(&node));
                 lease.renew_lease((Instant::now() - ages.0, SystemTime::now() - ages.1));
                 assert_eq!((request_readiness(&node), handle.load_snapshot().is_ready()), (false, true));
+                assert_eq!(handle.find_unready_reason(&handle.load_snapshot()), Some(Problem::ChainStalled));
                 handle.wait_for_snapshot(|snapshot| !snapshot.is_ready()).await;
                 assert_eq!(
                     (request_readiness(&node), handle.problems().get_reason()),

@@ -72,6 +72,10 @@ impl BoundSocket {
         Ok(Self(socket, state))
     }
 
+    pub(super) fn clone_descriptor(&self) -> io::Result<std::os::fd::OwnedFd> {
+        self.0.try_clone().map(Into::into)
+    }
+
     /// Registers the socket with the current runtime.
     pub(super) fn register(self, metrics: ServerMetrics) -> io::Result<DatagramSocket> {
         Ok(DatagramSocket {

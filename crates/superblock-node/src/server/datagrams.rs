@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use superblock_wire::{
     Request,
     datagram::{
-        DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_BODY_LENGTH, is_query_request, split_body,
+        DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_BODY_LENGTH, PeerRequest,
+        is_query_request, split_body,
     },
     encode,
 };
@@ -67,6 +68,14 @@ impl DatagramService {
                 let Some(mut request) = DatagramRequest::decode(datagram) else {
                     return self.server.metrics.record_datagrams(DatagramOutcome::Invalid, 1);
                 };
+                if matches!(request, DatagramRequest::Claim { .. }) && PeerRequest::decode(datagram).is_none()
+                {
+                    self.server.metrics.clients().record_datagram(
+                        path.client,
+                        request.get_tag().session,
+                        now,
+                    );
+                }
                 let is_valid =
                     |cookie| self.responder.verify_cookie(cookie, path.client, now - self.start_time);
                 let class =

@@ -6,13 +6,17 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family, histogram::Histogram},
+    metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram},
     registry::Registry,
 };
 use superblock_wire::Request;
 
-use super::{connection_table::TableMetrics, relay::RelayMetrics, scheduler::Class};
+use super::{
+    ListStatus, client_counter::ClientCounter, connection_table::TableMetrics, relay::RelayMetrics,
+    scheduler::Class,
+};
 use crate::metrics::create_duration_histogram;
 
 type Label = [(&'static str, &'static str); 1];
@@ -55,10 +59,11 @@ pub(super) enum Event {
     UnknownTip,
     UnsegmentedReply,
     DiskWait,
+    KernelDrop,
 }
 
 /// The name and help of each counter, in the order of the variants of [`Event`].
-const EVENT_DESCRIPTIONS: [(&str, &str); 8] = [
+const EVENT_DESCRIPTIONS: [(&str, &str); 9] = [
     ("datagram_reply_bytes", "Bytes of sent datagrams"),
     ("claim_signatures", "Signed batches of claims"),
     ("missing_stripes", "Claims that were sent without the requested stripe"),
@@ -67,6 +72,7 @@ const EVENT_DESCRIPTIONS: [(&str, &str); 8] = [
     ("unknown_tips", "Batches for a tip that the node does not serve"),
     ("unsegmented_replies", "Replies that the kernel accepted only without segmentation offload"),
     ("disk_waits", "Long turns of the scheduler with a major page fault"),
+    ("kernel_dropped_datagrams", "Datagrams that the full receive buffer or the flood filter dropped"),
 ];
 
 fn get_request_label(request: &Request) -> &'static str {
@@ -92,16 +98,24 @@ fn get_request_label(request: &Request) -> &'static str {
 /// The requests of clients, by outcome. A TCP connection counts as one.
 #[derive(Clone, Copy)]
 pub(crate) struct RequestCounts {
+    /// Calls of wallets, however many requests each one made.
+    pub client_count: u64,
     pub claim_count: u64,
+    pub relay_count: u64,
     pub data_count: u64,
     pub connection_count: u64,
     /// Dropped datagrams, and connections that were closed for overload or evicted.
     pub refused_count: u64,
+    pub kernel_drop_count: u64,
 }
 
 impl RequestCounts {
     pub fn count_answered(self) -> u64 {
-        self.claim_count + self.data_count + self.connection_count
+        self.claim_count + self.relay_count + self.data_count + self.connection_count
+    }
+
+    pub fn count_unanswered(self) -> u64 {
+        self.refused_count + self.kernel_drop_count
     }
 }
 
@@ -110,10 +124,13 @@ impl Sub for RequestCounts {
 
     fn sub(self, earlier: Self) -> Self {
         Self {
+            client_count: self.client_count - earlier.client_count,
             claim_count: self.claim_count - earlier.claim_count,
+            relay_count: self.relay_count - earlier.relay_count,
             data_count: self.data_count - earlier.data_count,
             connection_count: self.connection_count - earlier.connection_count,
             refused_count: self.refused_count - earlier.refused_count,
+            kernel_drop_count: self.kernel_drop_count - earlier.kernel_drop_count,
         }
     }
 }
@@ -125,6 +142,9 @@ pub struct ServerMetrics(Arc<Metrics>);
 struct Metrics {
     table: TableMetrics,
     relay: RelayMetrics,
+    clients: ClientCounter,
+    list_status: Mutex<ListStatus>,
+    is_listed: Gauge,
     served_count: Counter,
     refused_counts: Family<Label, Counter>,
     request_seconds: Family<Label, Histogram, fn() -> Histogram>,
@@ -158,6 +178,9 @@ impl Default for ServerMetrics {
             event_counters: Default::default(),
             table,
             relay: RelayMetrics::default(),
+            clients: ClientCounter::default(),
+            list_status: Mutex::default(),
+            is_listed: Gauge::default(),
             served_count: Counter::default(),
             refused_counts,
             request_seconds: Family::new_with_constructor(create_duration_histogram),
@@ -183,6 +206,12 @@ impl ServerMetrics {
             registry.register(name, help, counter.clone());
         }
         self.0.relay.register(registry);
+        registry.register("clients", "Calls of wallets", self.0.clients.client_count.clone());
+        registry.register(
+            "listed",
+            "1 if the list that wallets use has the node's key",
+            self.0.is_listed.clone(),
+        );
         registry.register("job_cpu_seconds", "CPU time charged to clients", self.0.job_seconds.clone());
         registry.register("datagrams", "Received datagrams", datagram_counts.clone());
         registry.register("open_connections", "Open client connections", table.open_count.clone());
@@ -222,7 +251,10 @@ impl ServerMetrics {
     pub(crate) fn count_requests(&self) -> RequestCounts {
         let count_datagrams = |outcome: DatagramOutcome| self.0.datagram_counters[outcome as usize].get();
         RequestCounts {
-            claim_count: count_datagrams(DatagramOutcome::Claim) + count_datagrams(DatagramOutcome::Relay),
+            client_count: self.0.clients.client_count.get(),
+            kernel_drop_count: self.0.event_counters[Event::KernelDrop as usize].get(),
+            claim_count: count_datagrams(DatagramOutcome::Claim),
+            relay_count: count_datagrams(DatagramOutcome::Relay),
             data_count: count_datagrams(DatagramOutcome::Data)
                 + count_datagrams(DatagramOutcome::Unavailable),
             connection_count: self.served_connection_count(),
@@ -234,6 +266,19 @@ impl ServerMetrics {
 
     fn get_refusal_counter(&self, refusal: Refusal) -> Counter {
         self.0.refused_counts.get_or_create_owned(&[("reason", REFUSAL_LABELS[refusal as usize])])
+    }
+
+    pub(crate) fn get_list_status(&self) -> ListStatus {
+        self.0.list_status.lock().clone()
+    }
+
+    pub(super) fn record_list_status(&self, status: ListStatus) {
+        self.0.is_listed.set(status.has_local_key.into());
+        *self.0.list_status.lock() = status;
+    }
+
+    pub(super) fn clients(&self) -> &ClientCounter {
+        &self.0.clients
     }
 
     pub(super) fn relay(&self) -> &RelayMetrics {

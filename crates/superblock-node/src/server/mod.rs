@@ -8,6 +8,7 @@
 
 mod cache;
 mod cached_view;
+mod client_counter;
 mod connection;
 pub(crate) mod connection_table;
 mod datagram_socket;
@@ -15,6 +16,7 @@ mod datagrams;
 mod limits;
 pub(crate) mod listener;
 mod metrics;
+mod monitor;
 mod relay;
 mod scheduler;
 mod source;
@@ -37,7 +39,6 @@ use tokio::{
     time::sleep,
 };
 
-pub(crate) use self::metrics::RequestCounts;
 use self::{
     connection_table::ConnectionTable,
     datagrams::DatagramService,
@@ -53,6 +54,7 @@ pub use self::{
     listener::{ServerSockets, bind_listener},
     metrics::ServerMetrics,
 };
+pub(crate) use self::{metrics::RequestCounts, monitor::ListStatus};
 use crate::{NodeHandle, chain_service::run_blocking, descriptors::fit_client_count};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -139,11 +141,13 @@ fn spawn_tasks(
     core_count: usize,
 ) -> std::io::Result<JoinSet<()>> {
     let directory_task = relay::maintain_directory(server.clone());
+    let monitor_task = monitor::monitor_server(server.clone(), sockets.datagram_socket.clone_descriptor()?);
     let service =
         DatagramService::new(server.clone(), sockets.datagram_socket.register(server.metrics.clone())?);
     let workers = Workers::new(service, core_count);
     let mut tasks = JoinSet::from_iter((0..core_count).map(|index| workers.clone().run_worker(index == 0)));
     tasks.spawn(directory_task);
+    tasks.spawn(monitor_task);
     tasks.spawn(relay::start_batches(server.clone()));
     tasks.spawn(workers.shed_load());
     let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());

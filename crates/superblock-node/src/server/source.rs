@@ -111,9 +111,7 @@ impl TipSource for NodeSource {
     }
 
     fn is_ready(&self) -> bool {
-        self.snapshot.is_ready() && !self.server.node.progress().lease.is_expired()
-// The watchdog ends readiness before it renews an expired lease.
-&& self.server.node.load_snapshot().is_ready()
+        self.server.node.is_ready(&self.snapshot)
     }
 
     fn get_list_version(&self) -> u64 {

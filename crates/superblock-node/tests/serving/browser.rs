@@ -2,9 +2,10 @@
 
 use std::{path::Path, time::Duration};
 
+use futures_util::future::join_all;
 use superblock_chain::{ChainView, Consensus, Parameters};
 use superblock_node::{Node, NodeConfig, NodeHandle, PeerConfig, Problem, http, server::*};
-use superblock_wire::{NetworkFile, Request};
+use superblock_wire::{NetworkFile, PeerAddress, Request};
 
 use crate::{datagrams::Client, fixture::*, webdriver::Browser};
 
@@ -55,17 +56,18 @@ async fn each_defect_replaces_the_healthy_banner() {
     problems.clear_problem(Problem::ReloadFailed);
     problems.clear_problem(Problem::CorruptHistory);
     browser.wait_for_text(".banner h2", "Healthy").await;
+    browser.wait_for_text("#problems", "heights 1 to 9").await;
     fixture.publisher.publish_chain(false).unwrap();
     wait_for_unhealthy(&browser, "Not ready: catching_up", "catching_up").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[ignore = "needs Chromium"]
-async fn claims_count_as_clients_and_refusals_as_overload() {
+async fn a_client_counts_once_and_refusals_count_as_overload() {
     let limits = ServerLimits { handshake_queue_timeout: Duration::ZERO, ..create_limits() };
     let (fixture, browser) = open_healthy_page(limits);
-    let client = Client::connect(&fixture).await;
-    for _ in 0..20 {
+    let clients = join_all((0..5).map(|_| Client::connect(&fixture))).await;
+    for client in clients.iter().cycle().take(20) {
         client.request_claim(None).await;
     }
     for (headline, detail) in
@@ -74,7 +76,7 @@ async fn claims_count_as_clients_and_refusals_as_overload() {
         assert!(fixture.connect(&Request::Claim).await.is_err());
         wait_for_unhealthy(&browser, headline, detail).await;
     }
-    assert_eq!(browser.read_text("#summary div:nth-child(2) .value"), "20");
+    assert_eq!(browser.read_text("#summary div:nth-child(2) .value"), "5");
     wait_until(async || browser.evaluate_expression("!!document.querySelector('rect.refused')") == true)
         .await;
 }
@@ -134,6 +136,9 @@ async fn the_proof_and_the_blocks_are_shown_at_any_width() {
         assert_eq!(point_count, snapshot.prover().proof().headers().len());
         assert_eq!(browser.evaluate_expression(HAS_OVERFLOW), false);
         let hash = snapshot.view().read_record(77).unwrap().hash;
+        let short_hash = browser.evaluate_expression("document.querySelector('#blocks code').textContent");
+        browser.type_text("input", &format!("{}\n", short_hash.as_str().unwrap()));
+        browser.wait_for_text("#block h2", &format!("Block {BLOCK_COUNT}")).await;
         browser.type_text("input", &format!(" {hash} "));
         for (selector, height) in
             [("button", 77), ("[rel=prev]", 76), ("[rel=next]", 77), ("#interlink tr:last-child a", 0)]
@@ -179,7 +184,61 @@ async fn a_peer_has_one_row_with_its_state() {
         peer.shut_down().await.unwrap();
         browser.wait_for_text("#peers .fault", "unreachable").await;
         browser.wait_for_text(".banner", "1 of 1 seeds are unreachable").await;
+        set_tip_age(node.handle(), 9000);
+        browser.wait_for_text("#peers", "last connected 2 h ago, last attempt failed").await;
         browser.set_width(320);
         assert_eq!(browser.evaluate_expression(HAS_OVERFLOW), false);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs Chromium"]
+async fn a_lost_peer_that_is_no_seed_keeps_its_row() {
+    let (browser, directories) = (Browser::start(), [0; 2].map(|_| tempfile::tempdir().unwrap()));
+    let node = start_node(directories[0].path(), true).await;
+    let peer = start_node(directories[1].path(), true).await;
+    peer.handle().replace_seeds(vec![node.address().clone()]);
+    browser.open_page(node.http_address().unwrap());
+    browser.wait_for_text("#peers td", "both").await;
+    let expected_address = peer.address().to_socket_address().unwrap().to_string();
+    peer.shut_down().await.unwrap();
+    browser.wait_for_text("#summary", "0 in sync, 1 unreachable").await;
+    assert_eq!(browser.read_text("#peers .address"), expected_address);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn a_silent_listed_peer_is_reported_with_its_port_on_one_line() {
+    let (fixture, browser) = open_healthy_page(ServerLimits::default());
+    browser.wait_for_text("#list", "lacks this node's key").await;
+    let socket = std::net::UdpSocket::bind(FREE_ADDRESS).unwrap();
+    let peer =
+        PeerAddress::from_key_pair(&superblock_wire::KeyPair::generate(), socket.local_addr().unwrap());
+    let network = NetworkFile::new(fixture.consensus.clone());
+    fixture.node.peer_list().set_configured_peers(&network, &[fixture.address.clone(), peer]);
+    wait_for_unhealthy(&browser, "Ready, with warnings", "1 of 1 listed peers do not answer by UDP").await;
+    for width in [1280, 940, 320] {
+        browser.set_width(width);
+        let layout = browser.evaluate_expression(&format!(
+            "(document.querySelector('.address span').textContent = 'x'.repeat(250),
+                [document.querySelector('.port').getClientRects().length, {HAS_OVERFLOW}])"
+        ));
+        assert_eq!(layout, serde_json::json!([1, false]), "width {width}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn datagrams_that_the_kernel_drops_count_as_overload() {
+    let (browser, sockets) = (Browser::start(), ServerSockets::bind(FREE_ADDRESS).unwrap());
+    let sender = std::net::UdpSocket::bind(FREE_ADDRESS).unwrap();
+    // No server reads the socket yet, and its buffer holds at most 8 MiB.
+    for _ in 0..10_000 {
+        sender.send_to(&[0; 1200], sockets.address()).unwrap();
+    }
+    let fixture = Fixture::start_with_sockets(create_limits(), sockets);
+    set_tip_age(&fixture.node, 0);
+    browser.open_page(fixture.http_address);
+    wait_for_unhealthy(&browser, "Overloaded", "The kernel dropped").await;
 }

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use superblock_chain::{ChainView, Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
+use superblock_node::Problem;
 use superblock_proof::Proof;
 use ureq::http::{Request, Response, header};
 
@@ -37,6 +38,30 @@ async fn status_health_and_metrics_follow_the_snapshot() {
 }
 
 #[tokio::test]
+async fn every_metric_of_the_alert_rules_is_exported() {
+    let fixture = Fixture::start(create_limits());
+    let metrics = String::from_utf8(fixture.get_http("/metrics").await.into_body()).unwrap();
+    let exported_names = Vec::from_iter(metrics.lines().filter_map(|line| line.split([' ', '{']).next()));
+    let rules =
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml")).unwrap();
+    let words = rules.split(|character: char| !character.is_ascii_alphabetic() && character != '_');
+    for name in words.filter(|word| word.starts_with("superblock_")) {
+        assert!(exported_names.contains(&name), "the node does not export {name}");
+    }
+    assert_eq!(fixture.read_metric("superblock_reorg_depth_bucket{le=\"16.0\"}").await, 0.0);
+}
+
+#[tokio::test]
+async fn a_problem_between_two_scrapes_is_counted() {
+    let fixture = Fixture::start(create_limits());
+    for message in [Some("for 3 s"), Some("for 4 s"), None] {
+        fixture.node.problems().update_problem(Problem::ChainStalled, message.map(str::to_owned));
+    }
+    assert_eq!(fixture.read_metric("superblock_problem{code=\"chain_stalled\"}").await, 0.0);
+    assert_eq!(fixture.read_metric("superblock_problem_reports_total{code=\"chain_stalled\"}").await, 1.0);
+}
+
+#[tokio::test]
 async fn a_block_is_found_by_height_and_by_hash_until_it_is_orphaned() {
     let fixture = Fixture::start(create_limits());
     let view = fixture.node.load_snapshot().view().clone();
@@ -52,7 +77,7 @@ async fn a_block_is_found_by_height_and_by_hash_until_it_is_orphaned() {
         assert_eq!(block["transactions"], json!([create_transaction(0, height).compute_id()]));
         let interlink = block["interlink"].as_array().unwrap();
         assert_eq!([&interlink[0]["height"], &interlink.last().unwrap()["height"]], [height - 1, 0]);
-        for text in [hash.to_string(), hash.to_string().to_uppercase()] {
+        for text in [hash.to_string(), hash.to_string().to_uppercase(), format!("{hash:.16}")] {
             assert_eq!(parse_json(fixture.get_http(&format!("/v1/blocks/{text}")).await, 200), block);
         }
     }

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use superblock_chain::ChainView;
 
 use super::{
-    format::{format_age, format_timestamp, render_block_link, render_short_hash, render_table},
+    format::{format_age, format_count, format_timestamp, render_block_link, render_table},
     render_page,
 };
 use crate::http::{
@@ -53,7 +53,7 @@ fn render_block(block: &BlockDetails, tip_height: u64, now: u64) -> Markup {
         @for ancestor in interlink {
             tr {
                 td { (render_block_link(ancestor.height, ancestor.hash)) }
-                td { (render_short_hash(ancestor.hash)) }
+                td.text { code { (ancestor.hash) } }
                 td { (ancestor.level) }
             }
         }
@@ -71,9 +71,9 @@ fn render_block(block: &BlockDetails, tip_height: u64, now: u64) -> Markup {
             dl {
                 dt { "Hash" } dd { code { (reference.hash) } }
                 dt { "Mined" } dd { (format_timestamp(*timestamp)) ", " (format_age(*timestamp, now)) }
-                dt { "Blocks below the tip" } dd { (tip_height - reference.height) }
+                dt { "Blocks below the tip" } dd { (format_count(tip_height - reference.height)) }
                 dt { "Level" } dd { (level) }
-                dt { "Cumulative work" } dd { (reference.work) }
+                dt { "Cumulative work" } dd { (format_count(reference.work)) }
             }
         }
         section #transactions {

@@ -4,16 +4,21 @@ use maud::{Markup, html};
 use superblock_chain::ChainView;
 
 use super::{
-    format::{format_age, format_timestamp},
+    format::{format_age, format_count, format_timestamp},
     peers::PeerTable,
     traffic::RECENT_DURATION,
 };
-use crate::{NodeHandle, Snapshot, server::RequestCounts};
+use crate::{
+    NodeHandle, Snapshot,
+    server::{ListStatus, RequestCounts},
+};
 
 /// The block intervals after which a tip is stale, as in `deploy/alerts.yml`.
 const STALE_INTERVAL_COUNT: u64 = 30;
 /// The share of refused requests from which overload is a fault and not a warning.
 const OVERLOAD_PERCENT: f64 = 5.0;
+/// The used share of the pool from which it is about to evict, as in `deploy/alerts.yml`.
+const FULL_POOL_PERCENT: i64 = 90;
 
 /// A result of a check. `Ord` puts the most severe last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,26 +40,35 @@ pub(super) struct Health {
     messages: Vec<String>,
 }
 
+pub(super) fn compute_pool_percent(node: &NodeHandle) -> i64 {
+    100 * node.metrics().pool_byte_count.get() / node.metrics().pool_byte_limit.get()
+}
+
 impl Health {
     pub fn assess_node(
         node: &NodeHandle,
         snapshot: &Snapshot,
         peers: &PeerTable,
+        list: &ListStatus,
         recent_counts: RequestCounts,
         now: u64,
     ) -> Self {
         let problems = node.problems();
         let mut health =
             Self { severity: Severity::Healthy, headline: "Healthy".into(), messages: Vec::new() };
-        // A fault precedes the snapshot that ends the readiness.
-        if !snapshot.is_ready() || problems.has_fault() {
-            health
-                .raise_severity(Severity::Fault, &format!("Not ready: {}", problems.get_reason().get_code()));
+        if let Some(reason) = node.find_unready_reason(snapshot) {
+            health.raise_severity(Severity::Fault, &format!("Not ready: {}", reason.get_code()));
         }
         health.messages = problems.describe_problems();
         health.check_tip_age(snapshot, now);
         health.check_refusals(recent_counts);
-        let (unreachable_count, seed_count) = (peers.count_unreachable(), peers.seed_count);
+        health.check_relay(list);
+        if let percent @ FULL_POOL_PERCENT.. = compute_pool_percent(node) {
+            health
+                .messages
+                .push(format!("The transaction pool is {percent}% full. A full pool evicts transactions."));
+        }
+        let (unreachable_count, seed_count) = (peers.unreachable_seed_count, peers.seed_count);
         if 2 * unreachable_count > seed_count {
             health.messages.push(format!("{unreachable_count} of {seed_count} seeds are unreachable."));
         }
@@ -82,19 +96,38 @@ impl Health {
     }
 
     fn check_refusals(&mut self, counts: RequestCounts) {
-        if counts.refused_count == 0 {
+        let (refused_count, kernel_count) = (counts.count_unanswered(), counts.kernel_drop_count);
+        if refused_count == 0 {
             return;
         }
-        let total_count = counts.count_answered() + counts.refused_count;
-        let percent = 100.0 * counts.refused_count as f64 / total_count as f64;
+        let total_count = counts.count_answered() + refused_count;
+        let percent = 100.0 * refused_count as f64 / total_count as f64;
         if percent >= OVERLOAD_PERCENT {
             self.raise_severity(Severity::Fault, "Overloaded");
         }
-        self.messages.push(format!(
-            "The node refused {} of {total_count} requests ({percent:.1}%) in the last {} s.",
-            counts.refused_count,
+        let mut message = format!(
+            "The node refused {} of {} requests ({percent:.1}%) in the last {} s.",
+            format_count(refused_count),
+            format_count(total_count),
             RECENT_DURATION.as_secs()
-        ));
+        );
+        if kernel_count > 0 {
+            message += &format!(
+                " The kernel dropped {} of those: the UDP receive buffer was full, or a flood was filtered.",
+                format_count(kernel_count)
+            );
+        }
+        self.messages.push(message);
+    }
+
+    fn check_relay(&mut self, list: &ListStatus) {
+        let [silent_count, responsive_count] = [Some(false), Some(true)].map(|state| list.count_peers(state));
+        if silent_count > responsive_count {
+            self.messages.push(format!(
+                "{silent_count} of {} listed peers do not answer by UDP, so this node cannot relay their claims.",
+                list.peers.len()
+            ));
+        }
     }
 
     pub fn render_banner(&self, now: u64) -> Markup {

@@ -3,6 +3,7 @@
 mod blocks;
 mod format;
 mod health;
+mod node_details;
 mod overview;
 mod peers;
 mod traffic;

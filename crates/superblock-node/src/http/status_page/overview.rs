@@ -8,8 +8,9 @@ use superblock_chain::ChainView;
 use superblock_proof::Proof;
 
 use super::{
-    format::{format_age, render_age, render_block_link, render_short_hash, render_table},
-    health::Health,
+    format::{format_count, render_age, render_block_link, render_short_hash, render_table},
+    health::{Health, compute_pool_percent},
+    node_details::{render_cleared_problems, render_node_details},
     peers::PeerTable,
     render_page,
 };
@@ -19,7 +20,7 @@ use crate::{
     http::HttpState,
 };
 
-const RECENT_BLOCK_COUNT: usize = 9;
+const RECENT_BLOCK_COUNT: usize = 12;
 /// The width of the proof's picture on a phone.
 const NARROW_WIDTH: f64 = 380.0;
 
@@ -27,38 +28,43 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
     let (node, snapshot) = (&state.node, state.node.load_snapshot());
     let (consensus, proof, tip) = (snapshot.view().consensus(), snapshot.prover().proof(), snapshot.tip());
     let now = node.clock().read_time().as_secs();
-    let (peers, counts) = (PeerTable::new(node, tip, now), state.traffic.count_recent_requests());
-    let health = Health::assess_node(node, &snapshot, &peers, counts, now);
+    let (list, counts) = (state.server_metrics.get_list_status(), state.traffic.count_recent_requests());
+    let peers = PeerTable::new(node, &list, tip, now);
+    let health = Health::assess_node(node, &snapshot, &peers, &list, counts, now);
+    let (refused_count, queued_count) =
+        (counts.count_unanswered(), node.metrics().pool_transaction_count.get());
+    let figures = [
+        (
+            "Tip",
+            render_block_link(tip.height, tip.hash),
+            html! { "mined " (render_age(proof.tip().header.timestamp, now)) },
+        ),
+        (
+            "Clients, last minute",
+            html! { (format_count(counts.client_count)) },
+            html! { span.fault[refused_count > 0] { (format_count(refused_count)) " requests refused" } },
+        ),
+        ("Connected peers", html! { a href="#peers" { (peers.count_connected()) } }, peers.render_counts()),
+        (
+            "Queued transactions",
+            html! { (format_count(queued_count.unsigned_abs())) },
+            html! { "pool " (compute_pool_percent(node)) "% full" },
+        ),
+    ];
     let content = html! {
         (health.render_banner(now))
         section #summary {
-            (render_figure("Tip", render_block_link(tip.height, tip.hash), format!("mined {}", format_age(proof.tip().header.timestamp, now))))
-            (render_figure("Clients, last minute", html! { (counts.claim_count + counts.connection_count) }, format!("{} refused", counts.refused_count)))
-            (render_figure("Peers", html! { (peers.count_connected()) }, format!("{} in sync, {} unreachable", peers.count_in_sync(), peers.count_unreachable())))
-            (render_figure("Queued transactions", html! { (node.metrics().pool_transaction_count.get()) }, "awaiting a block".to_owned()))
+            @for (name, value, note) in figures { div { p.note { (name) } p.value { (value) } p.note { (note) } } }
         }
         (state.traffic.render_section(counts))
         (render_recent_blocks(proof, now))
         (peers.render_section())
+        (render_cleared_problems(node))
         (render_reorgs(&node.list_reorgs(), now))
         (render_proof(proof))
-        section #chain {
-            h2 { "Chain" }
-            dl {
-                dt { "Tip hash" } dd { code { (tip.hash) } }
-                dt { "Cumulative work" } dd { (tip.work) }
-                dt { "Genesis hash" } dd { code { (consensus.genesis().hash) } }
-                dt { "Repairs since start" } dd { (node.metrics().repair_count.get()) }
-                dt { "Signed peer list" }
-                dd { @match node.peer_list().get_version() { 0 => "none", version => { "version " (version) } } }
-            }
-        }
+        (render_node_details(&state, &snapshot, &list))
     };
     render_page(&health.headline, &consensus.parameters().name, true, content)
-}
-
-fn render_figure(name: &str, value: Markup, note: String) -> Markup {
-    html! { div { p.note { (name) } p.value { (value) } p.note { (note) } } }
 }
 
 /// Lists the consecutive headers at the end of `proof`.
@@ -83,8 +89,8 @@ fn render_reorgs(reorgs: &[Reorg], now: u64) -> Markup {
             tr {
                 td { (render_age(*timestamp, now)) }
                 td { (depth) }
-                td { (fork_height) }
-                td { (old_tip.height) " " span.optional { (render_short_hash(old_tip.hash)) } }
+                td { a href={ "block?id=" (fork_height) } { (fork_height) } }
+                td title=(old_tip.hash) { (old_tip.height) }
                 td { (render_block_link(new_tip.height, new_tip.hash)) }
             }
         }

@@ -4,7 +4,6 @@ use std::cmp::{Ordering, Reverse};
 
 use maud::{Markup, html};
 use superblock_chain::BlockReference;
-use superblock_wire::{PeerAddress, PublicKey};
 
 use super::{
     format::{format_age, render_short_hash, render_table},
@@ -12,38 +11,29 @@ use super::{
 };
 use crate::{
     NodeHandle,
+    lost_peers::{LostPeer, PeerIdentity},
     peer::{Peer, protocol::SyncStatus},
+    server::ListStatus,
 };
 
-/// A node with enough peers stops retrying a seed, so an older failure says nothing about it.
+/// A node with enough peers stops retrying an address, so an older failure says nothing about it.
 const FAILURE_LIFETIME_SECONDS: u64 = 300;
 
 struct PeerRow {
-    address: String,
-    /// Only an outbound connection proves a key.
-    key: Option<PublicKey>,
-    direction: &'static str,
-    /// `None` for a seed that is not connected.
-    tip: Option<BlockReference>,
+    identity: PeerIdentity,
+    /// The direction and the claimed tip, if the peer is connected.
+    connection: Option<(&'static str, BlockReference)>,
+    /// Whether it answers the relay's probes, if it gets any.
+    is_responsive: Option<bool>,
     severity: Severity,
     state: String,
+    details: String,
 }
 
 pub(super) struct PeerTable {
     rows: Vec<PeerRow>,
     pub seed_count: usize,
-}
-
-fn format_address(address: &PeerAddress) -> String {
-    format!("{}:{}", address.host, address.port)
-}
-
-/// An inbound peer proves no key, so this relies on its `Hello`, or else on its IP address.
-fn is_same_node(outbound: &Peer, inbound: &Peer) -> bool {
-    match inbound.advertised_key.get() {
-        Some(key) => outbound.get_key() == Some(*key),
-        None => outbound.socket_address.ip().to_canonical() == inbound.socket_address.ip(),
-    }
+    pub unreachable_seed_count: usize,
 }
 
 fn describe_difference(tip: BlockReference, local_tip: BlockReference) -> Option<String> {
@@ -62,71 +52,113 @@ fn describe_peer(peer: &Peer, direction: &'static str, local_tip: BlockReference
     let difference = describe_difference(tip, local_tip);
     let defects = Vec::from_iter(difference.into_iter().chain((!is_ready).then(|| "not ready".to_owned())));
     PeerRow {
-        address: peer.address.as_ref().map_or_else(|| peer.socket_address.to_string(), format_address),
-        key: peer.get_key(),
-        direction,
-        tip: Some(tip),
+        identity: peer.into(),
+        connection: Some((direction, tip)),
+        is_responsive: None,
         severity: if defects.is_empty() { Severity::Healthy } else { Severity::Warning },
         state: if defects.is_empty() { "in sync".to_owned() } else { defects.join(", ") },
+        details: String::new(),
     }
 }
 
-impl PeerTable {
-    pub fn new(node: &NodeHandle, local_tip: BlockReference, now: u64) -> Self {
-        let (outbound, mut inbound): (Vec<_>, Vec<_>) =
-            node.list_connections().into_iter().partition(|peer| peer.is_outbound());
-        let mut rows = Vec::new();
-        for peer in &outbound {
-            let index = inbound.iter().position(|other| is_same_node(peer, other));
-            let direction = index.map(|index| inbound.remove(index)).map_or("out", |_| "both");
-            rows.push(describe_peer(peer, direction, local_tip));
-        }
-        rows.extend(inbound.iter().map(|peer| describe_peer(peer, "in", local_tip)));
-        let seeds = node.subscribe_seeds().borrow().clone();
-        for seed in seeds.iter().filter(|seed| outbound.iter().all(|peer| peer.get_key() != Some(seed.key))) {
-            let failure = node
-                .find_seed_failure(&seed.key)
-                .filter(|failure| now.abs_diff(failure.timestamp) <= FAILURE_LIFETIME_SECONDS);
-            rows.extend(failure.map(|failure| PeerRow {
-                address: format_address(seed),
-                key: Some(seed.key),
-                direction: "out",
-                tip: None,
-                // A full seed closes connections to admit others.
-                severity: if failure.was_connected { Severity::Warning } else { Severity::Fault },
-                state: format!(
-                    "{} (seen {}): {}",
-                    if failure.was_connected { "disconnected" } else { "unreachable" },
-                    format_age(failure.timestamp, now),
-                    failure.cause
-                ),
-            }));
-        }
-        rows.sort_by_key(|row| Reverse(row.severity == Severity::Fault));
-        Self { rows, seed_count: node.lock_seed_reports().count_seeds() }
+fn describe_connections(node: &NodeHandle, local_tip: BlockReference) -> Vec<PeerRow> {
+    let (outbound, mut inbound): (Vec<_>, Vec<_>) =
+        node.list_connections().into_iter().partition(|peer| peer.is_outbound());
+    let mut rows = Vec::new();
+    for peer in &outbound {
+        let identity = PeerIdentity::from(&**peer);
+        let index = inbound.iter().position(|other| identity.is_same_node(&PeerIdentity::from(&**other)));
+        let direction = index.map(|index| inbound.remove(index)).map_or("out", |_| "both");
+        rows.push(describe_peer(peer, direction, local_tip));
     }
+    rows.extend(inbound.iter().map(|peer| describe_peer(peer, "in", local_tip)));
+    rows
+}
 
-    pub fn count_unreachable(&self) -> usize {
-        self.rows.iter().filter(|row| row.severity == Severity::Fault).count()
+fn describe_unconnected_peer(identity: PeerIdentity, is_unreachable: bool, details: String) -> PeerRow {
+    let (severity, state) =
+        if is_unreachable { (Severity::Fault, "unreachable") } else { (Severity::Warning, "disconnected") };
+    PeerRow { identity, connection: None, is_responsive: None, severity, state: state.to_owned(), details }
+}
+
+fn describe_loss(LostPeer { disconnection_time, failure_time, cause, .. }: &LostPeer, now: u64) -> String {
+    let times = [("last connected", disconnection_time), ("last attempt failed", failure_time)];
+    let events =
+        times.iter().filter_map(|(event, time)| Some(format!("{event} {}", format_age((**time)?, now))));
+    format!("{}: {cause}", Vec::from_iter(events).join(", "))
+}
+
+impl PeerTable {
+    pub fn new(node: &NodeHandle, list: &ListStatus, local_tip: BlockReference, now: u64) -> Self {
+        let (mut rows, mut unreachable_seed_count) = (describe_connections(node, local_tip), 0);
+        let has_row = |rows: &[PeerRow], identity: &PeerIdentity| {
+            rows.iter().any(|row| row.identity.is_same_node(identity))
+        };
+        let is_responsive = |identity: &PeerIdentity| {
+            list.peers.iter().find(|(address, _)| Some(address.key) == identity.key)?.1
+        };
+        let mut lost_peers = node.lock_lost_peers().list_peers(now);
+        lost_peers.sort_by_key(|peer| peer.identity.key.is_none());
+        for peer in lost_peers {
+            let has_failed =
+                peer.failure_time.is_some_and(|time| now.abs_diff(time) <= FAILURE_LIFETIME_SECONDS);
+            // Nodes close connections to admit other peers, so one that still answers probes is not lost.
+            if !has_row(&rows, &peer.identity) && (has_failed || is_responsive(&peer.identity) != Some(true))
+            {
+                let is_unreachable = has_failed || is_responsive(&peer.identity) == Some(false);
+                unreachable_seed_count += usize::from(is_unreachable && peer.is_seed);
+                let details = describe_loss(&peer, now);
+                rows.push(describe_unconnected_peer(peer.identity, is_unreachable, details));
+            }
+        }
+        for (address, _) in list.peers.iter().filter(|peer| peer.1 == Some(false)) {
+            if !has_row(&rows, &address.into()) {
+                let details = "listed for wallets, but its probes by UDP time out".to_owned();
+                rows.push(describe_unconnected_peer(address.into(), true, details));
+            }
+        }
+        rows.iter_mut().for_each(|row| row.is_responsive = is_responsive(&row.identity));
+        rows.sort_by_cached_key(|PeerRow { identity, severity, connection, .. }| {
+            (
+                Reverse(*severity == Severity::Fault),
+                connection.is_none(),
+                identity.host.to_string(),
+                identity.port,
+            )
+        });
+        Self { rows, seed_count: node.lock_seed_reports().count_seeds(), unreachable_seed_count }
     }
 
     pub fn count_connected(&self) -> usize {
-        self.rows.iter().filter(|row| row.tip.is_some()).count()
+        self.rows.iter().filter(|row| row.connection.is_some()).count()
     }
 
-    pub fn count_in_sync(&self) -> usize {
-        self.rows.iter().filter(|row| row.severity == Severity::Healthy).count()
+    pub fn render_counts(&self) -> Markup {
+        let count_rows = |severity| self.rows.iter().filter(|row| row.severity == severity).count();
+        let unreachable_count = count_rows(Severity::Fault);
+        let disconnected_count = self.rows.len() - self.count_connected() - unreachable_count;
+        html! {
+            (count_rows(Severity::Healthy)) " in sync"
+            @if unreachable_count > 0 { ", " span.fault { (unreachable_count) " unreachable" } }
+            @if disconnected_count > 0 { ", " span.warning { (disconnected_count) " disconnected" } }
+        }
     }
 
     pub fn render_section(&self) -> Markup {
         let rows = html! {
-            @for row in &self.rows {
+            @for PeerRow { identity, connection, is_responsive, severity, state, details } in &self.rows {
                 tr {
-                    td { (row.address) }
-                    td { @if let Some(key) = row.key { code title=(key) { (format!("{key:.12}")) } } }
-                    td { (row.direction) }
-                    td { @if let Some(tip) = row.tip { (tip.height) " " span.optional { (render_short_hash(tip.hash)) } } }
-                    td.(row.severity.get_class()) { (row.state) }
+                    td.address { span { (identity.host) } span.port { ":" (identity.port) } }
+                    td.optional { @if let Some(key) = identity.key { code title=(key) { (format!("{key:.12}")) } } }
+                    td { @if let Some((direction, _)) = connection { (direction) } }
+                    td { @if let Some((_, tip)) = connection { (tip.height) " " span.optional { (render_short_hash(tip.hash)) } } }
+                    @match is_responsive {
+                        Some(true) => td.optional { "answers" },
+                        Some(false) if connection.is_some() => td.warning { span.narrow { "UDP " } "times out" },
+                        Some(false) => td.optional { "times out" },
+                        None => td {},
+                    }
+                    td.text { span.(severity.get_class()) { (state) } " " span.note { (details) } }
                 }
             }
         };
@@ -136,7 +168,7 @@ impl PeerTable {
                 @if self.rows.is_empty() {
                     p.note { "No peer is connected." }
                 } @else {
-                    (render_table(&["Address", "Key", "Direction", "Claimed tip", "State"], rows))
+                    (render_table(&["Address", "Key", "TCP", "Claimed tip", "UDP", "State"], rows))
                 }
             }
         }

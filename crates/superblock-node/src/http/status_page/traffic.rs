@@ -2,10 +2,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use cpu_time::ProcessTime;
 use maud::{Markup, html};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::format::{format_count, render_table};
 use crate::server::{RequestCounts, ServerMetrics};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -14,7 +16,26 @@ const INTERVAL_COUNT: usize = 120;
 /// The period of the rates and of the check for overload.
 pub(super) const RECENT_DURATION: Duration = Duration::from_secs(60);
 
-type Sample = (Instant, RequestCounts);
+#[derive(Clone, Copy)]
+struct Sample {
+    time: Instant,
+    cpu_time: ProcessTime,
+    counts: RequestCounts,
+}
+
+fn take_sample(metrics: &ServerMetrics) -> Sample {
+    Sample { time: Instant::now(), cpu_time: ProcessTime::now(), counts: metrics.count_requests() }
+}
+
+/// Returns the least of 1, 2, 5, 10, 20 and so on that is not below `rate`.
+fn round_up_scale(rate: f64) -> u64 {
+    let mut scales = (0..18).flat_map(|exponent| [1, 2, 5].map(|digit| digit * 10_u64.pow(exponent)));
+    scales.find(|scale| *scale as f64 >= rate).unwrap_or(u64::MAX)
+}
+
+fn format_rate(rate: f64) -> String {
+    if rate < 10.0 { format!("{rate:.1}") } else { format_count(rate.round() as u64) }
+}
 
 pub(in crate::http) struct TrafficHistory {
     metrics: ServerMetrics,
@@ -24,7 +45,7 @@ pub(in crate::http) struct TrafficHistory {
 
 impl TrafficHistory {
     pub fn new(metrics: ServerMetrics) -> Self {
-        Self { samples: Mutex::new([(Instant::now(), metrics.count_requests())].into()), metrics }
+        Self { samples: Mutex::new([take_sample(&metrics)].into()), metrics }
     }
 
     /// Samples the counters until the future is dropped.
@@ -32,35 +53,47 @@ impl TrafficHistory {
         loop {
             sleep(SAMPLE_INTERVAL).await;
             let mut samples = self.samples.lock();
-            samples.push_back((Instant::now(), self.metrics.count_requests()));
+            samples.push_back(take_sample(&self.metrics));
             if samples.len() > INTERVAL_COUNT + 1 {
                 samples.pop_front();
             }
         }
     }
 
-    /// Returns the requests of the last [`RECENT_DURATION`], rounded up to a sample.
-    pub(super) fn count_recent_requests(&self) -> RequestCounts {
+    /// Returns the start of the last [`RECENT_DURATION`], rounded up to a sample.
+    fn get_recent_start(&self) -> Sample {
         let samples = self.samples.lock();
-        let first = samples.iter().rfind(|(time, _)| time.elapsed() >= RECENT_DURATION);
-        self.metrics.count_requests() - first.unwrap_or(&samples[0]).1
+        *samples.iter().rfind(|sample| sample.time.elapsed() >= RECENT_DURATION).unwrap_or(&samples[0])
+    }
+
+    pub(super) fn count_recent_requests(&self) -> RequestCounts {
+        let start = self.get_recent_start();
+        self.metrics.count_requests() - start.counts
+    }
+
+    /// Returns the process's recent CPU time per second.
+    pub(super) fn compute_cpu_share(&self) -> f64 {
+        let start = self.get_recent_start();
+        start.cpu_time.elapsed().div_duration_f64(start.time.elapsed())
     }
 
     pub(super) fn render_section(&self, recent: RequestCounts) -> Markup {
         let total = self.metrics.count_requests();
         let rows = [
             ("Claims by datagram", recent.claim_count, total.claim_count),
+            ("Relay requests by datagram", recent.relay_count, total.relay_count),
             ("Data requests by datagram", recent.data_count, total.data_count),
             ("TCP connections", recent.connection_count, total.connection_count),
             ("Refused for overload", recent.refused_count, total.refused_count),
+            ("Dropped by the kernel", recent.kernel_drop_count, total.kernel_drop_count),
         ];
         html! {
             section #clients {
-                h2 { "Clients" }
+                h2 { "Requests" }
                 (self.render_chart())
-                (super::format::render_table(&["", "Last minute", "Since start"], html! {
+                (render_table(&["", "Last minute", "Since start"], html! {
                     @for (name, recent_count, total_count) in rows {
-                        tr { td { (name) } td { (recent_count) } td { (total_count) } }
+                        tr { td.text { (name) } td { (format_count(recent_count)) } td { (format_count(total_count)) } }
                     }
                 }))
                 p.note { "Open TCP connections: " (self.metrics.open_connection_count()) }
@@ -70,27 +103,33 @@ impl TrafficHistory {
 
     fn render_chart(&self) -> Markup {
         let compute_rates = |pair: &[Sample]| {
-            let (counts, seconds) = (pair[1].1 - pair[0].1, (pair[1].0 - pair[0].0).as_secs_f64());
-            (counts.count_answered() as f64 / seconds, counts.refused_count as f64 / seconds)
+            let (counts, seconds) =
+                (pair[1].counts - pair[0].counts, (pair[1].time - pair[0].time).as_secs_f64());
+            (counts.count_answered() as f64 / seconds, counts.count_unanswered() as f64 / seconds)
         };
         let rates = Vec::from_iter(self.samples.lock().make_contiguous().windows(2).map(compute_rates));
-        let maximum_rate =
-            rates.iter().map(|(answered, refused)| answered + refused).fold(1.0, f64::max).ceil();
-        let format_rate = |rate: f64| format!("{rate:.2}");
+        let totals = Vec::from_iter(rates.iter().map(|(answered, refused)| answered + refused));
+        let peak_rate = totals.iter().copied().fold(0.0, f64::max);
+        let scale = round_up_scale(peak_rate);
+        let format_length = |rate: f64| format!("{:.2}", 100.0 * rate / scale as f64);
         html! {
-            figure {
-                p.note { (maximum_rate) " requests/s" }
-                svg.chart viewBox={ "0 0 " (INTERVAL_COUNT) " " (maximum_rate) } preserveAspectRatio="none"
+            p #rate {
+                "Now " strong { (format_rate(totals.last().copied().unwrap_or(0.0))) } " per second"
+                span.note { ", peak " (format_rate(peak_rate)) }
+            }
+            figure.chart {
+                div.note.scale { span { (format_count(scale)) } span { "0" } }
+                svg viewBox={ "0 0 " (INTERVAL_COUNT) " 100" } preserveAspectRatio="none"
                     role="img" aria-label="Requests per second" {
                     @for (x, (answered, refused)) in (INTERVAL_COUNT - rates.len()..).zip(rates) {
                         @for (class, rate, top) in [("answered", answered, answered), ("refused", refused, answered + refused)] {
                             @if rate > 0.0 {
-                                rect class=(class) x=(x) width="0.85" y=(format_rate(maximum_rate - top)) height=(format_rate(rate)) {}
+                                rect class=(class) x=(x) width="1" y=(format_length(scale as f64 - top)) height=(format_length(rate)) {}
                             }
                         }
                     }
                 }
-                figcaption.axis {
+                figcaption {
                     span { (SAMPLE_INTERVAL.as_secs() * INTERVAL_COUNT as u64 / 60) " min ago" }
                     span { span.answered { "■" } " answered " span.refused { "■" } " refused" }
                     span { "now" }

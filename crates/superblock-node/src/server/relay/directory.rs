@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_wire::{
-    PeerAddress,
+    PeerAddress, PublicKey,
     relay::{KeyPrefix, shorten_key},
 };
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{machine::Machine, peer::Peer};
-use crate::server::Server;
+use super::{Relay, machine::Machine, peer::Peer};
+use crate::server::{ListStatus, Server};
 
 /// The time between two checks of the list. Each also probes at most one machine.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -45,6 +45,20 @@ impl Directory {
         let (peer, machine) = machines.min_by_key(|(_, machine)| machine.get_request_time())?;
         let is_due = machine.get_request_time().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL);
         (self.is_listed && is_due).then(|| (peer.clone(), machine))
+    }
+}
+
+impl Relay {
+    pub(in crate::server) fn get_list_status(&self, local_key: PublicKey) -> ListStatus {
+        let directory = self.directory.load();
+        let peers = directory.peers.iter().map(|peer| {
+            let has_signing_key = peer.addresses.iter().any(|address| address.signing_key.is_some());
+            (
+                peer.addresses[0].clone(),
+                (directory.is_listed && has_signing_key).then(|| peer.is_responsive()),
+            )
+        });
+        ListStatus { local_key: Some(local_key), has_local_key: directory.is_listed, peers: peers.collect() }
     }
 }
 
