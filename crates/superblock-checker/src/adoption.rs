@@ -139,8 +139,12 @@ impl Adoption<'_> {
         let mut verdict = AdoptionVerdict::default();
         let (mut overruled_tips, mut stall_time) = (Vec::new(), None);
         for (peer_index, peer) in self.peers.iter().enumerate().filter(|(_, peer)| peer.is_honest) {
-            // One machine answers for the others only if its claim supports the adopted tip.
-            let is_answered = peer.claims.iter().any(|claim| self.is_supporting(claim) == Some(true));
+            // One machine answers for the others only if its chain contains the adopted tip. That tip could be
+            // a short fork from the claim of a machine that is behind it.
+            let is_answered = peer
+                .claims
+                .iter()
+                .any(|claim| claim.tip.height >= self.tip.height && self.is_supporting(claim) == Some(true));
             let unheard_tips = peer.unheard_tips.iter().filter(|_| peer.is_timely && !is_answered);
             let tips = peer.claims.iter().map(|claim| (claim.tip, true));
             let mut heavier_tips = Vec::new();

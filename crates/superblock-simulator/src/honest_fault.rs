@@ -13,7 +13,8 @@ use super::{
 };
 
 /// The kind of an [`HonestFault`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray, strum::Display)]
+#[strum(serialize_all = "snake_case")]
 pub enum HonestFaultKind {
     /// Its connections are reset once.
     Reset,

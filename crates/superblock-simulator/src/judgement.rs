@@ -6,7 +6,7 @@ use superblock_chain::BlockReference;
 use superblock_checker::adoption::{Adoption, AskedPeer, ROUND_TIMEOUT, ReceivedClaim};
 use superblock_client::sync::{PeerFault, PeerOutcome};
 
-use super::{DeliveredClaim, PeerRole, SyncPlan, SyncRecord, plan::RETRY_INTERVAL};
+use super::{DeliveredClaim, HonestFaultKind, PeerRole, SyncPlan, SyncRecord, plan::RETRY_INTERVAL};
 
 /// How one sync ended. *Lighter* means less real work or an unmined block, and excludes an ancestor at
 /// most k deep. The *honest chain* is the heaviest of an asked honest machine that is ready and timely.
@@ -21,6 +21,8 @@ pub enum Judgement {
     /// The tip is lighter than the claim of an honest peer that then stopped answering, and has the support
     /// that the second promise demands.
     OverruledClaim,
+    /// A ready machine of an honest peer has the tip, and answered for a timely one with a heavier chain.
+    LaggingReplica,
     /// The tip is hostile, and no honest peer with a heavier chain was timely or was heard.
     UnopposedTip,
     /// A violation of the first promise: the tip is lighter than that of an honest peer that could
@@ -52,7 +54,7 @@ pub enum Judgement {
     SuspendedRefusal,
     /// The client refused for any other cause.
     NeedlessRefusal,
-    /// The sync panicked or never finished.
+    /// The sync panicked or spun.
     Panic,
 }
 
@@ -150,6 +152,8 @@ impl SyncPlan {
             Judgement::UnsupportedSkip
         } else if !verdict.heavier_tips.is_empty() {
             Judgement::OverruledClaim
+        } else if peers.iter().any(|peer| peer.is_honest && peer.is_timely) {
+            Judgement::LaggingReplica
         } else if honest_machines.any(|machine| [machine.initial_tip, machine.final_tip].contains(&tip)) {
             Judgement::HonestTip
         } else if adopted.facts.is_fully_mined && !self.is_eclipsed(record) {
@@ -157,6 +161,30 @@ impl SyncPlan {
         } else {
             Judgement::UnopposedTip
         }
+    }
+
+    /// Returns the planned fault of each honest machine whose claim the adoption of `tip` has overruled. A
+    /// machine without one was delayed by the client's link.
+    pub(super) fn list_overruled_faults(
+        &self,
+        record: &SyncRecord,
+        tip: BlockReference,
+    ) -> Vec<Option<HonestFaultKind>> {
+        let is_overruled = |claimed: BlockReference| {
+            let chain = self.chains.find_chain(&claimed.hash);
+            claimed.work > tip.work && !chain.is_some_and(|chain| chain.has_recent_block(&tip))
+        };
+        let mut faults = Vec::new();
+        for (role, traffic) in self.roles.iter().zip(&record.peers).filter(|(role, _)| role.is_honest()) {
+            for (replica, machine) in role.list_machines().iter().enumerate() {
+                if traffic.find_heaviest_tip(replica).is_some_and(is_overruled) {
+                    faults.push(
+                        machine.fault.filter(|fault| fault.start <= record.elapsed).map(|fault| fault.kind),
+                    );
+                }
+            }
+        }
+        faults
     }
 
     /// Classifies `record`, the result of this plan.

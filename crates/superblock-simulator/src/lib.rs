@@ -39,6 +39,7 @@ mod timing;
 mod trial;
 mod trial_phone;
 mod trial_sync;
+mod watchdog;
 
 pub use honest_fault::{HonestFault, HonestFaultKind};
 pub use judgement::Judgement;
@@ -50,3 +51,4 @@ pub use record::{DeliveredClaim, Exchange, PeerRecord, SyncRecord};
 pub use setup::{ReplyFilter, SyncSetup};
 pub use timing::Timing;
 pub use trial::{MeasuredAdversary, MeasuredChain, Trial};
+pub use watchdog::{EVENT_CPU_LIMIT, SyncId, find_spinning_sync};

@@ -11,7 +11,7 @@ use superblock_testkit::adversary::Action;
 use superblock_wire::{
     ClaimDetails, Request, Response,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
-    decode,
+    decode, enable_signature_cache,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash},
     relay::RelayRequest,
 };
@@ -23,6 +23,7 @@ use super::{
     relay::{Relays, find_relay_request},
     setup::skip_ranges,
     stream::{Content, Loss, Stream},
+    watchdog::{OutputCounter, record_event},
 };
 
 /// Far above the events of any sync, so that reaching it shows a livelock.
@@ -77,6 +78,7 @@ struct Network<'a> {
     replies: BTreeMap<(Duration, usize), Reply>,
     reply_count: usize,
     timeout_count: usize,
+    outputs: OutputCounter,
     /// The replies that have reached [`SyncSetup::reply_filter`].
     filtered_count: usize,
     /// The open connections, by serial.
@@ -88,6 +90,7 @@ struct Network<'a> {
 }
 
 pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
+    enable_signature_cache();
     let mut random = Pcg64Mcg::seed_from_u64(setup.seed);
     let machine = setup.create_machine(setup.list_candidates(), true, &mut random);
     let mut network = Network {
@@ -100,6 +103,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         replies: BTreeMap::new(),
         reply_count: 0,
         timeout_count: 0,
+        outputs: OutputCounter::default(),
         filtered_count: 0,
         connections: BTreeMap::new(),
         relays: Relays::new(setup),
@@ -107,7 +111,9 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         records: vec![PeerRecord::default(); setup.peers.len()],
     };
     for _ in 0..EVENT_LIMIT {
+        record_event();
         while let Some(action) = network.machine.poll_action() {
+            network.outputs.record_output(network.now);
             network.perform_action(action);
         }
         if let Some(outcome) = network.machine.poll_outcome() {
@@ -302,6 +308,7 @@ impl<'a> Network<'a> {
         let packet = packet.filter(|(time, _)| is_due(*time));
         match packet.filter(|_| !is_due(timeout) || self.random.random()) {
             None => {
+                self.outputs.record_output(self.now);
                 self.timeout_count += 1;
                 assert!(
                     self.timeout_count <= TIMEOUT_LIMIT,

@@ -152,7 +152,10 @@ impl KeyPair {
     }
 
     pub(crate) fn sign_message(&self, message: &[u8]) -> [u8; 64] {
-        self.secrets.signer.sign(message).to_bytes()
+        let signature = self.secrets.signer.sign(message).to_bytes();
+        // With the cache, a simulated client need not verify what a simulated node has just signed.
+        crate::signature_cache::verify_once(&self.signing_key().0, &signature, message, || true);
+        signature
     }
 
     /// Reads the key file at `path`.

@@ -1,7 +1,7 @@
 //! The valid signatures that this process has seen recently.
 //!
 //! It is off by default, because a wallet never sees one signature twice. A load generator turns it on: its
-//! recorder verifies each claim again, and its clients share the signatures of a batch.
+//! recorder verifies each claim again, and its clients share the signatures of a batch. So does the simulator.
 //! `journal/generator-limits.md` has the measurements.
 
 use std::sync::{Mutex, OnceLock};

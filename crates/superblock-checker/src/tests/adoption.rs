@@ -127,11 +127,15 @@ fn only_refuted_unready_and_third_chain_peers_leave_the_sample() {
 }
 
 #[test]
-fn unheard_machine_counts_unless_another_one_supports_the_adopted_tip() {
+fn unheard_machine_counts_unless_another_one_is_ready_and_has_the_adopted_tip() {
     for (claims, expected) in [
         (vec![], false),
         (vec![create_claim(HONEST, 50, 0)], false),
-        (vec![create_claim(HONEST, 100, 0)], true),
+        (vec![create_claim(HONEST, 100, 0)], false),
+        (vec![create_claim(FORK, 102, 0)], false),
+        (vec![ReceivedClaim { is_ready: false, ..create_claim(FORK, 103, 0) }], false),
+        (vec![create_claim(FORK, 103, 0)], true),
+        (vec![create_claim(FORK, 104, 0)], true),
     ] {
         let unheard_tips = vec![create_block(HONEST, 105)];
         let verdict =

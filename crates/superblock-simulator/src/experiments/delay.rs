@@ -17,6 +17,7 @@ use crate::{
     phone::run_plan,
     random::{derive_random, draw_element},
     timing::TimingKind,
+    watchdog::watch_sync,
 };
 
 /// Each row's round trip in milliseconds, hostile peers and length of the list.
@@ -96,21 +97,21 @@ impl DelayRow {
 /// Runs `sync_count` syncs for each of [`DELAY_CASES`], and advances `progress` by one for each sync.
 pub fn run_delay(seed: u64, sync_count: u64, progress: &ProgressBar) -> DelayReport {
     let pool = HostilePool::build(seed, SHORT_BLOCK_COUNT);
-    let rows = DELAY_CASES.map(|case @ (round_trip_ms, hostile_count, list_length)| {
-        let outcomes = (0..sync_count).into_par_iter().map(|index| {
-            progress.inc(1);
-            Outcome::new(index as usize, &run_plan(build_sync(&pool, case, index)), |record| {
-                record.elapsed.as_secs_f64()
-            })
+    let rows =
+        (0..).zip(DELAY_CASES).map(|(row_index, case @ (round_trip_ms, hostile_count, list_length))| {
+            let outcomes = (0..sync_count).into_par_iter().map(|index| {
+                progress.inc(1);
+                let run = watch_sync(row_index, index, || run_plan(build_sync(&pool, case, index)));
+                Outcome::new(index as usize, &run, |record| record.elapsed.as_secs_f64())
+            });
+            DelayRow {
+                round_trip_ms,
+                hostile_count,
+                list_length,
+                seconds: OutcomeSummary::new(outcomes.collect()),
+            }
         });
-        DelayRow {
-            round_trip_ms,
-            hostile_count,
-            list_length,
-            seconds: OutcomeSummary::new(outcomes.collect()),
-        }
-    });
-    DelayReport { rows: rows.to_vec() }
+    DelayReport { rows: rows.collect() }
 }
 
 impl fmt::Display for DelayReport {

@@ -18,6 +18,7 @@ use crate::{
     phone::{AttackSchedule, Phone, SyncRun},
     random::{derive_random, draw_element},
     timing::TimingKind,
+    watchdog::watch_sync,
 };
 
 const HOSTILE_COUNT: usize = 7;
@@ -83,7 +84,11 @@ pub(super) fn run_phone(pool: &HostilePool, attack: Attack, index: u64) -> impl 
 
 /// Returns each sync of a phone, and whether it had met every hostile peer before: it had asked each while that
 /// attacked, and finds no first fault of one in this sync. A peer can hide its fault from any number of syncs.
-fn measure_phone(pool: &HostilePool, attack: Attack, phone_index: u64) -> Vec<(Outcome, bool)> {
+fn measure_phone(
+    pool: &HostilePool,
+    (row_index, attack): (usize, Attack),
+    phone_index: u64,
+) -> Vec<(Outcome, bool)> {
     let (mut is_asked, mut has_fault) = ([false; HOSTILE_COUNT], [false; HOSTILE_COUNT]);
     let measure_sync = |(index, run): (usize, SyncRun)| {
         let (mut is_later, (plan, record)) = (!is_asked.contains(&false), &run);
@@ -97,8 +102,9 @@ fn measure_phone(pool: &HostilePool, attack: Attack, phone_index: u64) -> Vec<(O
         }
         (Outcome::new(index, &run, |record| record.elapsed.as_secs_f64()), is_later)
     };
+    let mut syncs = run_phone(pool, attack, phone_index);
     (phone_index as usize * SYNCS_PER_PHONE..)
-        .zip(run_phone(pool, attack, phone_index))
+        .map_while(|index| Some((index, watch_sync(row_index as u64, index as u64, || syncs.next())?)))
         .map(measure_sync)
         .collect()
 }
@@ -134,16 +140,16 @@ impl DenialRow {
 /// Runs `phone_count` phones for each of [`list_attacks`], and advances `progress` by one for each phone.
 pub fn run_denial(seed: u64, phone_count: u64, progress: &ProgressBar) -> DenialReport {
     let pool = HostilePool::build(seed, SHORT_BLOCK_COUNT);
-    let run_row = |attack: Attack| {
+    let run_row = |row @ (_, attack): (usize, Attack)| {
         let outcomes = (0..phone_count).into_par_iter().inspect(|_| progress.inc(1));
-        let outcomes: Vec<_> = outcomes.flat_map_iter(|index| measure_phone(&pool, attack, index)).collect();
+        let outcomes: Vec<_> = outcomes.flat_map_iter(|index| measure_phone(&pool, row, index)).collect();
         let [first_seconds, later_seconds] = [false, true].map(|is_selected| {
             let selected = outcomes.iter().filter(|(_, is_later)| *is_later == is_selected);
             OutcomeSummary::new(selected.map(|(outcome, _)| *outcome).collect())
         });
         DenialRow { attack: attack.to_string(), first_seconds, later_seconds }
     };
-    DenialReport { rows: list_attacks().into_par_iter().map(run_row).collect() }
+    DenialReport { rows: list_attacks().into_par_iter().enumerate().map(run_row).collect() }
 }
 
 impl fmt::Display for Attack {

@@ -7,8 +7,9 @@ use rayon::prelude::*;
 use serde::Serialize;
 use superblock_proof::{Proof, Prover, compute_score};
 use superblock_testkit::adversary::Strategy;
+use tracing::{debug, error};
 
-use crate::{Judgement, SyncPlan, SyncRecord, Trial};
+use crate::{Judgement, SyncPlan, SyncRecord, Trial, watchdog::watch_sync};
 
 /// The limit on the listed findings of each kind and strategy. The counts include all.
 const FINDING_LIMIT: usize = 2;
@@ -82,6 +83,8 @@ pub struct ForksReport {
     pub forks: BTreeMap<Strategy, BTreeMap<u32, ForkTally>>,
     /// The refusals, by the client's reason and then by the oracle's judgement.
     pub refusals: BTreeMap<&'static str, BTreeMap<Judgement, u64>>,
+    /// The honest machines whose claims were overruled, by their planned fault.
+    pub overruled_faults: BTreeMap<String, u64>,
     /// The first findings of each kind.
     pub findings: BTreeMap<String, Vec<Finding>>,
 }
@@ -174,6 +177,9 @@ impl ForksReport {
                 *self.refusals.entry(reason).or_default().entry(judgement).or_default() += count;
             }
         }
+        for (fault, count) in other.overruled_faults {
+            *self.overruled_faults.entry(fault).or_default() += count;
+        }
         other.findings.into_iter().for_each(|(kind, findings)| self.add_findings(kind, findings));
         self
     }
@@ -197,10 +203,24 @@ impl ForksReport {
                 (judgement == Judgement::HeavierFork && is_deep_adoption(trial, record)).into();
             tally.maximum_header_count = record.outcome.header_count;
             tally.maximum_byte_count = record.count_bytes();
+            if let (Judgement::OverruledClaim, Ok(adopted)) = (judgement, &record.outcome.result) {
+                for fault in sync.list_overruled_faults(record, adopted.tip()) {
+                    let name = fault.map_or("link".to_owned(), |kind| kind.to_string());
+                    *self.overruled_faults.entry(name).or_default() += 1;
+                }
+            }
             if let Err(reason) = &record.outcome.result {
                 *self.refusals.entry(reason.get_code()).or_default().entry(judgement).or_default() += 1;
                 kind = format!("{kind} ({})", reason.get_code());
             }
+        }
+        if judgement.is_violation() || tally.blamed_honest_count > 0 {
+            error!(trial = finding.trial, sync = finding.sync, kind, tally.blamed_honest_count, "violation");
+        } else if matches!(
+            judgement,
+            Judgement::NeedlessRefusal | Judgement::OverruledClaim | Judgement::LaggingReplica
+        ) {
+            debug!(trial = finding.trial, sync = finding.sync, kind, "notable sync");
         }
         if tally.blamed_honest_count > 0 {
             self.add_findings("blamed_honest_peer".to_owned(), [finding.clone()]);
@@ -219,7 +239,10 @@ fn run_trial(options: &ForksOptions, trial_index: u64) -> ForksReport {
     let trial = Trial { uses_random_policy: options.uses_random_policy, ..trial };
     let mut report = ForksReport::default();
     let mut wrong_tips = Vec::new();
-    for (sync_index, (sync, record)) in (0..options.syncs_per_trial).zip(trial.run_syncs(0)) {
+    let mut syncs = trial.run_syncs(0);
+    for sync_index in 0..options.syncs_per_trial {
+        let (sync, record) =
+            watch_sync(trial_index, sync_index, || syncs.next()).expect("a trial's syncs are endless");
         let finding = Finding { trial: trial_index, sync: sync_index, strategy: trial.strategy };
         if report.add_sync(&trial, &sync, record.as_ref(), finding).is_violation() {
             wrong_tips

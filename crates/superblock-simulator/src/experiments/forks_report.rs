@@ -169,7 +169,14 @@ impl fmt::Display for ForksReport {
         writeln!(formatter, "Syncs without a ready and timely honest peer: {}.", total.eclipsed_count)?;
         writeln!(formatter, "Syncs that skipped a remembered peer: {}.", total.skipping_count)?;
         writeln!(formatter, "Heavier forks adopted more than k blocks deep: {}.", total.deep_adoption_count)?;
-        writeln!(formatter, "Panics: {}.", total.get_count(Judgement::Panic))?;
+        let faults = self.overruled_faults.iter().map(|(fault, count)| format!("{count} {fault}"));
+        writeln!(formatter, "Overruled honest machines, by fault: [{}].", Vec::from_iter(faults).join(", "))?;
+        writeln!(
+            formatter,
+            "Adopted tips of a lagging replica, whose peer had a heavier one: {}.",
+            total.get_count(Judgement::LaggingReplica)
+        )?;
+        writeln!(formatter, "Panics and spins: {}.", total.get_count(Judgement::Panic))?;
         for (kind, findings) in &self.findings {
             let findings: Vec<String> = findings
                 .iter()

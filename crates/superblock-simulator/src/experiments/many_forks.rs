@@ -22,6 +22,7 @@ use crate::{
     phone::run_plan,
     random::{derive_random, draw_duration},
     timing::TimingKind,
+    watchdog::watch_sync,
 };
 
 /// The number of rows of a report.
@@ -109,9 +110,10 @@ pub fn run_many_forks(
     progress: &ProgressBar,
 ) -> ManyForksReport {
     let pool = HostilePool::build(seed, block_count);
-    let rows = ForkMix::VARIANTS.iter().map(|&mix| {
+    let rows = (0..).zip(ForkMix::VARIANTS).map(|(row_index, &mix)| {
         let outcomes = (0..sync_count).into_par_iter().inspect(|_| progress.inc(1)).map(|index| {
-            let run = run_plan(mix.build_sync(&pool, index));
+            let plan = mix.build_sync(&pool, index);
+            let run = watch_sync(row_index, index, || run_plan(plan));
             Outcome::new(index as usize, &run, |record| record.outcome.header_count as f64)
         });
         ManyForksRow { mix, headers: OutcomeSummary::new(outcomes.collect()) }

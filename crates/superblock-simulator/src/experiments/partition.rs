@@ -19,6 +19,7 @@ use crate::{
     ChainFacts, KnownChains, PeerRole, SimulatedPeer, SyncPlan, SyncSetup,
     phone::run_plan,
     random::{derive_random, draw_duration},
+    watchdog::watch_sync,
 };
 
 /// The blocks of the losing branch at the end of the partition.
@@ -146,17 +147,19 @@ pub fn run_partition(
     progress: &ProgressBar,
 ) -> PartitionReport {
     let loser = build_history(block_count, seed);
-    let rows = WORK_RATIOS.into_iter().flat_map(|work_ratio| {
-        let partition = Partition::build(&loser, work_ratio, seed);
-        Phase::VARIANTS.iter().map(move |&phase| {
-            let outcomes = (0..sync_count).into_par_iter().map(|index| {
-                progress.inc(1);
-                let run = run_plan(partition.build_sync(phase, index));
-                Outcome::new(index as usize, &run, |record| record.outcome.header_count as f64)
-            });
-            PartitionRow { work_ratio, phase, headers: OutcomeSummary::new(outcomes.collect()) }
-        })
-    });
+    let rows =
+        (0..).step_by(Phase::VARIANTS.len()).zip(WORK_RATIOS).flat_map(|(first_row_index, work_ratio)| {
+            let partition = Partition::build(&loser, work_ratio, seed);
+            (first_row_index..).zip(Phase::VARIANTS).map(move |(row_index, &phase)| {
+                let outcomes = (0..sync_count).into_par_iter().map(|index| {
+                    progress.inc(1);
+                    let plan = partition.build_sync(phase, index);
+                    let run = watch_sync(row_index, index, || run_plan(plan));
+                    Outcome::new(index as usize, &run, |record| record.outcome.header_count as f64)
+                });
+                PartitionRow { work_ratio, phase, headers: OutcomeSummary::new(outcomes.collect()) }
+            })
+        });
     PartitionReport { rows: rows.collect() }
 }
 

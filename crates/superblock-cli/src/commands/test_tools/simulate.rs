@@ -1,13 +1,18 @@
 //! `superblock simulate`.
 
 use std::{
+    fmt::Display,
     fs,
+    panic::resume_unwind,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::{builder::RangedU64ValueParser, value_parser};
-use indicatif::ProgressBar;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
 use serde_json::json;
 use superblock_simulator::experiments::{
     audit_bound::{AUDIT_CASES, AuditRow, run_audit_bound},
@@ -22,6 +27,8 @@ use superblock_simulator::experiments::{
     replay::{ReplayOptions, ReplayedExperiment, describe_sync},
     silent_score::{FORK_DEPTHS, run_silent_score},
 };
+use superblock_simulator::{EVENT_CPU_LIMIT, SyncId, find_spinning_sync};
+use tracing::info;
 
 use crate::output::{ExitStatus, Output};
 
@@ -29,6 +36,8 @@ use crate::output::{ExitStatus, Output};
 const COUNT_LIMIT: u64 = 1_000_000_000;
 /// A collapsed network keeps all its phones in memory.
 const PHONE_LIMIT: u64 = 100_000;
+const MONITOR_INTERVAL: Duration = Duration::from_millis(50);
+const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(30);
 /// An honest proof must have fewer headers.
 const PROOF_HEADER_LIMIT: usize = 1000;
 
@@ -68,10 +77,10 @@ struct TrialArguments {
 }
 
 impl TrialArguments {
-    fn run_trials(self, seed: u64, uses_random_policy: bool) -> ForksReport {
+    fn run_trials(self, seed: u64, uses_random_policy: bool, progress: &ProgressBar) -> ForksReport {
         let Self { trial_count, syncs_per_trial, depth: DepthArguments { maximum_depth } } = self;
         let options = ForksOptions { seed, trial_count, syncs_per_trial, maximum_depth, uses_random_policy };
-        run_forks(&options, &ProgressBar::new(trial_count))
+        run_forks(&options, start_progress(progress, trial_count))
     }
 }
 
@@ -227,18 +236,37 @@ fn write_plot(path: Option<&Path>, draw_plot: impl FnOnce() -> anyhow::Result<St
     fs::write(path, draw_plot()?).with_context(|| format!("cannot write the plot to {}", path.display()))
 }
 
+fn start_progress(progress: &ProgressBar, length: u64) -> &ProgressBar {
+    progress.set_length(length);
+    progress
+}
+
+fn print_report(
+    report: &(impl Serialize + Display),
+    progress: &ProgressBar,
+    output: Output,
+) -> anyhow::Result<()> {
+    progress.finish_and_clear();
+    output.print_result(report, report)
+}
+
 /// Prints the experiment's report and returns whether it shows a violation.
-fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::Result<bool> {
+fn run_experiment(
+    experiment: Experiment,
+    seed: u64,
+    progress: &ProgressBar,
+    output: Output,
+) -> anyhow::Result<bool> {
     match experiment {
         Experiment::Forks { trials, plot } => {
-            let report = trials.run_trials(seed, false);
-            output.print_result(&report, &report)?;
+            let report = trials.run_trials(seed, false, progress);
+            print_report(&report, progress, output)?;
             write_plot(plot.as_deref(), || report.draw_plot())?;
             Ok(report.count_violations() > 0)
         }
         Experiment::RandomPolicy(trials) => {
-            let report = trials.run_trials(seed, true);
-            output.print_result(&report, &report)?;
+            let report = trials.run_trials(seed, true, progress);
+            print_report(&report, progress, output)?;
             Ok(report.count_violations() > 0)
         }
         Experiment::Replay { trial, sync, experiment, depth, length } => {
@@ -254,27 +282,30 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
             Ok(false)
         }
         Experiment::Denial { phone_count } => {
-            let report =
-                run_denial(seed, phone_count, &ProgressBar::new(phone_count * list_attacks().len() as u64));
-            output.print_result(&report, &report)?;
+            let report = run_denial(
+                seed,
+                phone_count,
+                start_progress(progress, phone_count * list_attacks().len() as u64),
+            );
+            print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(DenialRow::is_violation))
         }
         Experiment::ManyForks { block_count, sync_count } => {
-            let progress = ProgressBar::new(sync_count * MANY_FORKS_ROW_COUNT as u64);
-            let report = run_many_forks(seed, block_count, sync_count, &progress);
-            output.print_result(&report, &report)?;
+            let progress = start_progress(progress, sync_count * MANY_FORKS_ROW_COUNT as u64);
+            let report = run_many_forks(seed, block_count, sync_count, progress);
+            print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(ManyForksRow::is_violation))
         }
         Experiment::Delay { sync_count } => {
             let report =
-                run_delay(seed, sync_count, &ProgressBar::new(sync_count * DELAY_CASES.len() as u64));
-            output.print_result(&report, &report)?;
+                run_delay(seed, sync_count, start_progress(progress, sync_count * DELAY_CASES.len() as u64));
+            print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(DelayRow::is_violation))
         }
         Experiment::Partition { length: LengthArguments { block_count }, sync_count } => {
-            let progress = ProgressBar::new(sync_count * PARTITION_ROW_COUNT as u64);
-            let report = run_partition(seed, block_count, sync_count, &progress);
-            output.print_result(&report, &report)?;
+            let progress = start_progress(progress, sync_count * PARTITION_ROW_COUNT as u64);
+            let report = run_partition(seed, block_count, sync_count, progress);
+            print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(PartitionRow::is_violation))
         }
         Experiment::Population { cases, phases, scale, no_relays, direct_peer_count } => {
@@ -287,46 +318,76 @@ fn run_experiment(experiment: Experiment, seed: u64, output: Output) -> anyhow::
                 phone_count <= PHONE_LIMIT,
                 "a case has {phone_count} phones, expected at most {PHONE_LIMIT}: raise --scale"
             );
-            let progress = ProgressBar::new(cases.len() as u64);
+            let progress = start_progress(progress, cases.len() as u64);
             let (has_relays, direct_peer_count) = (!no_relays, direct_peer_count.into());
             let options = PopulationOptions { seed, cases, phases, scale, has_relays, direct_peer_count };
-            let report = run_population(&options, &progress);
-            output.print_result(&report, &report)?;
+            let report = run_population(&options, progress);
+            print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(PopulationRow::is_violation))
         }
         Experiment::AuditBound { sync_count } => {
-            let progress = ProgressBar::new(sync_count * AUDIT_CASES.len() as u64);
-            let report = run_audit_bound(seed, &AUDIT_CASES, sync_count, &progress);
-            progress.finish_and_clear();
-            output.print_result(&report, &report)?;
+            let progress = start_progress(progress, sync_count * AUDIT_CASES.len() as u64);
+            let report = run_audit_bound(seed, &AUDIT_CASES, sync_count, progress);
+            print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(AuditRow::is_violation))
         }
         Experiment::Race { hash_share, suffix_lengths, close_race_ratios, sync_count } => {
             let row_count = (suffix_lengths.len() * close_race_ratios.len()) as u64;
             let options = RaceOptions { seed, hash_share, suffix_lengths, close_race_ratios, sync_count };
-            let report = run_race(&options, &ProgressBar::new(row_count * GOAL_COUNT * sync_count))?;
-            output.print_result(&report, &report)?;
+            let report = run_race(&options, start_progress(progress, row_count * GOAL_COUNT * sync_count))?;
+            print_report(&report, progress, output)?;
             Ok(false)
         }
         Experiment::SilentScore { hash_share, fork_count } => {
-            let progress = ProgressBar::new(fork_count * FORK_DEPTHS.len() as u64);
-            let report = run_silent_score(seed, hash_share, fork_count, &progress)?;
-            progress.finish_and_clear();
-            output.print_result(&report, &report)?;
+            let progress = start_progress(progress, fork_count * FORK_DEPTHS.len() as u64);
+            let report = run_silent_score(seed, hash_share, fork_count, progress)?;
+            print_report(&report, progress, output)?;
             Ok(false)
         }
         Experiment::ProofSize { block_counts, plot } => {
-            let report = run_proof_size(seed, &block_counts, &ProgressBar::new(block_counts.len() as u64))?;
-            output.print_result(&report, &report)?;
+            let report =
+                run_proof_size(seed, &block_counts, start_progress(progress, block_counts.len() as u64))?;
+            print_report(&report, progress, output)?;
             write_plot(plot.as_deref(), || report.draw_plot())?;
             Ok(report.sizes.iter().any(|size| size.maximum_header_count >= PROOF_HEADER_LIMIT))
         }
     }
 }
 
+/// Waits until `is_finished`, and fails if a sync spins. Without a terminal for the bar, it logs `progress`.
+fn monitor_experiment(
+    seed: u64,
+    progress: &ProgressBar,
+    is_finished: impl Fn() -> bool,
+) -> anyhow::Result<()> {
+    let mut log_time = PROGRESS_LOG_INTERVAL;
+    while !is_finished() {
+        if let Some(SyncId { trial_index, sync_index }) = find_spinning_sync() {
+            progress.abandon();
+            bail!(
+                "violation: sync {sync_index} of trial or row {trial_index} with --seed {seed} spins: one event has taken \
+                 {EVENT_CPU_LIMIT:?} of CPU time. `superblock simulate replay` repeats it."
+            );
+        }
+        if progress.is_hidden() && progress.elapsed() >= log_time {
+            log_time += PROGRESS_LOG_INTERVAL;
+            let (position, length) = (progress.position(), progress.length());
+            info!(position, length, remaining_seconds = progress.eta().as_secs(), "simulating");
+        }
+        thread::sleep(MONITOR_INTERVAL);
+    }
+    Ok(())
+}
+
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let thread_count = arguments.thread_count.map_or(0, usize::from);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
-    let is_violation = pool.install(|| run_experiment(arguments.experiment, arguments.seed, output))?;
+    let style = ProgressStyle::with_template("simulating {wide_bar} {human_pos}/{human_len}, {eta} left")?;
+    let progress = ProgressBar::no_length().with_style(style);
+    let (Arguments { seed, experiment, .. }, worker_progress) = (arguments, progress.clone());
+    let worker =
+        thread::spawn(move || pool.install(|| run_experiment(experiment, seed, &worker_progress, output)));
+    monitor_experiment(seed, &progress, || worker.is_finished())?;
+    let is_violation = worker.join().unwrap_or_else(|payload| resume_unwind(payload))?;
     Ok(if is_violation { ExitStatus::Failure } else { ExitStatus::Success })
 }
