@@ -90,8 +90,7 @@ pub fn parse_keys(text: &str) -> Result<(PublicKey, Option<SigningKey>), ParseKe
     }
 }
 
-/// Erased when the last clone of its [`KeyPair`] is dropped. Copies on the stack are not. Without the feature
-/// `aws-lc`, which the node has, `snow` also leaves a copy for each accepted handshake.
+/// Erased when the last clone of its [`KeyPair`] is dropped. Copies on the stack are not.
 struct Secrets {
     private_key: Zeroizing<[u8; 32]>,
     signer: ed25519_dalek::SigningKey,
@@ -102,8 +101,7 @@ struct Secrets {
 pub struct KeyPair {
     secrets: Arc<Secrets>,
     public_key: PublicKey,
-    #[cfg(feature = "aws-lc")]
-    pub(crate) imported_key: Arc<crate::transport::aws_lc::ImportedKey>,
+    pub(crate) imported_key: Arc<crate::transport::ImportedKey>,
 }
 
 impl KeyPair {
@@ -122,8 +120,7 @@ impl KeyPair {
         let signer = ed25519_dalek::SigningKey::from_bytes(&Zeroizing::new(hasher.finalize().into()));
         Self {
             public_key,
-            #[cfg(feature = "aws-lc")]
-            imported_key: crate::transport::aws_lc::ImportedKey::import(*private_key),
+            imported_key: crate::transport::ImportedKey::import(*private_key),
             secrets: Arc::new(Secrets { private_key, signer }),
         }
     }

@@ -22,13 +22,10 @@ enum Role<'a> {
 
 fn build_handshake(genesis_hash: &Hash, role: Role<'_>) -> Result<HandshakeState, snow::Error> {
     let prologue = [b"superblock".as_slice(), &[PROTOCOL_VERSION], &genesis_hash.0].concat();
-    #[cfg(feature = "aws-lc")]
-    let resolver = super::aws_lc::Resolver::new(match role {
+    let resolver = super::resolver::Resolver::new(match role {
         Role::Client { .. } => None,
         Role::Server { key_pair } => Some(key_pair),
     });
-    #[cfg(not(feature = "aws-lc"))]
-    let resolver = snow::resolvers::DefaultResolver;
     let builder = Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(resolver)).prologue(&prologue)?;
     match role {
         Role::Client { server_key } => builder.remote_public_key(&server_key.0)?.build_initiator(),

@@ -11,14 +11,22 @@
 //! The first request can be replayed, so it must have no side effect. No response can be replayed.
 
 #[cfg(feature = "aws-lc")]
-pub(crate) mod aws_lc;
+mod aws_lc;
 mod connection;
 mod frame;
 mod handshake;
+#[cfg(not(feature = "aws-lc"))]
+mod pure_rust;
+mod resolver;
 
+#[cfg(feature = "aws-lc")]
+use aws_lc as backend;
 pub use connection::{Connection, MessageReader, MessageWriter};
 pub use frame::ByteCounter;
 pub use handshake::{EncryptedRequest, IncomingConnection, accept, connect};
+#[cfg(not(feature = "aws-lc"))]
+use pure_rust as backend;
+pub(crate) use resolver::ImportedKey;
 
 /// The version of the transport and the messages. Peers with different versions cannot connect.
 pub const PROTOCOL_VERSION: u8 = 1;
