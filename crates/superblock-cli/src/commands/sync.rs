@@ -1,12 +1,6 @@
 //! `superblock sync`.
 
-use std::{
-    io::{self, Write},
-    net::SocketAddr,
-    path::PathBuf,
-    sync::Arc,
-    time::Duration,
-};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use superblock_client::{
     Client, ClientOptions, Environment, Hash, PaymentEventKind, PeerAddress, SyncOptions,
@@ -81,7 +75,10 @@ impl ClientArguments {
             },
             on_progress: Some(Arc::new(|progress| {
                 if let Some(failure) = progress.network_failure {
-                    let _ = writeln!(io::stderr(), "No peer has answered yet; {failure}.");
+                    tracing::warn!(
+                        network_failure = failure.get_code(),
+                        "no peer has answered yet; {failure}"
+                    );
                 }
             })),
             ..ClientOptions::default()

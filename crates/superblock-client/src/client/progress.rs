@@ -11,9 +11,6 @@ use crate::{
     sync::{Action, ConnectionId, Input, StateMachine, SyncMachine, SyncOutcome},
 };
 
-/// The time that the first connect gets before the network is diagnosed.
-const CONNECT_ALLOWANCE: Duration = Duration::from_secs(2);
-
 /// Ends a sync whose list seems dead, so that the call has time left for a newer list.
 pub(super) struct ListFallback {
     pub(super) time: Duration,
@@ -39,9 +36,6 @@ pub(super) struct ProgressMachine<'a> {
     pub(super) monitor: NetworkMonitor,
     pub(super) list_fallback: ListFallback,
     pub(super) silence_limit: Option<Duration>,
-    pub(super) input_time: Duration,
-    /// The time of the first connect. Before it, silence may only show that the network blocks UDP.
-    pub(super) connect_time: Duration,
     /// Receives the peers that have answered.
     pub(super) answers: watch::Sender<Vec<Source>>,
 }
@@ -59,18 +53,15 @@ impl StateMachine for ProgressMachine<'_> {
         if is_silent || self.list_fallback.is_due(now, &self.machine, self.client.options.sync.peer_count) {
             self.machine.shorten_deadline(now);
         }
-        self.input_time = now;
         self.machine.handle_input(now, input);
         self.progress.received_byte_count += byte_count as u64;
         let answers: Vec<_> = self.machine.list_answers().collect();
         if answers.len() > std::mem::replace(&mut self.progress.answered_peer_count, answers.len()) {
             self.answers.send_replace(answers);
+            self.monitor.record_answer();
         }
         if self.progress.answered_peer_count == 0 {
-            let failure = self
-                .monitor
-                .diagnose_early(now)
-                .filter(|_| now.saturating_sub(self.connect_time) >= CONNECT_ALLOWANCE);
+            let failure = self.monitor.diagnose_early(now);
             // Waiting cannot help until the user signs in. Mere silence can be overload, which ends.
             if failure == Some(NetworkFailure::CaptivePortal) {
                 self.machine.shorten_deadline(now);
@@ -85,11 +76,7 @@ impl StateMachine for ProgressMachine<'_> {
     }
 
     fn poll_action(&mut self) -> Option<Action> {
-        let action = self.machine.poll_action();
-        if matches!(action, Some(Action::Connect { .. })) {
-            self.connect_time = self.connect_time.min(self.input_time);
-        }
-        action
+        self.machine.poll_action()
     }
 
     fn poll_timeout(&self) -> Duration {

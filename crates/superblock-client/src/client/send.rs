@@ -42,13 +42,14 @@ impl Client {
         let mut byte_count = 0;
         let session = loop {
             let mut session = Session::new(&self.network.consensus, &drawn, self.options.environment.clone());
-            let monitor = session.create_monitor();
+            let (monitor, portal_probe) = (session.create_monitor(), session.probe_portal());
             let mut queries = Queries::new(self, &mut session, &[], deadline).with_memory(&state.peer_memory);
             let network_change = pin!(self.network_change.notified());
             let result = tokio::select! {
                 biased;
                 () = network_change => None,
                 result = queries.run_offer(&mut offer) => Some(result),
+                never = portal_probe => match never {},
                 () = monitor.wait_for_failure() => Some(Ok(())),
             };
             self.save_slow_peers(&mut queries).await;

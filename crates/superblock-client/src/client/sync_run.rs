@@ -80,14 +80,13 @@ impl Client {
             monitor: session.create_monitor(),
             list_fallback,
             silence_limit,
-            input_time: Duration::ZERO,
-            connect_time: Duration::MAX,
             answers,
         };
         let outcome = tokio::select! {
             biased;
             // This comes first, so that the sync sees its bytes in the same poll.
             never = list_queries.watch_list_versions(state, answer_receiver, list_delay) => match never {},
+            never = session.probe_portal() => match never {},
             outcome = session.run_machine(machine, on_input) => outcome,
         };
 

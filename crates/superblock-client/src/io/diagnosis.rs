@@ -1,20 +1,19 @@
 //! Why no peer of a session answered.
 
-use std::{
-    io::ErrorKind,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{collections::BTreeMap, io::ErrorKind, time::Duration};
 
 use superblock_wire::transport::{ByteCounter, TransportError};
+use tokio::{sync::watch, time::sleep};
 
-use super::Session;
-use crate::sync::CLOCK_POLL_INTERVAL;
+use super::{Session, classify_error};
+use crate::sync::{CLOCK_POLL_INTERVAL, ConnectionFailure};
 
 /// A shorter silence can be a slow link.
 const MINIMUM_SILENCE: Duration = Duration::from_secs(2);
-/// A running call names the cause after this time, which exceeds the window of a peer.
+/// A running call names the cause of a silence after this time, which exceeds the window of a peer.
 const EARLY_DIAGNOSIS_DELAY: Duration = Duration::from_secs(5);
+/// Foreign replies from so many peers, or from most of a shorter list, confirm a portal. Fewer may be hostile.
+const PORTAL_PEER_COUNT: usize = 12;
 
 /// The likely cause of a call in which no peer answered. It is a hint for the user: nothing proves it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,48 +39,66 @@ impl NetworkFailure {
     }
 }
 
-/// The failed connections of a session.
+/// What the connections to one peer have shown.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Contact {
+    Pending,
+    /// The name or the route is missing, or the port is closed. That cost the peer nothing.
+    Unreachable,
+    Failed,
+    /// A reply was no Noise message of the peer.
+    ForeignReply,
+}
+
+/// The connections of a session.
 #[derive(Default)]
-pub(super) struct FailureCounts {
-    /// Whether Noise has authenticated a peer, which shows that the network works.
-    pub(super) has_message: bool,
-    total_count: usize,
-    /// The replies that were no Noise message of the peer.
-    foreign_reply_count: usize,
+pub(super) struct ContactLog {
+    /// Whether a peer has answered, which shows that the network works.
+    pub(super) has_answer: bool,
+    /// By peer.
+    pub(super) contacts: BTreeMap<usize, Contact>,
     /// Without a proxy, this shows that a host was reached.
     has_refusal: bool,
     /// With a proxy, this is its reply about a peer, so the proxy works.
     has_unreachable_host: bool,
 }
 
-impl FailureCounts {
-    pub(super) fn record_lookup_failure(&mut self) {
-        self.total_count += 1;
+impl ContactLog {
+    pub(super) fn record_contact(&mut self, peer: usize, contact: Contact) {
+        self.contacts
+            .entry(peer)
+            .and_modify(|previous| *previous = contact.max(*previous))
+            .or_insert(contact);
     }
 
-    pub(super) fn record_error(&mut self, error: &TransportError) {
-        self.total_count += 1;
-        match error {
-            TransportError::MessageTooLong { .. } | TransportError::Authentication => {
-                self.foreign_reply_count += 1
-            }
-            TransportError::Io(error) => {
-                self.has_refusal |= error.kind() == ErrorKind::ConnectionRefused;
-                self.has_unreachable_host |= error.kind() == ErrorKind::HostUnreachable;
-            }
-            _ => {}
+    pub(super) fn record_error(&mut self, peer: usize, error: &TransportError) {
+        if let TransportError::Io(error) = error {
+            self.has_refusal |= error.kind() == ErrorKind::ConnectionRefused;
+            self.has_unreachable_host |= error.kind() == ErrorKind::HostUnreachable;
         }
+        let contact = match classify_error(error) {
+            ConnectionFailure::Unreachable => Contact::Unreachable,
+            ConnectionFailure::Corrupt => Contact::ForeignReply,
+            _ => Contact::Failed,
+        };
+        self.record_contact(peer, contact);
     }
-}
 
-pub(super) fn lock_counts(counts: &Mutex<FailureCounts>) -> MutexGuard<'_, FailureCounts> {
-    counts.lock().unwrap_or_else(PoisonError::into_inner)
+    pub(super) fn count_peers(&self, contact: Contact) -> usize {
+        self.contacts.values().filter(|other| **other == contact).count()
+    }
+
+    pub(super) fn is_portal_likely(&self) -> bool {
+        let routed_count = self.contacts.len() - self.count_peers(Contact::Unreachable);
+        !self.has_answer && 2 * self.count_peers(Contact::ForeignReply) > routed_count
+    }
 }
 
 /// Diagnoses a session in which no peer has answered, also while it runs.
 pub(crate) struct NetworkMonitor {
-    failures: Arc<Mutex<FailureCounts>>,
+    pub(super) log: watch::Sender<ContactLog>,
     stream_counter: ByteCounter,
+    peer_count: usize,
     has_proxy: bool,
 }
 
@@ -92,47 +109,61 @@ impl Session {
 
     pub(crate) fn create_monitor(&self) -> NetworkMonitor {
         NetworkMonitor {
-            failures: self.failures.clone(),
+            log: self.contact_log.clone(),
             stream_counter: self.stream_counter.clone(),
+            peer_count: self.list_candidates().len(),
             has_proxy: self.has_proxy(),
         }
     }
 }
 
 impl NetworkMonitor {
+    pub(crate) fn record_answer(&self) {
+        self.log.send_if_modified(|log| !std::mem::replace(&mut log.has_answer, true));
+    }
+
+    /// Returns whether waiting cannot help until the user signs in.
+    pub(super) fn is_portal_confirmed(&self) -> bool {
+        let log = self.log.borrow();
+        log.is_portal_likely()
+            && log.contacts.len() >= PORTAL_PEER_COUNT.min(self.peer_count)
+            && log.count_peers(Contact::ForeignReply) >= PORTAL_PEER_COUNT.min(self.peer_count / 2 + 1)
+    }
+
     /// For a session that has ended after `duration`. Returns `None` if the peers are the likelier cause.
     pub(crate) fn diagnose_network(&self, duration: Duration) -> Option<NetworkFailure> {
-        let FailureCounts {
-            has_message,
-            total_count,
-            foreign_reply_count,
-            has_refusal,
-            has_unreachable_host,
-        } = *lock_counts(&self.failures);
+        let log = self.log.borrow();
         let has_connected = self.stream_counter.count_bytes() > 0;
-        if 2 * foreign_reply_count > total_count && !has_message {
+        let has_failure = log.count_peers(Contact::Pending) < log.contacts.len();
+        if log.is_portal_likely() && 3 * log.count_peers(Contact::ForeignReply) > log.contacts.len() {
             Some(NetworkFailure::CaptivePortal)
-        } else if has_connected || (total_count == 0 && duration < MINIMUM_SILENCE) {
+        } else if has_connected || (!has_failure && duration < MINIMUM_SILENCE) {
             None
         } else if self.has_proxy {
-            (!has_unreachable_host).then_some(NetworkFailure::ProxyUnreachable)
+            (!log.has_unreachable_host).then_some(NetworkFailure::ProxyUnreachable)
         } else {
-            (!has_refusal).then_some(NetworkFailure::NoNetwork)
+            (!log.has_refusal).then_some(NetworkFailure::NoNetwork)
         }
     }
 
     /// For a session that has run for `duration`. A proxy that has not refused may still be building a circuit.
     pub(crate) fn diagnose_early(&self, duration: Duration) -> Option<NetworkFailure> {
-        let is_due =
-            duration >= EARLY_DIAGNOSIS_DELAY && (!self.has_proxy || lock_counts(&self.failures).has_refusal);
-        is_due.then(|| self.diagnose_network(duration)).flatten()
+        let is_due = duration >= EARLY_DIAGNOSIS_DELAY && (!self.has_proxy || self.log.borrow().has_refusal);
+        self.diagnose_network(duration).filter(|failure| match failure {
+            // Hostile peers can reply sooner than honest ones.
+            NetworkFailure::CaptivePortal => {
+                self.is_portal_confirmed() && (is_due || self.log.borrow().count_peers(Contact::Pending) == 0)
+            }
+            _ => is_due,
+        })
     }
 
     /// Returns once [`Self::diagnose_early`] names a cause.
     pub(crate) async fn wait_for_failure(&self) {
-        tokio::time::sleep(EARLY_DIAGNOSIS_DELAY).await;
-        while self.diagnose_early(EARLY_DIAGNOSIS_DELAY).is_none() {
-            tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
+        let mut duration = Duration::ZERO;
+        while self.diagnose_early(duration).is_none() {
+            sleep(CLOCK_POLL_INTERVAL).await;
+            duration += CLOCK_POLL_INTERVAL;
         }
     }
 }

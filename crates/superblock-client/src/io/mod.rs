@@ -8,13 +8,13 @@ mod datagram;
 mod diagnosis;
 mod dial;
 mod directory;
+mod portal_probe;
 
 use std::{
     collections::VecDeque,
     future::poll_fn,
     io,
     pin::pin,
-    sync::{Arc, Mutex},
     task::{Context, Poll},
     time::Duration,
 };
@@ -28,10 +28,11 @@ use superblock_wire::{
     PeerAddress,
     transport::{ByteCounter, TransportError},
 };
+use tokio::sync::watch;
 
 use self::{
     connection::PeerConnection,
-    diagnosis::{FailureCounts, lock_counts},
+    diagnosis::{Contact, ContactLog},
     directory::{Directory, LookupResult},
 };
 use crate::{
@@ -63,7 +64,7 @@ pub struct Session {
     /// The bytes of `stream_counter` that an [`Input::Bytes`] has reported.
     reported_byte_count: u64,
     datagram_byte_count: u64,
-    failures: Arc<Mutex<FailureCounts>>,
+    contact_log: watch::Sender<ContactLog>,
     /// Drawn by the first connect.
     proxy_password: Option<u128>,
 }
@@ -82,7 +83,7 @@ impl Session {
             stream_counter: ByteCounter::default(),
             reported_byte_count: 0,
             datagram_byte_count: 0,
-            failures: Arc::default(),
+            contact_log: watch::Sender::default(),
             proxy_password: None,
         }
     }
@@ -207,6 +208,8 @@ impl Session {
                 }
             }
             Some(Action::Connect { connection }) => {
+                self.contact_log
+                    .send_modify(|log| log.record_contact(connection.endpoint.peer, Contact::Pending));
                 let target = self.directory.get_target(connection.endpoint);
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
                 let stream = dial::open_stream(&self.environment, target, proxy_password);
@@ -266,19 +269,12 @@ impl Session {
         match message {
             Some((id, Ok(None))) => self.events.push_back(Event::Other(Input::Connected(id))),
             Some((id, Ok(Some(message)))) => {
-                lock_counts(&self.failures).has_message = true;
+                self.contact_log.send_if_modified(|log| !std::mem::replace(&mut log.has_answer, true));
                 self.events.push_back(Event::Message(id, message));
             }
             Some((id, Err(error))) => {
-                lock_counts(&self.failures).record_error(&error);
-                let failure = match &error {
-                    TransportError::Io(error) if is_unreachable(error) => ConnectionFailure::Unreachable,
-                    TransportError::MessageTooLong { .. } | TransportError::Authentication => {
-                        ConnectionFailure::Corrupt
-                    }
-                    _ => ConnectionFailure::Reset,
-                };
-                self.fail_connection(id, failure, error.to_string());
+                self.contact_log.send_modify(|log| log.record_error(id.endpoint.peer, &error));
+                self.fail_connection(id, classify_error(&error), error.to_string());
             }
             None => {}
         }
@@ -300,12 +296,20 @@ impl Session {
                     self.events.push_back(Event::Other(Input::DatagramError(endpoint)));
                 }
                 (Err(error), Action::Connect { connection }) => {
-                    lock_counts(&self.failures).record_lookup_failure();
+                    self.contact_log.send_modify(|log| log.record_contact(peer, Contact::Unreachable));
                     self.fail_connection(connection, ConnectionFailure::Unreachable, error.to_string());
                 }
                 (Err(_), _) => {}
             }
         }
+    }
+}
+
+fn classify_error(error: &TransportError) -> ConnectionFailure {
+    match error {
+        TransportError::Io(error) if is_unreachable(error) => ConnectionFailure::Unreachable,
+        TransportError::MessageTooLong { .. } | TransportError::Authentication => ConnectionFailure::Corrupt,
+        _ => ConnectionFailure::Reset,
     }
 }
 

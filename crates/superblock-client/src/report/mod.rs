@@ -266,7 +266,7 @@ pub struct Progress {
     pub answered_peer_count: usize,
     /// The bytes of their messages.
     pub received_byte_count: u64,
-    /// The likely cause, while no peer has answered for 5 s. The call continues, except behind a portal.
+    /// The likely cause if no peer has answered for 5 s. A portal is named sooner, and only it ends the call.
     pub network_failure: Option<NetworkFailure>,
 }
 

@@ -11,16 +11,19 @@ fn build_failing_dialer(kind: io::ErrorKind) -> Dialer {
     Arc::new(move |_| Box::pin(async move { Err(kind.into()) }))
 }
 
-#[tokio::test(start_paused = true)]
-async fn each_failure_of_the_network_has_its_own_cause() {
-    let portal: Dialer = Arc::new(|_| {
+fn build_portal_dialer() -> Dialer {
+    Arc::new(|_| {
         Box::pin(async {
             let (stream, mut portal_stream) = tokio::io::duplex(1024);
             portal_stream.write_all(b"HTTP/1.1 302 Found\r\nLocation: /login\r\n\r\n").await?;
             tokio::spawn(async move { tokio::io::copy(&mut portal_stream, &mut tokio::io::sink()).await });
             Ok(Box::new(stream) as Box<dyn Stream>)
         })
-    });
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_failure_of_the_network_has_its_own_cause() {
     let network = TestNetwork::new(8);
     network.set_behavior(|_| Reaction::Disconnect);
     let failing_peers = network.build_tcp_options().environment.dialer.unwrap();
@@ -31,7 +34,7 @@ async fn each_failure_of_the_network_has_its_own_cause() {
     for (index, (dialer, has_proxy, expected)) in [
         (build_failing_dialer(NetworkUnreachable), false, Some(NoNetwork)),
         (silence.clone(), false, Some(NoNetwork)),
-        (portal, false, Some(CaptivePortal)),
+        (build_portal_dialer(), false, Some(CaptivePortal)),
         (build_failing_dialer(ConnectionRefused), true, Some(ProxyUnreachable)),
         (silence, true, Some(ProxyUnreachable)),
         (build_failing_dialer(HostUnreachable), true, None),
@@ -47,7 +50,7 @@ async fn each_failure_of_the_network_has_its_own_cause() {
         let client = network.open_with_options(options);
         let report = client.sync(TIMEOUT).await.unwrap();
         assert_eq!((report.network_failure, report.count_answered_peers()), (expected, 0), "case {index}");
-        assert!(expected != Some(CaptivePortal) || report.elapsed < Duration::from_secs(6), "{report:?}");
+        assert!(expected != Some(CaptivePortal) || report.elapsed < Duration::from_secs(1), "{report:?}");
         assert_eq!(client.send(b"payment", TIMEOUT).await.unwrap().network_failure, expected, "case {index}");
     }
 }
@@ -125,4 +128,32 @@ async fn app_learns_within_six_seconds_that_all_packets_are_dropped() {
         (report.status, report.network_failure, report.elapsed.as_secs()),
         (SendStatus::NotSent, Some(failure), 5)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_portal_ends_a_call_at_once_but_a_third_of_the_peers_cannot_imitate_it() {
+    for (portal_count, is_portal) in [(24, true), (8, false)].into_iter().cycle().take(20) {
+        let network = TestNetwork::new(24);
+        network.set_behavior(|_| Reaction::Ignore);
+        let keys = Vec::from_iter(network.network_file.peers.iter().take(portal_count).map(|peer| peer.key));
+        let mut options = network.build_options();
+        options.environment.dialer = Some(Arc::new(move |peer| match keys.contains(&peer.key) {
+            true => build_portal_dialer()(peer),
+            false => Box::pin(pending()),
+        }));
+        let client = network.open_with_options(options);
+        let (report, sent) =
+            (client.sync(TIMEOUT).await.unwrap(), client.send(b"payment", TIMEOUT).await.unwrap());
+        for (failure, elapsed) in
+            [(report.network_failure, report.elapsed), (sent.network_failure, sent.elapsed)]
+        {
+            match is_portal {
+                true => assert!(
+                    failure == Some(NetworkFailure::CaptivePortal) && elapsed.as_secs() < 2,
+                    "{elapsed:?}"
+                ),
+                false => assert!(elapsed.as_secs() >= 10, "{elapsed:?}"),
+            }
+        }
+    }
 }
