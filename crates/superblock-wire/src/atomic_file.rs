@@ -20,11 +20,7 @@ pub enum FileAccess {
 /// keeps pointing to it.
 pub fn write_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
     let path = &resolve_links(path)?;
-    let file = write_temporary_file(path, contents, access)?;
-    if let Ok(metadata) = fs::metadata(path) {
-        file.as_file().set_permissions(metadata.permissions())?;
-    }
-    file.persist(path)?;
+    write_temporary_file(path, contents, access)?.persist(path)?;
     flush_directory(get_directory(path))
 }
 
@@ -57,6 +53,9 @@ fn write_temporary_file(
         FileAccess::Public => 0o666,
     }));
     let mut file = builder.tempfile_in(get_directory(path))?;
+    if let Ok(metadata) = fs::metadata(path) {
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     Ok(file)

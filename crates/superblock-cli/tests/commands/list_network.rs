@@ -1,11 +1,9 @@
 //! Node processes that serve a signed list.
 
-use std::fs;
-
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Process, Workspace, fetch_body, fetch_tip, wait_until};
+use crate::support::{Process, Workspace, copy_directory, fetch_body, fetch_tip, wait_until};
 
 /// The first node serves `peers.toml`, and is the seed of the others.
 pub struct ListNetwork {
@@ -38,10 +36,7 @@ impl ListNetwork {
     /// Starts a node with a copy of the history, and returns its address.
     pub fn start_node(&mut self, flags: &str) -> String {
         let directory = self.workspace.get_path(format!("data-{}", self.nodes.len()));
-        fs::create_dir(&directory).unwrap();
-        for entry in fs::read_dir(self.workspace.get_path("history")).unwrap().map(Result::unwrap) {
-            fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
-        }
+        copy_directory(&self.workspace.get_path("history"), &directory);
         let command = format!(
             "node --network network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0 --data-directory data-{} {flags}",
             self.nodes.len()

@@ -15,6 +15,7 @@ mod node_operations;
 mod peer_list;
 mod peer_list_check;
 mod pool_floods;
+mod released_files;
 mod scenario;
 mod simulate;
 mod support;

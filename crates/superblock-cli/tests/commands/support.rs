@@ -40,6 +40,10 @@ impl Workspace {
         fs::File::create(self.get_path(name)).unwrap()
     }
 
+    pub fn read_file(&self, name: &str) -> Vec<u8> {
+        fs::read(self.get_path(name)).unwrap()
+    }
+
     pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
         fs::write(self.get_path(name), contents).unwrap();
     }
@@ -117,6 +121,19 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Copies the contents of `source` into `destination`, recursively.
+pub fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let (source, destination) = (entry.path(), destination.join(entry.file_name()));
+        if source.is_dir() {
+            copy_directory(&source, &destination);
+        } else {
+            fs::copy(source, destination).unwrap();
+        }
     }
 }
 
