@@ -6,11 +6,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::{
-    BlockRecord, Hash, Header, ValidationError, Work, hash::Domain, interlink::compute_content_hash,
+    BlockRecord, Hash, Header, Level, ValidationError, Work, hash::Domain, interlink::compute_content_hash,
 };
-
-/// The number of factors of two by which a hash beats the network's easiest target.
-pub type Level = u8;
 
 /// The level of the genesis block, which is a superblock at every level.
 pub const GENESIS_LEVEL: Level = Level::MAX;

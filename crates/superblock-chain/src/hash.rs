@@ -5,7 +5,10 @@ use std::{fmt, ops::Range, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256, block_api::compress256};
 
-use crate::header::{NONCE_OFFSET, PREIMAGE_LENGTH};
+/// The length of a header's hash input, domain byte included.
+pub(crate) const PREIMAGE_LENGTH: usize = 81;
+/// The offset of the nonce in the hash input. It lies in the second SHA-256 block.
+pub(crate) const NONCE_OFFSET: usize = 73;
 
 /// The first byte of every hash input.
 #[derive(Clone, Copy)]

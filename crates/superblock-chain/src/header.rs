@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::hash::{Domain, Hash};
+use crate::hash::{Domain, Hash, NONCE_OFFSET, PREIMAGE_LENGTH};
 
 /// An expected number of hash evaluations.
 pub type Work = u128;
@@ -22,11 +22,6 @@ pub struct Header {
     /// The puzzle solution.
     pub nonce: u64,
 }
-
-/// The length of a header's hash input, domain byte included.
-pub(crate) const PREIMAGE_LENGTH: usize = 81;
-/// The offset of the nonce in the hash input. It lies in the second SHA-256 block.
-pub(crate) const NONCE_OFFSET: usize = 73;
 
 impl Header {
     /// Returns the block hash of these fields with `interlink_root`.
@@ -78,4 +73,47 @@ pub struct BlockReference {
     /// The cumulative work that the header commits to.
     #[serde_as(as = "DisplayFromStr")]
     pub work: Work,
+}
+
+/// The header fields that cannot be derived from a block's ancestors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactHeader {
+    /// Unix time in seconds.
+    pub timestamp: u64,
+    /// The puzzle solution.
+    pub nonce: u64,
+    /// The Merkle root of the transactions.
+    pub payload_root: Hash,
+}
+
+/// What a prover needs to know about one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockRecord {
+    /// The numeric header fields.
+    pub header: Header,
+    /// The block hash.
+    pub hash: Hash,
+    /// The Merkle root of the transactions.
+    pub payload_root: Hash,
+    /// The commitment to `payload_root` and the history root.
+    pub content_hash: Hash,
+    /// The height of the latest ancestor with a higher level; 0 for genesis. These links are the
+    /// per-level index: followed from a block's parent, they enumerate the block's interlink.
+    pub higher_level_height: u64,
+}
+
+impl BlockRecord {
+    /// Returns the reference to this block.
+    pub fn to_reference(&self) -> BlockReference {
+        self.header.to_reference(self.hash)
+    }
+
+    /// Returns the fields that cannot be derived from the block's ancestors.
+    pub fn to_compact_header(&self) -> CompactHeader {
+        CompactHeader {
+            timestamp: self.header.timestamp,
+            nonce: self.header.nonce,
+            payload_root: self.payload_root,
+        }
+    }
 }

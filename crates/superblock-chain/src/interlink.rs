@@ -3,7 +3,10 @@
 //! The chain starts at the content hash and absorbs the entries from the parent to genesis. Each
 //! entry is tagged with the lowest level that it serves: one above the previous entry's level.
 
-use crate::{Hash, Level, hash::Domain};
+use crate::{Hash, hash::Domain};
+
+/// The number of factors of two by which a hash beats the network's easiest target.
+pub type Level = u8;
 
 /// One distinct superblock in an interlink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

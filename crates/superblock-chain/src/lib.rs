@@ -17,11 +17,12 @@ pub mod payload;
 mod state;
 mod view;
 
-pub use consensus::{Consensus, GENESIS_LEVEL, Level, ParameterError, Parameters};
+pub use consensus::{Consensus, GENESIS_LEVEL, ParameterError, Parameters};
 pub use error::ValidationError;
 pub use hash::{Hash, ParseHashError};
-pub use header::{BlockReference, Header, SealedHeader, Work};
+pub use header::{BlockRecord, BlockReference, CompactHeader, Header, SealedHeader, Work};
+pub use interlink::Level;
 pub use memory::MemoryChain;
 pub use payload::Transaction;
-pub use state::{BlockTemplate, ChainState, CompactHeader, ConnectedBlock};
-pub use view::{BlockRecord, ChainView, ReadError};
+pub use state::{BlockTemplate, ChainState, ConnectedBlock};
+pub use view::{ChainView, ReadError};

@@ -2,25 +2,12 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
-    BlockRecord, ChainView, Consensus, Hash, Header, ReadError, ValidationError,
+    BlockRecord, ChainView, CompactHeader, Consensus, Hash, Header, ReadError, ValidationError,
     hash::search_nonces,
     history::{Accumulator, InnerNodes, cover_range},
     interlink::{InterlinkEntry, Witness, compute_content_hash},
 };
-
-/// The header fields that cannot be derived from a block's ancestors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CompactHeader {
-    /// Unix time in seconds.
-    pub timestamp: u64,
-    /// The puzzle solution.
-    pub nonce: u64,
-    /// The Merkle root of the transactions.
-    pub payload_root: Hash,
-}
 
 /// A block's contribution to a chain's indexes.
 #[derive(Clone, Debug, PartialEq, Eq)]

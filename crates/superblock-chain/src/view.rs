@@ -3,43 +3,13 @@
 use std::sync::Arc;
 
 use crate::{
-    BlockReference, CompactHeader, Consensus, Hash, Header, SealedHeader, Transaction, Work,
+    BlockRecord, Consensus, Hash, SealedHeader, Transaction, Work,
     history::NodePosition,
     interlink::{InterlinkEntry, Witness},
     payload::PayloadTree,
 };
 
-/// What a prover needs to know about one block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BlockRecord {
-    /// The numeric header fields.
-    pub header: Header,
-    /// The block hash.
-    pub hash: Hash,
-    /// The Merkle root of the transactions.
-    pub payload_root: Hash,
-    /// The commitment to `payload_root` and the history root.
-    pub content_hash: Hash,
-    /// The height of the latest ancestor with a higher level; 0 for genesis. These links are the
-    /// per-level index: followed from a block's parent, they enumerate the block's interlink.
-    pub higher_level_height: u64,
-}
-
 impl BlockRecord {
-    /// Returns the reference to this block.
-    pub fn to_reference(&self) -> BlockReference {
-        self.header.to_reference(self.hash)
-    }
-
-    /// Returns the fields that cannot be derived from the block's ancestors.
-    pub fn to_compact_header(&self) -> CompactHeader {
-        CompactHeader {
-            timestamp: self.header.timestamp,
-            nonce: self.header.nonce,
-            payload_root: self.payload_root,
-        }
-    }
-
     /// Returns the entry that points to this block.
     pub fn to_interlink_entry(&self, consensus: &Consensus) -> InterlinkEntry {
         InterlinkEntry { hash: self.hash, level: consensus.compute_level(&self.hash) }

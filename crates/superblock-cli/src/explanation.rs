@@ -6,7 +6,7 @@ use indicatif::HumanCount;
 use superblock_client::{BlockReference, ForkReport, PeerOutcome, PeerSummary, SyncReport, VerifiedTip};
 use superblock_proof::Score;
 
-use crate::commands::describe_send;
+use crate::payment_text::describe_send;
 
 /// What each peer claimed and why it lost, followed by the [`SyncVerdict`].
 pub struct SyncExplanation<'a>(pub &'a SyncReport);

@@ -3,6 +3,8 @@
 mod commands;
 mod explanation;
 mod output;
+mod payment_text;
+mod peer_addresses;
 
 use std::process::ExitCode;
 

@@ -8,6 +8,7 @@
 mod audit;
 mod compare;
 mod error;
+mod file;
 mod inclusion;
 mod multiproof;
 mod opening;
@@ -23,12 +24,13 @@ mod windows;
 pub use audit::{KnownHeaders, MINIMUM_SAMPLE_COUNT, SampleLog};
 pub use compare::{Comparison, Score, compare_proofs, compute_limited_score, compute_score};
 pub use error::ProofError;
+pub use file::MAXIMUM_FILE_BYTES;
 pub use inclusion::{AncestryProof, BlockLocation, HistoryPath, InclusionProof};
 pub use opening::{
     BlockContent, MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, OpenedBlock, Opening, OpeningRequest,
     VerifiedOpening,
 };
-pub use proof::{MAXIMUM_FILE_BYTES, Proof};
+pub use proof::Proof;
 pub use proof_header::{Interlink, ProofHeader};
 pub use prover::{MAXIMUM_ARGUMENT_HEADERS, Prover};
 pub use segment::Segment;

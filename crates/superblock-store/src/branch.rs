@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use superblock_chain::BlockRecord;
 
-use crate::{Block, StoreError, sealer::Sealer, store::Context};
+use crate::{Block, StoreError, context::Context, sealer::Sealer};
 
 /// Blocks staged for [`crate::Store::commit_branch`], in bounded memory.
 ///

@@ -26,9 +26,12 @@
 mod block;
 mod branch;
 mod chain_index;
+mod context;
+mod defect;
 mod directory;
 mod entry;
 mod error;
+mod format;
 mod frame;
 mod log;
 mod maintenance;
@@ -41,6 +44,7 @@ mod share;
 pub mod simulation;
 mod space;
 mod store;
+mod system_directory;
 mod tail;
 mod verify;
 mod view;
@@ -48,12 +52,12 @@ mod work_search;
 
 pub use block::Block;
 pub use branch::Branch;
+pub use context::Limits;
+pub use defect::Defect;
 pub use error::StoreError;
+pub use format::FORMAT_VERSION;
 pub use scrub::{ScrubCursor, ScrubStep};
 pub use share::share_history;
-pub use store::{Limits, Store};
-pub use verify::{Defect, Verification};
+pub use store::Store;
+pub use verify::Verification;
 pub use view::StoreView;
-
-/// The version of the files that this release writes, and the newest that it reads.
-pub const FORMAT_VERSION: u32 = 1;

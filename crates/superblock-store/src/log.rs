@@ -9,12 +9,11 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use crate::{
     Block, FORMAT_VERSION, StoreError, StoreView,
     directory::{AppendFile, Directory, FileStamp, add_context},
+    format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
     frame::{Frame, decode_frames},
     segment::{Descriptor, Segment},
 };
 
-pub(crate) const LOG_FILE_NAME: &str = "chain.log";
-pub(crate) const TEMPORARY_LOG_FILE_NAME: &str = "chain.log.tmp";
 const EMPTY_COMMIT_BYTES: usize = 64;
 
 /// The first frame. The format version precedes it.

@@ -6,9 +6,9 @@ use superblock_chain::ReadError;
 
 use crate::{
     Block, StoreError,
+    context::Context,
     segment::{MAXIMUM_BLOCK_COUNT, Segment, SegmentWriter},
     space::SpaceReservation,
-    store::Context,
 };
 
 /// New segments that no log names yet. Dropping it removes their files.

@@ -4,8 +4,10 @@ use std::path::Path;
 
 use crate::{
     StoreError, StoreView,
-    directory::{Directory, SystemDirectory},
-    log::{LOG_FILE_NAME, Log, TEMPORARY_LOG_FILE_NAME},
+    directory::Directory,
+    format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
+    log::Log,
+    system_directory::SystemDirectory,
 };
 
 /// Creates the data directory `destination` with the chain of `source`, where a node may be running.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use crate::{StoreError, store::Context};
+use crate::{StoreError, context::Context};
 
 /// Holds a full log, in which each frame is written twice, and its seal.
 const COMMIT_RESERVE_BYTES: u64 = 8 << 20;

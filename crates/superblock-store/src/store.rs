@@ -5,7 +5,7 @@ use std::{
     fmt,
     panic::resume_unwind,
     path::Path,
-    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock, atomic::AtomicU64},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock},
     thread,
 };
 
@@ -14,59 +14,14 @@ use superblock_chain::{ChainView, Consensus};
 use crate::{
     Block, Branch, StoreError, StoreView,
     chain_index::{ChainIndex, is_index_file},
-    directory::{Directory, SystemDirectory},
-    log::{Commit, LOG_FILE_NAME, Log, TEMPORARY_LOG_FILE_NAME},
+    context::{Context, Limits},
+    directory::Directory,
+    format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
+    log::{Commit, Log},
     sealer::Sealer,
-    segment::{MAXIMUM_BLOCK_COUNT, is_segment_file},
+    segment::is_segment_file,
+    system_directory::SystemDirectory,
 };
-
-/// The sizes at which a store seals and merges. They are not part of the file format.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// The size of the commits in the log above which the tail is sealed. A block counts as 256
-    /// bytes, and a transaction as its length plus 64.
-    pub tail_byte_count: usize,
-    /// The blocks per segment. Values above 2^18 act as 2^18.
-    pub segment_block_count: u64,
-    /// The size of its transactions at which a segment ends early.
-    pub segment_transaction_byte_count: u64,
-    /// The number of segments above which [`Store::merge_segments`] acts.
-    pub segment_count: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            tail_byte_count: 1 << 20,
-            segment_block_count: MAXIMUM_BLOCK_COUNT,
-            segment_transaction_byte_count: 64 << 20,
-            segment_count: 256,
-        }
-    }
-}
-
-/// What a store shares with its branches.
-pub(crate) struct Context {
-    pub(crate) directory: Arc<dyn Directory>,
-    pub(crate) limits: Limits,
-    /// The sum of all [`crate::space::SpaceReservation`]s.
-    pub(crate) reserved_byte_count: AtomicU64,
-    /// After a failed write or flush the disk's state is unknown, and a retry can report false success.
-    failure: OnceLock<String>,
-}
-
-impl Context {
-    pub(crate) fn record_failure<T>(&self, result: Result<T, StoreError>) -> Result<T, StoreError> {
-        if let Err(error @ StoreError::Io { .. }) = &result {
-            self.failure.get_or_init(|| error.to_string());
-        }
-        result
-    }
-
-    pub(crate) fn check_health(&self) -> Result<(), StoreError> {
-        self.failure.get().map_or(Ok(()), |cause| Err(StoreError::Failed { cause: cause.clone() }))
-    }
-}
 
 /// The exclusive writer of one data directory. All methods may be called from any thread.
 ///
@@ -133,12 +88,7 @@ impl Store {
             .iter()
             .filter(|name| !used_names.contains(*name) && (is_segment_file(name) || is_index_file(name)))
             .try_for_each(|name| directory.remove_file(name))?;
-        let context = Arc::new(Context {
-            directory,
-            limits,
-            reserved_byte_count: AtomicU64::new(0),
-            failure: OnceLock::new(),
-        });
+        let context = Arc::new(Context::new(directory, limits));
         Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)) })
     }
 

@@ -10,9 +10,11 @@ use superblock_chain::{
 use crate::{
     Block, Defect, StoreError,
     chain_index::{ChainIndex, IndexFile},
-    directory::{Directory, SystemDirectory},
-    log::{Commit, LOG_FILE_NAME, replay_log},
+    directory::Directory,
+    format::LOG_FILE_NAME,
+    log::{Commit, replay_log},
     segment::{Segment, find_segment},
+    system_directory::SystemDirectory,
     tail::Tail,
     work_search::search_works,
 };

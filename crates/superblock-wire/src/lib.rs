@@ -5,8 +5,10 @@
 //! [`DatagramResponder`](datagram::DatagramResponder) answer from a [`TipSource`].
 
 mod atomic_file;
+mod claim;
 pub mod datagram;
 pub mod dial;
+mod encoding;
 mod key;
 pub mod message;
 mod network_file;

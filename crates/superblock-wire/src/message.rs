@@ -3,13 +3,20 @@
 //! A connection answers for the tip that its last [`Request::Batch`] selected, and before that for
 //! the node's tip at its first request. Requests may be pipelined, and responses arrive in order.
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use superblock_chain::{Consensus, Hash, SealedHeader};
+use serde::{Deserialize, Serialize};
+use superblock_chain::Hash;
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Segment};
 
 use crate::{
     SigningKey,
     relay::{RelayRequest, RelayedClaims},
+};
+pub use crate::{
+    claim::{
+        Claim, ClaimDetails, ShortHash, get_ancestor_heights, get_parent_heights, list_named_ancestors,
+        shorten_hash,
+    },
+    encoding::{DecodeError, decode, encode},
 };
 
 /// The size limit of an encoded message.
@@ -159,87 +166,6 @@ impl SendRefusal {
             Self::RateLimited { .. } => "rate_limited",
             Self::PoolFull => "pool_full",
         }
-    }
-}
-
-/// The first 20 bytes of a block hash.
-pub type ShortHash = [u8; 20];
-
-/// Returns the first 20 bytes of `hash`.
-pub fn shorten_hash(hash: &Hash) -> ShortHash {
-    std::array::from_fn(|index| hash.0[index])
-}
-
-/// A node's statement of its tip.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    /// The tip's header.
-    pub tip: SealedHeader,
-    /// False while the node is catching up.
-    pub is_ready: bool,
-    /// The blocks at [`get_ancestor_heights`]. They settle a shallow fork without a round trip.
-    pub ancestors: [ShortHash; 2],
-}
-
-/// The second part of a claim.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClaimDetails {
-    /// The blocks at [`get_parent_heights`].
-    pub parents: [ShortHash; 3],
-    /// The version of the node's signed list of peers, or 0.
-    pub list_version: u64,
-}
-
-/// Returns the three heights below `tip_height`, the highest first, saturating at genesis.
-pub fn get_parent_heights(tip_height: u64) -> [u64; 3] {
-    [1, 2, 3].map(|depth| tip_height.saturating_sub(depth))
-}
-
-/// Returns the height and hash of each ancestor that a claim names: its parents, then its aligned
-/// ancestors.
-pub fn list_named_ancestors(
-    consensus: &Consensus,
-    claim: &Claim,
-    details: &ClaimDetails,
-) -> [(u64, ShortHash); 5] {
-    let tip_height = claim.tip.header.height;
-    let (parent_heights, aligned_heights) =
-        (get_parent_heights(tip_height), get_ancestor_heights(consensus, tip_height));
-    std::array::from_fn(|index| match index.checked_sub(parent_heights.len()) {
-        None => (parent_heights[index], details.parents[index]),
-        Some(index) => (aligned_heights[index], claim.ancestors[index]),
-    })
-}
-
-/// Returns two heights at most k below `tip_height`, the higher first. They are aligned, so tips
-/// whose heights differ by at most k/3 share one.
-pub fn get_ancestor_heights(consensus: &Consensus, tip_height: u64) -> [u64; 2] {
-    let suffix_length = consensus.suffix_length();
-    let step = (suffix_length / 3).max(1);
-    [1, 2].map(|step_count| (tip_height / step * step).saturating_sub((step_count * step).min(suffix_length)))
-}
-
-/// The bytes are not a message.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum DecodeError {
-    /// The bytes do not follow the message's layout.
-    #[error("malformed message: {0}")]
-    Malformed(#[from] postcard::Error),
-    /// More bytes follow a complete message.
-    #[error("malformed message: {0} bytes follow its end")]
-    TrailingBytes(usize),
-}
-
-/// Returns the encoding of `message`.
-pub fn encode(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(message).expect("messages contain only types that postcard supports")
-}
-
-/// Returns the message that `bytes` encode.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    match postcard::take_from_bytes(bytes)? {
-        (message, []) => Ok(message),
-        (_, rest) => Err(DecodeError::TrailingBytes(rest.len())),
     }
 }
 

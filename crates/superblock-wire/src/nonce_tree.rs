@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::datagram::Nonce;
+/// Random bytes that make a claim newer than its request.
+pub type Nonce = [u8; 16];
 
 fn compute_node<const LENGTH: usize>(domain: u8, left: &[u8], right: &[u8]) -> [u8; LENGTH] {
     let digest = Sha256::new_with_prefix([domain]).chain_update(left).chain_update(right).finalize();

@@ -2,16 +2,15 @@
 
 use std::{
     collections::BTreeSet,
-    fmt, io,
+    fmt,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::NonZeroU16,
     str::FromStr,
 };
 
 use serde_with::{DeserializeFromStr, SerializeDisplay};
-use tokio::net::TcpStream;
 
-use crate::{KeyPair, ParseKeyError, PublicKey, SigningKey, dial, parse_keys};
+use crate::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
 
 const MAXIMUM_NAME_LENGTH: usize = 253;
 const MAXIMUM_LABEL_LENGTH: usize = 63;
@@ -77,12 +76,6 @@ impl PeerAddress {
             Host::Ip(ip_address) => Some(SocketAddr::new(ip_address, self.port)),
             Host::Name(_) => None,
         }
-    }
-
-    /// Resolves the host and opens a TCP connection with Nagle's algorithm off.
-    pub async fn connect_tcp(&self) -> io::Result<TcpStream> {
-        let addresses = dial::resolve_host(&dial::get_system_resolver(), &self.host, self.port).await?;
-        dial::connect_first(&addresses, |_| Ok(())).await
     }
 }
 

@@ -1,12 +1,12 @@
 //! `superblock confirm`.
 
-use indicatif::HumanCount;
-use superblock_client::{Confirmation, Hash, Payment, PaymentStatus, PaymentsReport, SyncReport};
+use superblock_client::{Hash, PaymentsReport};
 
 use super::sync::ClientArguments;
 use crate::{
     explanation::SyncVerdict,
     output::{ExitStatus, Output},
+    payment_text::{describe_listed_payment, describe_payment},
 };
 
 /// Sync, then prove that transactions are in the verified chain.
@@ -54,40 +54,5 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
         Some(cause) => anyhow::bail!(cause),
         None if is_confirmed => Ok(ExitStatus::Success),
         None => Ok(ExitStatus::Undecided),
-    }
-}
-
-/// Returns one line that starts with the id.
-pub(super) fn describe_listed_payment(payment: &Payment, sync: &SyncReport) -> String {
-    format!("{}: {}\n", payment.id, describe_payment(payment, sync))
-}
-
-fn describe_payment(payment: &Payment, sync: &SyncReport) -> String {
-    match payment.confirmation {
-        Some(Confirmation { block, confirmation_count, proof_byte_count, .. }) => format!(
-            "Confirmed in block {} at height {}. Confirmations: {}.{}",
-            block.hash,
-            HumanCount(block.height),
-            HumanCount(confirmation_count),
-            if proof_byte_count > 0 {
-                format!(" The proof has {proof_byte_count} bytes.")
-            } else {
-                String::new()
-            }
-        ),
-        None if sync.result.is_err() => "Unknown: there is no verified chain to check against.".to_owned(),
-        None if payment.status == PaymentStatus::Pending => {
-            "Pending: a peer has the transaction in its pool, or in a block with too little work. This is no proof.".to_owned()
-        }
-        None if payment.status == PaymentStatus::Unknown => {
-            format!(
-                "Unknown: only {} of {} peers answered.",
-                payment.answered_peer_count, payment.asked_peer_count
-            )
-        }
-        None => format!(
-            "Unconfirmed: {} of {} peers answered, and none proved the transaction. This does not prove that it is absent.",
-            payment.answered_peer_count, payment.asked_peer_count
-        ),
     }
 }

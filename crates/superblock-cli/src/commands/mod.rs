@@ -16,8 +16,6 @@ mod test_tools;
 mod verify;
 mod verify_store;
 
-pub use send::describe_send;
-
 use crate::output::{ExitStatus, Output};
 
 #[derive(clap::Subcommand)]

@@ -1,18 +1,17 @@
 //! `superblock network-file`.
 
-use std::{collections::HashMap, fs, path::PathBuf};
+use std::{fs, path::PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
 use superblock_wire::{NetworkFile, PeerAddress, SigningKey, count_peers, parse_keys};
 
-use super::peer_list::read_list;
-use crate::output::{ExitStatus, Output};
-
-/// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
-const RECOMMENDED_PEER_COUNT: usize = 24;
+use crate::{
+    output::{ExitStatus, Output},
+    peer_addresses::{complete_peers, has_same_endpoint, read_list, report_peer_count},
+};
 
 /// Write a network file with a new address book, for wallets and nodes.
 #[derive(clap::Args)]
@@ -46,53 +45,6 @@ pub struct Arguments {
 fn parse_publisher(text: &str) -> anyhow::Result<SigningKey> {
     let signing_key = parse_keys(text.trim()).ok().and_then(|(_, signing_key)| signing_key);
     signing_key.context("expected the 128 hexadecimal digits that `superblock key show` prints")
-}
-
-fn has_same_endpoint(first: &PeerAddress, second: &PeerAddress) -> bool {
-    (&first.host, first.port) == (&second.host, second.port)
-}
-
-/// Returns the size of `addresses` in words. Logs a warning if wallets need more.
-pub(super) fn report_peer_count(addresses: &[PeerAddress]) -> String {
-    let (peer_count, address_count) = (count_peers(addresses), addresses.len());
-    let text = format!("{peer_count} {}", if peer_count == 1 { "peer" } else { "peers" });
-    if (1..RECOMMENDED_PEER_COUNT).contains(&peer_count) {
-        tracing::warn!(
-            "the file lists only {text}; wallets need {RECOMMENDED_PEER_COUNT} to overrule stalling peers reliably"
-        );
-    }
-    if address_count == peer_count { text } else { format!("{text} at {address_count} addresses") }
-}
-
-/// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key.
-pub(super) fn complete_peers(
-    peers: &[PeerAddress],
-    known_peers: &[PeerAddress],
-) -> anyhow::Result<Vec<PeerAddress>> {
-    let mut signing_keys = HashMap::new();
-    for (key, signing_key) in peers.iter().filter_map(|peer| Some((peer.key, peer.signing_key?))) {
-        let other_key = signing_keys.insert(key, signing_key);
-        ensure!(
-            other_key.is_none_or(|other| other == signing_key),
-            "--peer has the key {key} with two signing keys"
-        );
-    }
-    let mut completed_peers = Vec::new();
-    for peer in peers {
-        let known_key =
-            known_peers.iter().filter(|known| known.key == peer.key).find_map(|known| known.signing_key);
-        let completed =
-            PeerAddress { signing_key: signing_keys.get(&peer.key).copied().or(known_key), ..peer.clone() };
-        ensure!(!completed_peers.contains(&completed), "--peer has {peer} twice");
-        ensure!(
-            !completed_peers.iter().any(|other| has_same_endpoint(other, peer)),
-            "--peer has {}:{} with two keys, but a node has only one",
-            peer.host,
-            peer.port
-        );
-        completed_peers.push(completed);
-    }
-    Ok(completed_peers)
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {

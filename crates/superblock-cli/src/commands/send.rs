@@ -3,13 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use indicatif::HumanCount;
 use superblock_chain::payload::MAXIMUM_TRANSACTION_BYTES;
-use superblock_client::{Hash, SendReport, SendStatus, SentPayment};
+use superblock_client::{Hash, SendReport};
 use superblock_wire::read_bounded_file;
 
 use super::sync::ClientArguments;
-use crate::output::{ExitStatus, Output};
+use crate::{
+    output::{ExitStatus, Output},
+    payment_text::{describe_send, describe_send_status},
+};
 
 /// Send a transaction to 8 random peers. Sending the same bytes again is safe.
 ///
@@ -62,30 +64,11 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
     Ok(ExitStatus::Success)
 }
 
-fn describe_status(status: SendStatus) -> &'static str {
-    match status {
-        SendStatus::NotSent => "Not sent: it did not leave this machine",
-        SendStatus::Unknown => "Unknown: no peer says that it has it, but it can be mined",
-        SendStatus::Pending => "Pending: a peer says that it has it",
-        SendStatus::Confirmed => "Confirmed",
-        SendStatus::Orphaned => "Orphaned: its block was replaced, and it can be mined again",
-    }
-}
-
-/// Returns one line about a stored send.
-pub fn describe_send(send: &SentPayment) -> String {
-    let details = send.block.zip(send.confirmation_count).map_or_else(String::new, |(block, count)| {
-        let stability = if send.is_stable { ", stable" } else { "" };
-        format!(" at height {}{stability}. Confirmations: {}", HumanCount(block.height), HumanCount(count))
-    });
-    format!("Send {}: {}{details}.", send.id, describe_status(send.status))
-}
-
 fn describe_report(report: &SendReport) -> String {
     let SendReport { id, accepted_peer_count, asked_peer_count, .. } = report;
     let mut lines =
         vec![format!("{accepted_peer_count} of {asked_peer_count} peers accepted transaction {id}")];
-    lines.push(format!("{}.", describe_status(report.status)));
+    lines.push(format!("{}.", describe_send_status(report.status)));
     lines.extend(report.state_recovery.iter().map(|cause| format!("Warning: {cause}.")));
     lines.extend(report.network_failure.map(|failure| format!("Cause: {failure}.")));
     lines.extend(report.refusals.iter().map(|refusal| {

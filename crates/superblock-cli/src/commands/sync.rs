@@ -6,10 +6,10 @@ use superblock_client::{
     Client, ClientOptions, Environment, Hash, PaymentEventKind, PeerAddress, SyncOptions,
 };
 
-use super::confirm::describe_listed_payment;
 use crate::{
     explanation::{SyncExplanation, SyncVerdict},
     output::{ExitStatus, Output},
+    payment_text::describe_listed_payment,
 };
 
 /// Run the light client: ask 8 random peers and verify the tip with the most work.

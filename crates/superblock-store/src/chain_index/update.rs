@@ -11,9 +11,9 @@ use super::{
 };
 use crate::{
     Store, StoreError, StoreView,
+    context::Context,
     segment::{Segment, SegmentKey},
     space::SpaceReservation,
-    store::Context,
 };
 
 /// Fewer segments are probed directly.

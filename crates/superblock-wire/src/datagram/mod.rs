@@ -9,17 +9,19 @@ mod peer_request;
 mod responder;
 mod signed_claim;
 
-use serde::{Deserialize, Serialize};
-
 pub use cookie::{COOKIE_EPOCH, Cookie};
 pub use peer_request::{PeerAuthenticator, PeerRequest};
 pub use responder::{DatagramResponder, encode_query_body, is_query_request, split_body};
+use serde::{Deserialize, Serialize};
 pub(crate) use signed_claim::ClaimSignature;
-pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, Nonce, SignedClaim};
+pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, SignedClaim};
 pub use superblock_proof::MAXIMUM_UPDATE_LENGTH;
 
-use crate::message::{Request, ShortHash};
-use crate::relay::{MAXIMUM_RELAYED_PEERS, RelayRequest};
+pub use crate::nonce_tree::Nonce;
+use crate::{
+    message::{Request, ShortHash},
+    relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
+};
 
 /// The size limit of a datagram, which fits any IPv6 path.
 pub const MAXIMUM_DATAGRAM_SIZE: usize = 1200;

@@ -1,12 +1,11 @@
 //! One signature for a batch of claims: it covers the root of a Merkle tree of the clients' nonces.
 
 use serde::{Deserialize, Serialize};
-
 use superblock_chain::Hash;
 
 use crate::{
     Claim, ClaimDetails, KeyPair, PublicKey, SigningKey, encode,
-    nonce_tree::{NoncePath, NonceTree},
+    nonce_tree::{Nonce, NoncePath, NonceTree},
     transport::PROTOCOL_VERSION,
 };
 
@@ -17,9 +16,6 @@ pub const MAXIMUM_SIGNED_BATCH_LENGTH: usize = 1 << MAXIMUM_DEPTH;
 const LEAF_DOMAIN: u8 = 0x10;
 
 const SIGNATURE_DOMAIN: &[u8] = b"superblock claim\0";
-
-/// Random bytes that make a claim newer than its request.
-pub type Nonce = [u8; 16];
 
 type TreeNode = [u8; 20];
 

@@ -17,7 +17,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::Host;
+use crate::{Host, PeerAddress};
 
 /// Further addresses of one name are ignored.
 pub const MAXIMUM_ADDRESSES_PER_NAME: usize = 8;
@@ -123,3 +123,11 @@ async fn race_attempts<T, F: Future<Output = io::Result<T>>>(
 
 #[cfg(test)]
 mod tests;
+
+impl PeerAddress {
+    /// Resolves the host and opens a TCP connection with Nagle's algorithm off.
+    pub async fn connect_tcp(&self) -> io::Result<TcpStream> {
+        let addresses = resolve_host(&get_system_resolver(), &self.host, self.port).await?;
+        connect_first(&addresses, |_| Ok(())).await
+    }
+}

@@ -13,13 +13,10 @@ use serde::Serialize;
 use superblock_client::{BlockId, BlockReference, BlockStatus, Client, ClientOptions};
 use superblock_wire::{NetworkFile, PeerAddress, PeerList, Request, Response, count_peers};
 
-use super::{
-    probe::{Finding, MachineReport, MachineStatus, Prober},
-    read_list, verify_list,
-};
+use super::probe::{Finding, MachineReport, MachineStatus, Prober};
 use crate::{
-    commands::network_file::report_peer_count,
     output::{ExitStatus, Output},
+    peer_addresses::{read_list, report_peer_count, verify_list},
 };
 
 /// Bounds the open sockets and the bytes in flight.

@@ -14,10 +14,9 @@ use superblock_wire::{
     PeerListError, SignedPeerList, SigningKey, TextFile, count_peers, write_atomically,
 };
 
-use super::verify_list;
 use crate::{
-    commands::network_file::{complete_peers, report_peer_count},
     output::{ExitStatus, Output},
+    peer_addresses::{complete_peers, report_peer_count, verify_list},
 };
 
 pub(super) const EXAMPLE: &str = "Example:\n  \

@@ -1,0 +1,80 @@
+//! Checks the peers of flags and signed lists.
+
+use std::{collections::HashMap, path::Path};
+
+use anyhow::{Context, ensure};
+use superblock_node::AdoptListError;
+use superblock_wire::{
+    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, SignedPeerList, SigningKey, count_peers,
+    read_bounded_file,
+};
+
+/// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
+const RECOMMENDED_PEER_COUNT: usize = 24;
+
+pub fn has_same_endpoint(first: &PeerAddress, second: &PeerAddress) -> bool {
+    (&first.host, first.port) == (&second.host, second.port)
+}
+
+/// Returns the size of `addresses` in words. Logs a warning if wallets need more.
+pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
+    let (peer_count, address_count) = (count_peers(addresses), addresses.len());
+    let text = format!("{peer_count} {}", if peer_count == 1 { "peer" } else { "peers" });
+    if (1..RECOMMENDED_PEER_COUNT).contains(&peer_count) {
+        tracing::warn!(
+            "the file lists only {text}; wallets need {RECOMMENDED_PEER_COUNT} to overrule stalling peers reliably"
+        );
+    }
+    if address_count == peer_count { text } else { format!("{text} at {address_count} addresses") }
+}
+
+/// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key.
+pub fn complete_peers(
+    peers: &[PeerAddress],
+    known_peers: &[PeerAddress],
+) -> anyhow::Result<Vec<PeerAddress>> {
+    let mut signing_keys = HashMap::new();
+    for (key, signing_key) in peers.iter().filter_map(|peer| Some((peer.key, peer.signing_key?))) {
+        let other_key = signing_keys.insert(key, signing_key);
+        ensure!(
+            other_key.is_none_or(|other| other == signing_key),
+            "--peer has the key {key} with two signing keys"
+        );
+    }
+    let mut completed_peers = Vec::new();
+    for peer in peers {
+        let known_key =
+            known_peers.iter().filter(|known| known.key == peer.key).find_map(|known| known.signing_key);
+        let completed =
+            PeerAddress { signing_key: signing_keys.get(&peer.key).copied().or(known_key), ..peer.clone() };
+        ensure!(!completed_peers.contains(&completed), "--peer has {peer} twice");
+        ensure!(
+            !completed_peers.iter().any(|other| has_same_endpoint(other, peer)),
+            "--peer has {}:{} with two keys, but a node has only one",
+            peer.host,
+            peer.port
+        );
+        completed_peers.push(completed);
+    }
+    Ok(completed_peers)
+}
+
+/// Returns the list in `bytes` and its signer, if a new wallet with `network` accepts it.
+pub fn verify_list(bytes: &[u8], network: &NetworkFile) -> anyhow::Result<(PeerList, SigningKey)> {
+    let (signed, publisher) =
+        (SignedPeerList::parse(bytes)?, network.publisher.ok_or(AdoptListError::NoPublisher)?);
+    let list = signed.verify(&network.genesis_hash(), &publisher)?;
+    ensure!(
+        list.version >= network.minimum_list_version,
+        "the peer list has version {}, but the network file's minimum_list_version is {}",
+        list.version,
+        network.minimum_list_version
+    );
+    Ok((list, signed.publisher().unwrap_or(publisher)))
+}
+
+/// Like [`verify_list`], for the file that `--peer-list` names.
+pub fn read_list(path: &Path, network: &NetworkFile) -> anyhow::Result<(PeerList, SigningKey)> {
+    verify_list(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?, network)
+        .with_context(|| format!("cannot use --peer-list {}", path.display()))
+}
