@@ -38,7 +38,7 @@ pub enum Judgement {
     /// The client refused while a claimed or the stored chain was really heavier than the honest
     /// chain, or really in a close race.
     ContestedRefusal,
-    /// The client refused, and no asked honest machine was ready and timely.
+    /// The client refused after it had widened its sample, and no asked honest machine was ready and timely.
     EclipsedRefusal,
     /// The client refused for a claim that was really unserved, and the timely supporters were no quorum.
     UnservedClaimRefusal,
@@ -48,7 +48,7 @@ pub enum Judgement {
     StaleRefusal,
     /// The deadline passed while each claimant of the heaviest honest tip answered seconds late.
     SlowPeerRefusal,
-    /// The deadline passed while junk from hostile peers filled nine tenths of the link.
+    /// The deadline passed while junk from hostile peers filled nine tenths of the link, and queued for a whole window.
     SaturatedLinkRefusal,
     /// The client refused because its process was really suspended.
     SuspendedRefusal,

@@ -74,6 +74,7 @@ struct Network<'a> {
     now: Duration,
     downlink_free_time: Duration,
     uplink_free_time: Duration,
+    longest_queue_delay: Duration,
     /// By the time at which each reaches the client's link, and then by the order of creation.
     replies: BTreeMap<(Duration, usize), Reply>,
     reply_count: usize,
@@ -100,6 +101,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         now: Duration::ZERO,
         downlink_free_time: Duration::ZERO,
         uplink_free_time: Duration::ZERO,
+        longest_queue_delay: Duration::ZERO,
         replies: BTreeMap::new(),
         reply_count: 0,
         timeout_count: 0,
@@ -120,7 +122,8 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
             while let Some(&serial) = network.connections.keys().next() {
                 network.close_connection(serial);
             }
-            return SyncRecord { outcome, elapsed: network.now, peers: network.records };
+            let Network { now: elapsed, longest_queue_delay, records: peers, .. } = network;
+            return SyncRecord { outcome, elapsed, longest_queue_delay, peers };
         }
         network.deliver_event();
     }
@@ -328,8 +331,9 @@ impl<'a> Network<'a> {
     }
 
     fn deliver_datagram(&mut self) {
-        let (_, Reply { endpoint, request_index, bytes }) =
+        let ((ready_time, _), Reply { endpoint, request_index, bytes }) =
             self.replies.pop_first().expect("a reply is queued");
+        self.longest_queue_delay = self.longest_queue_delay.max(self.downlink_free_time - ready_time);
         self.filtered_count += 1;
         if !self.setup.reply_filter.is_passed(self.filtered_count - 1) {
             return;

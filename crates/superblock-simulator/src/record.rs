@@ -105,6 +105,8 @@ pub struct SyncRecord {
     pub outcome: SyncOutcome,
     /// The virtual time until the result.
     pub elapsed: Duration,
+    /// The longest time for which a packet waited behind others on the client's link.
+    pub longest_queue_delay: Duration,
     /// One record per candidate.
     pub peers: Vec<PeerRecord>,
 }

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use superblock_checker::adoption::{ROUND_TIMEOUT, Support};
-use superblock_client::sync::UndecidedReason;
+use superblock_checker::adoption::{CLAIM_WINDOW, ROUND_TIMEOUT, Support};
+use superblock_client::sync::{Transport, UndecidedReason};
 
 use super::{
     HonestFaultKind, Judgement, MachinePlan, PeerRecord, SyncPlan, SyncRecord, known_chains::KnownChain,
@@ -15,6 +15,9 @@ use super::{
 const WIDENED_PEER_COUNT: usize = 32;
 /// Rounds that take this long can add up to the deadline.
 const SLOW_ROUND_DURATION: Duration = Duration::from_secs(2);
+
+/// Behind a proxy, timeouts are this many times as long.
+const PROXY_TIMEOUT_FACTOR: u32 = 5;
 
 /// A refused sync in which an honest machine was ready and timely.
 struct Refusal<'a> {
@@ -65,7 +68,9 @@ impl SyncPlan {
         }
         let junk_duration =
             self.setup.compute_transfer_time(record.peers.iter().map(|peer| peer.junk_byte_count).sum());
-        if junk_duration >= self.setup.options.deadline * 9 / 10 {
+        let deadline = self.setup.options.deadline;
+        let is_saturated = junk_duration >= deadline * 9 / 10 && record.longest_queue_delay >= CLAIM_WINDOW;
+        if is_saturated && record.elapsed >= deadline {
             return Judgement::SaturatedLinkRefusal;
         }
         let has_widened = record.count_asked_peers() >= self.roles.len().min(WIDENED_PEER_COUNT);
@@ -74,7 +79,17 @@ impl SyncPlan {
         if *reason == Suspended || (needs_widening && !has_widened) {
             return Judgement::NeedlessRefusal;
         }
-        let Some(honest) = self.find_honest_chain(record) else { return Judgement::EclipsedRefusal };
+        let Some(honest) = self.find_honest_chain(record) else {
+            let chains = self.list_standing_chains(record);
+            let has_close_race =
+                || chains.iter().any(|leader| chains.iter().any(|rival| leader.is_in_close_race(rival)));
+            return match reason {
+                CloseRace { .. } | HeaderBudget if has_close_race() => Judgement::ContestedRefusal,
+                // Until the client has widened, an honest peer may be among those that it has not asked.
+                _ if has_widened => Judgement::EclipsedRefusal,
+                _ => Judgement::NeedlessRefusal,
+            };
+        };
         let refusal = Refusal {
             plan: self,
             record,
@@ -82,13 +97,15 @@ impl SyncPlan {
             chains: [vec![honest], self.list_standing_chains(record)].concat(),
         };
         let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
+        let mut claims = record.peers.iter().flat_map(|traffic| &traffic.claims);
+        let has_eligible_claim = claims.any(|delivered| delivered.claim.tip.header.work >= stored_work);
         // At the deadline, the client names any other claim that it was waiting for.
         let is_disputed = matches!(reason, SilentHigherClaim { .. })
             && refusal.chains.iter().any(|chain| !honest.contains_block(&chain.facts.tip));
-        let is_overdue =
-            *reason == Deadline || (is_disputed && record.elapsed >= self.setup.options.deadline);
+        let is_overdue = *reason == Deadline || (is_disputed && record.elapsed >= deadline);
         match reason {
-            BelowStoredWork { .. } | SilentHigherClaim { .. } if stored_work > honest.facts.real_work => {
+            BelowStoredWork { .. } if stored_work > honest.facts.real_work => Judgement::ContestedRefusal,
+            SilentHigherClaim { .. } if stored_work > honest.facts.real_work && has_eligible_claim => {
                 Judgement::ContestedRefusal
             }
             CloseRace { .. } | HeaderBudget | SilentHigherClaim { .. } if refusal.has_close_race() => {
@@ -152,6 +169,9 @@ impl Refusal<'_> {
     /// Returns whether a peer that is hostile or not timely has left a round unanswered for `wait`, and the
     /// peers that must support the honest chain are no quorum.
     fn is_blocked(&self, wait: Duration) -> bool {
+        // A client waits longer after a broken frame, but must ask again within each timeout.
+        let is_proxied = self.plan.setup.options.transport == Transport::Proxy;
+        let retry_interval = ROUND_TIMEOUT * if is_proxied { PROXY_TIMEOUT_FACTOR } else { 1 };
         let (mut support, mut is_unserved) = (Support::default(), false);
         let count_supporting_tips = |machine: &MachinePlan| {
             let tips = [machine.initial_tip, machine.final_tip].into_iter().filter(|_| machine.is_ready);
@@ -171,7 +191,7 @@ impl Refusal<'_> {
             support.supporter_count += usize::from(is_reliable && tip_count == Some(2));
             // A peer that is unready or on a third chain leaves the sample.
             support.sample_size += usize::from(!is_reliable || tip_count != Some(0));
-            is_unserved |= !is_reliable && traffic.measure_longest_wait(self.record.elapsed) >= wait;
+            is_unserved |= !is_reliable && traffic.measure_longest_wait(retry_interval) >= wait;
         }
         is_unserved && support.has_quorum() != Some(true)
     }

@@ -45,6 +45,10 @@ fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
     assert!(total.get_count(Judgement::HonestTip) > 2000, "{report}");
     assert!(10 * total.get_count(Judgement::ContestedRefusal) < 2560 - total.eclipsed_count, "{report}");
     assert!(total.get_count(Judgement::NeedlessRefusal) <= 5, "{report}");
+    assert!(20 * total.get_count(Judgement::EclipsedRefusal) < 2560, "{report}");
+    for (strategy, tallies) in report.forks.iter().filter(|(strategy, _)| strategy.has_adoptable_fork()) {
+        assert!(tallies.values().any(|tally| tally.control_count > 0), "no {strategy} can win: {report}");
+    }
     assert!(total.maximum_header_count <= HEADER_BUDGET, "{report}");
     assert!(report.draw_plot().unwrap().contains("plain rule, superblock-fork"));
 }
@@ -261,9 +265,10 @@ fn the_judge_exempts_no_remembered_peer_and_no_replica() {
     let mut record = plan.setup.run_sync();
     assert_eq!(plan.judge_adoption(&record, lagging.facts.tip), Judgement::UnopposedTip);
 
-    record.peers[0].claims.iter_mut().for_each(|delivered| delivered.claim.is_ready = false);
     plan.setup.peers[0].replicas.push(SimulatedPeer::from_prover(&trial.honest.prover));
     plan.roles[0] = PeerRole::Honest([lagging.facts.tip, honest_tip].map(MachinePlan::new).into());
+    assert_eq!(plan.judge_adoption(&record, lagging.facts.tip), Judgement::LaggingReplica);
+    record.peers[0].claims.iter_mut().for_each(|delivered| delivered.claim.is_ready = false);
     assert_eq!(plan.judge_adoption(&record, lagging.facts.tip), Judgement::WrongTip, "an unasked replica");
 
     plan.setup.peers[0].is_remembered = true;
@@ -305,6 +310,32 @@ fn the_judge_excuses_each_refusal_only_by_its_own_cause() {
     assert_eq!(list_excused_codes(vec![staller], 11), "silent_higher_claim deadline");
     assert_eq!(list_excused_codes(vec![SimulatedPeer::new_silent(); 4], 5), "");
     assert_eq!(list_excused_codes(vec![SimulatedPeer::new_silent(); 4], 4), "too_few_peers deadline");
+}
+
+#[test]
+fn the_judge_accepts_an_eclipse_only_after_the_sample_was_widened() {
+    let plan = plan_sync(&build_fork_trial(), vec![SimulatedPeer::new_unreachable(); 12], 0);
+    let mut record = plan.setup.run_sync();
+    assert_eq!(plan.judge_refusal(&record, &UndecidedReason::Deadline), Judgement::EclipsedRefusal);
+    record.peers[11] = PeerRecord::default();
+    assert_eq!(plan.judge_refusal(&record, &UndecidedReason::Deadline), Judgement::NeedlessRefusal);
+}
+
+#[test]
+fn the_judge_accepts_a_saturated_link_only_with_a_queue_and_at_the_deadline() {
+    let plan = plan_sync(&build_fork_trial(), Vec::new(), 8);
+    let mut record = plan.setup.run_sync();
+    for (junk_seconds, queue_seconds, elapsed_seconds, expected) in [
+        (41, 4, 45, Judgement::SaturatedLinkRefusal),
+        (40, 4, 45, Judgement::NeedlessRefusal),
+        (41, 3, 45, Judgement::NeedlessRefusal),
+        (41, 4, 44, Judgement::NeedlessRefusal),
+    ] {
+        record.peers[0].junk_byte_count = junk_seconds * plan.setup.link_bits_per_second as usize / 8;
+        [record.longest_queue_delay, record.elapsed] =
+            [queue_seconds, elapsed_seconds].map(Duration::from_secs);
+        assert_eq!(plan.judge_refusal(&record, &UndecidedReason::Deadline), expected);
+    }
 }
 
 #[test]

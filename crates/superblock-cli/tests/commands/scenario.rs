@@ -4,6 +4,7 @@ use std::{fs, path::Path};
 
 use serde_json::Value;
 use superblock_harness::scenario::Scenario;
+use superblock_testkit::adversary::Strategy;
 
 use crate::support::Workspace;
 
@@ -95,9 +96,16 @@ fn flooded_nodes_serve_real_clients() {
 }
 
 #[test]
-fn every_shipped_scenario_is_valid() {
+fn every_shipped_scenario_is_valid_and_has_a_control_for_its_fork() {
     for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap() {
-        Scenario::load(&entry.unwrap().path()).unwrap();
+        let path = entry.unwrap().path();
+        Scenario::load(&path).unwrap();
+        let text = fs::read_to_string(&path).unwrap();
+        let mut strategies =
+            Strategy::ALL.iter().filter(|strategy| strategy.has_adoptable_fork()).chain([&Strategy::Mixed]);
+        let has_fork = strategies.any(|strategy| text.contains(&format!("strategy = \"{strategy}\"")));
+        let has_control = text.contains("\"groups.no_honest_peer.hostile_tip_count\" = { minimum = 1 }");
+        assert_eq!(has_control, has_fork, "{}", path.display());
     }
 }
 

@@ -46,6 +46,15 @@ fn check_fault(fault: Fault) {
 }
 
 #[test]
+fn each_valid_fork_that_answers_in_time_wins_without_an_honest_peer() {
+    for &strategy in Strategy::ALL.iter().filter(|strategy| strategy.has_adoptable_fork()) {
+        let adversary = build_adversary(strategy, Fault::Delay, 0);
+        let record = set_up_new_client(vec![SimulatedPeer::from_adversary(&adversary); 8]).run_sync();
+        assert_adopts(&record, adversary.prover());
+    }
+}
+
+#[test]
 fn no_silent_fork_is_adopted() {
     check_fault(Fault::Silence);
 }

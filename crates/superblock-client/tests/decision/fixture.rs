@@ -35,7 +35,14 @@ pub fn build_fork(depth: u64, block_count: u64) -> Arc<Prover> {
 }
 
 fn build_options(strategy: Strategy, fault: Fault, seed: u64) -> AdversaryOptions {
-    AdversaryOptions { fork_depth: FORK_DEPTH, fault: Some(fault), ..AdversaryOptions::new(strategy, seed) }
+    // A valid fork with forged ancestors refutes itself, so only odd seeds have them.
+    let has_forged_ancestors = strategy.has_adoptable_fork().then_some(seed % 2 == 1);
+    AdversaryOptions {
+        fork_depth: FORK_DEPTH,
+        fault: Some(fault),
+        has_forged_ancestors,
+        ..AdversaryOptions::new(strategy, seed)
+    }
 }
 
 pub fn build_adversary(strategy: Strategy, fault: Fault, seed: u64) -> Arc<Adversary> {

@@ -17,6 +17,7 @@ mod links;
 mod paused_client;
 mod relay_choices;
 mod relayed_claims;
+mod reorg_overload;
 mod rising_claims;
 mod slow_link;
 mod timely_peers;

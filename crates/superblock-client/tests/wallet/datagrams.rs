@@ -114,15 +114,15 @@ async fn forged_replayed_and_malformed_replies_fall_back_to_tcp_and_blame_no_pee
         // The first 9 bytes are the type and the tag.
         |reply, recorded_reply| [&reply[..9], &recorded_reply[9..]].concat(),
     ];
-    for mutate in mutations {
+    // A malformed reply is like a lost one, so one connection relays all claims. A false signature moves its own peer to Noise.
+    for (mutate, expected_connection_count) in mutations.into_iter().zip([2, 2, 2, 16]) {
         let network = create_network();
         for peer in &network.peers {
             let recorded_reply = recorded_reply.clone();
             peer.set_datagram_filter(move |_, reply| Some(mutate(reply, &recorded_reply)));
         }
         sync_new_and_returning(&network).await;
-        // Each sync needs at least a connection to a relay, and at most one per peer.
-        assert!((2..=16).contains(&network.count_connections()), "{}", network.count_connections());
+        assert_eq!(network.count_connections(), expected_connection_count);
     }
 }
 

@@ -9,7 +9,10 @@ use superblock_proof::{Proof, Prover, compute_score};
 use superblock_testkit::adversary::Strategy;
 use tracing::{debug, error};
 
-use crate::{Judgement, SyncPlan, SyncRecord, Trial, watchdog::watch_sync};
+use crate::{
+    Judgement, MeasuredAdversary, SimulatedPeer, SyncPlan, SyncRecord, SyncSetup, Trial,
+    plan::FIRST_PEER_COUNT, watchdog::watch_sync,
+};
 
 /// The limit on the listed findings of each kind and strategy. The counts include all.
 const FINDING_LIMIT: usize = 2;
@@ -36,6 +39,8 @@ pub struct ForkTally {
     pub lighter_count: u64,
     /// Those that the plain best-argument rule prefers to the honest chain.
     pub plain_rule_count: u64,
+    /// The control: those that a new client adopts if it asks no honest peer.
+    pub control_count: u64,
     /// Those that the client wrongly adopted in any sync.
     pub client_count: u64,
 }
@@ -93,6 +98,7 @@ impl ForkTally {
     pub(super) fn add_tally(&mut self, other: &Self) {
         self.lighter_count += other.lighter_count;
         self.plain_rule_count += other.plain_rule_count;
+        self.control_count += other.control_count;
         self.client_count += other.client_count;
     }
 }
@@ -128,6 +134,12 @@ pub fn is_preferred_by_plain_rule(honest: &Prover, fork: &Prover) -> bool {
         compute_score(consensus, prefix, 0).weight
     };
     compute_weight(&fork_proof) > compute_weight(honest.proof())
+}
+
+fn is_adopted_without_honest_peer(trial: &Trial, hostile: &MeasuredAdversary) -> bool {
+    let peers = vec![SimulatedPeer::from_adversary(&hostile.adversary); FIRST_PEER_COUNT];
+    let result = SyncSetup::new(&trial.honest.prover, peers).run_sync().outcome.result;
+    result.is_ok_and(|adopted| adopted.tip() == hostile.facts[0].tip)
 }
 
 /// Returns whether `record` adopted a chain whose stable tip is not on the honest chain.
@@ -265,6 +277,7 @@ fn run_trial(options: &ForksOptions, trial_index: u64) -> ForksReport {
                     hostile.adversary.prover(),
                 )
                 .into(),
+                control_count: is_adopted_without_honest_peer(&trial, hostile).into(),
                 client_count: hostile.facts.iter().any(|facts| wrong_tips.contains(&facts.tip)).into(),
             });
         }

@@ -53,12 +53,13 @@ fn format_sync_row(name: String, tally: &SyncTally) -> [String; 15] {
     ]
 }
 
-fn format_fork_row(name: String, tally: ForkTally) -> [String; 4] {
+fn format_fork_row(name: String, tally: ForkTally) -> [String; 5] {
     let percent = 100.0 * compute_fraction(tally.plain_rule_count, tally.lighter_count);
     [
         name,
         tally.lighter_count.to_string(),
         format!("{} ({percent:.1}%)", tally.plain_rule_count),
+        tally.control_count.to_string(),
         tally.client_count.to_string(),
     ]
 }
@@ -158,7 +159,13 @@ impl fmt::Display for ForksReport {
             .map(|(strategy, tallies)| format_fork_row(strategy.to_string(), sum_tallies(tallies.values())));
         let all_row =
             format_fork_row("all".to_owned(), sum_tallies(self.forks.values().flat_map(BTreeMap::values)));
-        let header = ["strategy", "lighter forks", "chosen by the plain rule", "chosen by this client"];
+        let header = [
+            "strategy",
+            "lighter forks",
+            "chosen by the plain rule",
+            "control: no honest peer",
+            "chosen by this client",
+        ];
         writeln!(formatter, "{}\n", format_markdown_table(header, rows.chain([all_row])))?;
 
         writeln!(

@@ -148,3 +148,36 @@ pub(super) fn format_summaries<'a>(
         "One sync, with this run's --seed and --blocks: RUST_LOG=trace superblock simulate replay --experiment {experiment} ROW SYNC"
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::experiments::{
+        delay::DelayRow,
+        partition::{PartitionRow, Phase},
+    };
+
+    #[test]
+    fn one_needless_refusal_fails_a_row_of_delay_or_partition() {
+        for (judgement, expected) in
+            [(Judgement::ContestedRefusal, false), (Judgement::NeedlessRefusal, true)]
+        {
+            let refusal = Outcome {
+                index: 0,
+                judgement,
+                is_wrong: false,
+                refusal_code: Some("close_race"),
+                value: 1.0,
+            };
+            let summary = OutcomeSummary::new(vec![refusal]);
+            let delay = DelayRow {
+                round_trip_ms: 100,
+                hostile_count: 90,
+                list_length: 100,
+                seconds: summary.clone(),
+            };
+            let partition = PartitionRow { work_ratio: 1.1, phase: Phase::During, headers: summary };
+            assert_eq!([delay.is_violation(), partition.is_violation()], [expected; 2]);
+        }
+    }
+}
