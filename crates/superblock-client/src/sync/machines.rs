@@ -104,6 +104,23 @@ impl SyncState {
         self.clock().refundable_duration() >= UNANSWERED_FLOOD_DURATION
     }
 
+    /// Returns the times by which the open windows would close, had no late connect restarted their timers.
+    fn list_usual_window_ends(&self) -> impl Iterator<Item = Duration> {
+        self.list_requests().filter_map(|(_, entry, purpose)| {
+            let peer = &self.evidence().peers()[entry.endpoint.peer];
+            let is_awaited = matches!(purpose, Purpose::Claim(_))
+                && entry.failed_attempt_count == 0
+                && !peer.has_answered()
+                && peer.windows[entry.endpoint.replica] == Window::Open;
+            let end = entry.first_attempt_at?.saturating_add(self.evidence().policy().claim_timeout);
+            is_awaited.then_some(end)
+        })
+    }
+
+    pub(super) fn has_prolonged_window(&self) -> bool {
+        self.list_usual_window_ends().any(|time| time <= self.now()) && self.evidence().check_quorum().is_ok()
+    }
+
     pub(super) fn is_slow(&self, peer: PeerIndex) -> bool {
         self.list_machines(peer).all(|endpoint| self.get_machine(endpoint).is_slow)
     }
@@ -169,7 +186,8 @@ impl SyncState {
             self.find_overdue_time(entry, purpose)
                 .filter(|time| *time > self.now() || !self.get_machine(entry.endpoint).is_overdue)
         });
-        times.chain(self.verifier.timeouts().find_next_expiry()).min().unwrap_or(Duration::MAX)
+        let window_ends = self.list_usual_window_ends().filter(|time| *time > self.now());
+        times.chain(window_ends).chain(self.verifier.timeouts().find_next_expiry()).min().unwrap_or(Duration::MAX)
     }
 
     /// Records the delays of the open requests.

@@ -189,10 +189,12 @@ impl<'a> Planner<'a> {
             match result.map(|()| evidence.check_adoption(tip, self.state.get_unix_time())) {
                 Ok(Ok(chain)) => return Ok(chain),
                 Ok(Err(Missing::Eligibility(reason))) | Err(Halt::Refuse(reason)) => {
-                    return Err(if rank == 0 {
-                        Halt::Refuse(reason)
-                    } else {
-                        self.wait_for_blockers(tip, &ranking[..rank])
+                    return Err(match (rank > 0).then(|| self.wait_for_blockers(tip, &ranking[..rank])) {
+                        // Overruling the heavier tips would not end the race.
+                        Some(Halt::Refuse(_)) if matches!(reason, UndecidedReason::CloseRace { .. }) => {
+                            Halt::Refuse(reason)
+                        }
+                        halt => halt.unwrap_or(Halt::Refuse(reason)),
                     });
                 }
                 Ok(Err(Missing::Comparison(unserved))) => {

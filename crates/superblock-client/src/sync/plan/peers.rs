@@ -74,7 +74,8 @@ impl Planner<'_> {
     pub(super) fn draw_missing_peers(&mut self) {
         let evidence = self.evidence;
         // A flood stops the clock until a prompt answer, so silent peers are not replaced as overdue.
-        if self.state.is_flooded() {
+        // A peer that prolongs its window will probably have to be overruled, so the other windows start now.
+        if self.state.is_flooded() || self.state.has_prolonged_window() {
             self.widen_sample();
         }
         if evidence.list_drawn_peers().any(|(_, peer)| peer.is_skipped()) {

@@ -164,6 +164,10 @@ impl Relays {
             state.is_source(*source)
                 && ids.iter().any(|id| !list_relays(*source).any(|relay| relay.contains(*id)))
         });
+        // A request to a slow machine would also occupy the connection that its rounds need.
+        if !sources.iter().all(|source| state.get_machine(*source).is_slow) {
+            sources.retain(|source| !state.get_machine(*source).is_slow);
+        }
         if let Some(source) = sources
             .iter()
             .find(|source| state.table.has_idle_connection(**source) && state.has_datagram_answer())
