@@ -1,12 +1,14 @@
 //! All that one sync has learned. Only the [`Verifier`](crate::Verifier) adds to it.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::cmp::Reverse;
 
 use superblock_chain::Consensus;
 use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
 use superblock_wire::{Claim, ClaimDetails, PublicKey, SigningKey, message::list_named_ancestors};
 
-use crate::{HEADER_BUDGET, Policy, RequestId, StoredChain, Tip, WrongReply, tip::NamedBlock};
+use crate::{
+    HEADER_BUDGET, Policy, RequestId, StoredChain, Tip, WrongReply, stalls::RoundFailures, tip::NamedBlock,
+};
 
 /// Identifies a peer by its position in the draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,8 +60,10 @@ pub struct Peer {
     pub list_version: u64,
     /// The key of its signed claims, if it has stated one over Noise.
     pub stated_signing_key: Option<SigningKey>,
-    /// Whether all its machines have let the rounds for one claim time out.
-    pub(crate) has_missed_round: bool,
+    /// Whether it has left a claim unserved, other than by losing tips in one restart.
+    pub has_missed_round: bool,
+    /// The number of claims that had arrived when it first lost a tip.
+    pub(crate) lost_claim_count: Option<usize>,
 }
 
 impl Peer {
@@ -100,7 +104,7 @@ pub struct ClaimRecord {
     pub is_late: bool,
     /// Whether it can be overruled.
     pub state: ClaimState,
-    pub(crate) expired_replicas: BTreeSet<usize>,
+    pub(crate) failures: RoundFailures,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -151,6 +155,7 @@ impl Evidence {
             list_version: 0,
             stated_signing_key: None,
             has_missed_round: false,
+            lost_claim_count: None,
         };
         Self {
             consensus,
@@ -193,7 +198,7 @@ impl Evidence {
                 ready_request: None,
                 is_late: true,
                 state: ClaimState::Standing,
-                expired_replicas: BTreeSet::new(),
+                failures: RoundFailures::default(),
             });
             self.claims.len() - 1
         });
@@ -246,11 +251,6 @@ impl Evidence {
         };
         tip.contains_stored_tip =
             tip.contains_stored_tip.or_else(|| self.updates.iter().find_map(verify_update));
-    }
-
-    /// Returns whether every machine of the claimant has let a round for `claim` time out.
-    pub fn has_expired(&self, claim: &ClaimRecord) -> bool {
-        claim.expired_replicas.len() == self.peers[claim.peer.0].windows.len()
     }
 
     pub(crate) fn find_claim(&self, peer: PeerIndex, tip: TipIndex) -> Option<usize> {

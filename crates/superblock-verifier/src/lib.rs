@@ -28,6 +28,7 @@ mod policy;
 mod reason;
 mod replies;
 mod request;
+mod stalls;
 mod timeouts;
 mod tip;
 mod verifier;

@@ -240,13 +240,6 @@ impl Timeouts {
         });
     }
 
-    /// Records that the machine has answered `id` with "unknown tip". Its timer runs on without a further attempt.
-    /// Returns whether that answer came within half of the timeout.
-    pub(crate) fn record_unknown_tip(&mut self, id: RequestId) -> bool {
-        self.update_timer(id, |_, _| {});
-        self.timers.get(&id).is_some_and(|timer| timer.counted_duration <= timer.limit.window / 2)
-    }
-
     /// Returns the time at which `id` needs its next connection attempt, so that its timer keeps running.
     pub fn get_retry_time(&self, id: RequestId) -> Duration {
         // A busy link stops the timer, and must not make the retries rarer.

@@ -13,8 +13,8 @@ use superblock_wire::{
 };
 
 use crate::{
-    Candidate, ClaimKind, ClaimState, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, Policy, RequestId,
-    Round, StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
+    Candidate, ClaimKind, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, Policy, RequestId, Round,
+    StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
     evidence::Origin,
     replies::create_unrequested_error,
     request::{Expected, Question, encode_questions, list_claim_questions},
@@ -39,8 +39,6 @@ struct RequestState {
     /// The parts of a claim that this attempt has brought.
     details: ClaimDetails,
     claimed_tip: Option<TipIndex>,
-    /// Whether the machine has said promptly that it lacks the tip.
-    is_tip_lost: bool,
 }
 
 impl RequestState {
@@ -147,7 +145,6 @@ impl Verifier {
             pending: VecDeque::new(),
             details: ClaimDetails::default(),
             claimed_tip: None,
-            is_tip_lost: false,
         };
         self.requests.insert(id, state);
         id
@@ -266,9 +263,12 @@ impl Verifier {
                 return Ok(());
             }
             (_, Response::UnknownTip { claim, details }) if state.tip.is_some() => {
-                evidence.add_claim(peer, origin, id, &claim, &details)?;
+                // The round's timer runs on without a further attempt.
                 state.pending.clear();
-                state.is_tip_lost = self.timeouts.record_unknown_tip(id);
+                if let Some(lost_claim) = state.claim {
+                    evidence.record_lost_tip(lost_claim, state.endpoint.replica);
+                }
+                evidence.add_claim(peer, origin, id, &claim, &details)?;
                 return Ok(());
             }
             (_, response) => {
@@ -361,10 +361,7 @@ impl Verifier {
             let Some(request) = self.requests.get(&id) else { continue };
             let (peer, replica) = (&mut self.evidence.peers[request.endpoint.peer], request.endpoint.replica);
             if let Some(claim) = request.claim {
-                let expired_replicas = &mut self.evidence.claims[claim].expired_replicas;
-                expired_replicas.insert(replica);
-                // An honest node can lose an abandoned tip in a restart.
-                peer.has_missed_round |= expired_replicas.len() == peer.windows.len() && !request.is_tip_lost;
+                self.evidence.record_expired_round(claim, replica);
             } else if request.ends_window && peer.windows[replica] == Window::Open {
                 peer.windows[replica] = Window::Closed;
             }
@@ -372,31 +369,7 @@ impl Verifier {
         self.stall_claims();
     }
 
-    /// Late claims have the same timeouts as others. But hostile peers could make one after another until any deadline.
-    /// So in an old sync, a peer loses those timeouts by a failure of its own: a missed round, an expired late claim, or
-    /// a missed window once any late claim has failed. A peer that answers in time never does.
     fn stall_claims(&mut self) {
-        let (evidence, fresh_from) = (&mut self.evidence, self.timeouts.next_id());
-        let is_old = self.timeouts.clock().now() >= evidence.policy.get_late_claim_limit();
-        let failed_claims = evidence.claims.iter().filter(|claim| {
-            claim.is_late
-                && (evidence.has_expired(claim) || evidence.peers[claim.peer.0].wrong_reply.is_some())
-        });
-        let failed_peers = BTreeSet::from_iter(failed_claims.map(|claim| claim.peer));
-        for index in 0..evidence.claims.len() {
-            let claim = &evidence.claims[index];
-            let has_missed_window = || evidence.list_peer_claims(claim.peer).all(|other| other.is_late);
-            let lacks_timeouts = claim.is_late
-                && is_old
-                && (evidence.peers[claim.peer.0].has_missed_round
-                    || failed_peers.contains(&claim.peer)
-                    || (!failed_peers.is_empty() && has_missed_window()));
-            evidence.claims[index].state = match (lacks_timeouts || evidence.has_expired(claim), claim.state)
-            {
-                (false, _) => ClaimState::Standing,
-                (true, ClaimState::Standing) => ClaimState::Stalled { fresh_from },
-                (true, stalled) => stalled,
-            };
-        }
+        self.evidence.stall_claims(self.timeouts.clock().now(), self.timeouts.next_id());
     }
 }

@@ -34,13 +34,19 @@ impl RequestTable {
         let entry = self.entries.get(&id)?;
         match carrier {
             Carrier::Datagram if !entry.uses_datagrams => None,
-            Carrier::Datagram if entry.flight_count == 0 => Some(
-                entry
-                    .first_attempt_at
-                    .map_or(Duration::ZERO, |time| time + self.get_retransmission_timeout()),
-            ),
-            Carrier::Datagram => (entry.flight_count < ATTEMPT_DATAGRAM_COUNT || entry.progress_at.is_some())
-                .then(|| self.compute_loss_time(timeouts, id)),
+            // The timer needs three flights. Beside a connection, they need not wait for each other's replies.
+            Carrier::Datagram
+                if entry.flight_count < ATTEMPT_DATAGRAM_COUNT && entry.progress_at.is_none() =>
+            {
+                let interval = self.get_retransmission_timeout() - self.get_spread_allowance();
+                Some(match (entry.flight_count, entry.first_attempt_at) {
+                    (0, None) => Duration::ZERO,
+                    (0, Some(time)) => time + interval,
+                    (_, None) => self.compute_loss_time(timeouts, id),
+                    (_, Some(_)) => entry.flight_at + interval / 2,
+                })
+            }
+            Carrier::Datagram => entry.progress_at.map(|_| self.compute_loss_time(timeouts, id)),
             Carrier::Stream => {
                 let needs_stream = !entry.uses_datagrams
                     || entry.has_datagram_failure

@@ -187,7 +187,11 @@ impl SyncState {
                 .filter(|time| *time > self.now() || !self.get_machine(entry.endpoint).is_overdue)
         });
         let window_ends = self.list_usual_window_ends().filter(|time| *time > self.now());
-        times.chain(window_ends).chain(self.verifier.timeouts().find_next_expiry()).min().unwrap_or(Duration::MAX)
+        times
+            .chain(window_ends)
+            .chain(self.verifier.timeouts().find_next_expiry())
+            .min()
+            .unwrap_or(Duration::MAX)
     }
 
     /// Records the delays of the open requests.

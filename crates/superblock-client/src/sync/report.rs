@@ -137,14 +137,21 @@ fn find_fault(
     state: &SyncState,
     index: PeerIndex,
     outcome: PeerOutcome,
-    is_verified: bool,
+    adopted: Option<&VerifiedChain>,
 ) -> Option<PeerFault> {
     let (evidence, peer) = (state.evidence(), &state.evidence().peers()[index.0]);
     // The sync goes on without a slow peer of another tip, which thus never gets as far as a connection.
-    let has_other_tip = matches!(outcome, PeerOutcome::Lighter | PeerOutcome::Ahead);
+    let is_stale = |claim: &ClaimRecord| {
+        adopted.is_some_and(|chain| {
+            evidence.get_tip(claim.tip).block().height
+                < evidence.consensus().get_stable_height(chain.tip().height)
+        })
+    };
+    let has_other_tip = matches!(outcome, PeerOutcome::Lighter | PeerOutcome::Ahead)
+        || evidence.list_peer_claims(index).any(is_stale);
     let has_delayed = |endpoint| {
         let machine = state.get_machine(endpoint);
-        machine.longest_delay >= state.get_hedge_delay() / 4 || (has_other_tip && machine.is_slow)
+        machine.longest_delay >= state.get_hedge_delay() / 4 || (has_other_tip && machine.is_overdue)
     };
     if peer.wrong_reply.is_some() {
         Some(PeerFault::WrongReply)
@@ -156,7 +163,7 @@ fn find_fault(
     {
         Some(PeerFault::Flood)
     } else if !peer.has_answered() {
-        is_verified.then_some(PeerFault::Silence)
+        adopted.map(|_| PeerFault::Silence)
     } else {
         (evidence.check_quorum().is_ok() && state.list_machines(index).all(has_delayed))
             .then_some(PeerFault::Delay)
@@ -207,7 +214,7 @@ fn build_peer_report(state: &SyncState, index: PeerIndex, adopted: Option<&Verif
         outcome,
         cause,
         is_overruled,
-        fault: find_fault(state, index, outcome, adopted.is_some()),
+        fault: find_fault(state, index, outcome, adopted),
         fork: fork.map(|(_, report)| report),
         sample_count: tip.map_or(0, |tip| tip.sample_count()),
         header_count: peer.header_count,

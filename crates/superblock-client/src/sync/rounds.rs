@@ -107,7 +107,12 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
         let mut rounds = state.list_requests().filter(|(_, entry, purpose)| {
             entry.endpoint == *endpoint && matches!(purpose, Purpose::Round { .. })
         });
-        (!claim.is_late || rounds.clone().count() < OPEN_ROUND_LIMIT)
+        // Without a further round, the claims of a peer that has only lost earlier tips would never stall.
+        let is_counted = |(id, ..): &(RequestId, _, _)| {
+            state.evidence().peers()[endpoint.peer].has_missed_round
+                || !state.verifier.timeouts().has_expired(*id)
+        };
+        (!claim.is_late || rounds.clone().filter(is_counted).count() < OPEN_ROUND_LIMIT)
             && !rounds.any(|(.., purpose)| is_round_for(purpose, tip))
     });
     machines.sort_by_key(|(claim, endpoint)| {

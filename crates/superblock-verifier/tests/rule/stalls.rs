@@ -29,6 +29,23 @@ fn start_round(driver: &mut Driver, chain: &Chain) -> RequestId {
     id
 }
 
+/// Makes the first peer answer a round about `lost` with "unknown tip", and claim `current`.
+fn lose_tip(driver: &mut Driver, lost: &Chain, current: &Chain) {
+    let id = start_round(driver, lost);
+    driver.send_responses(id, &[build_unknown_tip(current)]);
+}
+
+#[test]
+fn a_peer_that_loses_its_first_and_a_late_tip_in_one_restart_keeps_its_timeouts() {
+    let (mut driver, first) = start_sync(1);
+    let (late, current) = (add_late_claim(&mut driver, 0), build_honest(110));
+    for lost in [&late, &first] {
+        lose_tip(&mut driver, lost, &current);
+        driver.advance_time(10_000);
+    }
+    assert_eq!(list_stalls(&driver), [true, false, false, true, false]);
+}
+
 #[test]
 fn a_round_of_5_s_stalls_only_its_own_peers_claim_of_its_own_tip() {
     let (mut driver, chain) = start_sync(1);
@@ -109,10 +126,10 @@ fn from_15_s_on_a_late_claim_stalls_if_its_own_peer_has_failed() {
     let failures: [fn(&mut Driver, &Chain); 2] = [
         |driver, chain| driver.time_out_round(to_endpoint(0), chain),
         |driver, _| {
-            let late = build_honest(110);
+            let [late, second, third] = [110, 111, 112].map(build_honest);
             driver.send_claim(to_endpoint(0), ClaimKind::Refresh, &Peer::new(&late));
-            let id = start_round(driver, &late);
-            driver.send_responses(id, &[build_unknown_tip(&build_honest(111))]);
+            lose_tip(driver, &late, &second);
+            lose_tip(driver, &second, &third);
             driver.advance_time(5000);
         },
     ];
@@ -161,8 +178,8 @@ fn a_peer_has_missed_a_round_once_all_its_machines_have_for_one_claim() {
 }
 
 #[test]
-fn an_unknown_tip_stalls_and_only_a_slow_answer_costs_the_new_claim_its_timeouts() {
-    for (answer_delay, expected) in [(2500, false), (2501, true)] {
+fn an_unknown_tip_stalls_and_the_new_claim_keeps_its_timeouts() {
+    for answer_delay in [0, 4999] {
         let (mut driver, chain) = start_sync(1);
         let id = driver.open_round(to_endpoint(0), &chain, &[Request::Block(3), WHOLE_PROOF]).unwrap();
         send_full_attempt(driver.verifier.timeouts_mut(), id);
@@ -172,6 +189,6 @@ fn an_unknown_tip_stalls_and_only_a_slow_answer_costs_the_new_claim_its_timeouts
         driver.advance_time(4999 - answer_delay);
         assert_eq!(list_stalls(&driver), [false; 4]);
         driver.advance_time(15_000);
-        assert_eq!(list_stalls(&driver), [true, false, false, expected]);
+        assert_eq!(list_stalls(&driver), [true, false, false, false]);
     }
 }

@@ -181,7 +181,10 @@ fn find_gap_time(state: &SyncState, id: RequestId) -> Option<Duration> {
 }
 
 fn send_full_attempt(state: &mut SyncState, id: RequestId) -> Duration {
-    if state.table.entries()[&id].first_attempt_at.is_none() && is_udp_blocked(state) {
+    let entry = &state.table.entries()[&id];
+    // The timer of a machine that has been slow before starts as early as it can.
+    let is_slow_round = entry.is_data_request() && state.get_machine(entry.endpoint).is_slow;
+    if entry.first_attempt_at.is_none() && (is_slow_round || is_udp_blocked(state)) {
         state.table.send(&mut state.verifier, id, Carrier::Stream);
     }
     state.table.send_full_attempt(&mut state.verifier, id)
