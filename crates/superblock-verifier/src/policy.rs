@@ -54,7 +54,7 @@ impl Policy {
         TimeLimit { window: self.request_timeout, attempt_duration: self.request_timeout }
     }
 
-    /// Returns the age of a sync from which late claims have no timeouts, once one of them has failed.
+    /// Returns the age of a sync from which the late claims of a failed peer have no timeouts.
     pub(crate) fn get_late_claim_limit(&self) -> Duration {
         self.request_timeout.saturating_mul(3)
     }

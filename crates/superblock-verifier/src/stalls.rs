@@ -42,13 +42,13 @@ impl Evidence {
                 .is_none_or(|count| claim_index >= *peer.lost_claim_count.get_or_insert(count));
     }
 
-    /// Updates the state of each claim at the link time `now`. `fresh_from` is the id of the next request.
+    /// Updates the state of each claim after the sync has run for `run_time`. `fresh_from` is the id of the next request.
     ///
     /// Late claims have the same timeouts as others. But one hostile peer could make one after another until any
     /// deadline. So in an old sync, a peer loses those timeouts by a failure of its own: a missed round, or a missed
     /// window once any late claim has failed. A peer that answers in time never does.
-    pub(crate) fn stall_claims(&mut self, now: Duration, fresh_from: RequestId) {
-        let is_old = now >= self.policy.get_late_claim_limit();
+    pub(crate) fn stall_claims(&mut self, run_time: Duration, fresh_from: RequestId) {
+        let is_old = run_time >= self.policy.get_late_claim_limit();
         let has_failed_late_claim = self.claims.iter().any(|claim| {
             claim.is_late && (self.has_expired(claim) || self.peers[claim.peer.0].wrong_reply.is_some())
         });

@@ -370,6 +370,6 @@ impl Verifier {
     }
 
     fn stall_claims(&mut self) {
-        self.evidence.stall_claims(self.timeouts.clock().now(), self.timeouts.next_id());
+        self.evidence.stall_claims(self.timeouts.clock().run_time(), self.timeouts.next_id());
     }
 }

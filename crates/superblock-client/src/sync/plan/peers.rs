@@ -118,7 +118,19 @@ impl Planner<'_> {
                     unserved.contains(&claim.tip) || evidence.is_support(claim, winner, fresh_from)
                 })
         });
-        self.refresh_claims(peers.map(|(index, _)| index).collect(), fresh_from)
+        let (slow, prompt): (Vec<_>, Vec<_>) =
+            peers.map(|(index, _)| index).partition(|peer| self.state.is_slow(*peer));
+        // A slow peer would hold up a relay, and could answer with one more false claim, so it is asked last.
+        let mut support = evidence.count_support(winner, unserved, fresh_from);
+        let has_supported = |peer: &&PeerIndex| {
+            evidence
+                .list_peer_claims(**peer)
+                .any(|claim| evidence.is_support(claim, winner, RequestId::default()))
+        };
+        support.supporter_count += prompt.iter().filter(has_supported).count();
+        let prompt_step = self.refresh_claims(prompt, fresh_from);
+        wait_until(prompt_step.is_ok() || !support.is_quorum(evidence.policy()))?;
+        self.refresh_claims(slow, fresh_from).and(prompt_step)
     }
 
     /// The claims of a close race may be from before and after a reorg, so both sides are asked again.
