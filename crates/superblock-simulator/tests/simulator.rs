@@ -391,23 +391,16 @@ fn the_network_applies_round_trips_bandwidth_loss_and_outages() {
 #[test]
 fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
     let report = run_delay(1, 100, &ProgressBar::hidden());
-    assert!(!report.rows.iter().any(|row| row.seconds.is_violation()), "{report}");
-    // `docs/simulation.md` marks the time of this case as a miss.
-    let is_known_miss =
-        |row: &DelayRow| (row.round_trip_ms, row.hostile_count, row.list_length) == (100, 7, 32);
-    let is_within_limit =
-        |row: &DelayRow| !row.is_violation() || (is_known_miss(row) && row.seconds.p99 < 22.0);
-    assert!(report.rows.iter().all(is_within_limit), "{report}");
+    assert!(!report.rows.iter().any(DelayRow::is_violation), "{report}");
 }
 
 #[test]
 fn seven_hostile_peers_of_twenty_cause_no_refusal_and_delay_only_a_phones_first_syncs() {
     let report = run_denial(1, 4, &ProgressBar::hidden());
     for DenialRow { attack, first_seconds: first, later_seconds: later } in &report.rows {
-        // `docs/simulation.md` marks the times above 20 s and 1 s as misses.
-        let first_limit = if attack.contains("slow-connect") { 25.0 } else { 20.0 };
-        let later_limit = if attack == "close-race" || attack.contains("random") { 2.0 } else { 1.0 };
-        assert!(first.p99 < first_limit && later.maximum < later_limit, "{attack}: {report}");
+        // A real close race takes 48 samples of each side in every sync.
+        let later_limit = if attack == "close-race" { 2.0 } else { 1.0 };
+        assert!(first.p99 < 20.0 && later.maximum < later_limit, "{attack}: {report}");
         assert!(
             [first, later].iter().all(|syncs| syncs.wrong_tip_count + syncs.uncontested_refusal_count == 0),
             "{attack}: {report}"

@@ -51,7 +51,7 @@ fn stallers_with_slow_connects_cause_no_refusal() {
     peers[1].round_trip = to_duration(50);
     let record = SyncSetup::new(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
-    assert_ends_within(&record, 26_000);
+    assert_ends_within(&record, 25_000);
 }
 
 #[test]
@@ -70,5 +70,5 @@ fn stallers_that_claim_at_the_end_of_their_windows_cause_no_refusal() {
     };
     let record = SyncSetup::new(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
-    assert_ends_within(&record, 35_000);
+    assert_ends_within(&record, 32_000);
 }

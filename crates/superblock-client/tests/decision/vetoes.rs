@@ -59,7 +59,7 @@ fn false_claims_at_the_ends_of_two_windows_cause_no_refusal() {
         for hostile_count in [2, 7] {
             let mut hostile = vec![stall_from(to_duration(4000), delays[1], 2000); hostile_count];
             hostile[0] = stall_from(Duration::ZERO, delays[0], 1000);
-            assert_no_veto(&hostile, 25_000);
+            assert_no_veto(&hostile, 22_000);
         }
     }
 }
