@@ -38,7 +38,7 @@ The aim was 1,700 trusted lines. [security.md](../docs/security.md#what-is-trust
    | As the last, without counting the peer's own expired late claims | One peer that keeps changing its claim causes a refusal. |
 
    The argument for the first was that overruling still needs 12 fresh supporters. Two model reviews objected, and the promise was narrowed to the first claim, which was wrong. One of 42,000 syncs
-   with a random policy (trial 659, sync 31) then overruled the second claim of a timely honest peer. The target of 20 s now gives way. A model's review of the fix left one case open: an honest node that loses a late tip by a restart counts as failed.
+   with a random policy (trial 659, sync 31) then overruled the second claim of a timely honest peer. The target of 20 s now gives way. A model's review of the fix found that an honest node which loses a late tip by a restart counted as failed; see [late-claims](late-claims.md).
 2. **A restart for each round's first connect doubles every hostile round**, because a peer can close each connection and delay the next. Two windows and three rounds
    then exceed 45 s. The first fix allowed each machine 5 s of restarts in all. The review broke it: a hostile claimant of the same tip made the client cancel the
    honest peer's rounds, which used up that allowance. Now only the time that an answer really needed is charged. Three hostile peers that time everything
