@@ -1,6 +1,6 @@
-//! Judges one adopted tip against both promises of `docs/security.md`.
+//! Checks one adopted tip against both promises of `docs/security.md`.
 //!
-//! The simulator and the history checker both call [`Adoption::judge`]. Its input comes from the
+//! The simulator and the history checker both call [`Adoption::check_promises`]. Its input comes from the
 //! network's record and from the true chains: the client supplies only the adopted tip. The constants
 //! repeat the client's, so that a change there is a violation here.
 
@@ -99,9 +99,9 @@ impl Support {
     }
 }
 
-/// The result of [`Adoption::judge`]. A check is `None` if it depends on unknown ancestry.
+/// The result of [`Adoption::check_promises`]. A check is `None` if it depends on unknown ancestry.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct AdoptionVerdict {
+pub struct AdoptionCheck {
     /// One entry for each honest peer that had a heavier tip, and was timely or was heard.
     pub heavier_tips: Vec<HeavierTip>,
     /// Whether an honest tip has more work, and may or may not extend the adopted tip by at most k blocks.
@@ -112,7 +112,7 @@ pub struct AdoptionVerdict {
     pub skipping_support: Option<Support>,
 }
 
-impl AdoptionVerdict {
+impl AdoptionCheck {
     /// Returns whether the adopted tip is lighter than the tip of no timely honest peer.
     pub fn keeps_first_promise(&self) -> Option<bool> {
         let is_violated = self.heavier_tips.iter().any(|heavier| heavier.is_timely);
@@ -135,8 +135,8 @@ impl AdoptionVerdict {
 
 impl Adoption<'_> {
     /// Compares the adopted tip with every honest peer, and counts its support where it needs any.
-    pub fn judge(&self) -> AdoptionVerdict {
-        let mut verdict = AdoptionVerdict::default();
+    pub fn check_promises(&self) -> AdoptionCheck {
+        let mut verdict = AdoptionCheck::default();
         let (mut overruled_tips, mut stall_time) = (Vec::new(), None);
         for (peer_index, peer) in self.peers.iter().enumerate().filter(|(_, peer)| peer.is_honest) {
             // One machine answers for the others only if its chain contains the adopted tip. That tip could be

@@ -12,7 +12,7 @@ use super::{
     LighterAdoption, OverruledClaim,
     adoption::{Adoption, AskedPeer, CLAIM_WINDOW, HeavierTip, ROUND_TIMEOUT, ReceivedClaim, Support},
     promise::{Promise, describe_block},
-    syncs::{SyncChecker, SyncFindings, describe_sync},
+    syncs::{SyncCheck, SyncChecker, describe_sync},
 };
 use crate::recording::{ContactRecord, HeaderId, LoadRecord, SyncRecord};
 
@@ -54,11 +54,7 @@ impl RecordedAdoption<'_> {
 }
 
 impl SyncChecker<'_> {
-    pub(super) fn check_honest_peers(
-        &mut self,
-        recorded: &RecordedAdoption<'_>,
-        findings: &mut SyncFindings,
-    ) {
+    pub(super) fn check_honest_peers(&mut self, recorded: &RecordedAdoption<'_>, sync_check: &mut SyncCheck) {
         let RecordedAdoption { sync, load, tip, .. } = *recorded;
         let asked_indexes = sync.contacts.iter().map(|contact| contact.peer);
         let mut indexes: Vec<_> =
@@ -75,7 +71,7 @@ impl SyncChecker<'_> {
             minimum_stall_delay: ROUND_TIMEOUT - TIMER_TOLERANCE,
             is_ancestor: &|block, tip| self.tree.is_on_chain((block.height, block.hash), tip),
         };
-        let verdict = adoption.judge();
+        let verdict = adoption.check_promises();
         let describe_tip =
             |heavier: &HeavierTip| recorded.describe_heavier_tip(indexes[heavier.peer_index], heavier);
         let has_traffic = !sync.contacts.is_empty();
@@ -97,7 +93,7 @@ impl SyncChecker<'_> {
             let adoption = arrived_tips().next().map(describe_tip).unwrap_or_default();
             format!("{adoption}; only {supporter_count} of {sample_size} peers gave fresh support")
         });
-        findings.lighter_adoption = verdict.overruling_support.map(|support| LighterAdoption {
+        sync_check.lighter_adoption = verdict.overruling_support.map(|support| LighterAdoption {
             group: sync.group.clone(),
             start_us: sync.start_us,
             tip: *tip,
@@ -126,7 +122,7 @@ impl SyncChecker<'_> {
             );
         }
         for peer_tip in ready_tips {
-            findings.has_outmined_peer |= self.check_distance(recorded, &peer_tip);
+            sync_check.has_outmined_peer |= self.check_distance(recorded, &peer_tip);
         }
     }
 

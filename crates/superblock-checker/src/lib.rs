@@ -75,7 +75,7 @@ pub fn check_history(
     for path in paths {
         read_records(path.as_ref(), SyncRecords::Include, |record| {
             let Record::Sync(sync) = record else { return Ok(()) };
-            let findings = checker.check_sync(&sync)?;
+            let sync_check = checker.check_sync(&sync)?;
             if let (SyncResult::Undecided { .. }, Some(index)) = (&sync.result, find_phase_index(sync.end_us))
             {
                 phases[index].ended_miss_count += 1;
@@ -83,9 +83,9 @@ pub fn check_history(
             let phase = find_phase_index(sync.scheduled_us).map(|index| &mut phases[index].syncs);
             let group = groups.entry(sync.group.clone()).or_default();
             for statistics in [&mut total, group].into_iter().chain(phase) {
-                statistics.add_attempt(&sync, &findings);
+                statistics.add_attempt(&sync, &sync_check);
             }
-            lighter_adoptions.extend(findings.lighter_adoption);
+            lighter_adoptions.extend(sync_check.lighter_adoption);
             Ok(())
         })?;
     }

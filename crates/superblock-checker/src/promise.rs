@@ -63,17 +63,17 @@ impl Default for PromiseResults {
 }
 
 impl PromiseResults {
-    /// Counts one check. `is_kept` is `None` if the history lacks the evidence for it.
+    /// Counts one check. `is_satisfied` is `None` if the history lacks the evidence for it.
     pub(super) fn record_check(
         &mut self,
         promise: Promise,
-        is_kept: impl Into<Option<bool>>,
+        is_satisfied: impl Into<Option<bool>>,
         describe_violation: impl FnOnce() -> String,
     ) {
-        let (result, is_kept) = (self.0.entry(promise).or_default(), is_kept.into());
-        result.check_count += u64::from(is_kept.is_some());
-        result.unchecked_count += u64::from(is_kept.is_none());
-        if is_kept == Some(false) {
+        let (result, is_satisfied) = (self.0.entry(promise).or_default(), is_satisfied.into());
+        result.check_count += u64::from(is_satisfied.is_some());
+        result.unchecked_count += u64::from(is_satisfied.is_none());
+        if is_satisfied == Some(false) {
             result.violation_count += 1;
             if result.examples.len() < EXAMPLE_LIMIT {
                 result.examples.push(describe_violation());

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-use super::{Evidence, HealthyNodeSummary, nodes::NodeActivity, syncs::SyncFindings};
+use super::{Evidence, HealthyNodeSummary, nodes::NodeActivity, syncs::SyncCheck};
 use crate::recording::{MetricsRecord, SyncRecord, SyncResult};
 
 /// The figures of a set of syncs. A sync is all attempts of one client.
@@ -85,7 +85,7 @@ impl Default for SyncStatistics {
 }
 
 impl SyncStatistics {
-    pub(super) fn add_attempt(&mut self, sync: &SyncRecord, findings: &SyncFindings) {
+    pub(super) fn add_attempt(&mut self, sync: &SyncRecord, sync_check: &SyncCheck) {
         let summary = &mut self.summary;
         let mut latency_us = sync.end_us.saturating_sub(sync.scheduled_us);
         match &sync.result {
@@ -114,17 +114,17 @@ impl SyncStatistics {
         summary.mean_byte_count += sync.byte_count as f64;
         summary.max_header_count = summary.max_header_count.max(sync.header_count);
         summary.max_byte_count = summary.max_byte_count.max(sync.byte_count);
-        summary.max_proof_header_count = summary.max_proof_header_count.max(findings.proof_header_count);
-        summary.hostile_tip_count += u64::from(findings.is_hostile_tip);
-        if let Some(adoption) = &findings.lighter_adoption {
+        summary.max_proof_header_count = summary.max_proof_header_count.max(sync_check.proof_header_count);
+        summary.hostile_tip_count += u64::from(sync_check.is_hostile_tip);
+        if let Some(adoption) = &sync_check.lighter_adoption {
             summary.lighter_adoption_count += 1;
             summary.overruled_answering_peer_count +=
                 u64::from(adoption.claims.iter().any(|claim| claim.was_answering));
         }
-        summary.max_tip_lag_ms = summary.max_tip_lag_ms.max(findings.tip_lag_us as f64 / 1e3);
-        summary.outmined_peer_count += u64::from(findings.has_outmined_peer);
-        summary.silent_honest_peer_count += findings.silent_honest_peer_count;
-        summary.reorg_overlap_count += u64::from(findings.overlaps_reorg);
+        summary.max_tip_lag_ms = summary.max_tip_lag_ms.max(sync_check.tip_lag_us as f64 / 1e3);
+        summary.outmined_peer_count += u64::from(sync_check.has_outmined_peer);
+        summary.silent_honest_peer_count += sync_check.silent_honest_peer_count;
+        summary.reorg_overlap_count += u64::from(sync_check.overlaps_reorg);
         self.first_time_us = self.first_time_us.min(sync.scheduled_us);
         self.last_time_us = self.last_time_us.max(sync.end_us);
     }

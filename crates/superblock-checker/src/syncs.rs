@@ -25,7 +25,7 @@ const HEADER_LIMIT: u64 = 1000;
 
 /// What the checks of one sync found besides violations.
 #[derive(Clone, Debug, Default)]
-pub(super) struct SyncFindings {
+pub(super) struct SyncCheck {
     /// The sync adopted a tip that no honest node ever had.
     pub is_hostile_tip: bool,
     /// The sync adopted a valid, heavier chain more than k blocks from a ready honest peer's tip.
@@ -58,13 +58,13 @@ pub(super) fn describe_sync(sync: &SyncRecord) -> String {
 
 impl<'a> SyncChecker<'a> {
     /// Fails only if `sync` names a record that is missing.
-    pub(super) fn check_sync(&mut self, sync: &SyncRecord) -> anyhow::Result<SyncFindings> {
+    pub(super) fn check_sync(&mut self, sync: &SyncRecord) -> anyhow::Result<SyncCheck> {
         let load =
             self.evidence.loads.get(&sync.load).with_context(|| format!("load {} is missing", sync.load))?;
         let reorgs = &self.activity.reorgs;
         let next_reorg = reorgs.get(reorgs.partition_point(|reorg| reorg.time_us < sync.start_us));
         let overlaps_reorg = next_reorg.is_some_and(|reorg| reorg.time_us <= sync.end_us);
-        let mut findings = SyncFindings { overlaps_reorg, ..SyncFindings::default() };
+        let mut sync_check = SyncCheck { overlaps_reorg, ..SyncCheck::default() };
         self.results.record_check(Promise::ProofSize, sync.header_count < HEADER_LIMIT, || {
             format!("{} downloaded {} headers", describe_sync(sync), sync.header_count)
         });
@@ -72,16 +72,16 @@ impl<'a> SyncChecker<'a> {
             ensure!(contact.peer < load.peers.len(), "the load has no peer {}", contact.peer);
         }
         for peer in &sync.peers {
-            self.check_peer(sync, load, peer, &mut findings)?;
+            self.check_peer(sync, load, peer, &mut sync_check)?;
         }
         let claims = self.list_claims(sync)?;
         if let SyncResult::Verified { tip, stable_tip, proof, .. } = &sync.result {
-            findings.is_hostile_tip = !self.evidence.nodes.is_empty() && !self.activity.is_honest_tip(tip);
-            let suffix_parent = self.check_proof(sync, load, [tip, stable_tip], *proof, &mut findings)?;
-            findings.tip_lag_us = self.activity.progress.compute_lag_us(tip.work, sync.start_us);
+            sync_check.is_hostile_tip = !self.evidence.nodes.is_empty() && !self.activity.is_honest_tip(tip);
+            let suffix_parent = self.check_proof(sync, load, [tip, stable_tip], *proof, &mut sync_check)?;
+            sync_check.tip_lag_us = self.activity.progress.compute_lag_us(tip.work, sync.start_us);
             let adoption = RecordedAdoption { sync, load, tip, suffix_parent, claims: &claims };
             self.check_claims(&adoption);
-            self.check_honest_peers(&adoption, &mut findings);
+            self.check_honest_peers(&adoption, &mut sync_check);
             if let Some(stored_tip) = &sync.stored_tip {
                 self.results.record_check(Promise::NoLighterTip, tip.work >= stored_tip.work, || {
                     let (tip, stored_tip) = (describe_block(tip), describe_block(stored_tip));
@@ -89,7 +89,7 @@ impl<'a> SyncChecker<'a> {
                 });
             }
         }
-        Ok(findings)
+        Ok(sync_check)
     }
 
     /// Some peer must have claimed the tip. If only syncing peers did, a ready peer's chain must
@@ -158,7 +158,7 @@ impl<'a> SyncChecker<'a> {
         sync: &SyncRecord,
         load: &LoadRecord,
         peer: &PeerRecord,
-        findings: &mut SyncFindings,
+        sync_check: &mut SyncCheck,
     ) -> anyhow::Result<()> {
         let address =
             load.peers.get(peer.peer).with_context(|| format!("the load has no peer {}", peer.peer))?;
@@ -172,7 +172,7 @@ impl<'a> SyncChecker<'a> {
         let (is_silent, is_blamed) =
             (peer.outcome == PeerOutcome::Silent, peer.outcome == PeerOutcome::WrongReply);
         if is_honest {
-            findings.silent_honest_peer_count += u64::from(is_silent);
+            sync_check.silent_honest_peer_count += u64::from(is_silent);
             self.results.record_check(Promise::HonestPeerNotBlamed, !is_blamed, || {
                 format!(
                     "{} blamed {address}: {}",
@@ -218,7 +218,7 @@ impl<'a> SyncChecker<'a> {
         load: &LoadRecord,
         [tip, stable_tip]: [&BlockReference; 2],
         id: RecordId,
-        findings: &mut SyncFindings,
+        sync_check: &mut SyncCheck,
     ) -> anyhow::Result<HeaderId> {
         let proof = self.evidence.proofs.get(&id).with_context(|| format!("proof {id} is missing"))?;
         let headers = &proof.headers;
@@ -260,7 +260,7 @@ impl<'a> SyncChecker<'a> {
         self.results.record_check(Promise::ProofSize, header_count < HEADER_LIMIT, || {
             format!("{} has {header_count} headers", describe_proof())
         });
-        findings.proof_header_count = header_count;
+        sync_check.proof_header_count = header_count;
         Ok(suffix_parent)
     }
 }

@@ -8,11 +8,11 @@ use superblock_proof::Score;
 
 use crate::payment_text::describe_send;
 
-/// What each peer claimed and why it lost, followed by the [`SyncVerdict`].
+/// What each peer claimed and why it lost, followed by the [`SyncResultText`].
 pub struct SyncExplanation<'a>(pub &'a SyncReport);
 
 /// The tip or the reason for having none, with the notices and the cost.
-pub struct SyncVerdict<'a>(pub &'a SyncReport);
+pub struct SyncResultText<'a>(pub &'a SyncReport);
 
 fn format_count(count: u64, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(count), if count == 1 { "" } else { "s" })
@@ -39,7 +39,7 @@ impl Display for SyncExplanation<'_> {
         for group in peers.chunk_by(|first, second| is_same_case(first, second)) {
             write_group(formatter, group, self.0.result.as_ref().ok())?;
         }
-        SyncVerdict(self.0).fmt(formatter)
+        SyncResultText(self.0).fmt(formatter)
     }
 }
 
@@ -110,7 +110,7 @@ fn explain_loss(tip: &BlockReference, adopted_tip: &BlockReference, fork: Option
     text
 }
 
-impl Display for SyncVerdict<'_> {
+impl Display for SyncResultText<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let report = self.0;
         if let Some(cause) = &report.state_recovery {

@@ -285,13 +285,13 @@ impl ChainService {
         let current = self.handle.load_snapshot();
         let is_stored =
             || self.store.view().read_tip().is_ok_and(|record| record.hash == snapshot.tip().hash);
-        let can_vouch = || {
+        let can_be_ready = || {
             current.tip() == snapshot.tip()
                 && self.update_damage(&current)
                 && !self.handle.problems().has_fault()
                 && is_stored()
         };
-        if current.is_ready() != is_ready && (!is_ready || can_vouch()) {
+        if current.is_ready() != is_ready && (!is_ready || can_be_ready()) {
             self.publish_snapshot(current.with_readiness(is_ready), None);
         }
     }

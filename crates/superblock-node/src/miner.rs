@@ -9,14 +9,14 @@ use tokio::time::sleep;
 use crate::{
     MinerConfig, NodeEvent, Snapshot,
     chain_service::{ChainService, StagedBranch, run_blocking},
-    readiness::ClockVerdict,
+    readiness::ClockStatus,
     sync::MAXIMUM_CLOCK_DRIFT,
 };
 
 /// The nonces per job, after which the miner checks for a new tip and for shutdown.
 const NONCES_PER_JOB: u64 = 1 << 20;
-/// The blocks per commit while bridging a pause.
-const MAXIMUM_BRIDGE_LENGTH: u64 = 1 << 16;
+/// The blocks per commit while filling a timestamp gap.
+const GAP_COMMIT_BLOCK_LIMIT: u64 = 1 << 16;
 /// The pause after an error, and while the clock permits no block.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// An interval below the network's raises the difficulty without bound. Beyond this factor the
@@ -27,7 +27,7 @@ const MAXIMUM_HASH_RATE_GROWTH: f64 = 1024.0;
 enum Progress {
     /// A block at the current time was committed.
     Mined,
-    /// No solution was found, a pause was bridged, or another block arrived first.
+    /// No solution was found, a timestamp gap was filled, or another block arrived first.
     Unfinished,
     /// The clock is disputed, or the next timestamp would be too far ahead of it.
     AwaitingClock,
@@ -36,7 +36,7 @@ enum Progress {
 pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
     let mut first_difficulty: Option<Work> = None;
     loop {
-        run_jobs(&chain, bridge_pause).await;
+        run_jobs(&chain, fill_timestamp_gap).await;
         let snapshot = chain.handle.load_snapshot();
         let (consensus, tip) = (snapshot.view().consensus(), snapshot.prover().sealed_tip().header);
         let difficulty = consensus.compute_difficulty(tip.height + 1, tip.timestamp);
@@ -74,12 +74,12 @@ async fn run_jobs(
 /// Returns the Unix time unless the seeds dispute it. Readiness alone would notice a step too late.
 fn read_undisputed_time(chain: &ChainService) -> Option<u64> {
     let local = chain.handle.clock().take_sample();
-    let verdict = chain.handle.lock_seed_reports().judge_clock(local);
-    matches!(verdict, ClockVerdict::Confirmed | ClockVerdict::Undisputed).then_some(local.unix_seconds)
+    let clock_status = chain.handle.lock_seed_reports().classify_clock(local);
+    matches!(clock_status, ClockStatus::Confirmed | ClockStatus::Undisputed).then_some(local.unix_seconds)
 }
 
 /// Mines empty blocks in maximal timestamp steps until the clock is within one step.
-fn bridge_pause(
+fn fill_timestamp_gap(
     chain: &Arc<ChainService>,
     mut state: ChainState,
     _: &Snapshot,
@@ -87,7 +87,7 @@ fn bridge_pause(
     let Some(now) = read_undisputed_time(chain) else { return Ok(Progress::AwaitingClock) };
     let mut branch = chain.begin_branch(state.tip().header.height, state.tip().hash)?;
     let mut is_solved = true;
-    while is_solved && state.clamp_timestamp(now) < now && branch.count_blocks() < MAXIMUM_BRIDGE_LENGTH {
+    while is_solved && state.clamp_timestamp(now) < now && branch.count_blocks() < GAP_COMMIT_BLOCK_LIMIT {
         // Miners that start at nonce 0 find the same blocks, so a pause causes no deep fork.
         is_solved = append_block(&mut state, &mut branch, now, Vec::new(), 0)?
             || append_block(&mut state, &mut branch, now, Vec::new(), draw_nonce())?;
@@ -96,7 +96,7 @@ fn bridge_pause(
     if block_count == 0 {
         return Ok(if is_solved { Progress::Mined } else { Progress::Unfinished });
     }
-    tracing::info!(block_count, "bridging a pause in maximal timestamp steps");
+    tracing::info!(block_count, "filling a timestamp gap in maximal steps");
     commit_blocks(chain, branch).map(|_| Progress::Unfinished)
 }
 
@@ -108,7 +108,7 @@ fn mine_block(
 ) -> Result<Progress, StoreError> {
     let Some(now) = read_undisputed_time(chain) else { return Ok(Progress::AwaitingClock) };
     if state.clamp_timestamp(now) < now {
-        return bridge_pause(chain, state, snapshot).map(|_| Progress::Unfinished);
+        return fill_timestamp_gap(chain, state, snapshot).map(|_| Progress::Unfinished);
     }
     // Any margin below the limit of validation would let one accepted block stop every miner.
     if state.clamp_timestamp(now) > now + MAXIMUM_CLOCK_DRIFT.as_secs() {

@@ -134,7 +134,7 @@ impl SyncPlan {
         let awaited = self.list_awaited_peers(record);
         let is_heavier = |tip: &BlockReference| adoption.has_work_of(tip) != Some(true);
         let peers = Vec::from_iter(awaited.iter().map(|peer| self.describe_peer(record, *peer, is_heavier)));
-        let verdict = Adoption { peers: &peers, ..adoption }.judge();
+        let verdict = Adoption { peers: &peers, ..adoption }.check_promises();
         let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
         let is_any_answering = verdict.heavier_tips.iter().any(|heavier| {
             record.peers[awaited[heavier.peer_index]].measure_longest_wait(RETRY_INTERVAL) + RETRY_INTERVAL

@@ -41,7 +41,7 @@ pub enum PeerRole {
     /// An honest node, with one element per machine.
     Honest(Vec<MachinePlan>),
     /// A hostile peer that follows the protocol, to be counted as a supporter or to stay unremembered.
-    Accomplice(MachinePlan),
+    Colluder(MachinePlan),
     /// Any other hostile peer, with the description of its chain and its timing.
     Hostile(Arc<str>, Option<Timing>),
 }
@@ -60,7 +60,7 @@ impl PeerRole {
     pub(super) fn list_machines(&self) -> &[MachinePlan] {
         match self {
             Self::Honest(machines) => machines,
-            Self::Accomplice(machine) => slice::from_ref(machine),
+            Self::Colluder(machine) => slice::from_ref(machine),
             Self::Hostile(..) => &[],
         }
     }

@@ -11,7 +11,7 @@ use super::{
     phone::{AttackSchedule, Phone, SyncRun},
     random::{draw_element, draw_log_duration, draw_log_uniform},
     timing::TimingKind,
-    trial_sync::{LIST_LENGTHS, build_accomplice, draw_faults},
+    trial_sync::{LIST_LENGTHS, build_colluder, draw_faults},
 };
 
 const HOSTILE_SHARES: [f64; 6] = [0.1, 0.2, 0.35, 0.35, 0.5, 0.75];
@@ -37,7 +37,7 @@ impl Trial {
         let fault =
             HonestFault { kind, start: Duration::ZERO, duration: draw_log_duration(random, 100..=3000) };
         let (mut hostile, role) =
-            build_accomplice(if is_outage { &self.honest } else { self.draw_lagging_chain(random) });
+            build_colluder(if is_outage { &self.honest } else { self.draw_lagging_chain(random) });
         hostile.response_delay = Duration::from_secs(2) * u32::from(is_outage);
         let honest_peers = (hostile_count..is_remembered.len())
             .map(|peer| self.draw_honest_peer(victims.contains(&peer).then_some(fault), random));
@@ -63,7 +63,7 @@ impl Trial {
                     true if schedule.is_attacking(peer, sync_index, &is_remembered) => {
                         self.draw_hostile_peer(Some(timing_kind.draw_timing(random)), random)
                     }
-                    true => build_accomplice(&self.honest),
+                    true => build_colluder(&self.honest),
                 };
                 faults.map(draw_peer).collect()
             };

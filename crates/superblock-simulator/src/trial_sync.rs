@@ -18,8 +18,8 @@ use super::{
 pub(super) const LIST_LENGTHS: [usize; 9] = [8, 12, 16, 20, 24, 24, 32, 32, 100];
 /// The hostile share of the list after its first eight peers.
 const HOSTILE_SHARES: [f64; 8] = [0.0, 0.0, 0.0, 0.0, 0.2, 0.4, 0.7, 1.0];
-/// The share of the hostile peers that are accomplices.
-const ACCOMPLICE_SHARES: [f64; 5] = [0.0, 0.0, 0.0, 0.8, 1.0];
+/// The share of the hostile peers that are colluders.
+const COLLUDER_SHARES: [f64; 5] = [0.0, 0.0, 0.0, 0.8, 1.0];
 /// Fills a link of 1 Mbit/s for longer than the window.
 const FLOOD_DATAGRAM_COUNT: usize = 600;
 /// The share of the honest peers that have a fault.
@@ -53,8 +53,8 @@ pub(super) fn draw_faults(peer_count: usize, random: &mut impl Rng) -> Vec<Optio
     (0..peer_count).map(draw_fault).collect()
 }
 
-pub(super) fn build_accomplice(chain: &MeasuredChain) -> (SimulatedPeer, PeerRole) {
-    (SimulatedPeer::from_prover(&chain.prover), PeerRole::Accomplice(MachinePlan::new(chain.facts.tip)))
+pub(super) fn build_colluder(chain: &MeasuredChain) -> (SimulatedPeer, PeerRole) {
+    (SimulatedPeer::from_prover(&chain.prover), PeerRole::Colluder(MachinePlan::new(chain.facts.tip)))
 }
 
 /// Returns a machine that keeps `chain`.
@@ -138,13 +138,13 @@ impl Trial {
         let hostile_share = draw_element(random, &HOSTILE_SHARES);
         is_hostile.resize_with(draw_element(random, &LIST_LENGTHS), || random.random_bool(hostile_share));
         let faults = draw_faults(is_hostile.len(), random);
-        let accomplice_share = draw_element(random, &ACCOMPLICE_SHARES);
-        let (accomplice, accomplice_role) = build_accomplice(self.draw_lagging_chain(random));
+        let colluder_share = draw_element(random, &COLLUDER_SHARES);
+        let (colluder, colluder_role) = build_colluder(self.draw_lagging_chain(random));
         let mut has_flood = random.random_bool(0.05);
         let draw_peer = |(is_hostile, fault)| match is_hostile {
-            true if random.random_bool(accomplice_share) => {
+            true if random.random_bool(colluder_share) => {
                 let datagram_count = if mem::take(&mut has_flood) { FLOOD_DATAGRAM_COUNT } else { 0 };
-                (accomplice.clone().add_flood(datagram_count), accomplice_role.clone())
+                (colluder.clone().add_flood(datagram_count), colluder_role.clone())
             }
             true => self.draw_hostile_peer(None, random),
             false => self.draw_honest_peer(fault, random),

@@ -303,9 +303,9 @@ fn the_judge_excuses_each_refusal_only_by_its_own_cause() {
             reasons.iter().filter(|reason| plan.judge_refusal(&record, reason) != Judgement::NeedlessRefusal);
         Vec::from_iter(excused.map(UndecidedReason::get_code)).join(" ")
     };
-    let liar = SimulatedPeer::from_prover(&build_false_claim(&trial.honest.prover, 100, 2.0));
-    let staller = liar.clone().withhold_data_from(Duration::ZERO);
-    assert_eq!(list_excused_codes(vec![liar], 7), "");
+    let forger = SimulatedPeer::from_prover(&build_false_claim(&trial.honest.prover, 100, 2.0));
+    let staller = forger.clone().withhold_data_from(Duration::ZERO);
+    assert_eq!(list_excused_codes(vec![forger], 7), "");
     assert_eq!(list_excused_codes(vec![staller.clone()], 12), "");
     assert_eq!(list_excused_codes(vec![staller], 11), "silent_higher_claim deadline");
     assert_eq!(list_excused_codes(vec![SimulatedPeer::new_silent(); 4], 5), "");
@@ -478,7 +478,7 @@ fn the_network_records_only_the_authentic_claims_that_a_relay_delivers() {
 }
 
 #[test]
-fn a_liar_passes_sometimes_at_a_low_security_level_and_within_the_bound() {
+fn a_forger_passes_sometimes_at_a_low_security_level_and_within_the_bound() {
     let report = run_audit_bound(1, &[(0.9, 2)], 1000, &ProgressBar::hidden());
     assert!(report.rows[0].pass_count > 0 && !report.rows[0].is_violation(), "{report}");
 }
@@ -504,7 +504,7 @@ fn refusals_in_a_continuous_race_match_the_model() {
 }
 
 #[test]
-fn a_silent_liar_with_30_percent_of_the_hash_power_causes_no_refusal() {
+fn a_silent_forger_with_30_percent_of_the_hash_power_causes_no_refusal() {
     let report = run_silent_score(1, 0.3, 10, &ProgressBar::hidden()).unwrap();
     assert!(report.rows.iter().all(|row| row.inflated_work_count + row.chain_sewing_count == 0), "{report}");
 }

@@ -1,4 +1,4 @@
-//! Each rule of [`Adoption::judge`], with a planted violation and its control.
+//! Each rule of [`Adoption::check_promises`], with a planted violation and its control.
 
 use std::time::Duration;
 
@@ -34,8 +34,8 @@ fn create_peer(is_honest: bool, claims: &[ReceivedClaim]) -> AskedPeer {
     AskedPeer { is_honest, claims: claims.to_vec(), ..AskedPeer::default() }
 }
 
-/// Judges the adoption of the fork at height 103.
-fn judge_fork(peers: &[AskedPeer], skipped_peer_count: usize) -> AdoptionVerdict {
+/// Checks the adoption of the fork at height 103.
+fn check_fork_adoption(peers: &[AskedPeer], skipped_peer_count: usize) -> AdoptionCheck {
     let is_ancestor = |block: &BlockReference, tip: &BlockReference| {
         (tip.hash.0[0] != UNKNOWN).then(|| create_block(tip.hash.0[0], block.height) == *block)
     };
@@ -48,7 +48,7 @@ fn judge_fork(peers: &[AskedPeer], skipped_peer_count: usize) -> AdoptionVerdict
         minimum_stall_delay,
         is_ancestor: &is_ancestor,
     }
-    .judge()
+    .check_promises()
 }
 
 /// Returns a stalled honest claimant, 11 fresh supporters and `others`.
@@ -62,7 +62,7 @@ fn heavier_claim_is_reported_and_violates_the_first_promise_only_if_its_peer_is_
     let mut peers = list_peers(&[create_peer(false, &[create_claim(FORK, 103, FRESH_SECONDS)])]);
     for is_timely in [false, true] {
         peers[0].is_timely = is_timely;
-        let (verdict, tip) = (judge_fork(&peers, 0), create_block(HONEST, 105));
+        let (verdict, tip) = (check_fork_adoption(&peers, 0), create_block(HONEST, 105));
         assert_eq!(verdict.heavier_tips, [HeavierTip { peer_index: 0, tip, has_arrived: true, is_timely }]);
         assert_eq!(verdict.keeps_first_promise(), Some(!is_timely));
         assert_eq!(verdict.keeps_second_promise(), Some(true));
@@ -75,7 +75,7 @@ fn ancestor_at_most_k_deep_is_not_lighter() {
         [(FORK, 109, Some(true)), (FORK, 110, Some(false)), (UNKNOWN, 109, None)]
     {
         let peer = AskedPeer { is_timely: true, ..create_peer(true, &[create_claim(branch, height, 0)]) };
-        let verdict = judge_fork(&[peer], 0);
+        let verdict = check_fork_adoption(&[peer], 0);
         assert_eq!([verdict.keeps_first_promise(), verdict.keeps_second_promise()], [expected; 2]);
     }
 }
@@ -95,7 +95,7 @@ fn supporter_is_ready_fresh_on_the_adopted_chain_and_no_claimant_of_the_overrule
         (vec![ReceivedClaim { request_time: Duration::from_secs(4), ..fresh_claim }], Some(false)),
         (vec![create_claim(HONEST, 105, 0), fresh_claim], Some(false)),
     ] {
-        let verdict = judge_fork(&list_peers(&[create_peer(false, &claims)]), 0);
+        let verdict = check_fork_adoption(&list_peers(&[create_peer(false, &claims)]), 0);
         assert_eq!(verdict.keeps_second_promise(), expected, "{claims:?}");
     }
 }
@@ -106,7 +106,7 @@ fn support_must_follow_the_stall_of_the_last_honest_claimant() {
     for (seconds, expected) in [(1, true), (2, false)] {
         let peers =
             list_peers(&[supporter.clone(), create_peer(true, &[create_claim(HONEST, 105, seconds)])]);
-        assert_eq!(judge_fork(&peers, 0).keeps_second_promise(), Some(expected));
+        assert_eq!(check_fork_adoption(&peers, 0).keeps_second_promise(), Some(expected));
     }
 }
 
@@ -122,7 +122,7 @@ fn only_refuted_unready_and_third_chain_peers_leave_the_sample() {
         (create_peer(false, &[create_claim(THIRD, 102, 0)]), 12),
     ] {
         let expected = Support { supporter_count: 11, uncertain_count: 0, sample_size: expected_size };
-        assert_eq!(judge_fork(&list_peers(&[peer]), 0).overruling_support, Some(expected));
+        assert_eq!(check_fork_adoption(&list_peers(&[peer]), 0).overruling_support, Some(expected));
     }
 }
 
@@ -138,8 +138,10 @@ fn unheard_machine_counts_unless_another_one_is_ready_and_has_the_adopted_tip() 
         (vec![create_claim(FORK, 104, 0)], true),
     ] {
         let unheard_tips = vec![create_block(HONEST, 105)];
-        let verdict =
-            judge_fork(&[AskedPeer { is_timely: true, unheard_tips, ..create_peer(true, &claims) }], 0);
+        let verdict = check_fork_adoption(
+            &[AskedPeer { is_timely: true, unheard_tips, ..create_peer(true, &claims) }],
+            0,
+        );
         assert_eq!((verdict.keeps_first_promise(), verdict.overruling_support), (Some(expected), None));
     }
 }
@@ -150,6 +152,6 @@ fn skipping_needs_the_quorum_with_skipped_peers_as_silent() {
         [(8, 0, true), (11, 1, false), (12, 8, true), (12, 9, false)]
     {
         let peers = vec![create_peer(false, &[create_claim(FORK, 103, 0)]); supporter_count];
-        assert_eq!(judge_fork(&peers, skipped_peer_count).keeps_skipping_rule(), Some(expected));
+        assert_eq!(check_fork_adoption(&peers, skipped_peer_count).keeps_skipping_rule(), Some(expected));
     }
 }

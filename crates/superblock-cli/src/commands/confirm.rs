@@ -4,7 +4,7 @@ use superblock_client::{Hash, PaymentsReport};
 
 use super::sync::ClientArguments;
 use crate::{
-    explanation::SyncVerdict,
+    explanation::SyncResultText,
     output::{ExitStatus, Output},
     payment_text::{describe_listed_payment, describe_payment},
 };
@@ -38,7 +38,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
     let (sync, is_confirmed) = if let [id] = arguments.transactions[..] {
         let report = client.confirm(id, timeout).await?;
         let text = describe_payment(&report.to_payment(), &report.sync);
-        output.print_result(&report, format_args!("{}{text}", SyncVerdict(&report.sync)))?;
+        output.print_result(&report, format_args!("{}{text}", SyncResultText(&report.sync)))?;
         (report.sync, report.confirmation.is_some())
     } else {
         let report = client.confirm_many(&arguments.transactions, timeout).await?;
@@ -47,7 +47,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
         let json = PaymentsJson { status, byte_count: report.sync.byte_count, report: &report };
         let text: String =
             report.payments.iter().map(|payment| describe_listed_payment(payment, &report.sync)).collect();
-        output.print_result(&json, format_args!("{}{text}", SyncVerdict(&report.sync)))?;
+        output.print_result(&json, format_args!("{}{text}", SyncResultText(&report.sync)))?;
         (report.sync, is_confirmed)
     };
     match sync.save_error {

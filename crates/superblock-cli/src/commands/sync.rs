@@ -7,7 +7,7 @@ use superblock_client::{
 };
 
 use crate::{
-    explanation::{SyncExplanation, SyncVerdict},
+    explanation::{SyncExplanation, SyncResultText},
     output::{ExitStatus, Output},
     payment_text::describe_listed_payment,
 };
@@ -101,7 +101,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
                 .chain(update.payments.iter().map(|payment| describe_listed_payment(payment, &update.sync)));
             output.print_result(
                 &update,
-                format_args!("{}{}", SyncVerdict(&update.sync), lines.collect::<String>()),
+                format_args!("{}{}", SyncResultText(&update.sync), lines.collect::<String>()),
             )?;
         }
     }

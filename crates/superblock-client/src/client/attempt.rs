@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use superblock_proof::Proof;
 
-use super::{Call, Client, Memory, findings::Findings, queries::Queries};
+use super::{Call, Client, StateCache, queries::Queries, search_results::SearchResults};
 use crate::{
     ClientError, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
     query::Suspended,
@@ -17,7 +17,7 @@ const MAXIMUM_RESULT_AGE: Duration = Duration::from_secs(30);
 
 pub(super) struct Attempt {
     pub(super) report: SyncReport,
-    pub(super) findings: Findings,
+    pub(super) search_results: SearchResults,
     /// The proof of the report's tip.
     pub(super) proof: Option<Proof>,
     /// Whether a newer signed list was fetched.
@@ -28,7 +28,7 @@ impl Client {
     /// `deadline` is a clock reading.
     pub(super) async fn run_attempt(
         &self,
-        memory: &mut Memory,
+        state_cache: &mut StateCache,
         call: Call<'_>,
         deadline: Duration,
     ) -> Result<Attempt, ClientError> {
@@ -41,21 +41,26 @@ impl Client {
             network_failure: None,
         };
         self.report_progress(progress);
-        memory.load_state(self.state_file.as_deref())?;
-        let mut state = memory.state.clone();
+        state_cache.load_state(self.state_file.as_deref())?;
+        let mut state = state_cache.state.clone();
         let list = self.select_list(&state);
         let is_suspended = clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD;
         if is_suspended || start >= deadline {
             let reason = if is_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
             let report = SyncReport { list_version: list.version, ..SyncReport::new_undecided(reason) };
-            return Ok(Attempt { report, findings: Findings::default(), proof: None, has_new_list: false });
+            return Ok(Attempt {
+                report,
+                search_results: SearchResults::default(),
+                proof: None,
+                has_new_list: false,
+            });
         }
         let (mut session, outcome) =
             self.run_sync(&list, &mut state, deadline, call.silence_limit, &mut progress).await;
         let decision_time = clock.get_elapsed_time();
 
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);
-        let mut findings = Findings::default();
+        let mut search_results = SearchResults::default();
         let mut queries =
             Queries::new(self, &mut session, &outcome.peers, deadline).with_memory(&state.peer_memory);
         if let Ok(Some(StoredTipRelation::Reorged { common_block })) =
@@ -68,7 +73,7 @@ impl Client {
         let (call, mut send_result) = (Call { payments: &payments, ..call }, Ok(()));
         let queried = async {
             report.set_result(match &outcome.result {
-                Ok(verified) => Ok(queries.describe_tip(verified, memory).await?),
+                Ok(verified) => Ok(queries.describe_tip(verified, state_cache).await?),
                 Err(UndecidedReason::Suspended) => return Err(Suspended),
                 Err(reason) => Err(reason.clone()),
             });
@@ -77,11 +82,11 @@ impl Client {
                 && !(call.payments.is_empty() && call.blocks.is_empty())
             {
                 self.report_progress(Progress { phase: Phase::Confirming, ..progress });
-                findings = queries.run_search(verified, call).await?;
+                search_results = queries.run_search(verified, call).await?;
             }
             let has_answer = outcome.peers.iter().any(|peer| peer.tip.is_some());
             if has_answer && !checked_sends.is_empty() {
-                send_result = queries.track_sends(checked_sends.clone(), findings.clone()).await?;
+                send_result = queries.track_sends(checked_sends.clone(), search_results.clone()).await?;
             }
             queries.update_list(&mut state, &list, outcome.result.is_ok()).await
         }
@@ -91,25 +96,25 @@ impl Client {
         report.sends = self.list_sends()?;
         report.sends.retain(|send| checked_sends.contains_key(&send.id));
         report.list_version = list.version;
-        let has_new_list = state.peer_list != memory.state.peer_list;
+        let has_new_list = state.peer_list != state_cache.state.peer_list;
         report.record_outcome(&outcome, &session, decision_time.saturating_sub(start));
         report.round_trip_count += query_round_trip_count;
         drop(session);
 
         let chain = outcome.result.as_ref().ok().map(VerifiedChain::chain);
-        memory.state = State { chain: chain.cloned().or(state.chain), ..state };
-        if self.state_file.is_some() && memory.needs_save() {
+        state_cache.state = State { chain: chain.cloned().or(state.chain), ..state };
+        if self.state_file.is_some() && state_cache.needs_save() {
             self.report_progress(Progress { phase: Phase::Saving, ..progress });
         }
         report.save_error =
-            self.save_state(memory).await.err().or(send_result.err().map(|error| error.to_string()));
+            self.save_state(state_cache).await.err().or(send_result.err().map(|error| error.to_string()));
         let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
         if queried.is_err() || age > MAXIMUM_RESULT_AGE {
             report.discard_result(UndecidedReason::Suspended);
-            findings = Findings::default();
+            search_results = SearchResults::default();
         }
         let proof = chain.filter(|_| report.result.is_ok()).map(|chain| chain.proof.clone());
-        Ok(Attempt { report, findings, proof, has_new_list })
+        Ok(Attempt { report, search_results, proof, has_new_list })
     }
 
     pub(super) fn report_progress(&self, progress: Progress) {
@@ -118,12 +123,15 @@ impl Client {
         }
     }
 
-    pub(super) async fn save_state(&self, memory: &mut Memory) -> Result<(), String> {
-        let Some(state_file) = self.state_file.clone().filter(|_| memory.needs_save()) else { return Ok(()) };
-        let (state, base) = (memory.state.clone(), memory.file_state.clone().unwrap_or_default());
+    pub(super) async fn save_state(&self, state_cache: &mut StateCache) -> Result<(), String> {
+        let Some(state_file) = self.state_file.clone().filter(|_| state_cache.needs_save()) else {
+            return Ok(());
+        };
+        let (state, base) = (state_cache.state.clone(), state_cache.file_state.clone().unwrap_or_default());
         let write = tokio::task::spawn_blocking(move || state_file.save_state(state, &base));
-        memory.state = write.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
-        memory.file_state = Some(memory.state.clone());
+        state_cache.state =
+            write.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
+        state_cache.file_state = Some(state_cache.state.clone());
         Ok(())
     }
 }
@@ -132,15 +140,15 @@ impl Queries<'_> {
     async fn describe_tip(
         &mut self,
         verified: &VerifiedChain,
-        memory: &Memory,
+        state_cache: &StateCache,
     ) -> Result<VerifiedTip, Suspended> {
-        let previous = memory.reported_proof.as_ref();
+        let previous = state_cache.reported_proof.as_ref();
         Ok(VerifiedTip {
             tip: verified.tip(),
             tip_timestamp: verified.proof().tip().header.timestamp,
             stable_tip: verified.stable_tip(),
             previous_tip: previous.map(|proof| proof.tip().to_reference()),
-            reorg: self.find_reorg(verified, previous, memory.state.chain.as_ref()).await?,
+            reorg: self.find_reorg(verified, previous, state_cache.state.chain.as_ref()).await?,
         })
     }
 }

@@ -123,9 +123,10 @@ impl<'a> Follower<'a> {
             };
             let result = self.client.run_call(call, self.timeout).await;
             self.next_sync_time = compute_wake_time(&self.client, self.interval);
-            let (sync, findings) = result?;
+            let (sync, search_results) = result?;
             self.byte_count += sync.byte_count;
-            let (payments, events, has_new_status) = self.watchlist.apply_findings(&entries, &findings);
+            let (payments, events, has_new_status) =
+                self.watchlist.apply_search_results(&entries, &search_results);
             let has_new_tip = sync
                 .result
                 .as_ref()

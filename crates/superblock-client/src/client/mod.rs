@@ -2,7 +2,6 @@
 
 mod attempt;
 mod explanation;
-mod findings;
 mod follow;
 mod offer;
 mod payment;
@@ -11,6 +10,7 @@ mod poll;
 mod progress;
 mod queries;
 mod search;
+mod search_results;
 mod send;
 mod stored_sends;
 mod sync_run;
@@ -27,8 +27,8 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 pub use watchlist::Watchlist;
 
 use self::{
-    findings::{Findings, ProvenBlock},
     search::SearchScope,
+    search_results::{ProvenBlock, SearchResults},
 };
 use crate::{
     BlockId, ClientError, Environment, Progress, SyncReport, UndecidedReason,
@@ -63,7 +63,7 @@ pub struct ClientOptions {
 
 /// What a client holds between calls.
 #[derive(Default)]
-struct Memory {
+struct StateCache {
     /// The state of this client merged with the file's.
     state: State,
     /// What the file held when it was last read or written; `None` if it was corrupt.
@@ -83,7 +83,7 @@ pub struct Client {
     network: NetworkFile,
     options: ClientOptions,
     state_file: Option<Arc<StateFile>>,
-    memory: Mutex<Memory>,
+    state_cache: Mutex<StateCache>,
     /// Used only without a state file.
     unsaved_sends: std::sync::Mutex<Sends>,
     network_change: Notify,
@@ -147,14 +147,14 @@ impl Client {
         let state_file =
             state_path.map(|path| StateFile::open(path, network.consensus.clone())).transpose()?;
         let state_file = state_file.map(Arc::new);
-        let mut memory = Memory::default();
-        memory.load_state(state_file.as_deref())?;
-        memory.reported_proof = memory.state.chain.as_ref().map(|chain| chain.proof.clone());
+        let mut state_cache = StateCache::default();
+        state_cache.load_state(state_file.as_deref())?;
+        state_cache.reported_proof = state_cache.state.chain.as_ref().map(|chain| chain.proof.clone());
         Ok(Self {
             network,
             options,
             state_file,
-            memory: Mutex::new(memory),
+            state_cache: Mutex::new(state_cache),
             unsaved_sends: std::sync::Mutex::default(),
             network_change: Notify::new(),
         })
@@ -205,11 +205,11 @@ impl Client {
     }
 
     /// Waits for the running call. Returns `None` after `timeout`.
-    async fn lock_memory(&self, timeout: Duration) -> Option<MutexGuard<'_, Memory>> {
+    async fn lock_state_cache(&self, timeout: Duration) -> Option<MutexGuard<'_, StateCache>> {
         let deadline = self.get_time().saturating_add(timeout);
         tokio::select! {
             biased;
-            memory = self.memory.lock() => Some(memory),
+            state_cache = self.state_cache.lock() => Some(state_cache),
             () = self.sleep_until(deadline), if self.options.is_timeout_strict => None,
             () = tokio::time::sleep(timeout) => None,
         }
@@ -219,21 +219,21 @@ impl Client {
         &self,
         call: Call<'_>,
         timeout: Duration,
-    ) -> Result<(SyncReport, Findings), ClientError> {
+    ) -> Result<(SyncReport, SearchResults), ClientError> {
         let start = self.get_time();
         let mut deadline = start.saturating_add(timeout);
-        let Some(mut memory) = self.lock_memory(timeout).await else {
+        let Some(mut state_cache) = self.lock_state_cache(timeout).await else {
             let report =
                 SyncReport { elapsed: timeout, ..SyncReport::new_undecided(UndecidedReason::Deadline) };
-            return Ok((report, Findings::default()));
+            return Ok((report, SearchResults::default()));
         };
         let (mut restart_count, mut list_restart_count, mut byte_count) = (0, 0, 0);
         loop {
             let network_change = pin!(self.network_change.notified());
-            let attempt::Attempt { mut report, findings, proof, has_new_list } = tokio::select! {
+            let attempt::Attempt { mut report, search_results, proof, has_new_list } = tokio::select! {
                 biased;
                 () = network_change => continue,
-                result = self.run_attempt(&mut memory, call, deadline) => result?,
+                result = self.run_attempt(&mut state_cache, call, deadline) => result?,
             };
             byte_count += report.byte_count;
             if report.result == Err(UndecidedReason::Suspended) && restart_count < MAXIMUM_SUSPENSION_RESTARTS
@@ -250,16 +250,16 @@ impl Client {
                 continue;
             }
             // Nothing is awaited from here on, so a cancelled call consumes no notice.
-            memory.reported_proof = proof.or(memory.reported_proof.take());
-            report.state_recovery = memory.state_recovery.take();
+            state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
+            report.state_recovery = state_cache.state_recovery.take();
             report.byte_count = byte_count;
             report.elapsed = self.get_time().saturating_sub(start);
-            return Ok((report, findings));
+            return Ok((report, search_results));
         }
     }
 }
 
-impl Memory {
+impl StateCache {
     /// Takes what other processes have stored.
     fn load_state(&mut self, state_file: Option<&StateFile>) -> Result<(), ClientError> {
         self.file_state = match state_file.map_or(Ok(FileContents::Missing), StateFile::read_contents)? {

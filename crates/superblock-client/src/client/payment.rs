@@ -17,9 +17,9 @@ impl Client {
     ) -> Result<PaymentReport, ClientError> {
         let call =
             Call { payments: &[(transaction_id, None)], scope: SearchScope::AllPeers, ..Call::default() };
-        let (sync, findings) = self.run_call(call, timeout).await?;
+        let (sync, search_results) = self.run_call(call, timeout).await?;
         let Payment { status, confirmation, asked_peer_count, answered_peer_count, .. } =
-            findings.get_payment(transaction_id);
+            search_results.get_payment(transaction_id);
         Ok(PaymentReport {
             id: transaction_id,
             status,
@@ -38,11 +38,11 @@ impl Client {
         timeout: Duration,
     ) -> Result<PaymentsReport, ClientError> {
         let payments: Vec<_> = transaction_ids.iter().map(|id| (*id, None)).collect();
-        let (sync, findings) = self
+        let (sync, search_results) = self
             .run_call(Call { payments: &payments, scope: SearchScope::Waves, ..Call::default() }, timeout)
             .await?;
         Ok(PaymentsReport {
-            payments: transaction_ids.iter().map(|id| findings.get_payment(*id)).collect(),
+            payments: transaction_ids.iter().map(|id| search_results.get_payment(*id)).collect(),
             sync,
         })
     }
@@ -54,11 +54,11 @@ impl Client {
         blocks: &[BlockId],
         timeout: Duration,
     ) -> Result<BlocksReport, ClientError> {
-        let (sync, findings) = self.run_call(Call { blocks, ..Call::default() }, timeout).await?;
+        let (sync, search_results) = self.run_call(Call { blocks, ..Call::default() }, timeout).await?;
         let check_block = |&block| BlockCheck {
             block,
-            status: findings.get_block_status(block),
-            confirmation_count: findings
+            status: search_results.get_block_status(block),
+            confirmation_count: search_results
                 .find_block(block)
                 .map(|proven| proven.confirmation.confirmation_count),
         };

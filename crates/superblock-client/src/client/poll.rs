@@ -40,7 +40,7 @@ impl Client {
     pub(super) async fn poll_work(&self, session: &mut Session) -> Option<Work> {
         let transport = self.options.environment.select_transport(self.options.sync.transport);
         let uses_datagrams =
-            transport == Transport::Datagrams && !self.memory.lock().await.state.is_udp_blocked;
+            transport == Transport::Datagrams && !self.state_cache.lock().await.state.is_udp_blocked;
         let deadline = if uses_datagrams { self.get_time() + SHORT_QUERY_TIMEOUT } else { Duration::MAX };
         let mut poll = Poll { uses_datagrams, is_started: false, work: None };
         Queries::new(self, session, &[], deadline)

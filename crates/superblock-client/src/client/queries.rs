@@ -58,13 +58,13 @@ impl<'a> Queries<'a> {
         }
     }
 
-    pub(super) fn with_memory(self, memory: &PeerMemory) -> Self {
+    pub(super) fn with_memory(self, state_cache: &PeerMemory) -> Self {
         let has_answered = |peer| {
             self.peers
                 .iter()
                 .any(|report| report.peer == peer && report.tip.is_some() && report.fault.is_none())
         };
-        let unreliable_peers = memory.list_unreliable_peers(
+        let unreliable_peers = state_cache.list_unreliable_peers(
             &self.session.list_candidates(),
             self.client.get_unix_time(),
             has_answered,
@@ -72,10 +72,10 @@ impl<'a> Queries<'a> {
         Self { unreliable_peers, ..self }
     }
 
-    pub(super) fn record_slow_peers(&self, memory: &mut PeerMemory) {
+    pub(super) fn record_slow_peers(&self, state_cache: &mut PeerMemory) {
         for &peer in &self.slow_peers {
             let key = self.session.get_address(Endpoint { peer, replica: 0 }).key;
-            memory.record_payment_fault(key, self.client.get_unix_time());
+            state_cache.record_payment_fault(key, self.client.get_unix_time());
         }
     }
 

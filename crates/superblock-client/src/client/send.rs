@@ -108,17 +108,23 @@ impl Client {
             Some(FileContents::Missing) => (Duration::ZERO, None),
             None => (timeout / 2, None),
         };
-        Ok((self.lock_memory(timeout).await.map(|memory| memory.state.clone()).unwrap_or_default(), cause))
+        Ok((
+            self.lock_state_cache(timeout)
+                .await
+                .map(|state_cache| state_cache.state.clone())
+                .unwrap_or_default(),
+            cause,
+        ))
     }
 
     /// Does nothing during another call, and ignores errors: the next send then waits for these peers again.
     async fn save_slow_peers(&self, queries: &mut Queries<'_>) {
         if !queries.slow_peers.is_empty()
-            && let Ok(mut memory) = self.memory.try_lock()
-            && memory.load_state(self.state_file.as_deref()).is_ok()
+            && let Ok(mut state_cache) = self.state_cache.try_lock()
+            && state_cache.load_state(self.state_file.as_deref()).is_ok()
         {
-            queries.record_slow_peers(&mut memory.state.peer_memory);
-            let _ = self.save_state(&mut memory).await;
+            queries.record_slow_peers(&mut state_cache.state.peer_memory);
+            let _ = self.save_state(&mut state_cache).await;
         }
     }
 }

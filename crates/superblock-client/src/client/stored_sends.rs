@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::PoisonError};
 
 use superblock_chain::{BlockReference, Hash, Transaction};
 
-use super::{Client, findings::Findings, offer::Offer, queries::Queries};
+use super::{Client, offer::Offer, queries::Queries, search_results::SearchResults};
 use crate::{
     BlockId, ClientError, PaymentEventKind, PaymentStatus, SendStatus, SentPayment,
     query::Suspended,
@@ -83,9 +83,9 @@ impl Client {
     }
 }
 
-fn apply_findings(send: &mut StoredSend, findings: &Findings) {
+fn apply_search_results(send: &mut StoredSend, search_results: &SearchResults) {
     let sent = &mut send.payment;
-    let (payment, events) = findings.track_payment(sent.id, &mut sent.block);
+    let (payment, events) = search_results.track_payment(sent.id, &mut sent.block);
     let is_orphaned = events.iter().any(|event| event.kind == PaymentEventKind::Reorged);
     sent.status = match payment.status {
         PaymentStatus::Confirmed => SendStatus::Confirmed,
@@ -100,7 +100,8 @@ fn apply_findings(send: &mut StoredSend, findings: &Findings) {
     if is_orphaned || payment.status != PaymentStatus::Unknown {
         sent.confirmation_count = payment.confirmation.map(|found| found.confirmation_count);
     }
-    sent.is_stable = payment.confirmation.is_some_and(|found| found.block.height <= findings.stable_height);
+    sent.is_stable =
+        payment.confirmation.is_some_and(|found| found.block.height <= search_results.stable_height);
 }
 
 /// Records an attempt of each due send, those with the fewest attempts first, and returns their offer.
@@ -121,11 +122,11 @@ fn begin_resends(sends: &mut Sends, unix_time: u64) -> Option<Offer> {
 }
 
 impl Queries<'_> {
-    /// Stores the `findings` about the `checked` sends, and resends the due ones.
+    /// Stores the `search_results` about the `checked` sends, and resends the due ones.
     pub(super) async fn track_sends(
         &mut self,
         checked: CheckedSends,
-        findings: Findings,
+        search_results: SearchResults,
     ) -> Result<Result<(), ClientError>, Suspended> {
         let (client, unix_time) = (self.client, self.client.get_unix_time());
         let may_resend = client.get_time() < self.deadline;
@@ -133,7 +134,10 @@ impl Queries<'_> {
             // Another process may have stored a newer block since the search began.
             let is_unchanged =
                 |send: &&mut StoredSend| checked.get(&send.payment.id) == Some(&send.payment.block);
-            sends.iter_mut().filter(is_unchanged).for_each(|send| apply_findings(send, &findings));
+            sends
+                .iter_mut()
+                .filter(is_unchanged)
+                .for_each(|send| apply_search_results(send, &search_results));
             may_resend.then(|| begin_resends(sends, unix_time)).flatten()
         };
         let mut offer = match client.update_sends(update).await {

@@ -8,7 +8,7 @@ use std::{
 use superblock_chain::Hash;
 use tokio::sync::Notify;
 
-use super::findings::{Findings, ProvenBlock};
+use super::search_results::{ProvenBlock, SearchResults};
 use crate::{BlockId, Payment, PaymentEvent, PaymentStatus};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,23 +56,23 @@ impl Watchlist {
         }
     }
 
-    /// Applies the `findings` of a call about `searched` to the entries that have not changed since.
+    /// Applies the `search_results` of a call about `searched` to the entries that have not changed since.
     /// Returns their payments and events, and whether a status changed.
-    pub(super) fn apply_findings(
+    pub(super) fn apply_search_results(
         &self,
         searched: &Entries,
-        findings: &Findings,
+        search_results: &SearchResults,
     ) -> (Vec<Payment>, Vec<PaymentEvent>, bool) {
         let (mut payments, mut events, mut has_change) = (Vec::new(), Vec::new(), false);
         for (&id, entry) in
             self.lock_entries().iter_mut().filter(|(id, entry)| searched.get(id) == Some(entry))
         {
-            let (payment, payment_events) = findings.track_payment(id, &mut entry.block);
+            let (payment, payment_events) = search_results.track_payment(id, &mut entry.block);
             events.extend(payment_events);
             let is_stored = |proven: &ProvenBlock| entry.block == Some(proven.confirmation.block.into());
             entry.proven_block = entry
                 .block
-                .and_then(|block| findings.find_block(block))
+                .and_then(|block| search_results.find_block(block))
                 .or(entry.proven_block.filter(is_stored));
             has_change |= entry.status.replace(payment.status) != Some(payment.status);
             payments.push(payment);

@@ -14,7 +14,7 @@ use super::{
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns whether the first machine of `peer` is being asked, or a relay for it, so that its others can wait.
-fn is_answer_imminent(state: &SyncState, peer: usize) -> bool {
+fn is_claim_in_flight(state: &SyncState, peer: usize) -> bool {
     let machine = state.get_machine(Endpoint { peer, replica: 0 });
     let is_pending = |(id, _)| {
         is_in_flight(state, id) || state.table.entries().get(&id).is_some_and(|entry| !entry.is_sent())
@@ -38,7 +38,7 @@ pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
             entry.endpoint == endpoint
                 && matches!(purpose, Purpose::Claim(ClaimKind::First | ClaimKind::FirstWithUpdate))
         });
-        if !is_asked && !is_answer_imminent(state, endpoint.peer) {
+        if !is_asked && !is_claim_in_flight(state, endpoint.peer) {
             // Without UDP, the update that comes with the first claim saves a round trip.
             let includes_update = state.verifier.timeouts().next_id() == Default::default()
                 && state.evidence().stored().is_some()

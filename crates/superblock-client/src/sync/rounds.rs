@@ -48,9 +48,9 @@ fn is_redundant(state: &SyncState, id: RequestId, index: TipIndex) -> bool {
     if matches!(questions.peek(), Some(Request::Proof { .. })) {
         // The supplier of a merged update is about to send the ancestry, which another round would repeat.
         let is_update = matches!(questions.next(), Some(Request::Proof { after_height: 1.., .. }));
-        let owes_ancestry = is_update && questions.next().is_some() && evidence.lacks_ancestry(index);
+        let is_ancestry_pending = is_update && questions.next().is_some() && evidence.lacks_ancestry(index);
         return match tip.proof() {
-            Some(_) => !owes_ancestry,
+            Some(_) => !is_ancestry_pending,
             None => state.verifier.get_proof_position(id) < Some(tip.walk().headers().len()),
         };
     }

@@ -44,23 +44,23 @@ fn samples_depend_on_the_seed() {
 #[test]
 fn an_inflated_claim_is_refuted_before_its_proof_is_downloaded_unless_a_third_of_the_peers_share_it() {
     for seed in 0..6 {
-        let liar = SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedSuperblocks, Fault::None, seed));
-        for (liar_count, header_limit) in [(2, HONEST.proof().headers().len() + 64), (7, 550)] {
-            let record = set_up_new_client([vec![liar.clone(); liar_count], list_peers(&HONEST, 8 - liar_count)].concat()).run_sync();
+        let forger = SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedSuperblocks, Fault::None, seed));
+        for (forger_count, header_limit) in [(2, HONEST.proof().headers().len() + 64), (7, 550)] {
+            let record = set_up_new_client([vec![forger.clone(); forger_count], list_peers(&HONEST, 8 - forger_count)].concat()).run_sync();
             assert_adopts(&record, &HONEST);
-            assert_eq!(list_outcomes(&record)[..liar_count], vec![PeerOutcome::WrongReply; liar_count]);
+            assert_eq!(list_outcomes(&record)[..forger_count], vec![PeerOutcome::WrongReply; forger_count]);
             let header_count = record.outcome.header_count;
-            assert!(header_count <= header_limit, "seed {seed}, {liar_count} liars: {header_count}");
+            assert!(header_count <= header_limit, "seed {seed}, {forger_count} forgers: {header_count}");
         }
     }
 }
 
 #[test]
-fn a_liar_is_exposed_within_three_requests() {
+fn a_forger_is_exposed_within_three_requests() {
     for strategy in [Strategy::InflatedWork, Strategy::InflatedSuperblocks, Strategy::DifficultyRaising] {
         for seed in 0..6 {
-            let liar = SimulatedPeer::from_adversary(&build_adversary(strategy, Fault::None, seed));
-            let record = set_up_new_client([vec![liar], list_peers(&HONEST, 7)].concat()).run_sync();
+            let forger = SimulatedPeer::from_adversary(&build_adversary(strategy, Fault::None, seed));
+            let record = set_up_new_client([vec![forger], list_peers(&HONEST, 7)].concat()).run_sync();
             assert_adopts_honest_tip(&record);
             let round_count = record.peers[0].message_count + 1 - CLAIM_ROUND_TRIP_COUNT;
             assert_eq!(record.outcome.peers[0].outcome, PeerOutcome::WrongReply);
@@ -70,12 +70,12 @@ fn a_liar_is_exposed_within_three_requests() {
 }
 
 #[test]
-fn seven_liars_are_examined_in_parallel() {
-    let run_sync = |liar_count| {
-        let liars = (0..liar_count).map(|seed| {
+fn seven_forgers_are_examined_in_parallel() {
+    let run_sync = |forger_count| {
+        let forgers = (0..forger_count).map(|seed| {
             SimulatedPeer::from_adversary(&build_adversary(Strategy::InflatedWork, Fault::None, seed))
         });
-        set_up_new_client(liars.chain(list_peers(&HONEST, 8 - liar_count as usize)).collect()).run_sync()
+        set_up_new_client(forgers.chain(list_peers(&HONEST, 8 - forger_count as usize)).collect()).run_sync()
     };
     let [one, seven] = [1, 7].map(run_sync);
     assert_adopts_honest_tip(&seven);
@@ -99,8 +99,8 @@ fn a_rival_with_a_higher_score_costs_samples_and_no_refusal() {
 
 #[test]
 fn reconnecting_draws_no_new_samples() {
-    let evader = replace_responses(&HONEST, is_sample_request, vec![Action::Close]);
-    let record = set_up_new_client([vec![evader], list_peers(&build_fork(3000, 900), 7)].concat()).run_sync();
+    let reconnecting_peer = replace_responses(&HONEST, is_sample_request, vec![Action::Close]);
+    let record = set_up_new_client([vec![reconnecting_peer], list_peers(&build_fork(3000, 900), 7)].concat()).run_sync();
     let points = list_points(&record.peers[0]);
     let distinct_count = points.iter().collect::<BTreeSet<_>>().len();
     let connection_count = record.peers[0].connection_count;
@@ -119,8 +119,8 @@ fn a_real_close_race_is_not_decided() {
 #[test]
 fn a_false_close_race_does_not_prevent_a_decision() {
     for seed in 0..6 {
-        let liar = SimulatedPeer::from_adversary(&build_adversary(Strategy::NearClaim, Fault::None, seed));
-        assert_adopts(&set_up_new_client(outnumber_honest_peer(liar)).run_sync(), &HONEST);
+        let forger = SimulatedPeer::from_adversary(&build_adversary(Strategy::NearClaim, Fault::None, seed));
+        assert_adopts(&set_up_new_client(outnumber_honest_peer(forger)).run_sync(), &HONEST);
     }
 }
 
@@ -128,8 +128,8 @@ fn a_false_close_race_does_not_prevent_a_decision() {
 fn a_history_that_the_proof_does_not_follow_is_refuted() {
     for strategy in [Strategy::ChainSewing, Strategy::HiddenForkPoint, Strategy::DifficultyRaising] {
         for seed in 0..8 {
-            let liar = SimulatedPeer::from_adversary(&build_adversary(strategy, Fault::None, seed));
-            assert_adopts(&set_up_new_client(outnumber_honest_peer(liar)).run_sync(), &HONEST);
+            let forger = SimulatedPeer::from_adversary(&build_adversary(strategy, Fault::None, seed));
+            assert_adopts(&set_up_new_client(outnumber_honest_peer(forger)).run_sync(), &HONEST);
         }
     }
 }

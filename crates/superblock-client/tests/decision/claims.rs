@@ -113,9 +113,9 @@ fn a_late_claim_a_few_blocks_ahead_does_not_repeat_the_download() {
         let earlier = build_fork(lead, 0);
         let peers = [list_peers(&earlier, 7), vec![start_late(&HONEST, to_duration(700))]];
         let record = set_up_new_client(peers.concat()).run_sync();
-        let is_waived =
+        let is_exempt =
             record.outcome.result.as_ref().is_ok_and(|adopted| lead == 1 && adopted.tip() == earlier.tip());
-        assert_adopts(&record, if is_waived { &earlier } else { &HONEST });
+        assert_adopts(&record, if is_exempt { &earlier } else { &HONEST });
         assert_ne!(record.outcome.peers[7].outcome, PeerOutcome::Silent, "lead = {lead}");
         let (header_count, proof_length) = (record.outcome.header_count, HONEST.proof().headers().len());
         assert!(header_count <= proof_length + 64, "{header_count} headers for a proof of {proof_length}");

@@ -57,7 +57,7 @@ fn impostors_that_reconnect_with_higher_claims_cost_less_than_20_s() {
 }
 
 #[test]
-fn slow_liars_that_change_their_claims_cost_less_than_20_s() {
+fn slow_forgers_that_change_their_claims_cost_less_than_20_s() {
     for hostile_count in [1, 2, 3, 7] {
         let build_peer = |index: u64| build_reconnecting_peer(list_rising_claims(3000 + 300 * index, 3));
         sync_with_honest_peers((0..hostile_count).map(build_peer).collect(), 25);

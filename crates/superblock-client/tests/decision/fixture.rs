@@ -18,8 +18,8 @@ pub const HONEST_HEIGHT: u64 = 30_000;
 pub const FORK_DEPTH: u64 = 5000;
 /// The time for which each asked peer is awaited.
 pub const WINDOW: Duration = Duration::from_secs(4);
-/// The time for which a claimant must owe a reply before it can be overruled.
-pub const OWED_TIME: Duration = Duration::from_secs(5);
+/// The time for which a request must be pending before its claimant can be overruled.
+pub const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub static HONEST: LazyLock<Arc<Prover>> = LazyLock::new(|| build_history(HONEST_HEIGHT, 1));
 /// A valid fork with 30% of the honest work of the last 1,000 blocks.

@@ -36,10 +36,10 @@ macro_rules! declare_tests {
 
             mod anchor;
             mod audit;
+            mod claim_windows;
             mod claims;
             mod denial;
             mod faulty_forks;
-            mod hearing;
             mod honest_faults;
             mod limits;
             mod overruling;

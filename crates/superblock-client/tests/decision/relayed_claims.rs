@@ -23,6 +23,6 @@ fn a_claim_that_was_only_relayed_is_overruled_by_12_supporters_and_not_by_11() {
         let record = run_sync(12);
         assert_adopts(&record, &LIGHTER);
         assert!(record.outcome.peers[0].is_overruled);
-        assert!(record.elapsed >= record.peers[0].claims[0].time + OWED_TIME, "{:?}", record.elapsed);
+        assert!(record.elapsed >= record.peers[0].claims[0].time + ROUND_TIMEOUT, "{:?}", record.elapsed);
     }
 }

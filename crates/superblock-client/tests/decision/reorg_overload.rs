@@ -47,7 +47,7 @@ fn no_client_that_has_heard_the_new_branch_adopts_the_abandoned_one() {
     let chains = Arc::new(chains);
     let staller = (stop_after_claim(&false_claim), PeerRole::Hostile("staller".into(), None));
     let supporter =
-        (SimulatedPeer::from_prover(&abandoned), PeerRole::Accomplice(MachinePlan::new(abandoned.tip())));
+        (SimulatedPeer::from_prover(&abandoned), PeerRole::Colluder(MachinePlan::new(abandoned.tip())));
     let (mut overlap_count, mut control_count) = (0, 0);
     for seed in 0..100 {
         let generator = &mut StdRng::seed_from_u64(seed);

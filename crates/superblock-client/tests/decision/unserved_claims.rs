@@ -68,7 +68,7 @@ fn the_client_widens_until_a_peer_serves_the_claim() {
 }
 
 #[test]
-fn a_claimant_is_overruled_only_after_it_has_owed_a_reply_over_noise_for_5_s() {
+fn a_claimant_is_overruled_only_after_a_request_was_pending_over_noise_for_5_s() {
     let closed =
         SimulatedPeer::from_prover(&HONEST).withhold_datagram_data().add_outage(CLAIMED_TIME..FOREVER);
     let resetting = replace_responses(&HONEST, is_data_request, vec![Action::Close]);
@@ -76,7 +76,7 @@ fn a_claimant_is_overruled_only_after_it_has_owed_a_reply_over_noise_for_5_s() {
         let record = set_up_new_client(oppose_peer(peer, 31)).run_sync();
         assert_adopts(&record, &LIGHTER);
         assert!(record.outcome.peers[0].is_overruled && record.peers[0].connection_count > 0);
-        assert!(record.elapsed >= record.peers[0].claims[0].time + OWED_TIME, "{:?}", record.elapsed);
+        assert!(record.elapsed >= record.peers[0].claims[0].time + ROUND_TIMEOUT, "{:?}", record.elapsed);
         assert_ends_within(&record, 8000);
     }
 }
@@ -98,7 +98,7 @@ fn a_claimant_that_meets_its_timeouts_is_never_overruled() {
 }
 
 #[test]
-fn time_on_a_busy_link_is_not_owed() {
+fn time_on_a_busy_link_is_not_counted() {
     let peers = oppose_peer(delay_rounds(&HONEST, to_duration(2000)), 31);
     assert_adopts_honest_tip(
         &SyncSetup { link_bits_per_second: 64_000, ..set_up_new_client(peers) }.run_sync(),
@@ -106,7 +106,7 @@ fn time_on_a_busy_link_is_not_owed() {
 }
 
 #[test]
-fn time_in_a_stalled_client_is_not_owed() {
+fn time_in_a_stalled_client_is_not_counted() {
     for seed in 0..8 {
         let suspensions = vec![to_duration(400)..to_duration(6400)];
         let peers = oppose_peer(delay_rounds(&HONEST, to_duration(2000)), 31);
@@ -131,13 +131,13 @@ fn a_late_claim_needs_supporters_and_gets_its_whole_timeout() {
     };
     let record = set_up(30).run_sync();
     assert_adopts(&record, &LIGHTER);
-    assert!(record.elapsed >= record.peers[0].claims[0].time + OWED_TIME, "{:?}", record.elapsed);
+    assert!(record.elapsed >= record.peers[0].claims[0].time + ROUND_TIMEOUT, "{:?}", record.elapsed);
     assert_ends_within(&record, 12_000);
 assert_blocked_by(&set_up(11).run_sync(), [0, 1]);
 }
 
 #[test]
-fn a_claim_that_names_the_winner_as_an_ancestor_is_waived() {
+fn a_claim_that_names_the_winner_as_an_ancestor_is_exempt() {
     for lead in 1..=3 {
         let peers =
             [vec![stop_after_claim(&build_branch(&HONEST, HONEST_HEIGHT, lead, 1))], list_peers(&HONEST, 7)];
@@ -150,9 +150,9 @@ fn a_claim_that_names_the_winner_as_an_ancestor_is_waived() {
 }
 
 #[test]
-fn one_claimant_cannot_waive_a_claim_for_another() {
+fn one_claimant_cannot_exempt_a_claim_for_another() {
     let claimed = build_fork(1, 3);
-    let liar = stop_after_claim(&claimed).alter_responses(|_, request, actions| {
+    let forger = stop_after_claim(&claimed).alter_responses(|_, request, actions| {
         let Request::Details = request else { return actions };
         let Ok(Response::Details { mut details, signing_key }) = decode(actions[0].get_message().unwrap())
         else {
@@ -161,14 +161,14 @@ fn one_claimant_cannot_waive_a_claim_for_another() {
         details.parents[1] = superblock_wire::message::shorten_hash(&HONEST.tip().hash);
         vec![Action::Send(encode(&Response::Details { details, signing_key }))]
     });
-    let liar = SimulatedPeer { is_signing_key_known: false, ..liar };
+    let forger = SimulatedPeer { is_signing_key_known: false, ..forger };
     let set_up = |claimants| set_up_new_client([claimants, list_peers(&HONEST, 6)].concat());
-    assert_adopts_honest_tip(&set_up(vec![liar.clone(), liar.clone()]).run_sync());
-    assert_blocked_by(&set_up(vec![liar, stop_after_claim(&claimed)]).run_sync(), [0, 1]);
+    assert_adopts_honest_tip(&set_up(vec![forger.clone(), forger.clone()]).run_sync());
+    assert_blocked_by(&set_up(vec![forger, stop_after_claim(&claimed)]).run_sync(), [0, 1]);
 }
 
 #[test]
-fn silent_claims_are_owed_in_parallel() {
+fn silent_claims_time_out_in_parallel() {
     let distinct_tips = (1..8).map(|lead| stop_after_claim(&build_fork(1, 1 + lead))).collect();
     for silent_peers in [distinct_tips, vec![stop_after_claim(&build_fork(1, 3)); 7]] {
         let record = set_up_new_client([silent_peers, list_peers(&HONEST, 13)].concat()).run_sync();

@@ -157,17 +157,17 @@ async fn replayed_unsigned_altered_and_oversized_lists_are_refused() {
     let listed = ListedNetwork::new(8);
     listed.publish_list(5, 8..16);
     listed.expect_peers(0..8).await;
-    let genuine = String::from_utf8(listed.sign_list(PUBLISHER_KEY_BYTE, 4, 16..24)).unwrap();
+    let valid_list = String::from_utf8(listed.sign_list(PUBLISHER_KEY_BYTE, 4, 16..24)).unwrap();
     let newer = listed.sign_list(PUBLISHER_KEY_BYTE, 9, 16..24);
     let foreign = PeerList { version: 9, peers: listed.addresses[16..24].to_vec() };
     let bad_lists = [
         foreign.sign(Hash([1; 32]), &create_key_pair(PUBLISHER_KEY_BYTE)).unwrap().to_toml(),
         SignedPeerList::parse(&newer).unwrap().to_unnamed().to_toml(),
         listed.sign_list(PUBLISHER_KEY_BYTE, 8, 16..24),
-        genuine.clone().into_bytes(),
+        valid_list.clone().into_bytes(),
         listed.sign_list(PUBLISHER_KEY_BYTE, 5, 16..24),
         listed.sign_list(PUBLISHER_KEY_BYTE + 1, 9, 16..24),
-        genuine.replace("version = 4", "version = 9").into_bytes(),
+        valid_list.replace("version = 4", "version = 9").into_bytes(),
         [newer, vec![b'\n'; MAXIMUM_PEER_LIST_BYTES]].concat(),
         Vec::new(),
     ];

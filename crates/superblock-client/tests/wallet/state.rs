@@ -120,7 +120,7 @@ async fn slower_writer_keeps_the_heavier_chain() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn each_of_two_clients_on_one_file_learns_the_fate_of_its_own_tip() {
+async fn each_of_two_clients_on_one_file_learns_the_status_of_its_own_tip() {
     for (fork_depth, lead) in [(0, 1), (0, 900), (4, 1), (4, 900)] {
         let network = TestNetwork::new(8);
         let clients = [network.open_client(), network.open_client()];

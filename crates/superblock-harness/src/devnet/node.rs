@@ -26,7 +26,7 @@ const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that a node gets between SIGTERM and SIGKILL.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of log lines quoted in an error.
-const QUOTED_LINE_COUNT: usize = 5;
+const LOG_TAIL_LINE_COUNT: usize = 5;
 
 /// Whether a node follows the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -255,7 +255,7 @@ impl DevnetNode {
         loop {
             interrupt.check()?;
             if let Some(exit_status) = self.poll_exit()? {
-                bail!("a node ended with {exit_status}; {}", self.quote_log());
+                bail!("a node ended with {exit_status}; {}", self.read_log_tail());
             }
             match self.fetch_status() {
                 Ok(status) if status.ready && condition(&status) => return Ok(status),
@@ -264,7 +264,7 @@ impl DevnetNode {
                         result.map_or_else(|error| format!("{error:#}"), |status| format!("{status:?}"));
                     bail!(
                         "timeout after {timeout:?} while a node's status is {status}; {}",
-                        self.quote_log()
+                        self.read_log_tail()
                     );
                 }
                 _ => thread::sleep(POLL_INTERVAL),
@@ -273,10 +273,10 @@ impl DevnetNode {
     }
 
     /// Returns the last lines of the log, for an error message.
-    pub(crate) fn quote_log(&self) -> String {
+    pub(crate) fn read_log_tail(&self) -> String {
         let log = fs::read_to_string(self.get_log_path()).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
-        let last_lines = lines[lines.len().saturating_sub(QUOTED_LINE_COUNT)..].join("\n");
+        let last_lines = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
         format!("{} ends with:\n{last_lines}", self.get_log_path().display())
     }
 }

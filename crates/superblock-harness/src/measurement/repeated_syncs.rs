@@ -15,7 +15,7 @@ use tokio::{task::JoinSet, time::sleep};
 use super::{
     START_INTERVAL,
     summary::{Sample, Summary},
-    trial::{Condition, Verdict},
+    trial::{Condition, TrialOutcome},
 };
 use crate::devnet::{Devnet, DevnetOptions};
 
@@ -54,14 +54,14 @@ pub(super) fn measure_repeated_syncs(
     let honest = open_honest_chain()?;
     // Honest miners can orphan a tip. These hostile nodes serve no chain with an honest stable tip.
     let build_sample = |report: &SyncReport| Sample {
-        verdict: match &report.result {
+        trial_outcome: match &report.result {
             Ok(verified) => {
                 let stable_hash = honest.read_record(verified.stable_tip.height).map(|record| record.hash);
                 let is_honest =
                     stable_hash == Ok(verified.stable_tip.hash) && verified.tip.work >= first_tip.work;
-                if is_honest { Verdict::HonestTip } else { Verdict::OtherTip }
+                if is_honest { TrialOutcome::HonestTip } else { TrialOutcome::OtherTip }
             }
-            Err(reason) => Verdict::Refused(reason.clone()),
+            Err(reason) => TrialOutcome::Refused(reason.clone()),
         },
         header_count: report.header_count,
         byte_count: report.byte_count,

@@ -12,7 +12,7 @@ use superblock_testkit::{
 use super::{
     batch::BatchResult,
     summary::{Sample, Summary},
-    trial::{Condition, TrialResult, Verdict},
+    trial::{Condition, TrialOutcome, TrialResult},
 };
 
 // The header and byte targets apply to a list of 20 on a link with a round trip of 100 ms.
@@ -122,15 +122,17 @@ impl MeasurementReport {
     }
 }
 
-fn is_verdict_allowed(TrialResult { condition, sample, hostile, is_returning, .. }: &TrialResult) -> bool {
+fn is_trial_outcome_allowed(
+    TrialResult { condition, sample, hostile, is_returning, .. }: &TrialResult,
+) -> bool {
     let has_honest_peer = *condition != Condition::NoHonestPeer;
-    match &sample.verdict {
-        Verdict::HonestTip => true,
-        Verdict::OtherTip => !has_honest_peer && !is_returning,
-        Verdict::UnverifiableTip | Verdict::Refused(UndecidedReason::Deadline) => false,
-        Verdict::Refused(UndecidedReason::CloseRace { .. }) if hostile.has_close_race => true,
+    match &sample.trial_outcome {
+        TrialOutcome::HonestTip => true,
+        TrialOutcome::OtherTip => !has_honest_peer && !is_returning,
+        TrialOutcome::UnverifiableTip | TrialOutcome::Refused(UndecidedReason::Deadline) => false,
+        TrialOutcome::Refused(UndecidedReason::CloseRace { .. }) if hostile.has_close_race => true,
         // Silence refutes nothing, and a short list has too few supporters to overrule it.
-        Verdict::Refused(_) => {
+        TrialOutcome::Refused(_) => {
             !has_honest_peer
                 || (!condition.has_full_list() && hostile.responsiveness != Responsiveness::Answering)
         }
@@ -140,7 +142,10 @@ fn is_verdict_allowed(TrialResult { condition, sample, hostile, is_returning, ..
 /// Returns every target that `trial` misses, with a description.
 fn list_misses(trial: &TrialResult) -> Vec<(Target, String)> {
     let TrialResult {
-        condition, hostile, sample: Sample { verdict, header_count, byte_count, elapsed }, ..
+        condition,
+        hostile,
+        sample: Sample { trial_outcome, header_count, byte_count, elapsed },
+        ..
     } = trial;
     let (header_target, byte_target, time_target) = match condition {
         _ if condition.has_slow_link() => (HEADER_BUDGET, u64::MAX, Duration::MAX),
@@ -153,16 +158,16 @@ fn list_misses(trial: &TrialResult) -> Vec<(Target, String)> {
     };
     let is_control = hostile.is_adoptable && *condition == Condition::NoHonestPeer && !trial.is_returning;
     let checks = [
-        (!is_verdict_allowed(trial), Target::Result, format!("the result is {verdict:?}")),
+        (!is_trial_outcome_allowed(trial), Target::Result, format!("the result is {trial_outcome:?}")),
         (
             trial.has_blamed_honest_peer,
             Target::Result,
             "the client blamed an honest peer, or called it silent".to_owned(),
         ),
         (
-            is_control && *verdict != Verdict::OtherTip,
+            is_control && *trial_outcome != TrialOutcome::OtherTip,
             Target::Control,
-            format!("the result is {verdict:?}, expected the unopposed fork"),
+            format!("the result is {trial_outcome:?}, expected the unopposed fork"),
         ),
         (
             *header_count > header_target,
@@ -245,7 +250,12 @@ mod tests {
             description: String::new(),
         });
         let elapsed = Duration::from_millis(1500);
-        let sample = Sample { verdict: Verdict::HonestTip, header_count: 750, byte_count: 100_000, elapsed };
+        let sample = Sample {
+            trial_outcome: TrialOutcome::HonestTip,
+            header_count: 750,
+            byte_count: 100_000,
+            elapsed,
+        };
         let mut trial =
             TrialResult { condition, hostile, is_returning: true, has_blamed_honest_peer: false, sample };
         change_trial(&mut trial);
@@ -256,19 +266,23 @@ mod tests {
     fn each_wrong_result_is_reported() {
         use Condition::{NoHonestPeer, OneHonestPeer, ShortList, SlowLink};
         let close_race = UndecidedReason::CloseRace { fork_height: 1, leader_work: 10, rival_work: 9 };
-        for (condition, verdict, is_returning, expected) in [
-            (OneHonestPeer, Verdict::HonestTip, true, &[][..]),
-            (ShortList, Verdict::OtherTip, true, &[Target::Result]),
-            (NoHonestPeer, Verdict::OtherTip, true, &[Target::Result]),
-            (NoHonestPeer, Verdict::OtherTip, false, &[]),
-            (NoHonestPeer, Verdict::Refused(close_race.clone()), false, &[Target::Control]),
-            (OneHonestPeer, Verdict::Refused(close_race), true, &[Target::Result]),
-            (NoHonestPeer, Verdict::Refused(UndecidedReason::Deadline), true, &[Target::Result]),
+        for (condition, trial_outcome, is_returning, expected) in [
+            (OneHonestPeer, TrialOutcome::HonestTip, true, &[][..]),
+            (ShortList, TrialOutcome::OtherTip, true, &[Target::Result]),
+            (NoHonestPeer, TrialOutcome::OtherTip, true, &[Target::Result]),
+            (NoHonestPeer, TrialOutcome::OtherTip, false, &[]),
+            (NoHonestPeer, TrialOutcome::Refused(close_race.clone()), false, &[Target::Control]),
+            (OneHonestPeer, TrialOutcome::Refused(close_race), true, &[Target::Result]),
+            (NoHonestPeer, TrialOutcome::Refused(UndecidedReason::Deadline), true, &[Target::Result]),
         ] {
             let set_result = |trial: &mut TrialResult| {
-                (trial.sample.verdict, trial.is_returning) = (verdict.clone(), is_returning)
+                (trial.sample.trial_outcome, trial.is_returning) = (trial_outcome.clone(), is_returning)
             };
-            assert_eq!(list_missed_targets(condition, set_result), expected, "{condition}: {verdict:?}");
+            assert_eq!(
+                list_missed_targets(condition, set_result),
+                expected,
+                "{condition}: {trial_outcome:?}"
+            );
         }
         assert_eq!(
             list_missed_targets(SlowLink, |trial| trial.has_blamed_honest_peer = true),

@@ -5,11 +5,11 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use serde::Serialize;
 use superblock_testkit::{percentile::compute_percentiles, table::format_markdown_table};
 
-use super::trial::Verdict;
+use super::trial::TrialOutcome;
 
 /// The result and the cost of one sync.
 pub(super) struct Sample {
-    pub verdict: Verdict,
+    pub trial_outcome: TrialOutcome,
     pub header_count: usize,
     pub byte_count: u64,
     pub elapsed: Duration,
@@ -56,10 +56,10 @@ impl Summary {
     pub fn new(samples: &[&Sample]) -> Self {
         let (mut honest_tip_count, mut other_tip_count, mut refusal_counts) = (0, 0, BTreeMap::new());
         for sample in samples {
-            *match &sample.verdict {
-                Verdict::HonestTip => &mut honest_tip_count,
-                Verdict::OtherTip | Verdict::UnverifiableTip => &mut other_tip_count,
-                Verdict::Refused(reason) => refusal_counts.entry(reason.get_code()).or_default(),
+            *match &sample.trial_outcome {
+                TrialOutcome::HonestTip => &mut honest_tip_count,
+                TrialOutcome::OtherTip | TrialOutcome::UnverifiableTip => &mut other_tip_count,
+                TrialOutcome::Refused(reason) => refusal_counts.entry(reason.get_code()).or_default(),
             } += 1;
         }
         Self {

@@ -109,7 +109,7 @@ pub(super) struct Trial {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum TrialOutcome {
     HonestTip,
     /// Another tip, whose proof verifies.
     OtherTip,
@@ -139,14 +139,14 @@ impl Trial {
             !self.hostile.peers.contains(&self.candidates[report.peer])
                 && matches!(report.outcome, PeerOutcome::WrongReply | PeerOutcome::Silent)
         });
-        let verdict = match outcome.result {
-            Ok(verified) if verified.tip() == self.honest.tip() => Verdict::HonestTip,
+        let trial_outcome = match outcome.result {
+            Ok(verified) if verified.tip() == self.honest.tip() => TrialOutcome::HonestTip,
             Ok(verified) => Proof::verify_file(consensus, &verified.proof().encode_file())
-                .map_or(Verdict::UnverifiableTip, |_| Verdict::OtherTip),
-            Err(reason) => Verdict::Refused(reason),
+                .map_or(TrialOutcome::UnverifiableTip, |_| TrialOutcome::OtherTip),
+            Err(reason) => TrialOutcome::Refused(reason),
         };
         let sample = Sample {
-            verdict,
+            trial_outcome,
             header_count: outcome.header_count,
             byte_count: session.count_bytes(),
             elapsed,

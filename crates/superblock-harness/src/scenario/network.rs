@@ -131,7 +131,7 @@ impl Network {
     pub(super) fn check_processes(&mut self) -> anyhow::Result<()> {
         for (index, node) in self.devnet.nodes.iter_mut().enumerate() {
             if let Some(status) = node.poll_exit()? {
-                bail!("node {index} ended with {status}; {}", node.quote_log());
+                bail!("node {index} ended with {status}; {}", node.read_log_tail());
             }
         }
         Ok(())

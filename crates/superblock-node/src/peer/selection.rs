@@ -109,16 +109,16 @@ impl PeerSelector {
         addresses.into_iter().filter(|address| self.book.is_seed(address)).count()
     }
 
-    /// Returns the member of `peers` that must make room for `newcomer`, if any.
+    /// Returns the member of `peers` that must make room for `new_peer`, if any.
     pub fn select_eviction<'a>(
         &self,
         peers: &'a [Arc<Peer>],
-        newcomer: &Peer,
+        new_peer: &Peer,
         tip_work: Work,
     ) -> Option<&'a Arc<Peer>> {
         let rivals: Vec<_> =
-            peers.iter().filter(|peer| peer.is_outbound() == newcomer.is_outbound()).collect();
-        if let Some(address) = &newcomer.address {
+            peers.iter().filter(|peer| peer.is_outbound() == new_peer.is_outbound()).collect();
+        if let Some(address) = &new_peer.address {
             let duplicate = rivals.iter().find(|peer| peer.get_key() == Some(address.key));
             if duplicate.is_some() || rivals.len() < self.config.outbound_limit {
                 return duplicate.copied();
@@ -136,7 +136,7 @@ impl PeerSelector {
                 .filter(|peer| get_protection(peer) == least_protection)
                 .choose(&mut rand::rng())
         } else if rivals.len() >= self.config.inbound_limit {
-            // The older half of every source keeps its slots, and any newcomer gets one.
+            // The older half of every source keeps its slots, and any new peer gets one.
             let mut group =
                 select_largest_group(rivals.into_iter().map(|peer| (peer.socket_address.ip().into(), peer)));
             group.sort_by_key(|peer| peer.id);
@@ -240,10 +240,10 @@ mod tests {
         let mut peers =
             Vec::from_iter((0..62).map(|index| create_peer(index.into(), [30, 0, index, 1], None)));
         peers.extend([create_peer(62, [31, 0, 0, 1], None), create_peer(63, [32, 0, 0, 1], None)]);
-        let newcomer = create_peer(64, [30, 0, 64, 1], None);
-        assert!(selector.select_eviction(&peers[1..], &newcomer, 0).is_none());
+        let new_peer = create_peer(64, [30, 0, 64, 1], None);
+        assert!(selector.select_eviction(&peers[1..], &new_peer, 0).is_none());
         for _ in 0..200 {
-            assert!((31..62).contains(&selector.select_eviction(&peers, &newcomer, 0).unwrap().id));
+            assert!((31..62).contains(&selector.select_eviction(&peers, &new_peer, 0).unwrap().id));
         }
     }
 }

@@ -162,13 +162,13 @@ impl SourceQueues {
         self.byte_count.saturating_sub(reserved_queues.map(count_bytes).sum())
     }
 
-    /// Evicts the last offers of the longest queue in the most loaded group. `newcomer` loses a tie,
+    /// Evicts the last offers of the longest queue in the most loaded group. `new_source` loses a tie,
     /// so that equal sources do not keep replacing each other's transactions.
-    fn evict_excess(&mut self, newcomer: Source) {
+    fn evict_excess(&mut self, new_source: Source) {
         while self.count_shared_bytes() > SHARED_BYTE_LIMIT {
             let (_, group) = *self.group_loads.last().expect("some group uses the shared space");
             let longest = Source { group, member: self.find_longest_queue(group).1 };
-            let (source, queue) = [longest, newcomer]
+            let (source, queue) = [longest, new_source]
                 .into_iter()
                 .filter(|source| source.group.get_reserved_bytes().is_none())
                 .filter_map(|source| Some((source, self.queues.get(&source)?)))

@@ -14,6 +14,6 @@ pub use self::{
 pub(crate) use self::{
     monitor::{ReadinessMonitor, record_announcement},
     problems::{ClearedProblem, ProblemMetrics},
-    seed_reports::{ClockVerdict, SeedReports, TimeSample},
+    seed_reports::{ClockStatus, SeedReports, TimeSample},
     watchdog::{ChainProgress, run_watchdog},
 };

@@ -10,7 +10,7 @@ use superblock_wire::PublicKey;
 use tokio::{task::JoinHandle, time::Instant};
 
 use super::{
-    ClockVerdict, Problem,
+    ClockStatus, Problem,
     seed_reports::{CLOCK_TOLERANCE, MAXIMUM_LAG, SeedClaim, Votes},
     tracker::{Observation, PeerObservation, ReadinessRules, ReadinessTracker},
 };
@@ -59,8 +59,8 @@ impl ReadinessMonitor {
         for peer in peers {
             peer.get_key().inspect(|key| record_announcement(handle, *key, &peer.announcement.borrow()));
         }
-        let verdict = handle.lock_seed_reports().judge_clock(handle.clock().take_sample());
-        self.check_clock(verdict, peers);
+        let clock_status = handle.lock_seed_reports().classify_clock(handle.clock().take_sample());
+        self.check_clock(clock_status, peers);
         self.check_tip_timestamp(snapshot);
         self.check_tip_work(snapshot);
 
@@ -70,7 +70,7 @@ impl ReadinessMonitor {
             outbound_limit: self.config.outbound_limit,
             minority_timeout: self.config.minority_timeout,
         };
-        let observation = self.observe_state(snapshot, peers, is_dialing, verdict);
+        let observation = self.observe_state(snapshot, peers, is_dialing, clock_status);
         let mut stage = self.tracker.find_stage(&rules, &observation, Instant::now());
         let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
         if problems.has_fault() {
@@ -90,10 +90,10 @@ impl ReadinessMonitor {
         status
     }
 
-    fn check_clock(&self, verdict: ClockVerdict, peers: &[Arc<Peer>]) {
+    fn check_clock(&self, clock_status: ClockStatus, peers: &[Arc<Peer>]) {
         let problems = self.context.chain.handle.problems();
-        let message = match verdict {
-            ClockVerdict::Wrong { skew_seconds, seed_count } => Some(format!(
+        let message = match clock_status {
+            ClockStatus::Wrong { skew_seconds, seed_count } => Some(format!(
                 "the clock is {} s {} the clocks of {seed_count} seeds",
                 skew_seconds.unsigned_abs(),
                 if skew_seconds > 0 { "ahead of" } else { "behind" }
@@ -151,7 +151,7 @@ impl ReadinessMonitor {
         }
         let votes = tip_work.map(|work| reports.count_tip_votes(work, local.instant)).unwrap_or_default();
         let Votes { supporting_count, opposing_count } = votes;
-        let message = reports.is_outvoted(votes, local.instant).then(|| {
+        let message = reports.is_in_minority(votes, local.instant).then(|| {
             format!(
                 "{opposing_count} seeds have claimed more work for over {} s, and {supporting_count} have not",
                 MAXIMUM_LAG.as_secs()
@@ -171,7 +171,7 @@ impl ReadinessMonitor {
         snapshot: &Snapshot,
         peers: &[Arc<Peer>],
         is_dialing: bool,
-        verdict: ClockVerdict,
+        clock_status: ClockStatus,
     ) -> Observation {
         let handle = &self.context.chain.handle;
         let observe_peer = |peer: &Arc<Peer>| {
@@ -192,7 +192,7 @@ impl ReadinessMonitor {
             tip_work: snapshot.tip().work,
             is_tip_recent: tip_age <= snapshot.view().consensus().maximum_timestamp_step(),
             is_dialing: is_dialing || peers.iter().any(|peer| peer.is_clock_pending.load(Relaxed)),
-            is_awaiting_survey: verdict == ClockVerdict::AwaitingSurvey,
+            is_awaiting_survey: clock_status == ClockStatus::AwaitingSurvey,
             last_partial_commit_time: *self.context.last_partial_commit_time.lock(),
             peers: peers.iter().map(observe_peer).collect(),
         }

@@ -66,7 +66,7 @@ struct SeedReport {
 
 /// What the seeds say about the local clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ClockVerdict {
+pub(crate) enum ClockStatus {
     /// More seeds agree than disagree.
     Confirmed,
     /// No side prevails, so the node trusts its own clock.
@@ -139,7 +139,7 @@ impl SeedReports {
     }
 
     /// The node votes for itself, except against all of its seeds.
-    pub fn is_outvoted(&self, Votes { supporting_count, opposing_count }: Votes, now: Instant) -> bool {
+    pub fn is_in_minority(&self, Votes { supporting_count, opposing_count }: Votes, now: Instant) -> bool {
         opposing_count == self.count_seeds().max(1)
             || (self.has_survey(now) && opposing_count > supporting_count + 1)
     }
@@ -176,19 +176,20 @@ impl SeedReports {
     }
 
     /// A majority of only one seed may be hostile, so the discovered peers can overrule it.
-    pub fn judge_clock(&self, local: TimeSample) -> ClockVerdict {
+    pub fn classify_clock(&self, local: TimeSample) -> ClockStatus {
         let (supporting_count, skews) = self.compare_clocks(local, REPORT_LIFETIME);
         let opposing_count = skews.len();
-        if (opposing_count > 1 && self.is_outvoted(Votes { supporting_count, opposing_count }, local.instant))
+        if (opposing_count > 1
+            && self.is_in_minority(Votes { supporting_count, opposing_count }, local.instant))
             || (2 * opposing_count > self.count_seeds() && !self.is_confirmed_by_discovered_peers(local))
         {
-            ClockVerdict::Wrong { skew_seconds: skews[opposing_count / 2], seed_count: opposing_count }
+            ClockStatus::Wrong { skew_seconds: skews[opposing_count / 2], seed_count: opposing_count }
         } else if self.is_clock_suspicious(local) && !self.has_survey(local.instant) {
-            ClockVerdict::AwaitingSurvey
+            ClockStatus::AwaitingSurvey
         } else if supporting_count > opposing_count {
-            ClockVerdict::Confirmed
+            ClockStatus::Confirmed
         } else {
-            ClockVerdict::Undisputed
+            ClockStatus::Undisputed
         }
     }
 
@@ -227,7 +228,7 @@ impl SeedReports {
         let ready_count =
             claims().filter(|claim| claim.status == SyncStatus::Ready && !claim.has_future_tip).count();
         self.has_survey(local.instant)
-            && self.judge_clock(local) == ClockVerdict::Confirmed
+            && self.classify_clock(local) == ClockStatus::Confirmed
             && ready_count > claims().filter(|claim| claim.has_future_tip).count()
     }
 
@@ -235,8 +236,8 @@ impl SeedReports {
     pub fn needs_survey(&self, local: TimeSample, tip_work: Option<Work>) -> bool {
         let votes =
             tip_work.map(|work| self.compare_tips(work, CONNECTED_CLAIM_AGE, SUSPICIOUS_LAG, local.instant));
-        let has_dissent = !self.compare_clocks(local, CONFIRMATION_LIFETIME).1.is_empty();
-        (has_dissent
+        let has_clock_mismatch = !self.compare_clocks(local, CONFIRMATION_LIFETIME).1.is_empty();
+        (has_clock_mismatch
             && self.survey_end_time.is_none_or(|time| local.instant > time + MINORITY_SURVEY_INTERVAL))
             || self.is_clock_suspicious(local)
             || votes.is_some_and(|votes| votes.opposing_count > votes.supporting_count)

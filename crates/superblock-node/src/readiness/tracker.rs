@@ -39,9 +39,9 @@ pub(crate) enum Stage {
     #[error("the tip has work {tip_work}, and a peer claims {claimed_work}")]
     CatchingUp { tip_work: Work, claimed_work: Work },
     #[error(
-        "{supporter_count} outbound peers confirm the tip, and {heard_seed_count} of {seed_count} seeds were heard"
+        "{supporter_count} outbound peers confirm the tip, and {answered_seed_count} of {seed_count} seeds were heard"
     )]
-    UnconfirmedTip { supporter_count: usize, heard_seed_count: usize, seed_count: usize },
+    UnconfirmedTip { supporter_count: usize, answered_seed_count: usize, seed_count: usize },
 }
 
 impl Stage {
@@ -147,13 +147,13 @@ impl ReadinessTracker {
         // A peer that is catching up has not said yet how much work it knows of.
         let heard_peers =
             || outbound_peers().filter(|peer| peer.status != SyncStatus::Behind || !is_lighter(peer));
-        let heard_seed_count = heard_peers().filter(|peer| peer.is_seed).count();
+        let answered_seed_count = heard_peers().filter(|peer| peer.is_seed).count();
         let (supporter_count, seed_count) = (supporters().count(), rules.seed_count);
-        let stage = Stage::UnconfirmedTip { supporter_count, heard_seed_count, seed_count };
+        let stage = Stage::UnconfirmedTip { supporter_count, answered_seed_count, seed_count };
         if supporter_count == 0 {
             return Some(stage);
         }
-        let has_quorum = 2 * (heard_seed_count + 1) > seed_count + 1
+        let has_quorum = 2 * (answered_seed_count + 1) > seed_count + 1
             || (outbound_peers().count() >= rules.outbound_limit
                 && 2 * heard_peers().count() > rules.outbound_limit);
         self.quorum_since = has_quorum.then(|| self.quorum_since.unwrap_or(now));

@@ -36,7 +36,7 @@ pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Resu
     let needs_requests = recent_batch
         .as_ref()
         .is_none_or(|(_, batch)| batch.blocks.iter().any(|block| block.record.payload_root != Hash::ZERO));
-    let gate_guard = match needs_requests {
+    let keyed_mutex_guard = match needs_requests {
         true => Some(wait_for_turn(context, peer, claim).await),
         false => None,
     };
@@ -56,13 +56,13 @@ pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Resu
     });
     tokio::select! {
         result = &mut attempt => return result,
-        () = sleep(STAGGER_DELAY) => drop(gate_guard),
+        () = sleep(STAGGER_DELAY) => drop(keyed_mutex_guard),
     }
     attempt.await
 }
 
 async fn wait_for_turn(context: &SyncContext, peer: &Peer, claim: BlockReference) -> impl Send + use<> {
-    let guard = context.start_gate.lock_key((claim.hash, peer.is_outbound())).await;
+    let guard = context.start_locks.lock_key((claim.hash, peer.is_outbound())).await;
     loop {
         let remaining_time = context.saturation.get_remaining_time(Instant::now());
         if remaining_time.is_zero() {
@@ -151,7 +151,7 @@ async fn download_chain(
     if last_batch.deferred_timestamp.is_none() {
         checkpoints.push(proven_tip.hash);
     }
-    let staging_guard = context.staging_gate.lock_key(proven_tip.hash).await;
+    let staging_guard = context.staging_locks.lock_key(proven_tip.hash).await;
     check_unknown(context, &proven_tip)?;
     // The blocks up to `proven_tip` can come from any peer, but later ones depend on the leader.
     let mut staging_guard = Some(staging_guard);

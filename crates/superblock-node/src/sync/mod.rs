@@ -6,8 +6,8 @@
 mod attempt;
 mod download;
 mod fork;
-mod gate;
 mod import;
+mod keyed_mutex;
 mod maintenance;
 mod repair;
 mod saturation;
@@ -32,7 +32,7 @@ use tokio::{
 };
 
 pub(crate) use self::maintenance::maintain_store;
-use self::{gate::KeyedGate, saturation::SaturationTimer, staging::StagingBudget};
+use self::{keyed_mutex::KeyedMutex, saturation::SaturationTimer, staging::StagingBudget};
 use crate::{
     NodeConfig,
     chain_service::{ChainService, run_blocking},
@@ -60,9 +60,9 @@ pub(crate) struct SyncContext {
     unproven_payload_bytes: AtomicU64,
     unproven_payload_limit: u64,
     /// Staggers the downloads of one tip, separately for inbound and outbound peers.
-    start_gate: KeyedGate<(Hash, bool)>,
+    start_locks: KeyedMutex<(Hash, bool)>,
     /// Lets one attempt at a time stage a given deep fork on disk.
-    staging_gate: KeyedGate<Hash>,
+    staging_locks: KeyedMutex<Hash>,
     inbound_staging: StagingBudget,
     /// Has no limit: these peers are few, and none may cancel the download of another.
     outbound_staging: StagingBudget,
@@ -108,8 +108,8 @@ impl SyncContext {
             saturation: SaturationTimer::new(Instant::now()),
             unproven_payload_bytes: AtomicU64::new(0),
             unproven_payload_limit: config.peers.unproven_payload_limit,
-            start_gate: KeyedGate::default(),
-            staging_gate: KeyedGate::default(),
+            start_locks: KeyedMutex::default(),
+            staging_locks: KeyedMutex::default(),
             inbound_staging: StagingBudget::new(config.peers.inbound_staging_limit),
             outbound_staging: StagingBudget::new(u64::MAX),
             inbound_threads: Arc::new(Semaphore::new(1)),

@@ -252,7 +252,7 @@ async fn a_message_flood_is_read_at_the_rate_limit() {
 }
 
 #[tokio::test]
-async fn inbound_peers_are_bounded_and_cannot_exclude_a_newcomer() {
+async fn inbound_peers_are_bounded_and_cannot_exclude_a_new_peer() {
     let chain = create_chain(10, 10);
     let setup = NodeSetup::new(&chain, &[]).configure(|config| {
         (config.peers.inbound_limit, config.peers.timeout) = (4, Duration::from_secs(3600));

@@ -91,7 +91,7 @@ async fn orphaned_transaction_is_mined_again() {
 }
 
 #[tokio::test]
-async fn miner_bridges_a_pause_with_valid_blocks() {
+async fn miner_fills_a_timestamp_gap_with_valid_blocks() {
     let (chain, start_time) = (create_chain(10, 3000), get_unix_time());
     let miner = NodeSetup::new(&chain, &[]).configure(|config| config.miner = FAST_MINER).start().await;
     let validator = TestNode::start(&chain, &[miner.address()]).await;

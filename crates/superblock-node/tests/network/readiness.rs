@@ -179,8 +179,9 @@ async fn ready_node_that_falls_behind_its_seeds_reports_it() {
 async fn false_claims_of_most_seeds_only_cause_a_warning() {
     let chain = create_chain(100, 0);
     let honest = TestNode::start(&chain, &[]).await;
-    let liar = ScriptedPeer::new(&extend_chain(&chain, 50)).inflate_claim().filter_responses(|_, _| None);
-    let liars = join_all((0..6).map(|_| liar.clone().listen())).await;
+    let hostile_peer =
+        ScriptedPeer::new(&extend_chain(&chain, 50)).inflate_claim().filter_responses(|_, _| None);
+    let liars = join_all((0..6).map(|_| hostile_peer.clone().listen())).await;
     let setup = NodeSetup::new(&chain, &Vec::from_iter(liars.iter().chain([honest.address()])));
     let node = setup.configure(|config| config.peers.timeout = 2 * TIMEOUT).start().await;
     node.wait_for_chain(&chain).await;

@@ -1,4 +1,4 @@
-//! The pass rate of the best possible liar, at security levels low enough to count passes.
+//! The pass rate of the best possible forger, at security levels low enough to count passes.
 
 use std::{fmt, sync::Arc};
 
@@ -21,23 +21,23 @@ use crate::{Oracle, SimulatedPeer, SyncSetup, random::derive_random};
 pub const AUDIT_CASES: [(f64, u32); 8] =
     [(0.6, 2), (0.7, 2), (0.8, 2), (0.8, 6), (0.9, 2), (0.9, 4), (0.9, 8), (0.95, 2)];
 const HONEST_BLOCK_COUNT: u64 = 3000;
-/// The liar's real work as a fraction of the honest chain's. At 1 the bound is an equality, and
+/// The forger's real work as a fraction of the honest chain's. At 1 the bound is an equality, and
 /// sampling noise alone would exceed it half of the time.
 const REAL_WORK_FRACTION: f64 = 0.99;
-const SYNCS_PER_LIAR: u64 = 500;
+const SYNCS_PER_FORGER: u64 = 500;
 
 /// The result for one ratio and security level.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct AuditRow {
-    /// The honest work divided by the liar's claim, `R/L`.
+    /// The honest work divided by the forger's claim, `R/L`.
     pub work_ratio: f64,
     /// The lowered security level.
     pub security_bits: u32,
     /// The number of syncs.
     pub sync_count: u64,
-    /// The syncs that adopted the liar's tip.
+    /// The syncs that adopted the forger's tip.
     pub pass_count: u64,
-    /// The fewest samples that a liar had answered when it was adopted, `t`.
+    /// The fewest samples that a forger had answered when it was adopted, `t`.
     pub sample_count: Option<usize>,
 }
 
@@ -49,7 +49,7 @@ pub struct AuditReport {
 }
 
 impl AuditRow {
-    /// Returns `(R/L)^t`, if any liar passed.
+    /// Returns `(R/L)^t`, if any forger passed.
     fn compute_bound(&self) -> Option<f64> {
         self.sample_count.map(|sample_count| self.work_ratio.powi(sample_count as i32))
     }
@@ -64,7 +64,7 @@ impl AuditRow {
 
 /// Returns a fork at genesis, so that the client's fork point is exact. Its first block has no proof
 /// of work and commits to all the work that the later, valid blocks lack.
-fn build_liar(honest: &Prover, work_ratio: f64, seed: u64) -> Arc<Prover> {
+fn build_forger(honest: &Prover, work_ratio: f64, seed: u64) -> Arc<Prover> {
     let (consensus, honest_tip) = (honest.view().consensus(), honest.proof().tip().header);
     let claimed_work = (honest_tip.work as f64 / work_ratio).ceil() as Work;
     let mut chain = MemoryChain::new(consensus.clone());
@@ -80,25 +80,25 @@ fn build_liar(honest: &Prover, work_ratio: f64, seed: u64) -> Arc<Prover> {
     build_prover(chain)
 }
 
-/// Returns the sample count of each of `sync_count` syncs that adopts a new liar.
-fn run_liar(work_ratio: f64, security_bits: u32, sync_count: u64, random: &mut impl Rng) -> Vec<usize> {
+/// Returns the sample count of each of `sync_count` syncs that adopts a new forger.
+fn run_forger(work_ratio: f64, security_bits: u32, sync_count: u64, random: &mut impl Rng) -> Vec<usize> {
     let honest = build_history(HONEST_BLOCK_COUNT, random.random());
-    let liar = build_liar(&honest, work_ratio, random.random());
-    let real_work = Oracle::new(&**honest.view()).measure_chain(&**liar.view()).real_work;
+    let forger = build_forger(&honest, work_ratio, random.random());
+    let real_work = Oracle::new(&**honest.view()).measure_chain(&**forger.view()).real_work;
     assert!(
         real_work < honest.tip().work,
-        "the liar has real work {real_work}, expected less than the honest chain"
+        "the forger has real work {real_work}, expected less than the honest chain"
     );
     let options =
         SyncOptions { peer_count: 2, security_bits, close_race_ratio: 1.0, ..SyncOptions::default() };
-    let peers = [&liar, &honest].map(SimulatedPeer::from_prover).to_vec();
+    let peers = [&forger, &honest].map(SimulatedPeer::from_prover).to_vec();
     let mut setup = SyncSetup { options, ..SyncSetup::new(&honest, peers) };
     let sample_counts = (0..sync_count).filter_map(|_| {
         setup.seed = random.random();
         let outcome = setup.run_sync().outcome;
         outcome
             .result
-            .is_ok_and(|adopted| adopted.tip() == liar.tip())
+            .is_ok_and(|adopted| adopted.tip() == forger.tip())
             .then_some(outcome.peers[0].sample_count)
     });
     sample_counts.collect()
@@ -113,12 +113,13 @@ pub fn run_audit_bound(
 ) -> AuditReport {
     let rows = cases.iter().zip(0..).map(|(&(work_ratio, security_bits), case_index)| {
         let case_seed = derive_random(seed, case_index).random();
-        let liars = (0..sync_count.div_ceil(SYNCS_PER_LIAR)).into_par_iter().flat_map_iter(|liar_index| {
-            let count = SYNCS_PER_LIAR.min(sync_count - liar_index * SYNCS_PER_LIAR);
-            progress.inc(count);
-            run_liar(work_ratio, security_bits, count, &mut derive_random(case_seed, liar_index))
-        });
-        let sample_counts: Vec<usize> = liars.collect();
+        let forgers =
+            (0..sync_count.div_ceil(SYNCS_PER_FORGER)).into_par_iter().flat_map_iter(|forger_index| {
+                let count = SYNCS_PER_FORGER.min(sync_count - forger_index * SYNCS_PER_FORGER);
+                progress.inc(count);
+                run_forger(work_ratio, security_bits, count, &mut derive_random(case_seed, forger_index))
+            });
+        let sample_counts: Vec<usize> = forgers.collect();
         let (pass_count, sample_count) = (sample_counts.len() as u64, sample_counts.into_iter().min());
         AuditRow { work_ratio, security_bits, sync_count, pass_count, sample_count }
     });
@@ -138,7 +139,7 @@ impl fmt::Display for AuditReport {
                 format_percent((-f64::from(row.security_bits)).exp2()),
             ]
         });
-        let header = ["R/L", "security bits", "t", "liar adopted", "measured", "(R/L)^t", "2^-bits"];
+        let header = ["R/L", "security bits", "t", "forger adopted", "measured", "(R/L)^t", "2^-bits"];
         formatter.write_str(&format_markdown_table(header, rows))
     }
 }

@@ -75,7 +75,7 @@ pub(super) fn run_phone(pool: &HostilePool, attack: Attack, index: u64) -> impl 
         let select_behaviour =
             |peer: usize| match attack.schedule.is_attacking(peer, sync_index, &is_remembered) {
                 true => hostile_peers[peer].clone(),
-                false => pool.build_accomplice(),
+                false => pool.build_colluder(),
             };
         let list = (0..HOSTILE_COUNT).map(select_behaviour).chain(iter::repeat(pool.build_honest_peer()));
         phone.run_sync(pool.draw_plan(list.take(LIST_LENGTH).collect(), &mut random), &mut random)

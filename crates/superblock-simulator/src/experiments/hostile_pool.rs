@@ -135,8 +135,8 @@ impl HostilePool {
     }
 
     /// Returns a hostile peer that serves the honest chain.
-    pub fn build_accomplice(&self) -> (SimulatedPeer, PeerRole) {
-        (SimulatedPeer::from_prover(&self.honest), PeerRole::Accomplice(MachinePlan::new(self.honest.tip())))
+    pub fn build_colluder(&self) -> (SimulatedPeer, PeerRole) {
+        (SimulatedPeer::from_prover(&self.honest), PeerRole::Colluder(MachinePlan::new(self.honest.tip())))
     }
 
     /// Returns a sync of `list` by a new client, or by one that was offline for three days.

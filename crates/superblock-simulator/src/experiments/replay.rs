@@ -99,7 +99,7 @@ fn describe_peer(text: &mut String, plan: &SyncPlan, record: &SyncRecord, index:
     let (peer, role, traffic) = (&plan.setup.peers[index], &plan.roles[index], &record.peers[index]);
     let name = match role {
         PeerRole::Honest(_) => "honest".to_owned(),
-        PeerRole::Accomplice(_) => "accomplice".to_owned(),
+        PeerRole::Colluder(_) => "accomplice".to_owned(),
         PeerRole::Hostile(description, timing) => format!("hostile, {description}, {timing:?}"),
     };
     writeln!(

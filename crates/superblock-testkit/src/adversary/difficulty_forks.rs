@@ -37,9 +37,9 @@ pub(super) fn build_easy_fork(context: &mut BuildContext) -> Result<Fork, ReadEr
             let suffix_length = context.consensus().suffix_length();
             let reserve = 4 * miner.compute_next_difficulty() as u64 + 4 * suffix_length;
             while miner.meter.get_remaining_count() > reserve && miner.mine_block() {}
-            miner.solve_waived(miner.build_template(miner.tip().timestamp + LONG_STEP_SECONDS));
+            miner.solve_unbudgeted(miner.build_template(miner.tip().timestamp + LONG_STEP_SECONDS));
             for _ in 0..suffix_length {
-                miner.solve_or_waive(miner.build_template(miner.tip().timestamp + 1));
+                miner.solve_ignoring_budget(miner.build_template(miner.tip().timestamp + 1));
             }
             Ok(miner.into())
         }
@@ -72,7 +72,7 @@ enum Justification {
     PaddedHeights,
 }
 
-/// Hard blocks, with their hashes waived, cover the part of a higher claim that the budget does not.
+/// Hard blocks, with their hashes unbudgeted, cover the part of a higher claim that the budget does not.
 pub(super) fn build_difficulty_raising(context: &mut BuildContext) -> Result<Fork, ReadError> {
     use Justification::{Backdated, FreeHeights, PaddedHeights};
     let justification = context.choose_variant("justification", &[Backdated, FreeHeights, PaddedHeights]);
@@ -99,7 +99,7 @@ pub(super) fn build_difficulty_raising(context: &mut BuildContext) -> Result<For
             append_padding(&mut miner, 1);
         }
         for _ in 0..hard_block_count {
-            miner.solve_waived(miner.build_template(miner.tip().timestamp + 1));
+            miner.solve_unbudgeted(miner.build_template(miner.tip().timestamp + 1));
         }
         while miner.compute_next_difficulty() > normal_difficulty {
             append_padding(&mut miner, context.consensus().maximum_timestamp_step());
@@ -109,7 +109,7 @@ pub(super) fn build_difficulty_raising(context: &mut BuildContext) -> Result<For
     let padded_height = miner.tip().height;
     while miner.tip().height == padded_height || miner.tip().work < claimed_work {
         let template = miner.draw_template();
-        miner.solve_waived(template);
+        miner.solve_unbudgeted(template);
     }
     Ok(miner.into())
 }
@@ -126,7 +126,7 @@ fn mine_backdated_block(miner: &mut Miner, difficulty: Work) {
     let mut template = miner.build_template(parent_timestamp + 1);
     template.header.parent_timestamp = parent_timestamp;
     template.header.work = parent.work + consensus.compute_block_work(&template.header);
-    miner.solve_waived(template);
+    miner.solve_unbudgeted(template);
     miner.pad_to_work(0, parent.timestamp + 1 - parent_timestamp);
 }
 
@@ -151,6 +151,6 @@ pub(super) fn build_large_proof(context: &mut BuildContext) -> Result<Fork, Read
     }
     miner.pad_to_work(padded_work, interval);
     miner.mine_level_windows(top_level);
-    miner.solve_waived(miner.build_template(miner.tip().timestamp + interval));
+    miner.solve_unbudgeted(miner.build_template(miner.tip().timestamp + interval));
     Ok(miner.into())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use superblock_chain::{ChainView, Consensus, Header, Level, MemoryChain, ReadError, Transaction, Work};
 
-use super::{context::Fork, miner::Miner, sewn_forks::sew_blocks, sewn_view::SewnView};
+use super::{context::Fork, miner::Miner, spliced_forks::splice_blocks, spliced_view::SplicedView};
 
 /// Honest blocks up to a fork point, followed by unmined and mined ones.
 /// [`super::Adversary::from_chain`] serves it.
@@ -54,9 +54,9 @@ impl ForgedChain {
         let mut forged = Self::with_skipped_depth(honest.clone(), payment_height - 1, 0, seed)?;
         forged.add_transaction(payment);
         forged.mine_blocks(1, 1);
-        sew_blocks(&mut forged.miner, &*honest, fork_height)?;
+        splice_blocks(&mut forged.miner, &*honest, fork_height)?;
         let history: Arc<dyn ChainView> = Arc::new(forged.miner.chain.clone());
-        forged.miner.switch_chain(SewnView::new(honest, u64::MAX, history.clone()), fork_height)?;
+        forged.miner.switch_chain(SplicedView::new(honest, u64::MAX, history.clone()), fork_height)?;
         Ok(Self { history: Some(history), fork_height, expected_hash_count: 0, ..forged })
     }
 
@@ -92,7 +92,7 @@ impl ForgedChain {
             let valid_work = self.tip().work + self.miner.compute_next_difficulty();
             self.miner.pad_to_work(work.unwrap_or(valid_work), step_seconds);
             if let depth @ 1.. = std::mem::take(&mut self.skipped_depth) {
-                let base = SewnView::with_skipped_depth(Arc::new(self.miner.chain.clone()), depth);
+                let base = SplicedView::with_skipped_depth(Arc::new(self.miner.chain.clone()), depth);
                 self.miner.switch_chain(base, self.tip().height).expect("a chain in memory has its tip");
             }
         }
@@ -122,7 +122,7 @@ impl From<ForgedChain> for Fork {
     fn from(ForgedChain { mut miner, fork_height, history, .. }: ForgedChain) -> Self {
         miner.meter.budget = miner.meter.spent_count;
         let fork = Self::from(miner);
-        let history = history.map(|older| SewnView::new(older, fork_height, fork.chain.clone()) as _);
+        let history = history.map(|older| SplicedView::new(older, fork_height, fork.chain.clone()) as _);
         Self { history, ..fork }
     }
 }

@@ -20,7 +20,8 @@ pub struct HashMeter {
     /// The hashes charged to `budget`, which they never exceed.
     pub spent_count: u64,
     /// The hashes beyond the budget, which model luck.
-    pub waived_count: u64,
+    #[serde(rename = "waived_count")]
+    pub unbudgeted_count: u64,
 }
 
 impl HashMeter {
@@ -50,7 +51,7 @@ pub(super) struct Miner {
     pub end_time: u64,
     /// [`Self::mine_block`] keeps the cumulative work at or below this.
     pub work_limit: Work,
-    /// Waived hashes that the next solved block spends on raising its level.
+    /// Unbudgeted hashes that the next solved block spends on raising its level.
     pub bonus_hash_count: u64,
     grant: SuperblockGrant,
     /// The payload of the next block. A transaction in the first block makes each fork distinct.
@@ -145,17 +146,17 @@ impl Miner {
     }
 
     /// Solves and appends `template` outside the budget.
-    pub fn solve_waived(&mut self, mut template: BlockTemplate) {
+    pub fn solve_unbudgeted(&mut self, mut template: BlockTemplate) {
         let difficulty = self.consensus().compute_block_work(&template.header);
         let hash = search_from(&mut template, 0, |hash| hash.meets_difficulty(difficulty));
-        self.meter.waived_count += template.header.nonce + 1;
+        self.meter.unbudgeted_count += template.header.nonce + 1;
         self.append_solution(template, hash);
     }
 
     /// Solves and appends `template`, outside the budget only if that runs out.
-    pub fn solve_or_waive(&mut self, template: BlockTemplate) {
+    pub fn solve_ignoring_budget(&mut self, template: BlockTemplate) {
         if !self.solve_metered(template) {
-            self.solve_waived(template);
+            self.solve_unbudgeted(template);
         }
     }
 
@@ -219,7 +220,7 @@ impl Miner {
                 end_nonce = template.header.nonce + 1;
             }
         }
-        self.meter.waived_count += end_nonce - first_nonce;
+        self.meter.unbudgeted_count += end_nonce - first_nonce;
         self.append_block(&template);
     }
 

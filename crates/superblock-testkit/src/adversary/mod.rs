@@ -22,9 +22,9 @@ mod padded_forks;
 mod query;
 mod relay_fault;
 mod session;
-mod sewn_forks;
-mod sewn_view;
 mod source;
+mod spliced_forks;
+mod spliced_view;
 mod strategy;
 mod suppression;
 #[cfg(test)]
@@ -229,8 +229,8 @@ fn build_fork(context: &mut BuildContext) -> Result<Fork, ReadError> {
         Strategy::EasyFork => difficulty_forks::build_easy_fork(context),
         Strategy::DifficultyRaising => difficulty_forks::build_difficulty_raising(context),
         Strategy::Garbage => difficulty_forks::build_large_proof(context),
-        Strategy::ChainSewing => sewn_forks::build_chain_sewing(context),
-        Strategy::HiddenForkPoint => sewn_forks::build_hidden_fork_point(context),
+        Strategy::ChainSewing => spliced_forks::build_chain_sewing(context),
+        Strategy::HiddenForkPoint => spliced_forks::build_hidden_fork_point(context),
         Strategy::Impostor => {
             context.set_fork_depth(0)?;
             Ok(Fork { chain: context.honest.clone(), history: None, meter: HashMeter::default() })

@@ -83,7 +83,7 @@ impl PaddingPlan {
             || (is_higher_claim && miner.tip().work < self.claimed_work)
         {
             let template = miner.draw_template();
-            miner.solve_waived(template);
+            miner.solve_unbudgeted(template);
         }
         miner.into()
     }

@@ -28,7 +28,7 @@ pub(super) fn finish_valid_fork(mut miner: Miner) -> Fork {
     miner.mine_remaining_blocks();
     let template = miner.draw_template();
     if miner.tip().height == fork_height && template.header.work <= miner.work_limit {
-        miner.solve_waived(template);
+        miner.solve_unbudgeted(template);
     }
     miner.into()
 }
@@ -75,10 +75,10 @@ pub(super) fn build_close_race(context: &mut BuildContext) -> Result<Fork, ReadE
         if template.header.work > work_limit {
             break;
         }
-        miner.solve_waived(template);
+        miner.solve_unbudgeted(template);
     }
-    miner.meter.spent_count = budget.min(miner.meter.waived_count);
-    miner.meter.waived_count -= miner.meter.spent_count;
+    miner.meter.spent_count = budget.min(miner.meter.unbudgeted_count);
+    miner.meter.unbudgeted_count -= miner.meter.spent_count;
     miner.meter.budget = budget;
     Ok(miner.into())
 }

@@ -144,7 +144,7 @@ fn one_unanswered_sample_prevents_adoption() {
 }
 
 #[test]
-fn samples_remain_owed_after_the_rival_is_refuted() {
+fn samples_remain_pending_after_the_rival_is_refuted() {
     let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1800, 100)];
     let leader = Peer::new(&honest).withhold_requests(|request| request == Request::Samples);
     let mut driver = Driver::new([leader, Peer::new(&rival)]);

@@ -165,7 +165,7 @@ fn a_rival_that_cannot_be_compared_is_overruled_like_a_heavier_claim() {
 }
 
 #[test]
-fn a_rival_that_owes_nothing_is_not_overruled_for_a_leader_that_withholds_the_search() {
+fn a_rival_without_a_pending_request_is_not_overruled_for_a_leader_that_withholds_the_search() {
     let forgery = Miner::fork_honest(1800, 1).append_unmined(150).mine_at_level(150, 6).build_chain();
     let honest = build_honest(TIP_HEIGHT);
     let forger = Peer::new(&forgery).withhold_requests(|request| request != WHOLE_PROOF);

@@ -14,20 +14,23 @@ use clap::{builder::RangedU64ValueParser, value_parser};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use serde_json::json;
-use superblock_simulator::experiments::{
-    audit_bound::{AUDIT_CASES, AuditRow, run_audit_bound},
-    delay::{DELAY_CASES, DelayRow, run_delay},
-    denial::{DenialRow, list_attacks, run_denial},
-    forks::{ForksOptions, ForksReport, run_forks},
-    many_forks::{MANY_FORKS_ROW_COUNT, ManyForksRow, run_many_forks},
-    partition::{PARTITION_ROW_COUNT, PartitionRow, run_partition},
-    population::{PopulationCase, PopulationOptions, PopulationRow, run_population},
-    proof_size::run_proof_size,
-    race::{GOAL_COUNT, RaceOptions, run_race},
-    replay::{ReplayOptions, ReplayedExperiment, describe_sync},
-    silent_score::{FORK_DEPTHS, run_silent_score},
+use superblock_simulator::{
+    EVENT_CPU_LIMIT, SyncId,
+    experiments::{
+        audit_bound::{AUDIT_CASES, AuditRow, run_audit_bound},
+        delay::{DELAY_CASES, DelayRow, run_delay},
+        denial::{DenialRow, list_attacks, run_denial},
+        forks::{ForksOptions, ForksReport, run_forks},
+        many_forks::{MANY_FORKS_ROW_COUNT, ManyForksRow, run_many_forks},
+        partition::{PARTITION_ROW_COUNT, PartitionRow, run_partition},
+        population::{PopulationCase, PopulationOptions, PopulationRow, run_population},
+        proof_size::run_proof_size,
+        race::{GOAL_COUNT, RaceOptions, run_race},
+        replay::{ReplayOptions, ReplayedExperiment, describe_sync},
+        silent_score::{FORK_DEPTHS, run_silent_score},
+    },
+    find_spinning_sync,
 };
-use superblock_simulator::{EVENT_CPU_LIMIT, SyncId, find_spinning_sync};
 use tracing::info;
 
 use crate::output::{ExitStatus, Output};
@@ -170,7 +173,7 @@ enum Experiment {
         #[arg(long = "direct-peers", value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(1..=8))]
         direct_peer_count: u8,
     },
-    /// Compare a liar's pass rate with the audit's bound, at lowered security levels.
+    /// Compare a forger's pass rate with the audit's bound, at lowered security levels.
     AuditBound {
         /// The number of syncs in each row.
         #[arg(long = "syncs", value_name = "N", default_value_t = 10_000, value_parser = create_count_parser())]

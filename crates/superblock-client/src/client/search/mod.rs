@@ -12,8 +12,8 @@ use self::{
 };
 use super::{
     Call,
-    findings::Findings,
     queries::{MAXIMUM_RESPONSE_BYTES, QUERY_TIMEOUT, Queries},
+    search_results::SearchResults,
 };
 use crate::{
     BlockId, BlockStatus, Payment,
@@ -43,7 +43,7 @@ impl Queries<'_> {
         &mut self,
         verified: &VerifiedChain,
         call: Call<'_>,
-    ) -> Result<Findings, Suspended> {
+    ) -> Result<SearchResults, Suspended> {
         let (proof, mut proofs) = (verified.proof(), Proofs::new(&self.client.network.consensus, verified));
         for block in call.payments.iter().filter_map(|(_, block)| block.as_ref()).chain(call.blocks) {
             if let Some(header) = proof.find_header(block.height) {
@@ -58,7 +58,7 @@ impl Queries<'_> {
         self.ask_peers(verified, &mut proofs).await?;
 
         let lacks_block = |(_, block): &&(Hash, Option<BlockId>)| {
-            block.is_none_or(|block| proofs.findings.get_block_status(block) == BlockStatus::Orphaned)
+            block.is_none_or(|block| proofs.search_results.get_block_status(block) == BlockStatus::Orphaned)
         };
         let payments: Vec<_> = call.payments.iter().filter(lacks_block).collect();
         let has_reorged_payment = payments.iter().any(|(_, block)| block.is_some());
@@ -68,10 +68,10 @@ impl Queries<'_> {
         proofs.unproven = payments.iter().map(|(id, _)| Item::Payment(*id)).collect();
         let asked_peer_count = self.ask_peers(verified, &mut proofs).await?;
         for (id, _) in payments {
-            proofs.findings.payments.entry(*id).or_insert(Payment::new_unknown(*id)).asked_peer_count =
+            proofs.search_results.payments.entry(*id).or_insert(Payment::new_unknown(*id)).asked_peer_count =
                 asked_peer_count;
         }
-        Ok(proofs.findings)
+        Ok(proofs.search_results)
     }
 
     /// Returns the number of peers that an item goes to while it is unproven.

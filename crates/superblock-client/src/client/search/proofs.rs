@@ -17,7 +17,7 @@ use superblock_wire::{Claim, Request, encode};
 use super::SearchScope;
 use crate::{
     Confirmation, Payment,
-    client::findings::{Findings, ProvenBlock},
+    client::search_results::{ProvenBlock, SearchResults},
     sync::VerifiedChain,
 };
 
@@ -41,7 +41,7 @@ pub(super) struct Proofs<'a> {
     consensus: &'a Consensus,
     verified: &'a VerifiedChain,
     pub(super) scope: SearchScope,
-    pub(super) findings: Findings,
+    pub(super) search_results: SearchResults,
     pub(super) unproven: BTreeSet<Item>,
     /// What each peer still has to prove, by peer and height.
     locations: BTreeMap<(usize, u64), Vec<Location>>,
@@ -53,7 +53,10 @@ impl<'a> Proofs<'a> {
             consensus,
             verified,
             scope: SearchScope::Waves,
-            findings: Findings { stable_height: verified.stable_tip().height, ..Findings::default() },
+            search_results: SearchResults {
+                stable_height: verified.stable_tip().height,
+                ..SearchResults::default()
+            },
             unproven: BTreeSet::new(),
             locations: BTreeMap::new(),
         }
@@ -74,7 +77,7 @@ impl<'a> Proofs<'a> {
         let confirmation_count =
             self.verified.count_confirmations(self.consensus, block.height, anchor.height);
         let confirmation = Confirmation { block, block_timestamp, confirmation_count, proof_byte_count: 0 };
-        self.findings.blocks.insert(block.height, ProvenBlock { confirmation, anchor });
+        self.search_results.blocks.insert(block.height, ProvenBlock { confirmation, anchor });
         self.unproven.remove(&Item::Height(block.height));
         confirmation
     }
@@ -85,7 +88,7 @@ impl<'a> Proofs<'a> {
 
     /// Counts one peer's answer about `id`, and keeps the most confirmations.
     fn record_answer(&mut self, id: Hash, confirmation: Option<Confirmation>) {
-        let payment = self.findings.payments.entry(id).or_insert(Payment::new_unknown(id));
+        let payment = self.search_results.payments.entry(id).or_insert(Payment::new_unknown(id));
         payment.answered_peer_count += 1;
         let Some(confirmation) = confirmation else { return };
         if payment.confirmation.is_none_or(|best| confirmation.confirmation_count > best.confirmation_count) {
@@ -232,7 +235,7 @@ impl<'a> Proofs<'a> {
     }
 
     fn has_block(&self, id: &Hash) -> bool {
-        self.findings.payments.get(id).is_some_and(|payment| payment.confirmation.is_some())
+        self.search_results.payments.get(id).is_some_and(|payment| payment.confirmation.is_some())
     }
 
     /// Returns false if further peers could only prove earlier blocks of repeated transactions.
@@ -243,7 +246,9 @@ impl<'a> Proofs<'a> {
     /// Returns the payments that no peer has in a block or in its pool.
     pub(super) fn list_unseen_ids(&self) -> Vec<Hash> {
         let select_id = |item: &Item| match item {
-            Item::Payment(id) if !self.has_block(id) && !self.findings.pooled_ids.contains(id) => Some(*id),
+            Item::Payment(id) if !self.has_block(id) && !self.search_results.pooled_ids.contains(id) => {
+                Some(*id)
+            }
             _ => None,
         };
         self.unproven.iter().filter_map(select_id).collect()

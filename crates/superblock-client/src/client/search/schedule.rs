@@ -205,7 +205,7 @@ impl QueryHandler for Schedule<'_, '_> {
             }
             (Request::Pending { ids }, Response::Pending(flags)) => {
                 let pooled = ids.into_iter().zip(flags).filter_map(|(id, is_pooled)| is_pooled.then_some(id));
-                self.proofs.findings.pooled_ids.extend(pooled);
+                self.proofs.search_results.pooled_ids.extend(pooled);
             }
             _ => exchanges.close(peer),
         }

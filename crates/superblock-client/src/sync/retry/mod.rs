@@ -44,7 +44,7 @@ pub(super) struct RetryPolicy {
 }
 
 /// How a request that the plan needs is sent.
-enum Treatment {
+enum SendMode {
     /// It gets the full attempt, and can time out.
     FullAttempt,
     /// It is sent once, now.
@@ -75,13 +75,13 @@ impl RetryPolicy {
         let is_data_pending = requests.iter().any(|(id, tip)| {
             state.table.entries()[id].is_sent() && tip.is_some_and(|tip| !state.is_minority_tip(tip))
         });
-        let skips_backoff = is_backoff_futile(state);
+        let skips_backoff = should_bypass_backoff(state);
         let mut deferred_ids = Vec::new();
         for (id, tip) in requests {
             let entry = &state.table.entries()[&id];
             let peer = PeerIndex(entry.endpoint.peer);
-            let treatment = match tip {
-                _ if skips_backoff || entry.has_datagram_failure => Treatment::FullAttempt,
+            let send_mode = match tip {
+                _ if skips_backoff || entry.has_datagram_failure => SendMode::FullAttempt,
                 Some(tip) => self.classify_round(state, id, tip),
                 None => {
                     // While the majority's machines have not sent their data, the omitted ones may be as busy.
@@ -92,13 +92,13 @@ impl RetryPolicy {
             wake_time = find_gap_time(state, id)
                 .filter(|time| *time > state.now())
                 .map_or(wake_time, |time| time.min(wake_time));
-            match treatment {
-                Treatment::FullAttempt => {
+            match send_mode {
+                SendMode::FullAttempt => {
                     wake_time = wake_time.min(send_full_attempt(state, id));
                     continue;
                 }
-                Treatment::Once => send_once(state, id),
-                Treatment::Deferred => {}
+                SendMode::Once => send_once(state, id),
+                SendMode::Deferred => {}
             }
             if tip.is_some() || !self.relays.is_pending(state, peer) {
                 deferred_ids.push(id);
@@ -127,26 +127,26 @@ impl RetryPolicy {
         unsent_ids.into_iter().for_each(|id| send_once(state, *id));
     }
 
-    fn classify_round(&mut self, state: &SyncState, id: RequestId, tip: TipIndex) -> Treatment {
+    fn classify_round(&mut self, state: &SyncState, id: RequestId, tip: TipIndex) -> SendMode {
         let entry = &state.table.entries()[&id];
         let uses_stream = !entry.uses_datagrams
             || state.table.has_idle_connection(entry.endpoint)
             || (entry.is_sent() && entry.flight_count == 0);
         let has_heavy_loss = entry.flight_count > ATTEMPT_DATAGRAM_COUNT && entry.has_partial_body();
         if uses_stream || has_heavy_loss || (has_quorum(state) && state.is_minority_tip(tip)) {
-            Treatment::FullAttempt
+            SendMode::FullAttempt
         } else if find_gap_time(state, id).is_some_and(|time| time <= state.now())
             || (!entry.is_sent()
                 && (state.is_source(entry.endpoint) || self.backoff.take_allowance(&self.relays)))
         {
-            Treatment::Once
+            SendMode::Once
         } else {
-            Treatment::Deferred
+            SendMode::Deferred
         }
     }
 }
 
-fn classify_claim(state: &SyncState, plan: &Plan, entry: &Entry, is_omitted: bool) -> Treatment {
+fn classify_claim(state: &SyncState, plan: &Plan, entry: &Entry, is_omitted: bool) -> SendMode {
     let (peer, has_attempt) =
         (&state.evidence().peers()[entry.endpoint.peer], entry.first_attempt_at.is_some());
     let needs_stream = peer.candidate.signing_key.is_none()
@@ -155,11 +155,11 @@ fn classify_claim(state: &SyncState, plan: &Plan, entry: &Entry, is_omitted: boo
     let is_further_machine = plan.awaited_machines.contains(&entry.endpoint)
         && (peer.has_answered() || entry.endpoint.replica > 0);
     if needs_stream || ((has_attempt || is_omitted) && has_quorum(state)) {
-        Treatment::FullAttempt
+        SendMode::FullAttempt
     } else if is_further_machine && !entry.is_sent() && has_quorum(state) {
-        Treatment::Once
+        SendMode::Once
     } else {
-        Treatment::Deferred
+        SendMode::Deferred
     }
 }
 
@@ -168,7 +168,7 @@ fn has_quorum(state: &SyncState) -> bool {
 }
 
 /// Returns whether the phone has no route to the network, or a flood stops the clock and with it every backoff.
-fn is_backoff_futile(state: &SyncState) -> bool {
+fn should_bypass_backoff(state: &SyncState) -> bool {
     let unreachable_count = state.list_requests().filter(|(_, entry, _)| entry.is_unreachable).count();
     state.is_flooded() || (state.evidence().claims().is_empty() && unreachable_count >= FAILED_REQUEST_COUNT)
 }

@@ -46,8 +46,8 @@ impl Fixture {
         self.reports.record_survey(self.start + self.elapsed);
     }
 
-    fn judge_clock(&self, offset_seconds: i64) -> ClockVerdict {
-        self.reports.judge_clock(self.read_clock(offset_seconds))
+    fn classify_clock(&self, offset_seconds: i64) -> ClockStatus {
+        self.reports.classify_clock(self.read_clock(offset_seconds))
     }
 }
 
@@ -56,25 +56,25 @@ fn local_step_is_noticed_without_a_new_sample_and_so_is_its_correction() {
     let mut fixture = Fixture::new(2);
     fixture.record_times(0..2, 0);
     for offset_seconds in [DAY_SECONDS, -1801] {
-        let expected = ClockVerdict::Wrong { skew_seconds: offset_seconds.into(), seed_count: 2 };
-        assert_eq!(fixture.judge_clock(offset_seconds), expected);
+        let expected = ClockStatus::Wrong { skew_seconds: offset_seconds.into(), seed_count: 2 };
+        assert_eq!(fixture.classify_clock(offset_seconds), expected);
     }
-    assert_eq!(fixture.judge_clock(1800), ClockVerdict::Confirmed);
+    assert_eq!(fixture.classify_clock(1800), ClockStatus::Confirmed);
 }
 
 #[test]
 fn connected_seeds_only_cause_a_survey() {
     for (survey_offset_seconds, expected) in [
-        (0, ClockVerdict::Confirmed),
-        (DAY_SECONDS, ClockVerdict::Wrong { skew_seconds: (-DAY_SECONDS).into(), seed_count: 17 }),
+        (0, ClockStatus::Confirmed),
+        (DAY_SECONDS, ClockStatus::Wrong { skew_seconds: (-DAY_SECONDS).into(), seed_count: 17 }),
     ] {
         let mut fixture = Fixture::new(19);
         fixture.record_times(0..8, DAY_SECONDS);
-        assert_eq!(fixture.judge_clock(0), ClockVerdict::AwaitingSurvey);
+        assert_eq!(fixture.classify_clock(0), ClockStatus::AwaitingSurvey);
         assert!(fixture.reports.needs_survey(fixture.read_clock(0), None));
         fixture.record_times(8..17, survey_offset_seconds);
         fixture.record_survey();
-        assert_eq!(fixture.judge_clock(0), expected);
+        assert_eq!(fixture.classify_clock(0), expected);
     }
 }
 
@@ -98,10 +98,10 @@ fn majority_of_one_seed_prevails_unless_discovered_peers_confirm_the_clock() {
         fixture.record_times(opposing_count..seed_count + 1, 0);
         fixture.record_survey();
         let expected =
-            ClockVerdict::Wrong { skew_seconds: DAY_SECONDS.into(), seed_count: opposing_count.into() };
-        assert_eq!(fixture.judge_clock(0), expected);
+            ClockStatus::Wrong { skew_seconds: DAY_SECONDS.into(), seed_count: opposing_count.into() };
+        assert_eq!(fixture.classify_clock(0), expected);
         fixture.record_times(seed_count..seed_count + 2, 0);
-        assert_eq!(fixture.judge_clock(0), ClockVerdict::Undisputed);
+        assert_eq!(fixture.classify_clock(0), ClockStatus::Undisputed);
     }
 }
 
@@ -110,10 +110,10 @@ fn one_of_two_seeds_other_keys_and_opposite_errors_do_not_outvote_the_clock() {
     let mut fixture = Fixture::new(2);
     fixture.record_times(1..100, i64::MAX);
     fixture.record_survey();
-    assert_eq!(fixture.judge_clock(0), ClockVerdict::Undisputed);
+    assert_eq!(fixture.classify_clock(0), ClockStatus::Undisputed);
     fixture.record_times(0..1, i64::MIN);
-    assert_eq!(fixture.judge_clock(0), ClockVerdict::Undisputed);
-    assert_eq!(Fixture::new(0).judge_clock(DAY_SECONDS), ClockVerdict::Undisputed);
+    assert_eq!(fixture.classify_clock(0), ClockStatus::Undisputed);
+    assert_eq!(Fixture::new(0).classify_clock(DAY_SECONDS), ClockStatus::Undisputed);
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn seed_that_steps_its_clock_confirms_the_local_one_for_an_hour() {
     for (elapsed, is_confirmed) in [(CONFIRMATION_LIFETIME, true), (CONFIRMATION_LIFETIME * 2, false)] {
         fixture.elapsed = elapsed;
         fixture.record_times(0..1, DAY_SECONDS);
-        assert_eq!(fixture.judge_clock(0) == ClockVerdict::Confirmed, is_confirmed);
+        assert_eq!(fixture.classify_clock(0) == ClockStatus::Confirmed, is_confirmed);
     }
 }
 

@@ -74,7 +74,7 @@ fn minority_confirms_only_a_recent_tip_at_once() {
 #[test]
 fn three_ready_seeds_confirm_an_old_tip_while_most_seeds_are_silent() {
     let rules = ReadinessRules { seed_count: 12, ..RULES };
-    let unconfirmed = Stage::UnconfirmedTip { supporter_count: 2, heard_seed_count: 2, seed_count: 12 };
+    let unconfirmed = Stage::UnconfirmedTip { supporter_count: 2, answered_seed_count: 2, seed_count: 12 };
     for (ready_count, expected) in [(2, Some(unconfirmed)), (3, None)] {
         let peers =
             Vec::from_iter((0..ready_count).map(|index| create_seed(index, TIP_WORK, SyncStatus::Ready)));

@@ -83,7 +83,7 @@ fn plain_best_argument_rule_picks_the_superblock_fork_but_not_the_private_fork()
         for adversary in build_adversaries(strategy) {
             let comparison = compare_with_honest(&adversary);
             assert_eq!(comparison.rival.weight > comparison.leader.weight, is_picked, "{comparison:?}");
-            assert_eq!(adversary.meter().waived_count > 0, is_picked);
+            assert_eq!(adversary.meter().unbudgeted_count > 0, is_picked);
         }
     }
 }
@@ -142,7 +142,7 @@ fn difficulty_raising_claims_more_work_with_a_very_hard_block() {
 }
 
 #[test]
-fn sewn_forks_are_invalid_and_only_a_sewn_interlink_can_spoil_their_proofs() {
+fn spliced_forks_are_invalid_and_only_a_spliced_interlink_can_invalidate_their_proofs() {
     for adversary in
         [Strategy::ChainSewing, Strategy::HiddenForkPoint].into_iter().flat_map(build_adversaries)
     {

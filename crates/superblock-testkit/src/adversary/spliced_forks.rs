@@ -9,12 +9,12 @@ use super::{
     context::{BuildContext, Fork},
     miner::Miner,
     padded_forks::{PaddingLayout, PaddingPlan},
-    sewn_view::SewnView,
+    spliced_view::SplicedView,
 };
 
-/// Which commitment of the first block after the seam leads away from the honest chain.
+/// Which commitment of the first block after the splice leads away from the honest chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Seam {
+enum SpliceKind {
     /// The history tree has private and pre-mined blocks among the honest ones.
     History,
     /// The interlink leads to a light fork, and the history tree to the honest chain.
@@ -49,7 +49,7 @@ fn copy_honest_headers(
 }
 
 /// Appends the blocks of `source` up to `last_height` unchanged, whatever their commitments.
-pub(super) fn sew_blocks(
+pub(super) fn splice_blocks(
     miner: &mut Miner,
     source: &dyn ChainView,
     last_height: u64,
@@ -64,7 +64,7 @@ pub(super) fn sew_blocks(
 }
 
 /// Appends private blocks, then blocks of a discarded fork, then honest blocks up to `last_height`.
-fn sew_three_chains(
+fn splice_three_chains(
     context: &mut BuildContext,
     miner: &mut Miner,
     last_height: u64,
@@ -77,75 +77,82 @@ fn sew_three_chains(
     copy_honest_headers(context, miner, premined_height, 0, reserve)?;
     let premined = miner.switch_chain(context.honest.clone(), fork_height)?;
     copy_honest_headers(context, miner, private_height, 0, reserve)?;
-    sew_blocks(miner, &premined, premined_height)?;
-    sew_blocks(miner, &*context.honest, last_height)
+    splice_blocks(miner, &premined, premined_height)?;
+    splice_blocks(miner, &*context.honest, last_height)
 }
 
-/// Builds the two chains of `seam` up to `seam_height`, then lets `mine_tip` continue on both.
-fn build_sewn_fork(
+/// Builds the two chains of `splice` up to `splice_height`, then lets `mine_tip` continue on both.
+fn build_spliced_fork(
     context: &mut BuildContext,
-    seam: Seam,
-    seam_height: u64,
+    splice: SpliceKind,
+    splice_height: u64,
     mine_tip: impl FnOnce(&BuildContext, Miner) -> Fork,
 ) -> Result<Fork, ReadError> {
     let mut miner = context.start_miner()?;
     let honest = context.honest.clone();
-    let tip_work = context.honest_tip.work - honest.read_record(seam_height)?.header.work;
+    let tip_work = context.honest_tip.work - honest.read_record(splice_height)?.header.work;
     let reserve =
         (tip_work as f64 * context.get_hash_ratio()) as u64 + 8 * miner.compute_next_difficulty() as u64;
-    if seam == Seam::Interlink {
-        copy_honest_headers(context, &mut miner, seam_height, context.get_contiguous_length(), reserve)?;
+    if splice == SpliceKind::Interlink {
+        copy_honest_headers(context, &mut miner, splice_height, context.get_contiguous_length(), reserve)?;
     } else {
-        sew_three_chains(context, &mut miner, seam_height, reserve)?;
+        splice_three_chains(context, &mut miner, splice_height, reserve)?;
     }
-    let sewn: Arc<dyn ChainView> = Arc::new(miner.switch_chain(honest.clone(), seam_height)?);
-    let (linked, history) = match seam {
-        Seam::History => (honest, sewn),
-        Seam::Interlink => (sewn, honest),
-        Seam::Both => (sewn.clone(), sewn),
+    let spliced: Arc<dyn ChainView> = Arc::new(miner.switch_chain(honest.clone(), splice_height)?);
+    let (linked, history) = match splice {
+        SpliceKind::History => (honest, spliced),
+        SpliceKind::Interlink => (spliced, honest),
+        SpliceKind::Both => (spliced.clone(), spliced),
     };
-    miner.switch_chain(SewnView::new(linked, u64::MAX, history.clone()), seam_height)?;
-    // The blocks after the seam can use only the hashes since the honest block there.
+    miner.switch_chain(SplicedView::new(linked, u64::MAX, history.clone()), splice_height)?;
+    // The blocks after the splice can use only the hashes since the honest block there.
     miner.meter.spent_count = miner.meter.spent_count.max(miner.meter.budget.saturating_sub(reserve));
     let fork = mine_tip(context, miner);
-    Ok(Fork { history: Some(SewnView::new(history, seam_height, fork.chain.clone())), ..fork })
+    Ok(Fork { history: Some(SplicedView::new(history, splice_height, fork.chain.clone())), ..fork })
 }
 
-/// Builds `seam` just deep enough that the budget pays for a proof without visible padding.
-fn build_recent_fork(context: &mut BuildContext, seam: Seam, is_leader: bool) -> Result<Fork, ReadError> {
+/// Builds `splice` just deep enough that the budget pays for a proof without visible padding.
+fn build_recent_fork(
+    context: &mut BuildContext,
+    splice: SpliceKind,
+    is_leader: bool,
+) -> Result<Fork, ReadError> {
     let recent_depth = (2.0 * context.get_contiguous_length() as f64 / context.get_hash_ratio()) as u64;
     let depth = context.honest_tip.height - context.fork_point.height;
-    let seam_height = context.honest_tip.height - recent_depth.min(depth / 2);
+    let splice_height = context.honest_tip.height - recent_depth.min(depth / 2);
     let claimed_work =
         if is_leader { context.compute_higher_claim(0.0) } else { context.honest_tip.work.saturating_sub(1) };
-    build_sewn_fork(context, seam, seam_height, |context, miner| {
+    build_spliced_fork(context, splice, splice_height, |context, miner| {
         PaddingPlan::new(claimed_work, PaddingLayout::Late).mine_fork(context, miner)
     })
 }
 
 pub(super) fn build_hidden_fork_point(context: &mut BuildContext) -> Result<Fork, ReadError> {
-    let seam = context.choose_variant("seam", &[Seam::History, Seam::Interlink]);
+    let splice = context.choose_variant("seam", &[SpliceKind::History, SpliceKind::Interlink]);
     let is_leader = context.choose_variant("is_leader", &[true, false]);
-    build_recent_fork(context, seam, is_leader)
+    build_recent_fork(context, splice, is_leader)
 }
 
 pub(super) fn build_chain_sewing(context: &mut BuildContext) -> Result<Fork, ReadError> {
-    let seam = context.choose_variant("seam", &[Seam::History, Seam::Both, Seam::Interlink, Seam::Interlink]);
-    if seam != Seam::Interlink {
-        return build_recent_fork(context, seam, true);
+    let splice = context.choose_variant(
+        "seam",
+        &[SpliceKind::History, SpliceKind::Both, SpliceKind::Interlink, SpliceKind::Interlink],
+    );
+    if splice != SpliceKind::Interlink {
+        return build_recent_fork(context, splice, true);
     }
     // Only blocks of the suffix commit to the honest history, so every sample passes.
     let suffix_length = context.consensus().suffix_length();
     let block_count =
         context.choose_variant("sewn_block_count", &[1, suffix_length.div_ceil(2), suffix_length]);
     context.set_fork_depth(context.options.fork_depth.max(2 * suffix_length))?;
-    let seam_height =
+    let splice_height =
         (context.honest_tip.height + 1).saturating_sub(block_count).max(context.fork_point.height);
-    build_sewn_fork(context, seam, seam_height, |context, mut miner| {
-        for height in seam_height + 1..=context.honest_tip.height + 1 {
+    build_spliced_fork(context, splice, splice_height, |context, mut miner| {
+        for height in splice_height + 1..=context.honest_tip.height + 1 {
             let honest_timestamp = context.honest.read_record(height).map(|record| record.header.timestamp);
             let template = miner.build_template(honest_timestamp.unwrap_or(miner.tip().timestamp + 1));
-            miner.solve_or_waive(template);
+            miner.solve_ignoring_budget(template);
         }
         miner.into()
     })

@@ -8,7 +8,7 @@ use superblock_chain::{
 
 /// The blocks of `older` up to `last_older_height`, then those of `newer`, with the history tree of
 /// `newer`. Each block keeps the interlink that it has in its own chain.
-pub(super) struct SewnView {
+pub(super) struct SplicedView {
     older: Arc<dyn ChainView>,
     last_older_height: u64,
     newer: Arc<dyn ChainView>,
@@ -16,7 +16,7 @@ pub(super) struct SewnView {
     skip_height: Option<u64>,
 }
 
-impl SewnView {
+impl SplicedView {
     pub fn new(older: Arc<dyn ChainView>, last_older_height: u64, newer: Arc<dyn ChainView>) -> Arc<Self> {
         Arc::new(Self { older, last_older_height, newer, skip_height: None })
     }
@@ -40,7 +40,7 @@ impl SewnView {
     }
 }
 
-impl ChainView for SewnView {
+impl ChainView for SplicedView {
     fn consensus(&self) -> &Consensus {
         self.newer.consensus()
     }

@@ -9,15 +9,15 @@ use std::{
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 /// Holds memory only for the keys that are locked or awaited.
-pub(super) struct KeyedGate<K>(parking_lot::Mutex<HashMap<K, Weak<Mutex<()>>>>);
+pub(super) struct KeyedMutex<K>(parking_lot::Mutex<HashMap<K, Weak<Mutex<()>>>>);
 
-impl<K> Default for KeyedGate<K> {
+impl<K> Default for KeyedMutex<K> {
     fn default() -> Self {
         Self(Default::default())
     }
 }
 
-impl<K: Hash + Eq> KeyedGate<K> {
+impl<K: Hash + Eq> KeyedMutex<K> {
     pub async fn lock_key(&self, key: K) -> OwnedMutexGuard<()> {
         let mutex = {
             let mut mutexes = self.0.lock();

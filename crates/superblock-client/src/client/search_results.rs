@@ -16,7 +16,7 @@ pub(super) struct ProvenBlock {
 
 /// The result of a search. By default, everything is unknown.
 #[derive(Clone, Default)]
-pub(super) struct Findings {
+pub(super) struct SearchResults {
     pub(super) stable_height: u64,
     /// By height.
     pub(super) blocks: BTreeMap<u64, ProvenBlock>,
@@ -25,7 +25,7 @@ pub(super) struct Findings {
     pub(super) pooled_ids: BTreeSet<Hash>,
 }
 
-impl Findings {
+impl SearchResults {
     pub(super) fn find_block(&self, block: BlockId) -> Option<ProvenBlock> {
         self.blocks.get(&block.height).filter(|proven| proven.confirmation.block.hash == block.hash).copied()
     }

@@ -6,7 +6,7 @@ use superblock_verifier::Missing;
 use crate::{chains::*, harness::*};
 
 /// Returns whether one peer of `winner` suffices against `claimants` of a heavier tip.
-fn is_waived(winner: &Chain, claimants: &[Peer]) -> bool {
+fn is_exempt(winner: &Chain, claimants: &[Peer]) -> bool {
     let mut driver = Driver::new([claimants, &[Peer::new(winner)]].concat());
     let result = driver.run_sync(winner);
     match &result {
@@ -19,18 +19,18 @@ fn is_waived(winner: &Chain, claimants: &[Peer]) -> bool {
 }
 
 #[test]
-fn a_claim_is_waived_if_its_headers_have_the_winner_at_most_k_deep() {
+fn a_claim_is_exempt_if_its_headers_have_the_winner_at_most_k_deep() {
     for (depth, expected) in [(1, true), (K, true), (K + 1, false)] {
         let claimant = Peer::new(&build_honest(TIP_HEIGHT + depth));
-        assert_eq!(is_waived(&build_honest(TIP_HEIGHT), &[claimant]), expected, "{depth}");
+        assert_eq!(is_exempt(&build_honest(TIP_HEIGHT), &[claimant]), expected, "{depth}");
     }
 }
 
 #[test]
-fn an_unserved_claim_is_waived_if_it_names_the_winner() {
+fn an_unserved_claim_is_exempt_if_it_names_the_winner() {
     for (depth, expected) in [(1, true), (3, true), (4, false), (29, true), (30, false)] {
         let claimant = Peer::without_data(&build_honest(TIP_HEIGHT + depth));
-        assert_eq!(is_waived(&build_honest(TIP_HEIGHT), &[claimant]), expected, "{depth}");
+        assert_eq!(is_exempt(&build_honest(TIP_HEIGHT), &[claimant]), expected, "{depth}");
     }
 }
 
@@ -39,17 +39,17 @@ fn the_named_winner_must_be_at_most_k_deep() {
     let miner = Miner::new(Parameters { m: 2, k: 2, ..Parameters::default() }).mine_blocks(5);
     for (depth, expected) in [(2, true), (3, false)] {
         let claimant = Peer::without_data(&miner.clone().mine_blocks(depth).build_chain());
-        assert_eq!(is_waived(&miner.clone().build_chain(), &[claimant]), expected, "{depth}");
+        assert_eq!(is_exempt(&miner.clone().build_chain(), &[claimant]), expected, "{depth}");
     }
 }
 
 #[test]
-fn the_waiver_needs_every_claimant_to_name_the_winner() {
+fn the_exemption_needs_every_claimant_to_name_the_winner() {
     let winner = build_honest(TIP_HEIGHT);
     let claimant = Peer::without_data(&build_fork(1900, 150));
     let heavier = Peer::without_data(&build_fork(1990, 11));
     let liar = heavier.clone().replace_parent(read_short_hash(&winner, TIP_HEIGHT));
-    assert!(is_waived(&winner, std::slice::from_ref(&liar)));
-    assert!(!is_waived(&winner, &[liar.clone(), heavier]));
-    assert!(!is_waived(&winner, &[liar, claimant]));
+    assert!(is_exempt(&winner, std::slice::from_ref(&liar)));
+    assert!(!is_exempt(&winner, &[liar.clone(), heavier]));
+    assert!(!is_exempt(&winner, &[liar, claimant]));
 }
