@@ -4,10 +4,10 @@ use super::{
     Evidence,
     promise::{Promise, PromiseResults},
 };
-use crate::recording::{FLIP_BIT_ACTION, FaultRecord, NodeChange, NodeRecord};
-
-/// The time in which a running node must report a cause.
-pub const REPORT_DEADLINE_US: u64 = 10_000_000;
+use crate::{
+    promise::REPORT_DEADLINE_US,
+    recording::{FLIP_BIT_ACTION, FaultRecord, NodeChange, NodeRecord},
+};
 
 /// One node's report of a fault.
 pub(super) struct CauseReport {

@@ -11,8 +11,7 @@ use superblock_chain::{BlockReference, ChainView, Hash};
 use superblock_store::StoreView;
 use superblock_wire::PublicKey;
 
-use super::REPORT_DEADLINE_US;
-use crate::recording::*;
+use crate::{promise::REPORT_DEADLINE_US, recording::*};
 
 /// The merged records, other than syncs.
 #[derive(Default)]

@@ -26,12 +26,11 @@ use std::{
     time::Duration,
 };
 
-pub use causes::REPORT_DEADLINE_US;
 pub use disks::DiskInspector;
 pub use evidence::Evidence;
 pub use payments::CallSummary;
 pub use progress::HealthyNodeSummary;
-pub use promise::{Promise, PromiseResult, PromiseResults};
+pub use promise::{Promise, PromiseResult, PromiseResults, REPORT_DEADLINE_US};
 pub use report::{LighterAdoption, OverruledClaim, PhaseSummary, Report};
 pub use statistics::{NodeSummary, SyncSummary};
 

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use strum::{Display, VariantArray};
 
+/// The time in which a running node must report a cause.
+pub const REPORT_DEADLINE_US: u64 = 10_000_000;
+
 /// The number of violations that are described per promise.
 const EXAMPLE_LIMIT: usize = 3;
 

@@ -4,7 +4,6 @@ use std::{
     io,
     net::SocketAddr,
     sync::Arc,
-    task::{Context, Poll},
     time::{Duration, SystemTime},
 };
 
@@ -19,7 +18,10 @@ use superblock_wire::{
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{io::UdpSockets, sync::Transport};
+use crate::{
+    io::{DatagramSocket, UdpSockets},
+    sync::Transport,
+};
 
 /// Asks the operating system each time. A generator that the process keeps would give the children of
 /// a fork the same nonces and audit samples.
@@ -41,15 +43,6 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// Opens a stream to a peer. The client authenticates and encrypts what it carries.
 pub type Dialer = Arc<dyn Fn(&PeerAddress) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> + Send + Sync>;
-
-/// Carries the datagrams of one sync. A request can have several replies, or none.
-pub trait DatagramSocket: Send {
-    /// Sends `datagram` to `peer`, or loses it. Must not block. After an error the peer is asked by TCP.
-    fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()>;
-    /// Returns the next received datagram with its source. The client ignores the source, and
-    /// authenticates the contents.
-    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)>;
-}
 
 /// Returns a new [`DatagramSocket`] for each sync.
 pub type DatagramSocketFactory = Arc<dyn Fn() -> Box<dyn DatagramSocket> + Send + Sync>;

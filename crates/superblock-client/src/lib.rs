@@ -31,11 +31,9 @@ mod state;
 pub mod sync;
 
 pub use client::{Client, ClientOptions, Follower, ProgressListener, Watchlist, compute_transaction_id};
-pub use environment::{
-    Clock, DatagramSocket, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock,
-};
+pub use environment::{Clock, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock};
 pub use error::ClientError;
-pub use io::{NetworkFailure, dial_tcp};
+pub use io::{DatagramSocket, NetworkFailure, dial_tcp};
 pub use report::{
     BlockCheck, BlockId, BlockStatus, BlocksReport, Carrier, Confirmation, FollowUpdate, Payment,
     PaymentEvent, PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport, PeerSummary, Phase,

@@ -6,9 +6,10 @@ use superblock_client::{Client, ClientOptions, Environment, SyncOptions};
 
 use crate::{
     call::{Cancellation, convert_milliseconds, run_call},
+    common_types::{BlockId, convert_all},
     error::{ListenerError, WalletError, parse_argument, parse_arguments},
-    payments::{BlockId, BlocksResult, PaymentResult, PaymentsResult},
-    results::{SyncProgress, SyncResult, convert_all},
+    payments::{BlocksResult, PaymentResult, PaymentsResult},
+    results::{SyncProgress, SyncResult},
     sends::{SendResult, SentPayment},
 };
 

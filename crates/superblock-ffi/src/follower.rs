@@ -8,9 +8,10 @@ use tokio::sync::Mutex;
 use crate::{
     call::{Cancellation, convert_milliseconds, run_call},
     client::WalletClient,
+    common_types::{BlockId, convert_all},
     error::{WalletError, parse_argument},
-    payments::{BlockId, Payment},
-    results::{SyncResult, convert_all},
+    payments::Payment,
+    results::SyncResult,
 };
 
 /// Reports new tips and the changes of watched payments. It uses the network only during a wait.

@@ -9,6 +9,7 @@
 
 mod call;
 mod client;
+mod common_types;
 mod error;
 mod follower;
 mod payments;

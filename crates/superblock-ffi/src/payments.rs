@@ -3,8 +3,8 @@
 use superblock_client::{BlockStatus, BlocksReport, PaymentReport, PaymentStatus, PaymentsReport};
 
 use crate::{
-    error::{WalletError, parse_argument},
-    results::{Block, SyncResult, convert_all},
+    common_types::{Block, BlockId, convert_all},
+    results::SyncResult,
 };
 
 /// A transaction that is proved to be in the verified chain.
@@ -99,30 +99,6 @@ pub struct PaymentsResult {
 impl From<PaymentsReport> for PaymentsResult {
     fn from(report: PaymentsReport) -> Self {
         Self { payments: convert_all(report.payments), sync: report.sync.into() }
-    }
-}
-
-/// What an app stores of a block.
-#[derive(uniffi::Record)]
-pub struct BlockId {
-    /// The number of ancestors.
-    height: u64,
-    /// The hash in hexadecimal.
-    hash: String,
-}
-
-impl BlockId {
-    pub(crate) fn parse(&self, argument_name: &str) -> Result<superblock_client::BlockId, WalletError> {
-        Ok(superblock_client::BlockId {
-            height: self.height,
-            hash: parse_argument(argument_name, &self.hash)?,
-        })
-    }
-}
-
-impl From<superblock_client::BlockId> for BlockId {
-    fn from(block: superblock_client::BlockId) -> Self {
-        Self { height: block.height, hash: block.hash.to_string() }
     }
 }
 

@@ -1,44 +1,11 @@
 //! The results of a sync, in types that every language has.
 
-use std::time::Duration;
+use superblock_client::{Phase, Progress, SyncReport};
 
-use superblock_client::{BlockReference, Phase, Progress, SyncReport};
-
-use crate::sends::SentPayment;
-
-pub(crate) fn convert_delay(delay: Duration) -> u64 {
-    delay.as_millis() as u64
-}
-
-/// Returns the name that `variant` has in the command line's JSON.
-fn get_code(variant: &impl serde::Serialize) -> String {
-    serde_variant::to_variant_name(variant).expect("the caller passes an enum").to_owned()
-}
-
-pub(crate) fn convert_duration(duration: Duration) -> f64 {
-    duration.as_secs_f64() * 1e3
-}
-
-pub(crate) fn convert_all<T: Into<R>, R>(items: Vec<T>) -> Vec<R> {
-    items.into_iter().map(T::into).collect()
-}
-
-/// Identifies a block.
-#[derive(uniffi::Record)]
-pub struct Block {
-    /// The hash in lowercase hexadecimal.
-    hash: String,
-    /// The number of ancestors.
-    height: u64,
-    /// The cumulative work in decimal. It can exceed 64 bits.
-    work: String,
-}
-
-impl From<BlockReference> for Block {
-    fn from(block: BlockReference) -> Self {
-        Self { hash: block.hash.to_string(), height: block.height, work: block.work.to_string() }
-    }
-}
+use crate::{
+    common_types::{Block, NetworkFailure, convert_all, convert_delay, convert_duration, get_code},
+    sends::SentPayment,
+};
 
 /// Tells the wallet to confirm again every payment in a block above `common_block`.
 #[derive(uniffi::Record)]
@@ -102,21 +69,6 @@ impl From<superblock_client::PeerSummary> for PeerSummary {
             tip: summary.tip.map(Block::from),
             cause: summary.cause,
         }
-    }
-}
-
-/// Why no peer was reached.
-#[derive(uniffi::Record)]
-pub struct NetworkFailure {
-    /// The stable, machine-readable cause: `no_network`, `captive_portal`, `proxy_unreachable` or a later one.
-    reason: String,
-    /// The cause in English.
-    message: String,
-}
-
-impl From<superblock_client::NetworkFailure> for NetworkFailure {
-    fn from(failure: superblock_client::NetworkFailure) -> Self {
-        Self { reason: failure.get_code().to_owned(), message: failure.to_string() }
     }
 }
 

@@ -2,10 +2,7 @@
 
 use superblock_client::{SendReport, SendStatus};
 
-use crate::{
-    payments::BlockId,
-    results::{NetworkFailure, convert_delay, convert_duration},
-};
+use crate::common_types::{BlockId, NetworkFailure, convert_delay, convert_duration};
 
 /// A peer's refusal of a transaction.
 #[derive(uniffi::Record)]

@@ -5,13 +5,14 @@ use std::sync::atomic::AtomicU64;
 use prometheus_client::{
     metrics::{
         counter::Counter,
+        family::Family,
         gauge::Gauge,
         histogram::{Histogram, exponential_buckets},
     },
     registry::{Metric, Registry},
 };
 
-use crate::{Snapshot, readiness::ProblemMetrics};
+use crate::Snapshot;
 
 macro_rules! define_metrics {
     ($(#[doc = $help:literal] $field:ident as $name:literal: $kind:ty = $initial:expr,)*) => {
@@ -107,3 +108,6 @@ impl NodeMetrics {
         self.tip_work.set(snapshot.tip().work as f64);
     }
 }
+
+/// One metric for each problem, by its code.
+pub(crate) type ProblemMetrics<M> = Family<[(&'static str, &'static str); 1], M>;

@@ -20,8 +20,8 @@ use tracing::trace;
 use super::{
     DatagramService, DeliveredClaim, Exchange, PeerContext, PeerRecord, SimulatedPeer, SyncRecord, SyncSetup,
     alteration::unpack_requests,
+    peer::skip_ranges,
     relay::{Relays, find_relay_request},
-    setup::skip_ranges,
     stream::{Content, Loss, Stream},
     watchdog::{OutputCounter, record_event},
 };

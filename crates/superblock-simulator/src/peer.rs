@@ -11,8 +11,6 @@ use superblock_client::sync::Candidate;
 use superblock_testkit::adversary::{Action, Adversary, RelayFault, Session};
 use superblock_wire::{KeyPair, Request};
 
-use super::setup::skip_ranges;
-
 /// A time after the end of every sync.
 pub const FOREVER: Duration = Duration::from_secs(1 << 30);
 /// The longest list.
@@ -207,4 +205,9 @@ impl SimulatedPeer {
         let start_time = skip_ranges(&self.pauses, skip_ranges(&self.partitions, arrival_time));
         start_time + self.response_delay + self.jitter.mul_f64(random.random())
     }
+}
+
+/// Returns the first time from `time` on that is in none of the ordered `ranges`.
+pub(super) fn skip_ranges(ranges: &[Range<Duration>], time: Duration) -> Duration {
+    ranges.iter().fold(time, |time, range| if range.contains(&time) { range.end } else { time })
 }

@@ -156,8 +156,3 @@ impl SyncSetup {
         Duration::from_nanos(byte_count as u64 * 8_000_000_000 / self.link_bits_per_second)
     }
 }
-
-/// Returns the first time from `time` on that is in none of the ordered `ranges`.
-pub(super) fn skip_ranges(ranges: &[Range<Duration>], time: Duration) -> Duration {
-    ranges.iter().fold(time, |time, range| if range.contains(&time) { range.end } else { time })
-}

@@ -26,6 +26,7 @@
 mod block;
 mod branch;
 mod chain_index;
+mod commit;
 mod context;
 mod defect;
 mod directory;
@@ -33,6 +34,7 @@ mod entry;
 mod error;
 mod format;
 mod frame;
+mod load;
 mod log;
 mod maintenance;
 mod mapping;

@@ -3,11 +3,12 @@
 use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use superblock_chain::{Consensus, Hash, Parameters, Work};
+use superblock_chain::{Consensus, Hash, Parameters};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{
     Block, FORMAT_VERSION, StoreError, StoreView,
+    commit::Commit,
     directory::{AppendFile, Directory, FileStamp, add_context},
     format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
     frame::{Frame, decode_frames},
@@ -21,31 +22,6 @@ const EMPTY_COMMIT_BYTES: usize = 64;
 struct Checkpoint {
     parameters: Parameters,
     segments: Vec<Descriptor>,
-}
-
-/// Replaces all blocks from `first_height` on with `blocks`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Commit {
-    pub(crate) first_height: u64,
-    /// The hash of the last block that is kept.
-    pub(crate) parent_hash: Hash,
-    pub(crate) blocks: Vec<Block>,
-    /// The work of the resulting tip. It follows a commit without blocks in its frame, where
-    /// releases before 0.4 neither write nor read it.
-    #[serde(skip)]
-    pub(crate) tip_work: Option<Work>,
-}
-
-impl Commit {
-    /// Returns whether this leaves a chain without gaps when applied to the blocks below `end_height`.
-    fn is_well_formed(&self, end_height: u64) -> bool {
-        let is_complete = |(block, height): (&Block, u64)| {
-            block.height() == height && block.connected.inner_nodes.len() == height.trailing_ones() as usize
-        };
-        self.first_height <= end_height
-            && (self.first_height > 0 || !self.blocks.is_empty())
-            && self.blocks.iter().zip(self.first_height..).all(is_complete)
-    }
 }
 
 /// The open log of a store.

@@ -14,10 +14,11 @@ use superblock_chain::{ChainView, Consensus};
 use crate::{
     Block, Branch, StoreError, StoreView,
     chain_index::{ChainIndex, is_index_file},
+    commit::Commit,
     context::{Context, Limits},
     directory::Directory,
     format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
-    log::{Commit, Log},
+    log::Log,
     sealer::Sealer,
     segment::is_segment_file,
     system_directory::SystemDirectory,

@@ -19,6 +19,7 @@ mod peer_list;
 pub mod relay;
 mod responder;
 mod signature_cache;
+mod stream_responder;
 mod text_file;
 mod tip_source;
 pub mod transport;
@@ -32,10 +33,8 @@ pub use peer_address::{Host, ParsePeerError, PeerAddress, count_peers};
 pub use peer_list::{
     KeyRotation, MAXIMUM_LIST_VERSION, MAXIMUM_PEER_LIST_BYTES, PeerList, PeerListError, SignedPeerList,
 };
-pub use responder::{
-    RespondError, StreamResponder, build_claim, build_details, build_responses, build_unknown_tip,
-    encode_responses, respond,
-};
+pub use responder::{RespondError, build_claim, build_details, build_responses, encode_responses, respond};
 pub use signature_cache::enable_signature_cache;
+pub use stream_responder::{StreamResponder, build_unknown_tip};
 pub use text_file::{FileError, TextFile, read_bounded_file};
 pub use tip_source::{TipSource, encode_update};

@@ -1,19 +1,14 @@
 //! The honest responses to a client's requests.
 
-use std::sync::Arc;
-
 use superblock_chain::ReadError;
 use superblock_proof::{
     AncestryProof, InclusionProof, MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Opening, Prover,
 };
 
-use crate::{
-    SigningKey, TipSource,
-    message::{
-        Claim, ClaimDetails, DecodeError, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, Request, Response,
-        SEGMENT_HEADER_LIMIT, ShortHash, UPDATE_HEADER_LIMIT, decode, encode, get_ancestor_heights,
-        get_parent_heights, shorten_hash,
-    },
+use crate::message::{
+    Claim, ClaimDetails, DecodeError, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, Request, Response,
+    SEGMENT_HEADER_LIMIT, ShortHash, UPDATE_HEADER_LIMIT, encode, get_ancestor_heights, get_parent_heights,
+    shorten_hash,
 };
 
 /// A request that has no response. The node closes the connection.
@@ -58,7 +53,7 @@ pub fn build_details(prover: &Prover, list_version: u64) -> ClaimDetails {
     ClaimDetails { parents, list_version }
 }
 
-/// Returns the responses to a `request` about the chain of `prover`. A [`StreamResponder`] also
+/// Returns the responses to a `request` about the chain of `prover`. A [`crate::StreamResponder`] also
 /// answers those about the node.
 pub fn build_responses(
     prover: &Prover,
@@ -132,89 +127,4 @@ pub fn encode_responses(responses: &[Response]) -> Result<Vec<Vec<u8>>, RespondE
 /// Returns [`build_responses`], encoded.
 pub fn respond(prover: &Prover, is_ready: bool, request: &Request) -> Result<Vec<Vec<u8>>, RespondError> {
     encode_responses(&build_responses(prover, is_ready, request)?)
-}
-
-/// The honest node's side of one connection.
-#[derive(Clone)]
-pub struct StreamResponder {
-    signing_key: SigningKey,
-    /// The selected tip, and whether the node vouched for it at that time.
-    selection: Option<(Arc<Prover>, bool)>,
-}
-
-impl StreamResponder {
-    /// Returns the responder of a new connection to the node that has `signing_key`.
-    pub fn new(signing_key: SigningKey) -> Self {
-        Self { signing_key, selection: None }
-    }
-
-    /// Returns the selected tip's prover. If none was selected, selects the current one.
-    pub fn get_prover(&mut self, source: &dyn TipSource) -> &Arc<Prover> {
-        &self.get_selection(source).0
-    }
-
-    fn get_selection(&mut self, source: &dyn TipSource) -> &(Arc<Prover>, bool) {
-        self.selection.get_or_insert_with(|| (source.get_current_prover(), source.is_ready()))
-    }
-
-    /// Selects the tip of a batch and returns its requests, or `None` if the tip is unknown. Any
-    /// other `request` is returned by itself.
-    pub fn unpack_request(
-        &mut self,
-        source: &dyn TipSource,
-        request: Request,
-    ) -> Result<Option<Vec<Request>>, RespondError> {
-        let Request::Batch { tip, requests } = request else { return Ok(Some(vec![request])) };
-        if !(1..=MAXIMUM_BATCH_LENGTH).contains(&requests.len()) {
-            return Err(RespondError::BatchLength(requests.len()));
-        }
-        let requests = requests.iter().map(|request| decode(request)).collect::<Result<_, _>>()?;
-        let prover = tip.map_or_else(|| Some(source.get_current_prover()), |tip| source.find_prover(&tip));
-        Ok(prover.map(|prover| {
-            let is_ready = source.is_ready() && prover.tip() == source.get_current_prover().tip();
-            self.selection = Some((prover, is_ready));
-            requests
-        }))
-    }
-
-    /// Returns the responses to one result of [`Self::unpack_request`].
-    pub fn build_responses(
-        &mut self,
-        source: &dyn TipSource,
-        request: &Request,
-    ) -> Result<Vec<Response>, RespondError> {
-        let signing_key = self.signing_key;
-        let (prover, is_ready) = self.get_selection(source);
-        match request {
-            Request::PeerList => Ok(vec![Response::PeerList(source.get_peer_list())]),
-            Request::NamedPeerList => Ok(vec![Response::PeerList(source.get_named_peer_list())]),
-            Request::Relay(request) => Ok(vec![Response::RelayedClaims(source.relay_claims(request))]),
-            Request::Pending { ids } => {
-                Ok(vec![Response::Pending(ids.iter().map(|id| source.is_pending(id)).collect())])
-            }
-            Request::Details => {
-                let details = build_details(prover, source.get_list_version());
-                Ok(vec![Response::Details { details, signing_key }])
-            }
-            request => build_responses(prover, *is_ready && source.is_ready(), request),
-        }
-    }
-
-    /// Returns the encoded responses to an encoded request, which may be a batch.
-    pub fn respond(&mut self, source: &dyn TipSource, message: &[u8]) -> Result<Vec<Vec<u8>>, RespondError> {
-        let Some(requests) = self.unpack_request(source, decode(message)?)? else {
-            return encode_responses(&[build_unknown_tip(source)]);
-        };
-        let mut messages = Vec::new();
-        for request in &requests {
-            messages.extend(encode_responses(&self.build_responses(source, request)?)?);
-        }
-        Ok(messages)
-    }
-}
-
-/// Returns the response to a batch whose tip `source` does not serve.
-pub fn build_unknown_tip(source: &dyn TipSource) -> Response {
-    let (claim, details) = source.get_claim();
-    Response::UnknownTip { claim, details }
 }

@@ -11,8 +11,6 @@ use socket2::SockRef;
 use superblock_wire::{PeerAddress, datagram::MAXIMUM_DATAGRAM_SIZE, dial::bind_udp_socket};
 use tokio::{io::ReadBuf, net::UdpSocket};
 
-use crate::DatagramSocket;
-
 /// One UDP socket per address family, each opened by its first datagram. Hosts must be IP addresses.
 #[derive(Debug, Default)]
 pub struct UdpSockets([Option<UdpSocket>; 2]);
@@ -55,4 +53,13 @@ impl DatagramSocket for UdpSockets {
         }
         Poll::Pending
     }
+}
+
+/// Carries the datagrams of one sync. A request can have several replies, or none.
+pub trait DatagramSocket: Send {
+    /// Sends `datagram` to `peer`, or loses it. Must not block. After an error the peer is asked by TCP.
+    fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()>;
+    /// Returns the next received datagram with its source. The client ignores the source, and
+    /// authenticates the contents.
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)>;
 }

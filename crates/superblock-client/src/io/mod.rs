@@ -19,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-pub use datagram::UdpSockets;
+pub use datagram::{DatagramSocket, UdpSockets};
 pub use diagnosis::NetworkFailure;
 pub(crate) use diagnosis::NetworkMonitor;
 pub use dial::dial_tcp;
@@ -36,7 +36,7 @@ use self::{
     directory::{Directory, LookupResult},
 };
 use crate::{
-    DatagramSocket, Environment,
+    Environment,
     environment::draw_seed,
     sync::{
         Action, Candidate, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine, StoredChain,

@@ -13,7 +13,8 @@ use superblock_chain::Consensus;
 
 use super::{
     Sends, State,
-    format::{FORMAT_VERSION, FormatError, decode_state, encode_state},
+    chain_fields::FormatError,
+    format::{FORMAT_VERSION, decode_state, encode_state},
 };
 use crate::ClientError;
 

@@ -6,34 +6,18 @@
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use superblock_chain::{BlockReference, Consensus, Hash, Work};
-use superblock_proof::Proof;
+use superblock_chain::{Consensus, Hash};
 use superblock_wire::{decode, encode};
 
 use super::{
     Sends, SignedList, State,
+    chain_fields::{ChainFields, FormatError, check_network},
     migration::{convert_version_1, convert_version_2},
 };
-use crate::{
-    peers::PeerMemory,
-    sync::{RememberedAudit, StoredChain},
-};
+use crate::peers::PeerMemory;
 
 const MAGIC: &[u8] = b"SBWS";
 pub(super) const FORMAT_VERSION: u8 = 3;
-
-pub(super) enum FormatError {
-    Corrupt(String),
-    Version(u8),
-    /// With the file's genesis hash.
-    Network(Hash),
-}
-
-impl<E: std::error::Error> From<E> for FormatError {
-    fn from(cause: E) -> Self {
-        Self::Corrupt(cause.to_string())
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 struct Body {
@@ -43,27 +27,6 @@ struct Body {
     peer_list: Option<SignedList>,
     is_udp_blocked: bool,
     sends: Sends,
-}
-
-/// Version 2 has the same layout.
-#[derive(Serialize, Deserialize)]
-pub(super) struct ChainFields {
-    proof_file: Vec<u8>,
-    shown_work: Work,
-    reference_difficulty: Work,
-    /// The anchor and the work.
-    audit: Option<(BlockReference, Work)>,
-}
-
-impl ChainFields {
-    pub(super) fn verify_chain(self, consensus: &Consensus) -> Result<StoredChain, FormatError> {
-        Ok(StoredChain {
-            proof: Proof::verify_file(consensus, &self.proof_file)?,
-            shown_work: self.shown_work,
-            reference_difficulty: self.reference_difficulty,
-            audit: self.audit.map(|(anchor, work)| RememberedAudit { anchor, work }),
-        })
-    }
 }
 
 pub(super) fn encode_state(state: &State, sends: &Sends, consensus: &Consensus) -> Vec<u8> {
@@ -95,10 +58,6 @@ pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State
         Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus),
         Some((&version, _)) => Err(FormatError::Version(version)),
     }
-}
-
-pub(super) fn check_network(genesis_hash: Hash, consensus: &Consensus) -> Result<(), FormatError> {
-    if genesis_hash == consensus.genesis().hash { Ok(()) } else { Err(FormatError::Network(genesis_hash)) }
 }
 
 fn convert_body(body: Body, consensus: &Consensus) -> Result<(State, Sends), FormatError> {

@@ -9,7 +9,7 @@ use superblock_wire::{PublicKey, SigningKey};
 
 use super::{
     SignedList, State,
-    format::{ChainFields, FormatError, check_network},
+    chain_fields::{ChainFields, FormatError, check_network},
 };
 use crate::{
     peers::FaultRecord,

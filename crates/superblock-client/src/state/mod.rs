@@ -1,5 +1,6 @@
 //! What a client keeps between syncs.
 
+mod chain_fields;
 mod file;
 mod format;
 mod migration;

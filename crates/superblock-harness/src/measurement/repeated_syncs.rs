@@ -14,8 +14,8 @@ use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     START_INTERVAL,
-    summary::{Sample, Summary},
-    trial::{Condition, TrialOutcome},
+    summary::Summary,
+    trial::{Condition, Sample, TrialOutcome},
 };
 use crate::devnet::{Devnet, DevnetOptions};
 

@@ -11,8 +11,8 @@ use superblock_testkit::{
 
 use super::{
     batch::BatchResult,
-    summary::{Sample, Summary},
-    trial::{Condition, TrialOutcome, TrialResult},
+    summary::Summary,
+    trial::{Condition, Sample, TrialOutcome, TrialResult},
 };
 
 // The header and byte targets apply to a list of 20 on a link with a round trip of 100 ms.

@@ -1,19 +1,11 @@
 //! The results, times and sizes of a group of syncs.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 use superblock_testkit::{percentile::compute_percentiles, table::format_markdown_table};
 
-use super::trial::TrialOutcome;
-
-/// The result and the cost of one sync.
-pub(super) struct Sample {
-    pub trial_outcome: TrialOutcome,
-    pub header_count: usize,
-    pub byte_count: u64,
-    pub elapsed: Duration,
-}
+use super::trial::{Sample, TrialOutcome};
 
 #[derive(Debug, Serialize)]
 pub(super) struct Distribution {

@@ -20,8 +20,6 @@ use superblock_testkit::{
 };
 use superblock_wire::PeerAddress;
 
-use super::summary::Sample;
-
 const LATE_REPLY_DELAY: Duration = Duration::from_secs(2);
 
 /// A client's peers and link. The link has 100 ms and 20 Mbit/s, unless it is slow.
@@ -168,4 +166,12 @@ impl Trial {
         Link::new(self.condition.get_link_profile(), self.seed)
             .create_environment(&Environment::default(), get_delay)
     }
+}
+
+/// The result and the cost of one sync.
+pub(super) struct Sample {
+    pub trial_outcome: TrialOutcome,
+    pub header_count: usize,
+    pub byte_count: u64,
+    pub elapsed: Duration,
 }

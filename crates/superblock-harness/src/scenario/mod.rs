@@ -2,6 +2,7 @@
 
 mod event;
 mod expectation;
+mod fault_setup;
 mod file;
 mod flood;
 mod machine_faults;

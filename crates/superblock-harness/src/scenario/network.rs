@@ -28,7 +28,7 @@ use tokio::runtime::Handle;
 use super::{
     Scenario,
     event::Disk,
-    machine_faults::{enable_machine_faults, start_hostile_peers},
+    fault_setup::{enable_machine_faults, start_hostile_peers},
 };
 use crate::{
     devnet::{Devnet, DevnetOptions},

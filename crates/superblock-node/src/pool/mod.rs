@@ -3,6 +3,7 @@
 
 mod file;
 mod queues;
+mod rank_class;
 mod ranking;
 mod source;
 #[cfg(test)]
@@ -21,7 +22,7 @@ use superblock_chain::{
 };
 use tokio::sync::{Notify, watch};
 
-pub(crate) use self::{file::PoolFile, ranking::RankClass, source::Origin};
+pub(crate) use self::{file::PoolFile, rank_class::RankClass, source::Origin};
 use self::{queues::SourceQueues, ranking::rank_entries};
 use crate::NodeMetrics;
 

@@ -9,7 +9,7 @@ use superblock_chain::{Hash, Transaction};
 
 use super::{
     SubmitError,
-    ranking::RankClass,
+    rank_class::RankClass,
     source::{Group, SHARED_BYTE_LIMIT, Source},
 };
 

@@ -10,45 +10,13 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
 };
 
-use superblock_chain::payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT};
+use superblock_chain::payload::MAXIMUM_PAYLOAD_BYTES;
 
 use super::{
     queues::{Entry, EntryKey, SourceQueues},
+    rank_class::{MINIMUM_WEIGHT, RankClass},
     source::Group,
 };
-
-/// A shorter transaction takes as large a share of a block as one of this size.
-const MINIMUM_WEIGHT: usize = MAXIMUM_PAYLOAD_BYTES / MAXIMUM_TRANSACTION_COUNT;
-
-/// A rank, rounded down to 0 or to [`MINIMUM_WEIGHT`] times a power of two. With exact ranks, a peer
-/// could put ever new transactions at the front of its queue, and have each relayed as its first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RankClass(u8);
-
-impl RankClass {
-    const COUNT: u64 = 16;
-    /// Lower sequence numbers come from a node that states no classes.
-    const FIRST_SEQUENCE: u64 = 1 << 48;
-
-    pub(super) fn from_rank(rank: usize) -> Self {
-        let class = (rank / MINIMUM_WEIGHT).checked_ilog2().map_or(0, |exponent| exponent + 1);
-        Self(u64::from(class).min(Self::COUNT - 1) as u8)
-    }
-
-    fn to_rank(self) -> usize {
-        self.0.checked_sub(1).map_or(0, |exponent| MINIMUM_WEIGHT << exponent)
-    }
-
-    /// Returns the class that a peer's sequence number states.
-    pub fn from_sequence(sequence: u64) -> Self {
-        Self((sequence.saturating_sub(Self::FIRST_SEQUENCE) % Self::COUNT) as u8)
-    }
-
-    /// Returns a sequence number above `previous` that states this class.
-    pub(super) fn to_sequence(self, previous: u64) -> u64 {
-        (previous + 1).next_multiple_of(Self::COUNT).max(Self::FIRST_SEQUENCE) + u64::from(self.0)
-    }
-}
 
 fn get_weight(entry: &Entry) -> usize {
     entry.transaction.0.len().max(MINIMUM_WEIGHT)

@@ -3,6 +3,7 @@
 mod lease;
 mod monitor;
 mod problems;
+mod progress;
 mod seed_reports;
 mod tracker;
 mod watchdog;
@@ -13,7 +14,8 @@ pub use self::{
 };
 pub(crate) use self::{
     monitor::{ReadinessMonitor, record_announcement},
-    problems::{ClearedProblem, ProblemMetrics},
+    problems::ClearedProblem,
+    progress::ChainProgress,
     seed_reports::{ClockStatus, SeedReports, TimeSample},
-    watchdog::{ChainProgress, run_watchdog},
+    watchdog::run_watchdog,
 };

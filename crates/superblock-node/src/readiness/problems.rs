@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, fmt::Display, time::Instant};
 
 use parking_lot::Mutex;
-use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::watch;
 
-use crate::NodeMetrics;
+use crate::{NodeMetrics, metrics::ProblemMetrics};
 
 /// What a problem means for the node.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,9 +82,6 @@ define_problems! {
     /// The configuration could not be read again.
     ReloadFailed as "reload_failed": Warning,
 }
-
-/// One metric for each problem, by its code.
-pub(crate) type ProblemMetrics<M> = Family<[(&'static str, &'static str); 1], M>;
 
 /// The last end of a fault or a warning.
 #[derive(Clone)]

@@ -19,11 +19,11 @@ use super::{
     download::Download,
     fork::find_fork_height,
     import::{ImportPlan, import_blocks},
-    validate::{ValidatedBatch, validate_batch},
+    validate::{ValidatedBatch, check_claim, check_unknown, validate_batch},
 };
 use crate::{
     chain_service::contains_block,
-    peer::{Peer, Violation, protocol::HeaderBatch},
+    peer::{Peer, protocol::HeaderBatch},
 };
 
 /// How long an attempt delays the others for the same tip.
@@ -98,16 +98,6 @@ fn connect_recent_headers(
     Ok(Some((fork, batch)))
 }
 
-/// Checks that `record`, the last validated block, is the claimed tip.
-pub(super) fn check_claim(claim: BlockReference, record: &BlockRecord) -> Result<(), SyncError> {
-    let (claimed_work, work) = (claim.work, record.header.work);
-    match (record.hash == claim.hash, work >= claimed_work) {
-        (_, true) => Ok(()),
-        (true, false) => Err(SyncError::Violation(Violation::InflatedClaim { claimed_work, work })),
-        (false, false) => Err(SyncError::Undelivered),
-    }
-}
-
 async fn download_chain(
     context: &SyncContext,
     peer: &Peer,
@@ -166,12 +156,4 @@ async fn download_chain(
 fn get_required_work(context: &SyncContext) -> Work {
     let is_limit_reached = context.unproven_payload_bytes.load(Relaxed) >= context.unproven_payload_limit;
     (context.get_stored_work() + 1).max(if is_limit_reached { context.minimum_work } else { 0 })
-}
-
-/// Fails if the stored chain already holds `record`.
-pub(super) fn check_unknown(context: &SyncContext, record: &BlockRecord) -> Result<(), SyncError> {
-    match contains_block(&*context.chain.store.view(), record.header.height, record.hash) {
-        true => Err(SyncError::Overtaken),
-        false => Ok(()),
-    }
 }

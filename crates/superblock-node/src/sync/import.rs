@@ -9,9 +9,9 @@ use tokio::time::Instant;
 
 use super::{
     SyncContext, SyncError,
-    attempt::{check_claim, check_unknown},
     download::Download,
     saturation::measure_duration,
+    validate::{check_claim, check_unknown},
 };
 use crate::{
     chain_service::{StagedBranch, run_blocking},

@@ -1,8 +1,12 @@
-//! Full validation of a batch of headers.
+//! Full validation of a batch of headers, and the checks of a peer's claimed tip.
 
-use superblock_chain::{ChainState, ConnectedBlock, ValidationError};
+use superblock_chain::{BlockRecord, BlockReference, ChainState, ConnectedBlock, ValidationError};
 
-use crate::peer::protocol::HeaderBatch;
+use super::{SyncContext, SyncError};
+use crate::{
+    chain_service::contains_block,
+    peer::{Violation, protocol::HeaderBatch},
+};
 
 /// Valid consecutive headers.
 pub(super) struct ValidatedBatch {
@@ -28,4 +32,22 @@ pub(super) fn validate_batch(
     blocks.truncate(present_count);
     let deferred_timestamp = batch.headers.get(present_count).map(|header| header.timestamp);
     Ok((state, ValidatedBatch { blocks, deferred_timestamp }))
+}
+
+/// Checks that `record`, the last validated block, is the claimed tip.
+pub(super) fn check_claim(claim: BlockReference, record: &BlockRecord) -> Result<(), SyncError> {
+    let (claimed_work, work) = (claim.work, record.header.work);
+    match (record.hash == claim.hash, work >= claimed_work) {
+        (_, true) => Ok(()),
+        (true, false) => Err(SyncError::Violation(Violation::InflatedClaim { claimed_work, work })),
+        (false, false) => Err(SyncError::Undelivered),
+    }
+}
+
+/// Fails if the stored chain already holds `record`.
+pub(super) fn check_unknown(context: &SyncContext, record: &BlockRecord) -> Result<(), SyncError> {
+    match contains_block(&*context.chain.store.view(), record.header.height, record.hash) {
+        true => Err(SyncError::Overtaken),
+        false => Ok(()),
+    }
 }

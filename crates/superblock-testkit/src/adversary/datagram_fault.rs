@@ -1,31 +1,14 @@
 //! The ways to misuse datagrams, and the streams that follow them.
 
-use std::{
-    net::{Ipv4Addr, SocketAddr},
-    sync::Arc,
-    time::Duration,
-};
+use rand::Rng;
+use superblock_wire::datagram::{Chunk, DatagramReply, MAXIMUM_UPDATE_LENGTH};
 
-use rand::{Rng, SeedableRng};
-use rand_pcg::Pcg64Mcg;
-use superblock_client::sync::SyncOptions;
-use superblock_wire::{
-    KeyPair,
-    datagram::{Chunk, DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_UPDATE_LENGTH},
-    encode,
-};
-
-use super::{
-    Adversary, Fault, Responsiveness, Session, behaviour::Trigger, convert_script, source::HostileSource,
-};
+use super::Responsiveness;
 
 /// The copies of a repeated datagram.
 const REPEAT_COUNT: usize = 16;
 const OVERSIZED_DATAGRAM_BYTES: usize = 9000;
-/// The part of the client's window after which a late claim is sent.
-const CLAIM_DELAY_SHARE: f64 = 0.9;
-
-/// What happens to datagrams and to the streams that follow them, in addition to the adversary's [`Fault`].
+/// What happens to datagrams and to the streams that follow them, in addition to the adversary's [`super::Fault`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum)]
 #[strum(serialize_all = "kebab-case")]
 pub enum DatagramFault {
@@ -81,7 +64,7 @@ impl DatagramFault {
         }
     }
 
-    fn corrupt_chunk(self, chunk: &mut Chunk, random: &mut impl Rng) {
+    pub(super) fn corrupt_chunk(self, chunk: &mut Chunk, random: &mut impl Rng) {
         let length = chunk.bytes.len();
         match self {
             Self::CorruptData if length > 0 => chunk.bytes[random.random_range(0..length)] ^= 1,
@@ -92,7 +75,7 @@ impl DatagramFault {
     }
 
     /// Returns the datagrams that replace `reply`.
-    fn encode_reply(self, mut reply: DatagramReply, random: &mut impl Rng) -> Vec<Vec<u8>> {
+    pub(super) fn encode_reply(self, mut reply: DatagramReply, random: &mut impl Rng) -> Vec<Vec<u8>> {
         match (self, &mut reply) {
             (Self::Ignore | Self::LateFallback, _) | (Self::WithholdData, DatagramReply::Data { .. }) => {
                 return Vec::new();
@@ -116,97 +99,5 @@ impl DatagramFault {
             _ => {}
         }
         vec![datagram; if self == Self::Repeat { REPEAT_COUNT } else { 1 }]
-    }
-}
-
-impl Adversary {
-    /// Returns the replies to `datagram`, each with its delay after the request's arrival. `seed`
-    /// should differ between requests.
-    pub fn respond_to_datagram(
-        self: &Arc<Self>,
-        key_pair: &KeyPair,
-        datagram: &[u8],
-        seed: u64,
-    ) -> Vec<(Duration, Vec<u8>)> {
-        HostileSource::new(vec![self.clone()]).respond_to_datagram(key_pair, datagram, seed)
-    }
-}
-
-impl HostileSource {
-    /// Returns the datagram fault. Without one, a peer omits each claim or update that its stream fault
-    /// would spoil.
-    fn choose_datagram_fault(&self) -> DatagramFault {
-        let behaviour = self.adversary().behaviour;
-        match (behaviour.datagram_fault, behaviour.fault, behaviour.trigger) {
-            (DatagramFault::None, Fault::None | Fault::WithholdAncestry, _) => DatagramFault::None,
-            (DatagramFault::None, fault, Trigger::FromResponse(0)) => match fault.get_responsiveness() {
-                Responsiveness::Dripping => DatagramFault::LateClaim,
-                _ => DatagramFault::Ignore,
-            },
-            (DatagramFault::None, _, Trigger::FromResponse(_)) => DatagramFault::WithholdData,
-            (datagram_fault, ..) => datagram_fault,
-        }
-    }
-
-    /// Returns the datagram fault for a query. A peer whose fault is in its streams makes the client open one.
-    fn choose_query_fault(&self) -> DatagramFault {
-        use DatagramFault::*;
-        match self.adversary().datagram_fault() {
-            RefuseStream | ResetStream | SilentStream | LateStream => Unavailable,
-            fault => fault,
-        }
-    }
-
-    pub fn respond_to_datagram(
-        mut self,
-        key_pair: &KeyPair,
-        datagram: &[u8],
-        seed: u64,
-    ) -> Vec<(Duration, Vec<u8>)> {
-        let Some(mut request) = DatagramRequest::decode(datagram) else { return Vec::new() };
-        let (fault, mut random) = (self.choose_datagram_fault(), Pcg64Mcg::seed_from_u64(seed));
-        if let DatagramRequest::Query { tag, tip, offset, length, request, .. } = &request {
-            // A repeated query gets the same script.
-            let mix_byte = |seed: u64, byte| seed.wrapping_mul(257).wrapping_add(u64::from(byte));
-            let query_seed = encode(request).into_iter().fold(tag.session.into(), mix_byte);
-            let fault = self.choose_query_fault();
-            let session = Session::from_source(self, key_pair.signing_key(), query_seed);
-            let replies = convert_script(&session.respond_to_query(*tip, request), *tag, *offset, *length);
-            let encode_reply = |(delay, reply)| {
-                fault.encode_reply(reply, &mut random).into_iter().map(move |datagram| (delay, datagram))
-            };
-            return replies.into_iter().flat_map(encode_reply).collect();
-        }
-        let (mut key_pair, mut delays) = (key_pair.clone(), vec![Duration::ZERO]);
-        if let DatagramRequest::Claim { nonce, .. } = &mut request {
-            let late_delay = SyncOptions::default().claim_timeout.mul_f64(CLAIM_DELAY_SHARE);
-            match fault {
-                DatagramFault::BadSignature => key_pair = KeyPair::from_private_key(random.random()),
-                DatagramFault::Replay => *nonce = random.random(),
-                DatagramFault::LateClaim => delays = vec![late_delay],
-                DatagramFault::RisingClaims => {
-                    delays =
-                        (0..self.adversary().tips.len() as u32).map(|index| late_delay * index / 2).collect();
-                }
-                _ => {}
-            }
-        }
-        if matches!(request, DatagramRequest::Relay { .. }) {
-            delays = Vec::from_iter(self.get_relay_delay());
-        }
-        // A constant address and time make every cookie of this node valid.
-        let responder =
-            DatagramResponder::new(self.adversary().honest.consensus().genesis().hash, key_pair, [0; 16]);
-        let requests = [(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), request)];
-        let mut replies = Vec::new();
-        for (tip_index, delay) in delays.into_iter().enumerate() {
-            self.tip_index = tip_index;
-            responder.respond(&self, Duration::ZERO, &requests, |_, reply| {
-                replies.extend(
-                    fault.encode_reply(reply, &mut random).into_iter().map(|datagram| (delay, datagram)),
-                );
-            });
-        }
-        replies
     }
 }

@@ -11,6 +11,7 @@ mod behaviour;
 mod cheap_forks;
 mod context;
 mod datagram_fault;
+mod datagram_responder;
 mod difficulty_forks;
 mod fault;
 mod forged_chain;

@@ -6,12 +6,14 @@
 
 mod cookie;
 mod peer_request;
+mod query;
 mod responder;
 mod signed_claim;
 
 pub use cookie::{COOKIE_EPOCH, Cookie};
 pub use peer_request::{PeerAuthenticator, PeerRequest};
-pub use responder::{DatagramResponder, encode_query_body, is_query_request, split_body};
+pub use query::{encode_query_body, is_query_request};
+pub use responder::{DatagramResponder, split_body};
 use serde::{Deserialize, Serialize};
 pub(crate) use signed_claim::ClaimSignature;
 pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, SignedClaim};

@@ -3,13 +3,12 @@
 use std::{net::SocketAddr, time::Duration};
 
 use superblock_chain::Hash;
-use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Prover};
 
 use super::{
     CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, MAXIMUM_BODY_LENGTH, STRIPE_LENGTH,
     SignedClaim, Tag,
 };
-use crate::{KeyPair, Request, RespondError, TipSource, build_responses, encode, message::shorten_hash};
+use crate::{KeyPair, TipSource, encode, message::shorten_hash};
 
 /// Answers batches of datagrams. It keeps nothing about a client.
 #[derive(Clone)]
@@ -33,28 +32,6 @@ fn split_into_chunks(body: &[u8], offset: u32, length: u32) -> impl Iterator<Ite
 /// Returns the one or more [`DatagramReply::Data`] that carry up to `length` bytes of `body` from `offset`.
 pub fn split_body(tag: Tag, body: &[u8], offset: u32, length: u32) -> impl Iterator<Item = DatagramReply> {
     split_into_chunks(body, offset, length).map(move |chunk| DatagramReply::Data { tag, chunk })
-}
-
-/// Returns whether a [`DatagramRequest::Query`] may carry `request`.
-pub fn is_query_request(request: &Request) -> bool {
-    match request {
-        Request::Opening(opening) => {
-            opening.count_blocks() <= MAXIMUM_OPENED_BLOCKS
-                && opening.prefix_sizes.len() <= MAXIMUM_PREFIX_SIZES
-        }
-        request => matches!(request, Request::Proof { .. } | Request::Ancestry { .. }),
-    }
-}
-
-/// Returns the body for a [`DatagramRequest::Query`]: the encoded `Vec<Response>` of [`build_responses`].
-/// It is `None` if a query may not carry `request`, or if it would exceed [`MAXIMUM_BODY_LENGTH`].
-pub fn encode_query_body(prover: &Prover, request: &Request) -> Result<Option<Vec<u8>>, RespondError> {
-    if !is_query_request(request) {
-        return Ok(None);
-    }
-    // None of these responses states the node's readiness.
-    let body = encode(&build_responses(prover, false, request)?);
-    Ok((body.len() <= MAXIMUM_BODY_LENGTH as usize).then_some(body))
 }
 
 impl DatagramResponder {

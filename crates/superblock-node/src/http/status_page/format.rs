@@ -1,4 +1,4 @@
-//! Times, numbers and links as the pages show them.
+//! Times, numbers, links and severities as the pages show them.
 
 use jiff::Timestamp;
 use maud::{Markup, html};
@@ -47,4 +47,18 @@ pub(super) fn render_block_link(height: u64, hash: Hash) -> Markup {
 
 pub(super) fn render_table(columns: &[&str], rows: Markup) -> Markup {
     html! { table { thead { tr { @for column in columns { th { (column) } } } } tbody { (rows) } } }
+}
+
+/// A result of a check. `Ord` puts the most severe last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Severity {
+    Healthy,
+    Warning,
+    Fault,
+}
+
+impl Severity {
+    pub fn get_class(self) -> &'static str {
+        ["healthy", "warning", "fault"][self as usize]
+    }
 }

@@ -4,7 +4,7 @@ use maud::{Markup, html};
 use superblock_chain::ChainView;
 
 use super::{
-    format::{format_age, format_count, format_timestamp},
+    format::{Severity, format_age, format_count, format_timestamp},
     peers::PeerTable,
     traffic::RECENT_DURATION,
 };
@@ -19,20 +19,6 @@ const STALE_INTERVAL_COUNT: u64 = 30;
 const OVERLOAD_PERCENT: f64 = 5.0;
 /// The used share of the pool from which it is about to evict, as in `deploy/alerts.yml`.
 const FULL_POOL_PERCENT: i64 = 90;
-
-/// A result of a check. `Ord` puts the most severe last.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Severity {
-    Healthy,
-    Warning,
-    Fault,
-}
-
-impl Severity {
-    pub fn get_class(self) -> &'static str {
-        ["healthy", "warning", "fault"][self as usize]
-    }
-}
 
 pub(super) struct Health {
     severity: Severity,

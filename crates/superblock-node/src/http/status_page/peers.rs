@@ -5,10 +5,7 @@ use std::cmp::{Ordering, Reverse};
 use maud::{Markup, html};
 use superblock_chain::BlockReference;
 
-use super::{
-    format::{format_age, render_short_hash, render_table},
-    health::Severity,
-};
+use super::format::{Severity, format_age, render_short_hash, render_table};
 use crate::{
     NodeHandle,
     lost_peers::{LostPeer, PeerIdentity},

@@ -1,0 +1,28 @@
+//! The requests that a datagram can carry, and the bodies of their replies.
+
+use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Prover};
+
+use super::MAXIMUM_BODY_LENGTH;
+use crate::{Request, RespondError, build_responses, encode};
+
+/// Returns whether a [`Query`](super::DatagramRequest::Query) may carry `request`.
+pub fn is_query_request(request: &Request) -> bool {
+    match request {
+        Request::Opening(opening) => {
+            opening.count_blocks() <= MAXIMUM_OPENED_BLOCKS
+                && opening.prefix_sizes.len() <= MAXIMUM_PREFIX_SIZES
+        }
+        request => matches!(request, Request::Proof { .. } | Request::Ancestry { .. }),
+    }
+}
+
+/// Returns the body for a [`Query`](super::DatagramRequest::Query): the encoded `Vec<Response>` of [`build_responses`].
+/// It is `None` if a query may not carry `request`, or if it would exceed [`MAXIMUM_BODY_LENGTH`].
+pub fn encode_query_body(prover: &Prover, request: &Request) -> Result<Option<Vec<u8>>, RespondError> {
+    if !is_query_request(request) {
+        return Ok(None);
+    }
+    // None of these responses states the node's readiness.
+    let body = encode(&build_responses(prover, false, request)?);
+    Ok((body.len() <= MAXIMUM_BODY_LENGTH as usize).then_some(body))
+}
