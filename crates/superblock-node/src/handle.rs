@@ -56,9 +56,9 @@ pub struct Reorg {
 
 /// The queues that the node's core reads.
 pub struct NodeInbox {
-    /// The connections passed to [`NodeHandle::accept_peer`].
+    /// The connections of other nodes that the proof server has accepted.
     pub inbound_peers: mpsc::Receiver<(Connection, SocketAddr)>,
-    /// The heights passed to [`NodeHandle::report_read_error`].
+    /// The heights at which a read found corrupt data.
     pub corrupt_heights: mpsc::Receiver<u64>,
 }
 
@@ -175,12 +175,12 @@ impl NodeHandle {
 
     /// Passes a connection whose handshake is complete to the peer network, or closes it if
     /// the queue is full.
-    pub fn accept_peer(&self, connection: Connection, remote_address: SocketAddr) {
+    pub(crate) fn accept_peer(&self, connection: Connection, remote_address: SocketAddr) {
         self.0.inbound_peers.try_send((connection, remote_address)).ok();
     }
 
     /// Starts a repair from peers if `error` reports corrupt data.
-    pub fn report_read_error(&self, error: &ReadError) {
+    pub(crate) fn report_read_error(&self, error: &ReadError) {
         if let ReadError::Corrupt { height, .. } = error {
             // A full queue loses nothing: the next read of that block reports it again.
             self.0.corrupt_heights.try_send(*height).ok();

@@ -38,7 +38,7 @@ impl Snapshot {
     }
 
     /// Returns the same chain and proof with another readiness.
-    pub fn with_readiness(&self, is_ready: bool) -> Self {
+    pub(crate) fn with_readiness(&self, is_ready: bool) -> Self {
         Self { is_ready, ..self.clone() }
     }
 

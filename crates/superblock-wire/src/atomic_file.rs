@@ -6,6 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+/// Linux's limit.
+const MAXIMUM_LINK_DEPTH: usize = 40;
+
 /// Who may read a new file. Only Unix enforces this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileAccess {
@@ -19,20 +22,9 @@ pub enum FileAccess {
 /// either the old contents or the new ones. An existing file keeps its mode, and a symbolic link
 /// keeps pointing to it.
 pub fn write_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
-    let path = &resolve_links(path)?;
+    let path = &follow_links(path)?;
     write_temporary_file(path, contents, access)?.persist(path)?;
     flush_directory(get_directory(path))
-}
-
-/// Unlike [`fs::canonicalize`], this also follows a link to a file that does not exist yet.
-fn resolve_links(path: &Path) -> io::Result<PathBuf> {
-    match fs::canonicalize(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => match fs::read_link(path) {
-            Ok(target) => resolve_links(&get_directory(path).join(target)),
-            Err(_) => Ok(path.to_owned()),
-        },
-        result => result,
-    }
 }
 
 /// Like [`write_atomically`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
@@ -67,4 +59,15 @@ fn get_directory(path: &Path) -> &Path {
 
 fn flush_directory(directory: &Path) -> io::Result<()> {
     if cfg!(unix) { fs::File::open(directory)?.sync_all() } else { Ok(()) }
+}
+
+/// Returns the file that `path` names through any symbolic links, even if it does not exist yet.
+pub fn follow_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAXIMUM_LINK_DEPTH {
+        let Ok(target) = fs::read_link(&path) else { return Ok(path) };
+        path.pop();
+        path.push(target);
+    }
+    Err(io::Error::other(format!("it leads through more than {MAXIMUM_LINK_DEPTH} symbolic links")))
 }

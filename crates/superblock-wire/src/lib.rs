@@ -24,7 +24,7 @@ mod text_file;
 mod tip_source;
 pub mod transport;
 
-pub use atomic_file::{FileAccess, write_atomically};
+pub use atomic_file::{FileAccess, follow_links, write_atomically};
 pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
 pub use message::{Claim, ClaimDetails, Request, Response, SendRefusal, decode, encode};
 pub use network_file::NetworkFile;

@@ -10,6 +10,7 @@ use std::{
 
 use fs4::{FileExt, TryLockError};
 use superblock_chain::Consensus;
+use superblock_wire::follow_links;
 
 use super::{
     Sends, State,
@@ -23,9 +24,6 @@ const MAXIMUM_READ_BYTES: u64 = 4 << 20;
 /// The lock is held for one write. A process that holds it longer has been suspended.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// Linux's limit.
-const MAXIMUM_LINK_DEPTH: usize = 40;
-
 pub(crate) enum FileContents {
     Missing,
     /// With the cause.
@@ -47,17 +45,6 @@ struct Cache {
     bytes: Vec<u8>,
     state: State,
     sends: Sends,
-}
-
-/// Returns the file that `path` names through any symbolic links, even if it does not exist yet.
-fn follow_links(path: &Path) -> io::Result<PathBuf> {
-    let mut path = std::path::absolute(path)?;
-    for _ in 0..MAXIMUM_LINK_DEPTH {
-        let Ok(target) = fs::read_link(&path) else { return Ok(path) };
-        path.pop();
-        path.push(target);
-    }
-    Err(io::Error::other(format!("it leads through more than {MAXIMUM_LINK_DEPTH} symbolic links")))
 }
 
 impl StateFile {

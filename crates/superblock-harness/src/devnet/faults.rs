@@ -33,7 +33,7 @@ impl DevnetNode {
     }
 
     /// Makes [`Self::step_clock`] effective from the next start on.
-    pub fn enable_clock_steps(&mut self) {
+    pub(crate) fn enable_clock_steps(&mut self) {
         let path = self.get_clock_offset_path().display().to_string();
         self.arguments.extend(["--clock-offset-file".to_owned(), path]);
     }
@@ -47,7 +47,7 @@ impl DevnetNode {
 
     /// From the next start on, the node's output passes through a pipe, and its events also go to
     /// [`Self::get_event_log_path`].
-    pub fn enable_log_blocking(&mut self) -> anyhow::Result<()> {
+    pub(crate) fn enable_log_blocking(&mut self) -> anyhow::Result<()> {
         self.log_pipe = Some(LogPipe::start(self.open_log_file()?)?);
         let path = self.get_event_log_path().display().to_string();
         self.arguments.extend(["--event-log".to_owned(), path]);
@@ -55,13 +55,13 @@ impl DevnetNode {
     }
 
     /// Returns the file that has every event of the node.
-    pub fn get_event_log_path(&self) -> PathBuf {
+    pub(crate) fn get_event_log_path(&self) -> PathBuf {
         let log_path = self.get_log_path();
         if self.log_pipe.is_some() { log_path.with_file_name("events.log") } else { log_path }
     }
 
     /// While the log is blocked, every write to the node's standard output or error blocks.
-    pub fn set_log_blocked(&self, is_blocked: bool) -> anyhow::Result<()> {
+    pub(crate) fn set_log_blocked(&self, is_blocked: bool) -> anyhow::Result<()> {
         match &self.log_pipe {
             Some(pipe) if is_blocked => pipe.block()?,
             Some(pipe) => pipe.unblock(),
@@ -82,7 +82,7 @@ impl DevnetNode {
 
     /// Gives the stopped node its own copy of the middle segment, which [`Self::damage_segment`] changes
     /// and which is otherwise a hard link to every node's.
-    pub fn enable_damage(&mut self) -> anyhow::Result<()> {
+    pub(crate) fn enable_damage(&mut self) -> anyhow::Result<()> {
         let (directory, segments) = (self.get_data_directory(), self.list_segments()?);
         let mut newer_half = segments.iter().skip(segments.len() / 2);
         let (first_height, path) =
@@ -96,7 +96,7 @@ impl DevnetNode {
     }
 
     /// Damages the segment of [`Self::enable_damage`], or the file that a repair has put in its position.
-    pub fn damage_segment(&self, damage: Damage) -> anyhow::Result<()> {
+    pub(crate) fn damage_segment(&self, damage: Damage) -> anyhow::Result<()> {
         let (height, _) = self.private_segment_heights.context("the node has no segment of its own")?;
         let path = self
             .list_segments()?

@@ -10,14 +10,13 @@ use std::{
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+pub(crate) use exchange::exchange_lists;
 use parking_lot::Mutex;
 use superblock_chain::Hash;
 use superblock_wire::{
     FileAccess, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, SignedPeerList,
     SigningKey, count_peers, read_bounded_file, write_atomically,
 };
-
-pub(crate) use exchange::exchange_lists;
 
 const FILE_NAME: &str = "peer-list.toml";
 
@@ -128,7 +127,7 @@ impl PeerListStore {
     }
 
     /// Returns the list if it names its network.
-    pub fn get_named_bytes(&self) -> Option<Vec<u8>> {
+    pub(crate) fn get_named_bytes(&self) -> Option<Vec<u8>> {
         self.current.load().as_ref()?.named_bytes.clone()
     }
 

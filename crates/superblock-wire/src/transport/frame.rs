@@ -47,12 +47,12 @@ impl ByteCounter {
     }
 
     /// Adds `byte_count` written bytes.
-    pub fn record_sent(&self, byte_count: usize) {
+    pub(crate) fn record_sent(&self, byte_count: usize) {
         self.0.sent.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 
     /// Adds `byte_count` read bytes.
-    pub fn record_received(&self, byte_count: usize) {
+    pub(crate) fn record_received(&self, byte_count: usize) {
         self.0.received.fetch_add(byte_count as u64, Ordering::Relaxed);
         if let Some(listener) = &self.0.receive_listener {
             listener(byte_count);
