@@ -18,6 +18,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [disk-bounds](disk-bounds.md) | Staged forks, a full disk and a lost tip | |
 | [ergo-comparison](ergo-comparison.md) | Comparing with ergo-nipopow | |
 | [fair-pool](fair-pool.md) | A fair transaction pool | |
+| [figures-before-0.4](figures-before-0.4.md) | Figures from the development of 0.4 | |
 | [final-check](final-check.md) | The final check | |
 | [fuzzing](fuzzing.md) | Fuzzing behind puzzles and checksums | |
 | [generator-limits](generator-limits.md) | The load generator's descriptors and CPU time | |
@@ -26,6 +27,8 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [history-checker](history-checker.md) | Recording and checking a run | |
 | [hostile-nodes](hostile-nodes.md) | Hostile nodes that play well | |
 | [hostile-peers-and-machine-faults](hostile-peers-and-machine-faults.md) | Hostile peers and faults of one machine | |
+| [known-faults](known-faults.md) | Faults that similar systems shipped | |
+| [late-claims](late-claims.md) | Lost tips, and the last seconds of a hostile delay | |
 | [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |
 | [mutation-testing](mutation-testing.md) | Mutation testing | |
 | [node-faults](node-faults.md) | How a node learns that it is wrong about itself | |

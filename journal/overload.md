@@ -47,7 +47,7 @@ and 1,500 syncs/s on one core, several times the capacity, completed syncs fell 
 
 Across machines, twice the capacity collapsed the network: see `cluster-load.md`.
 
-**Idle and slow connections** are evicted, never refused, so that they cannot lock clients out. `docs/http.md` lists the limits.
+**Idle and slow connections** are evicted, never refused, so that they cannot lock clients out. `docs/architecture.md` lists the limits.
 In one run of `scenarios/connection-flood.toml` (family 26, load average 34), two nodes each faced 3,000 idle and 1,000 slow
 connections. Their private memory peaked at 37 MB, no sync of 1,513 was refused, and p99 was 330 ms against 332 before the flood.
 

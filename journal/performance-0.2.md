@@ -10,7 +10,7 @@ factor of 2 between machines.
 
 The chain has 4 million blocks and gains one every 5 s. Clients arrive in an open loop on emulated 100 ms links without
 loss, a tenth of them new. Every answer is verified, and a refusal is a miss. Each figure is from one run of 10 to 60 s,
-with the [steps for a run across machines](../docs/scenarios.md#a-run-across-machines) and this share of the load in each of 200
+with the [steps for a run across machines](../docs/testing.md#a-run-across-machines) and this share of the load in each of 200
 generator processes:
 
 ```sh

@@ -1,4 +1,7 @@
 //! The version and the fixed file names of a data directory.
+//!
+//! Every release must open the directories in `tests/fixtures`. After raising [`FORMAT_VERSION`], add one with
+//! `cargo test -p superblock-store write_current_fixture -- --ignored`.
 
 /// The version of the files that this release writes, and the newest that it reads.
 pub const FORMAT_VERSION: u32 = 1;

@@ -2,6 +2,9 @@
 //!
 //! Each frame is written twice in one write. A single copy could not distinguish a torn write,
 //! which must be discarded, from a flipped bit in the last acknowledged frame, which must not.
+//!
+//! A frame is `SBLG`, a 64-bit log id, a 32-bit sequence number, a 64-bit body length, the body and
+//! a 64-bit XXH3 checksum. Integers are little-endian, and bodies use `postcard`.
 
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64;

@@ -1,4 +1,6 @@
 //! Finds damage before a read does: by the files' metadata, and by verifying their content in steps.
+//!
+//! The scrub reads through the page cache, so it finds damage below a cached page only after its eviction.
 
 use crate::{
     Store, StoreError,

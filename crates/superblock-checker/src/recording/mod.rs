@@ -1,6 +1,6 @@
 //! The recorded history of a run: JSON Lines, one [`Record`] per line, in any order.
 //!
-//! Times are Unix times in microseconds. `docs/scenarios.md` describes each record.
+//! Times are Unix times in microseconds.
 
 mod contact_log;
 mod reader;

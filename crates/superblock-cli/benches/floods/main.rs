@@ -26,7 +26,7 @@ use crate::{
 
 const CALL_SECONDS_LIMIT: f64 = 2.0;
 const BLOCK_SECONDS_LIMIT: f64 = 1.0;
-// The bounds of `docs/http.md`.
+// The bounds of `docs/architecture.md`.
 const MEMORY_MEGABYTE_LIMIT: f64 = 300.0;
 const DESCRIPTOR_LIMIT: f64 = 16_384.0 + 1024.0;
 /// Requests write nothing, but two nodes seal and index their blocks at different times.

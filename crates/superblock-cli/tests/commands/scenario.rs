@@ -1,6 +1,6 @@
 //! `scenario`: small versions of the shipped scenarios, the remaining settings, and bad files.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use serde_json::Value;
 use superblock_harness::scenario::Scenario;
@@ -107,6 +107,17 @@ fn every_shipped_scenario_is_valid_and_has_a_control_for_its_fork() {
         let has_control = text.contains("\"groups.no_honest_peer.hostile_tip_count\" = { minimum = 1 }");
         assert_eq!(has_control, has_fork, "{}", path.display());
     }
+}
+
+#[test]
+fn help_ends_with_a_valid_scenario_file() {
+    let output =
+        Command::new(env!("CARGO_BIN_EXE_superblock")).args(["scenario", "--help"]).output().unwrap();
+    let help = String::from_utf8(output.stdout).unwrap();
+    let workspace = Workspace::new();
+    workspace.write_file("reference.toml", &help[help.find("# Every key").unwrap()..]);
+    let scenario = Scenario::load(&workspace.get_path("reference.toml")).unwrap();
+    assert!(!scenario.events.is_empty() && !scenario.targets.is_empty());
 }
 
 const NETWORK: &str = "duration = '0s'\n[chain]\nblock_count = 3000\n[nodes]\ncount = 3\n";

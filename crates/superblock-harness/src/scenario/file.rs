@@ -1,4 +1,4 @@
-//! The scenario file. `docs/scenarios.md` describes every setting.
+//! The scenario file. `superblock scenario --help` describes every setting.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -1,4 +1,8 @@
 //! Decides which peers to dial, evict and refuse. This module performs no I/O.
+//!
+//! - Seeds are preferred until they hold half of the outbound connections.
+//! - A public network group gets one discovered outbound peer, so that one operator cannot supply them all.
+//! - An inbound peer beyond the limit evicts one of the newer half of the largest network group.
 
 use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
 

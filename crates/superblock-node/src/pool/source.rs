@@ -1,4 +1,7 @@
 //! The parties between which the pool and each block are shared.
+//!
+//! Addresses within a prefix are cheap, so one prefix gets at most 4 shares for its wallets, 4 for its inbound
+//! peers and 8 for its outbound peers. Local and recovered transactions have their own space, which never evicts.
 
 use std::net::IpAddr;
 

@@ -3,6 +3,14 @@
 //! Only outbound peers, whose keys are authenticated, can show that the local tip is current. Any
 //! of them may lie in both directions, so a claim of more work delays readiness for a bounded time,
 //! and a claim of no more work suffices only if enough other evidence agrees.
+//!
+//! One outbound peer must claim no more work than the node has. The node is then ready:
+//!
+//! - at once, if that peer is `Ready`, and there is a quorum, or 3 such seeds, or a recent tip;
+//! - after a short delay, if it is `Settled`, as after a simultaneous start, and there is a quorum;
+//! - otherwise after `minority_timeout`.
+//!
+//! A quorum is a majority of the node and its seeds, or of a full set of outbound peers. A node without seeds needs no peer.
 
 use std::{collections::HashMap, time::Duration};
 

@@ -11,7 +11,7 @@ use crate::output::{ExitStatus, Output};
 
 /// Merge recorded histories and node logs, and check them against the promises.
 ///
-/// A node counts as honest if its log is among the files. docs/scenarios.md shows how to record a
+/// A node counts as honest if its log is among the files. docs/testing.md shows how to record a
 /// run across machines.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \

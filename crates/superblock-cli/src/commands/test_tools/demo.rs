@@ -34,7 +34,7 @@ const HOSTILE_COUNT: usize = 7;
 ///
 /// All files go to a directory in TMPDIR, about 200 bytes a block, which is removed at the end. The
 /// exit status is 0 only if every phone with an honest peer adopts the honest tip, and a phone without
-/// one adopts a valid fork.
+/// one adopts a valid fork. Expect 3 under close-race, and under strategies whose nodes stop answering.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  superblock demo\n  superblock demo --blocks 200000 --strategy inflated-work"

@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Run a network of node processes on free loopback ports until SIGINT or SIGTERM.
 ///
 /// When every node is ready, DIRECTORY/network.toml and then DIRECTORY/devnet.json appear. A node
-/// that exits is not restarted.
+/// that exits is not restarted. There are at most 2,000 nodes. Above 100, each relays only the claims of its seeds.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     superblock devnet --directory net --blocks 200000 --nodes 20 --hostile 7 --strategy superblock-fork &\n  \

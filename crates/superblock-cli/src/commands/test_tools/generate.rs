@@ -18,6 +18,10 @@ use superblock_testkit::{
 use crate::output::{ExitStatus, Output};
 
 /// Mine a history with a varying hash rate, and write it as a data directory with its network.toml.
+///
+/// It has at most 400 million blocks. Every 100th and each of the last 256 has 1 to 3 transactions. minimum_work
+/// is the work of the block 100,000 deep, or of the middle block of a shorter history. Clients refuse a history
+/// that is over a day old, until a node has mined on it.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  superblock generate --blocks 4000000 --seed 1 --output-directory history"

@@ -12,14 +12,17 @@ use superblock_testkit::interrupt::Interrupt;
 use super::check::print_report;
 use crate::output::{ExitStatus, Output};
 
+const EXAMPLE: &str = "Example:\n  \
+    superblock scenario scenarios/reorg-burst.toml --history run.jsonl\n  \
+    superblock scenario scenarios/partition.toml --blocks 20000 --load-factor 0.1 --no-targets";
+
 /// Run a scenario file on loopback: network, adversary, load and faults, then the checker.
 ///
 /// The exit status is 1 if a promise is violated or a bound of the file is missed.
-/// docs/scenarios.md describes the format.
+/// `--help` ends with every key of the file.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  \
-    superblock scenario scenarios/reorg-burst.toml --history run.jsonl\n  \
-    superblock scenario scenarios/partition.toml --blocks 20000 --load-factor 0.1 --no-targets")]
+#[command(after_help = EXAMPLE)]
+#[command(after_long_help = format!("{EXAMPLE}\n\n{}", include_str!("scenario_reference.toml")))]
 pub struct Arguments {
     /// The scenario.
     file: PathBuf,
