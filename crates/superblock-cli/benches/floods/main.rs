@@ -7,6 +7,7 @@ mod phones;
 use std::{
     net::Ipv4Addr,
     path::PathBuf,
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -21,7 +22,7 @@ use tokio::runtime::Runtime;
 
 use crate::{
     network::Network,
-    phones::{Call, Phones},
+    phones::{Call, CallSummary, Phones},
 };
 
 const CALL_SECONDS_LIMIT: f64 = 2.0;
@@ -52,6 +53,12 @@ struct Arguments {
     /// The threads that send a flood.
     #[arg(long = "threads", default_value_t = 2)]
     thread_count: usize,
+    /// The nodes that serve the fork. With 13, a phone that gets no answer from the honest node adopts it.
+    #[arg(long = "hostile-nodes", default_value_t = 7)]
+    hostile_count: usize,
+    /// The busy threads that compete with the node for each of its cores, at the same priority.
+    #[arg(long = "busy-threads", default_value_t = 0)]
+    busy_thread_count: usize,
     /// The time over which phones start during each flood.
     #[arg(long, default_value = "3s")]
     duration: DurationText,
@@ -111,6 +118,13 @@ impl Measurement<'_> {
         if value > limit { format!("**{text}**") } else { text }
     }
 
+    /// Formats the numbers of failed calls and of wrong tips.
+    fn check_outcomes(&mut self, calls: &[CallSummary]) -> [String; 2] {
+        let failure_count: usize = calls.iter().map(|summary| summary.failure_count).sum();
+        let wrong_tip_count: usize = calls.iter().map(|summary| summary.wrong_tip_count).sum();
+        [failure_count, wrong_tip_count].map(|count| self.check_figure(count as f64, 0.0, 0))
+    }
+
     fn measure_flood(
         &mut self,
         kind: FloodKind,
@@ -131,7 +145,7 @@ impl Measurement<'_> {
         let first = self.take_reading(kind)?;
         let measure_calls =
             |call| self.phones.measure_calls(call, CALL_COUNT, self.arguments.duration.0, None);
-        let call_seconds: [f64; 3] = self.runtime.block_on(async {
+        let calls: [CallSummary; 3] = self.runtime.block_on(async {
             tokio::join!(measure_calls(Call::Sync), measure_calls(Call::Confirm), measure_calls(Call::Send))
                 .into()
         });
@@ -145,11 +159,12 @@ impl Measurement<'_> {
         let busy_cores = (last.job_seconds - first.job_seconds) / seconds;
         let cost = if busy_cores < 0.1 { f64::INFINITY } else { 1e6 * busy_cores * seconds / answered_count };
         println!(
-            "| {kind} | {address_count} | {socket_count} | {:.0} | {:.0} | {} | {} | {} | {} | {} | {} |",
+            "| {kind} | {address_count} | {socket_count} | {:.0} | {:.0} | {} | {} | {} | {} | {} | {} | {} |",
             answered_count / seconds,
             (last.dropped_count - first.dropped_count) / seconds,
             self.check_figure(cost, f64::MAX, 1),
-            call_seconds.map(|seconds| self.check_figure(seconds, CALL_SECONDS_LIMIT, 2)).join(" | "),
+            self.check_outcomes(&calls).join(" | "),
+            calls.map(|summary| self.check_figure(summary.p99_seconds, CALL_SECONDS_LIMIT, 2)).join(" | "),
             self.check_figure(
                 self.network.measure_block_relay(start_time..end_time)?,
                 BLOCK_SECONDS_LIMIT,
@@ -164,9 +179,9 @@ impl Measurement<'_> {
 
     fn measure_floods(&mut self) -> Result<()> {
         println!(
-            "| kind | addresses | sockets | answered/s | dropped/s | CPU µs each | sync p99 s | confirm p99 s \
-             | send p99 s | slowest block s | memory MB | descriptors | extra disk MB |\n{}|",
-            "|---".repeat(13)
+            "| kind | addresses | sockets | answered/s | dropped/s | CPU µs each | failed calls | wrong tips \
+             | sync p99 s | confirm p99 s | send p99 s | slowest block s | memory MB | descriptors | extra disk MB |\n{}|",
+            "|---".repeat(15)
         );
         let kinds = &self.arguments.kinds;
         for &kind in if kinds.is_empty() { FloodKind::value_variants() } else { kinds } {
@@ -193,16 +208,18 @@ impl Measurement<'_> {
             [("5,000 addresses", None), ("one address", Some(Ipv4Addr::new(127, 100, 0, 1)))]
         {
             let first = self.take_reading(FloodKind::Claim)?;
-            let seconds = self.runtime.block_on(phones.measure_calls(
+            let calls = self.runtime.block_on(phones.measure_calls(
                 Call::Confirm,
                 5000,
                 Duration::from_secs(10),
                 source,
             ));
             let dropped_count = self.take_reading(FloodKind::Claim)?.dropped_count - first.dropped_count;
+            let [failure_count, _] = self.check_outcomes(std::slice::from_ref(&calls));
             println!(
-                "- 5,000 phones behind {name} sync and confirm within 10 s: p99 {} s, {} requests dropped",
-                self.check_figure(seconds, CALL_SECONDS_LIMIT, 2),
+                "- 5,000 phones behind {name} sync and confirm within 10 s: {failure_count} failed, \
+                 p99 {} s, {} requests dropped",
+                self.check_figure(calls.p99_seconds, CALL_SECONDS_LIMIT, 2),
                 self.check_figure(dropped_count, 0.0, 0),
             );
         }
@@ -210,14 +227,31 @@ impl Measurement<'_> {
     }
 }
 
+fn pin_thread(cores: &[usize]) -> rustix::io::Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|core| set.set(*core));
+    sched_setaffinity(None, &set)
+}
+
+/// Keeps one thread busy on each of `cores`, until the result is dropped.
+fn start_busy_threads(cores: &[usize]) -> Arc<()> {
+    let guard = Arc::new(());
+    for &core in cores {
+        let guard = Arc::downgrade(&guard);
+        thread::spawn(move || {
+            pin_thread(&[core]).expect("the process started with this core");
+            while guard.strong_count() > 0 {}
+        });
+    }
+    guard
+}
+
 fn main() -> Result<()> {
     let (arguments, affinity, mut miss_count) = (Arguments::parse(), sched_getaffinity(None)?, 0);
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| affinity.is_set(*core)));
     for &core_count in &arguments.core_counts {
         ensure!(core_count < cores.len(), "--cores has {core_count}, expected less than {}", cores.len());
-        let mut other_cores = CpuSet::new();
-        cores[core_count..].iter().for_each(|core| other_cores.set(*core));
-        sched_setaffinity(None, &other_cores)?;
+        pin_thread(&cores[core_count..])?;
         // The history is shared by hard links, which need the same file system.
         let directory = tempfile::tempdir_in(arguments.history_directory.join(".."))?;
         let network = Network::start(
@@ -225,7 +259,9 @@ fn main() -> Result<()> {
             &arguments.history_directory,
             directory.path(),
             &cores[..core_count],
+            arguments.hostile_count,
         )?;
+        let _busy_threads = start_busy_threads(&cores[..core_count].repeat(arguments.busy_thread_count));
         let (phones, runtime) = (network.create_phones()?, Runtime::new()?);
         let suffix_length = phones.network.consensus.suffix_length() as f64;
         let mut measurement = Measurement { arguments: &arguments, network, phones, runtime, miss_count };

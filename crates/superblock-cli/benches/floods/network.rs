@@ -1,4 +1,4 @@
-//! The measured node on cores of its own, a miner, and 7 nodes that serve the superblock fork.
+//! The measured node on cores of its own, a miner, and nodes that serve the superblock fork.
 
 use std::{
     fs,
@@ -75,10 +75,11 @@ impl Network {
         history_directory: &Path,
         directory: &Path,
         cores: &[usize],
+        hostile_count: usize,
     ) -> Result<Self> {
         let options = DevnetOptions {
             history_directory: Some(history_directory.to_owned()),
-            adversaries: AdversaryOptions::list_for_nodes(Strategy::SuperblockFork, 1, 7),
+            adversaries: AdversaryOptions::list_for_nodes(Strategy::SuperblockFork, 1, hostile_count),
             mining_interval: None,
             ..DevnetOptions::new(executable, directory, HistoryOptions::new(0, 1), 2)
         };

@@ -70,6 +70,22 @@ pub enum Call {
     Send,
 }
 
+#[derive(PartialEq)]
+enum Outcome {
+    Success,
+    /// The sync refused to decide, or the payment was not proven or not accepted.
+    Failure,
+    /// The phone adopted the lighter fork.
+    WrongTip,
+}
+
+pub struct CallSummary {
+    /// Over all calls, whatever their outcome.
+    pub p99_seconds: f64,
+    pub failure_count: usize,
+    pub wrong_tip_count: usize,
+}
+
 #[derive(Clone)]
 pub struct Phones {
     /// Its first peer is the only honest one.
@@ -81,7 +97,7 @@ pub struct Phones {
 }
 
 impl Phones {
-    async fn run_call(&self, call: Call, source: Ipv4Addr) -> anyhow::Result<bool> {
+    async fn run_call(&self, call: Call, source: Ipv4Addr) -> anyhow::Result<Outcome> {
         let environment = create_environment((source, 0).into());
         let peers = if matches!(call, Call::Send) { self.network.peers[..1].to_vec() } else { Vec::new() };
         let client = Client::new(
@@ -89,29 +105,33 @@ impl Phones {
             None,
             ClientOptions { environment, peers, ..Default::default() },
         )?;
-        Ok(match call {
-            Call::Sync => {
-                client.sync(CALL_TIMEOUT).await?.result.is_ok_and(|chain| chain.tip.work >= self.minimum_work)
-            }
+        let (sync, is_complete) = match call {
+            Call::Sync => (client.sync(CALL_TIMEOUT).await?, true),
             Call::Confirm => {
                 let id = self.payment_ids[rand::random_range(0..self.payment_ids.len())];
-                client.confirm(id, CALL_TIMEOUT).await?.confirmation.is_some()
+                let report = client.confirm(id, CALL_TIMEOUT).await?;
+                (report.sync, report.confirmation.is_some())
             }
             Call::Send => {
-                client.send(&rand::random::<[u8; 32]>(), CALL_TIMEOUT).await?.accepted_peer_count == 1
+                let report = client.send(&rand::random::<[u8; 32]>(), CALL_TIMEOUT).await?;
+                return Ok(if report.accepted_peer_count == 1 { Outcome::Success } else { Outcome::Failure });
             }
+        };
+        Ok(match sync.result {
+            Ok(chain) if chain.tip.work < self.minimum_work => Outcome::WrongTip,
+            Ok(_) if is_complete => Outcome::Success,
+            _ => Outcome::Failure,
         })
     }
 
-    /// Starts `count` calls evenly over `duration`, from `source` or else each from its own address. Returns
-    /// the 99th percentile of their seconds, or infinity if any of them failed.
+    /// Starts `count` calls evenly over `duration`, from `source` or else each from its own address.
     pub async fn measure_calls(
         &self,
         call: Call,
         count: u32,
         duration: Duration,
         source: Option<Ipv4Addr>,
-    ) -> f64 {
+    ) -> CallSummary {
         let (phones, first_time) = (Arc::new(self.clone()), Instant::now());
         let run_phone = |index| {
             let (phones, start_time) = (phones.clone(), first_time + duration * index / count);
@@ -119,12 +139,17 @@ impl Phones {
                 || Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + rand::random_range(1..1 << 23));
             async move {
                 sleep_until(start_time.into()).await;
-                let result = phones.run_call(call, source.unwrap_or_else(draw_source)).await;
-                if matches!(result, Ok(true)) { start_time.elapsed().as_secs_f64() } else { f64::INFINITY }
+                let outcome = phones.run_call(call, source.unwrap_or_else(draw_source)).await;
+                (outcome.unwrap_or(Outcome::Failure), start_time.elapsed().as_secs_f64())
             }
         };
-        let [p99, maximum] =
-            compute_percentiles(JoinSet::from_iter((0..count).map(run_phone)).join_all().await, [99, 100]);
-        if maximum.is_finite() { p99 } else { maximum }
+        let (outcomes, seconds): (Vec<_>, Vec<_>) =
+            JoinSet::from_iter((0..count).map(run_phone)).join_all().await.into_iter().unzip();
+        let count_outcomes = |expected| outcomes.iter().filter(|outcome| **outcome == expected).count();
+        CallSummary {
+            p99_seconds: compute_percentiles(seconds, [99])[0],
+            failure_count: count_outcomes(Outcome::Failure),
+            wrong_tip_count: count_outcomes(Outcome::WrongTip),
+        }
     }
 }
