@@ -143,12 +143,17 @@ impl Measurement<'_> {
         )?;
         thread::sleep(ramp_duration);
         let first = self.take_reading(kind)?;
-        let measure_calls =
-            |call| self.phones.measure_calls(call, CALL_COUNT, self.arguments.duration.0, None);
-        let calls: [CallSummary; 3] = self.runtime.block_on(async {
-            tokio::join!(measure_calls(Call::Sync), measure_calls(Call::Confirm), measure_calls(Call::Send))
-                .into()
-        });
+        let (phones, runtime, duration) = (&self.phones, &self.runtime, self.arguments.duration.0);
+        let run_phones = || {
+            let [sync, confirm, send] = [Call::Sync, Call::Confirm, Call::Send]
+                .map(|call| phones.measure_calls(call, CALL_COUNT, duration, None));
+            runtime.block_on(async { tokio::join!(sync, confirm, send).into() })
+        };
+        // Relayed claims cost most when a slow peer completes many batches at once.
+        let calls: [CallSummary; 3] = match kind {
+            FloodKind::UdpRelay | FloodKind::Relay => self.network.run_with_slow_miner(run_phones)?,
+            _ => run_phones(),
+        };
         let (last, end_time) = (self.take_reading(kind)?, get_unix_micros());
         let disk_megabytes = self.network.count_excess_disk_bytes()? as f64 / 1e6;
         drop(flood);

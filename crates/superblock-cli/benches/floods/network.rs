@@ -17,7 +17,7 @@ use superblock_chain::{
 };
 use superblock_checker::recording::{NodeChange, Record, SyncRecords, read_records};
 use superblock_harness::devnet::{Devnet, DevnetNode, DevnetOptions};
-use superblock_node::READINESS_LEASE;
+use superblock_node::{READINESS_LEASE, server::ServerLimits};
 use superblock_store::{Block, Store, StoreView};
 use superblock_testkit::{
     adversary::{AdversaryOptions, Strategy},
@@ -149,6 +149,20 @@ impl Network {
             }
         }
         bail!("the node still has connections 40 s after a flood")
+    }
+
+    /// Runs `job` while the miner, whose claims the target relays, answers only just within the relay timeout.
+    pub fn run_with_slow_miner<T: Send>(&self, job: impl FnOnce() -> T + Send) -> Result<T> {
+        thread::scope(|scope| {
+            let (job, miner) = (scope.spawn(job), &self.devnet.nodes[0]);
+            while !job.is_finished() {
+                miner.pause()?;
+                thread::sleep(ServerLimits::default().relay_timeout * 7 / 8);
+                miner.resume()?;
+                thread::sleep(Duration::from_millis(20));
+            }
+            Ok(job.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
     }
 
     pub fn count_descriptors(&self) -> Result<usize> {

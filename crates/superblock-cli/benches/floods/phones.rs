@@ -9,7 +9,7 @@ use std::{
 };
 
 use superblock_chain::{Hash, Work};
-use superblock_client::{Client, ClientOptions, DatagramSocket, Environment};
+use superblock_client::{Client, ClientOptions, DatagramSocket, Environment, SyncOptions};
 use superblock_harness::request_flood::connect_from;
 use superblock_testkit::{
     link::{Link, LinkProfile},
@@ -100,10 +100,13 @@ impl Phones {
     async fn run_call(&self, call: Call, source: Ipv4Addr) -> anyhow::Result<Outcome> {
         let environment = create_environment((source, 0).into());
         let peers = if matches!(call, Call::Send) { self.network.peers[..1].to_vec() } else { Vec::new() };
+        // Each phone draws the honest peer.
+        let peer_count = self.network.peers.len().max(SyncOptions::default().peer_count);
+        let sync = SyncOptions { peer_count, ..Default::default() };
         let client = Client::new(
             self.network.clone(),
             None,
-            ClientOptions { environment, peers, ..Default::default() },
+            ClientOptions { environment, peers, sync, ..Default::default() },
         )?;
         let (sync, is_complete) = match call {
             Call::Sync => (client.sync(CALL_TIMEOUT).await?, true),
