@@ -3,11 +3,9 @@
 use std::{
     cell::Cell,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
-use cpu_time::ThreadTime;
-use parking_lot::Mutex;
 use superblock_wire::{
     Request,
     datagram::{
@@ -23,15 +21,13 @@ use super::{
     datagram_socket::DatagramSocket,
     metrics::{DatagramOutcome, Event},
     relay::InboundLinks,
-    scheduler::{Class, Datagram},
+    scheduler::{Class, Datagram, DatagramJob, DeferredReply},
     source::NodeSource,
 };
 
 /// The datagrams that a turn reads. They cost far less than their replies, so a backlog forms in the
 /// scheduler, where requests have a class and a source, and not in the socket.
 const DATAGRAMS_PER_TURN: usize = 2048;
-/// The relay's answers that are sent between two checks of the send buffer.
-const ANSWERS_PER_GROUP: usize = 32;
 
 thread_local! {
     static REPLY_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -43,8 +39,6 @@ pub(super) struct DatagramService {
     responder: DatagramResponder,
     start_time: Instant,
     links: InboundLinks,
-    /// The moving average of the CPU time for building and sending one answer of the relay.
-    answer_cost: Mutex<Duration>,
 }
 
 impl DatagramService {
@@ -52,7 +46,7 @@ impl DatagramService {
         let responder = DatagramResponder::new(server.genesis_hash, server.key_pair.clone(), rand::random());
         let start_time = Instant::now();
         let links = InboundLinks { server: server.clone(), responder: responder.clone(), start_time };
-        Self { server, socket, responder, start_time, links, answer_cost: Mutex::default() }
+        Self { server, socket, responder, start_time, links }
     }
 
     /// Moves requests from the socket to the scheduler. Returns whether the socket may hold more.
@@ -93,41 +87,31 @@ impl DatagramService {
         has_unread
     }
 
-    /// Sends some of the relay's answers. Returns false if it has none.
-    pub(super) fn send_relay_answers(&self) -> bool {
-        let answers = self.server.relay.take_answers(ANSWERS_PER_GROUP);
-        if answers.is_empty() {
-            return false;
+    pub(super) fn run_job(&self, job: DatagramJob) {
+        match job {
+            DatagramJob::Requests(class, datagrams) => self.answer_datagrams(class, datagrams),
+            DatagramJob::Reply(reply) => self.send_deferred_reply(reply),
         }
-        let (start_time, count) = (ThreadTime::now(), answers.len() as u32);
-        for (tag, path, answer) in answers {
-            let body = encode(&answer.build_reply());
-            let datagrams =
-                Vec::from_iter(split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH).map(|reply| reply.encode()))
-                    .concat();
-            self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
-            self.socket.send_datagrams(&datagrams, path);
-        }
-        let (cost, mut average) = (start_time.elapsed(), self.answer_cost.lock());
-        let window_length = 4 * ANSWERS_PER_GROUP as u32;
-        *average = (*average * (window_length - count) + cost) / window_length;
-        true
     }
 
-    /// Runs one job. Returns the expected cost of an answer that the relay sends later.
-    pub(super) fn answer_datagrams(&self, class: Class, mut datagrams: Vec<Datagram>) -> Duration {
+    fn send_deferred_reply(&self, DeferredReply { tag, path, build_body }: DeferredReply) {
+        let body = build_body();
+        let datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH).fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
+        self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
+        self.socket.send_datagrams(&datagrams, path);
+    }
+
+    fn answer_datagrams(&self, class: Class, mut datagrams: Vec<Datagram>) {
         // An admitted job is one datagram with a valid cookie.
         let is_relayed = |(request, _): &mut Datagram| {
             class == Class::Admitted && matches!(request, DatagramRequest::Relay { .. })
         };
         let Some((DatagramRequest::Relay { tag, request, .. }, path)) = datagrams.pop_if(is_relayed) else {
-            self.send_replies(class, datagrams);
-            return Duration::ZERO;
+            return self.send_replies(class, datagrams);
         };
         let is_queued = self.server.relay.queue_datagram(get_source(path.client), request, tag, path);
         let outcome = if is_queued { DatagramOutcome::Relay } else { DatagramOutcome::Dropped };
         self.server.metrics.record_datagrams(outcome, 1);
-        *self.answer_cost.lock()
     }
 
     fn send_replies(&self, class: Class, datagrams: Vec<Datagram>) {

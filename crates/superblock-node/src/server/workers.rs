@@ -96,14 +96,11 @@ impl Workers {
     fn run_jobs(&self, classes: &[Class], monitor: &StarvationMonitor) -> bool {
         let (service, start_time, start_cpu_time) = (&self.service, Instant::now(), ThreadTime::now());
         while monitor.continue_turn(start_time, Instant::now(), || start_cpu_time.elapsed()) {
-            let answer_datagrams = |class, datagrams| service.answer_datagrams(class, datagrams);
             // On a full link the backlog must form in the scheduler too, where it is fair.
             if service.socket.flush_datagrams().is_pending() {
                 return false;
             }
-            // A flood's answers can take longer than the queue timeout, so a job follows each group of them.
-            let has_sent = service.send_relay_answers();
-            if !service.server.scheduler.run_next(classes, answer_datagrams) && !has_sent {
+            if !service.server.scheduler.run_next(classes, |job| service.run_job(job)) {
                 return false;
             }
         }
@@ -169,7 +166,7 @@ impl Workers {
                 let classes: &[Class] = if is_cold { &[Class::Claim, Class::Handshake] } else { &Class::ALL };
                 let has_unread = self.service.receive_datagrams(start_time);
                 self.run_jobs(classes, &server.starvation);
-                let has_backlog = server.scheduler.end_turn(classes) || server.relay.has_answer();
+                let has_backlog = server.scheduler.end_turn(classes);
                 if socket.flush_datagrams().is_pending() {
                     timeout(TURN_INTERVAL, socket.wait_until_writable()).await.ok();
                     yield_now().await;

@@ -95,10 +95,7 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, (Relay
             let answer = Answer { tree: tree.clone(), claims: claims.clone(), leaf_index, signers };
             metrics.record_answer(named_count, answer.list_claims().count());
             relay.queue.lock().record_answer(source);
-            relay.deliver_answer(recipient, answer);
-        }
-        if relay.has_answer() {
-            server.scheduler.wake_worker();
+            recipient.deliver_answer(&server.scheduler, source, answer);
         }
         // A silent peer keeps the batch until its timeout, but must not keep the memory of answered requests.
         requests.shrink_to(2 * requests.len());

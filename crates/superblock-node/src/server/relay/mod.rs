@@ -1,7 +1,7 @@
 //! Relayed claims: the node fetches the claims of listed peers for many clients at once.
 //!
-//! A client's request is a job of the scheduler. The traffic between nodes is not: its tasks run between two
-//! turns of a worker, on sockets that no client's datagram reaches. See `journal/relay-carrier.md`.
+//! A client's request and its answer are jobs of the scheduler. The traffic between nodes is not: its tasks run between
+//! two turns of a worker, on sockets that no client's datagram reaches. See `journal/relay-carrier.md`.
 
 mod batch;
 mod directory;
@@ -12,12 +12,13 @@ mod peer;
 mod queue;
 mod rate_limit;
 
-use std::{collections::VecDeque, net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use superblock_wire::{
     datagram::Tag,
+    encode,
     relay::{MAXIMUM_RELAY_BATCH_LENGTH, RelayRequest, RelayedClaims},
 };
 use tokio::{
@@ -32,7 +33,7 @@ use self::{
     queue::RequestQueue,
 };
 pub(super) use self::{directory::maintain_directory, inbound::InboundLinks, metrics::RelayMetrics};
-use super::{Server, datagram_socket::ReplyPath};
+use super::{Server, datagram_socket::ReplyPath, scheduler::{DeferredReply, Scheduler}};
 use crate::descriptors::get_relay_socket_limit;
 
 /// Where an [`Answer`] goes.
@@ -50,8 +51,6 @@ pub(super) struct Relay {
     queue: Mutex<RequestQueue<(RelayRequest, Recipient)>>,
     /// Notified when `queue` gets its first request, and when it has a full batch.
     queue_changes: Notify,
-    /// Workers send a group of these before each job, which bounds their number.
-    unsent_answers: Mutex<VecDeque<(Tag, ReplyPath, Answer)>>,
 }
 
 impl Relay {
@@ -62,11 +61,10 @@ impl Relay {
             directory: ArcSwap::default(),
             queue: Mutex::default(),
             queue_changes: Notify::new(),
-            unsent_answers: Mutex::default(),
         }
     }
 
-    /// The answer appears in [`Self::take_answers`]. Returns false if the relay is full.
+    /// Returns false if the relay is full.
     pub(super) fn queue_datagram(
         &self,
         source: IpAddr,
@@ -92,21 +90,17 @@ impl Relay {
         length.is_some()
     }
 
-    /// Removes up to `count` answers to datagrams, the oldest first.
-    pub(super) fn take_answers(&self, count: usize) -> Vec<(Tag, ReplyPath, Answer)> {
-        let mut answers = self.unsent_answers.lock();
-        let count = count.min(answers.len());
-        answers.drain(..count).collect()
-    }
+}
 
-    pub(super) fn has_answer(&self) -> bool {
-        !self.unsent_answers.lock().is_empty()
-    }
-
-    fn deliver_answer(&self, recipient: Recipient, answer: Answer) {
-        match recipient {
-            Recipient::Datagram(tag, path) => self.unsent_answers.lock().push_back((tag, path, answer)),
-            Recipient::Connection(sender) => drop(sender.send(answer)),
+impl Recipient {
+    /// Either way, the reply is built and sent in a job of `source`.
+    fn deliver_answer(self, scheduler: &Scheduler, source: IpAddr, answer: Answer) {
+        match self {
+            Self::Datagram(tag, path) => {
+                let build_body = Box::new(move || encode(&answer.build_reply()));
+                scheduler.queue_reply(source, DeferredReply { tag, path, build_body });
+            }
+            Self::Connection(sender) => drop(sender.send(answer)),
         }
     }
 }

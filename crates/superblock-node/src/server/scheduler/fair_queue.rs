@@ -82,8 +82,13 @@ impl<T> FairQueue<T> {
 
     /// Returns the item that `item` displaces from a full queue.
     pub(super) fn push_item(&mut self, source: IpAddr, item: T) -> Option<T> {
+        self.insert_item(source, |items| items.push_back(item))
+    }
+
+    /// Like [`Self::push_item`], but `insert` adds the item to those of `source`, of which the oldest is first.
+    pub(super) fn insert_item(&mut self, source: IpAddr, insert: impl FnOnce(&mut VecDeque<T>)) -> Option<T> {
         let account = self.accounts.entry(source).or_insert_with(|| Account::with_capacity(1));
-        account.items.push_back(item);
+        insert(&mut account.items);
         account.counts.queued_count += 1;
         self.length += 1;
         if account.items.len() == 1

@@ -1,6 +1,6 @@
 //! The one order of all client work, on UDP and TCP.
 //!
-//! A job is a datagram, or one poll of a connection's future. Its source is charged the CPU time that
+//! A job is a datagram, a deferred reply, or one poll of a connection's future. Its source is charged the CPU time that
 //! it took, system calls included. `journal/node-scheduler.md` compares the alternatives.
 
 mod fair_queue;
@@ -15,7 +15,7 @@ use std::{
 
 use cpu_time::ThreadTime;
 use parking_lot::Mutex;
-use superblock_wire::datagram::DatagramRequest;
+use superblock_wire::datagram::{DatagramRequest, Tag};
 use tokio::sync::Notify;
 
 pub(super) use self::{
@@ -26,10 +26,27 @@ pub(super) use self::{
 use self::{queues::ClassQueues, task::ConnectionTask};
 use super::{ServerLimits, ServerMetrics, datagram_socket::ReplyPath, metrics::DatagramOutcome};
 
+/// The charge for putting a relay request into a batch. Measuring it would cost as much again.
+const RELAY_REQUEST_COST: Duration = Duration::from_micros(2);
+
 /// A request with the path of its replies.
 pub(super) type Datagram = (DatagramRequest, ReplyPath);
 
+/// The reply to a datagram that has waited for other nodes.
+pub(super) struct DeferredReply {
+    pub tag: Tag,
+    pub path: ReplyPath,
+    pub build_body: Box<dyn FnOnce() -> Vec<u8> + Send>,
+}
+
+/// A job that needs the UDP socket.
+pub(super) enum DatagramJob {
+    Requests(Class, Vec<Datagram>),
+    Reply(DeferredReply),
+}
+
 enum Work {
+    Reply(DeferredReply),
     Datagram(Datagram),
     Connection(Arc<ConnectionTask>),
 }
@@ -82,9 +99,22 @@ impl Scheduler {
             Class::Admitted => self.limits.read_queue_timeout,
             _ => self.limits.handshake_queue_timeout,
         };
-        let job = Job { work: Work::Connection(task), source, queued_at: Instant::now(), timeout };
+        self.queue_work(class, source, Work::Connection(task), timeout);
+    }
+
+    /// `reply` precedes the other jobs of `source`, which therefore begins no more requests than it completes.
+    pub(super) fn queue_reply(&self, source: IpAddr, reply: DeferredReply) {
+        self.queue_work(Class::Admitted, source, Work::Reply(reply), self.limits.read_queue_timeout);
+    }
+
+    fn queue_work(&self, class: Class, source: IpAddr, work: Work, timeout: Duration) {
+        let is_reply = matches!(work, Work::Reply(_));
+        let job = Job { work, source, queued_at: Instant::now(), timeout };
         let mut state = self.state.lock();
-        let displaced = state.queues.push_item(class, source, job);
+        let displaced = match is_reply {
+            true => state.queues.push_oldest_item(class, source, job),
+            false => state.queues.push_item(class, source, job),
+        };
         let had_active_worker = std::mem::replace(&mut state.has_active_worker, true);
         drop(state);
         self.metrics.record_datagrams(DatagramOutcome::Dropped, drop_jobs(displaced));
@@ -94,11 +124,10 @@ impl Scheduler {
     }
 
     /// Runs the next job among `classes`, or a batch of claims. Returns false if none waits.
-    /// `answer_datagrams` returns the cost of the work that it has deferred, which is charged now.
     pub(super) fn run_next(
         &self,
         classes: &[Class],
-        answer_datagrams: impl FnOnce(Class, Vec<Datagram>) -> Duration,
+        mut run_datagram_job: impl FnMut(DatagramJob),
     ) -> bool {
         let Some((class, mut jobs)) = self.state.lock().queues.pop_items(classes) else { return false };
         let now = Instant::now();
@@ -107,7 +136,6 @@ impl Scheduler {
         if jobs.is_empty() {
             return true;
         }
-        // Queueing a relay request costs less than the two system calls that would measure it.
         let is_relayed = class == Class::Admitted
             && matches!(jobs[0].work, Work::Datagram((DatagramRequest::Relay { .. }, _)));
         let start_time = (!is_relayed).then(ThreadTime::now);
@@ -116,12 +144,14 @@ impl Scheduler {
         for job in jobs {
             match job.work {
                 Work::Datagram(datagram) => datagrams.push(datagram),
+                Work::Reply(reply) => run_datagram_job(DatagramJob::Reply(reply)),
                 Work::Connection(task) => task.poll_future(),
             }
         }
-        let deferred_cost =
-            if datagrams.is_empty() { Duration::ZERO } else { answer_datagrams(class, datagrams) };
-        let cost = start_time.map_or(Duration::ZERO, |time| time.elapsed()) + deferred_cost;
+        if !datagrams.is_empty() {
+            run_datagram_job(DatagramJob::Requests(class, datagrams));
+        }
+        let cost = start_time.map_or(RELAY_REQUEST_COST, |time| time.elapsed());
         self.metrics.record_cost(class, cost);
         let queues = &mut self.state.lock().queues;
         sources.iter().for_each(|source| queues.charge_source(class, *source, cost / sources.len() as u32));
@@ -165,7 +195,7 @@ fn drop_jobs(jobs: impl IntoIterator<Item = Job>) -> usize {
     let mut datagram_count = 0;
     for job in jobs {
         match job.work {
-            Work::Datagram(_) => datagram_count += 1,
+            Work::Datagram(_) | Work::Reply(_) => datagram_count += 1,
             Work::Connection(task) => task.report_overload(),
         }
     }

@@ -58,6 +58,11 @@ impl<T> ClassQueues<T> {
         self.queues[class as usize].push_item(source, item)
     }
 
+    /// Like [`Self::push_item`], but `item` counts as the oldest of `source`.
+    pub(super) fn push_oldest_item(&mut self, class: Class, source: IpAddr, item: T) -> Option<T> {
+        self.queues[class as usize].insert_item(source, |items| items.push_front(item))
+    }
+
     /// Returns the next item among `classes`, or as many claims as one signature covers.
     pub(super) fn pop_items(&mut self, classes: &[Class]) -> Option<(Class, Vec<T>)> {
         let waiting_classes = classes.iter().copied().filter(|class| self.has_item(&[*class]));

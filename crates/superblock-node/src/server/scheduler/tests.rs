@@ -32,30 +32,53 @@ fn start_connection(
     })
 }
 
+fn create_path(host_number: u8) -> ReplyPath {
+    ReplyPath { client: ([10, 0, 0, host_number], host_number.into()).into(), local_ip: None }
+}
+
+fn create_datagram(host_number: u8) -> (Class, IpAddr, Datagram) {
+    let request = DatagramRequest::Claim { tag: Tag::default(), nonce: [0; 16], stripe: None };
+    let path = create_path(host_number);
+    (Class::Admitted, path.client.ip(), (request, path))
+}
+
+/// Returns the kind of `job` and the host number of its client.
+fn describe_job(job: DatagramJob) -> (&'static str, u16) {
+    match job {
+        DatagramJob::Requests(_, datagrams) => ("request", datagrams[0].1.client.port()),
+        DatagramJob::Reply(reply) => ("reply", reply.path.client.port()),
+    }
+}
+
+#[test]
+fn a_backlog_of_deferred_replies_delays_only_the_requests_of_its_own_source() {
+    let (scheduler, mut jobs) = (create_scheduler(Duration::MAX), Vec::new());
+    scheduler.queue_datagrams([1, 2].map(create_datagram).into(), Instant::now());
+    for path in [1; 1000].into_iter().chain([3]).map(create_path) {
+        let reply = DeferredReply { tag: Tag::default(), path, build_body: Box::new(Vec::new) };
+        scheduler.queue_reply(path.client.ip(), reply);
+    }
+    while scheduler.run_next(&Class::ALL, |job| jobs.push(describe_job(job))) {}
+    assert_eq!(jobs[..3], [("reply", 1), ("request", 2), ("reply", 3)]);
+    assert_eq!(jobs[3..], [&[("reply", 1); 999][..], &[("request", 1)]].concat());
+}
+
 #[test]
 fn the_connections_of_one_address_share_its_time_with_its_datagrams_and_delay_no_other_address() {
     let (scheduler, flood_count, other_count) =
         (create_scheduler(Duration::MAX), Arc::default(), Arc::default());
     let _flood = Vec::from_iter((0..1000).map(|_| start_connection(&scheduler, 1, &flood_count)));
-    while scheduler.run_next(&[Class::Handshake], |_, _| Duration::ZERO) {}
+    while scheduler.run_next(&[Class::Handshake], drop) {}
     while flood_count.load(Relaxed) < 2000 {
-        scheduler.run_next(&Class::ALL, |_, _| Duration::ZERO);
+        scheduler.run_next(&Class::ALL, drop);
     }
-    let create_datagram = |host_number: u8| {
-        let path = ReplyPath { client: ([10, 0, 0, host_number], 1).into(), local_ip: None };
-        let request = DatagramRequest::Claim { tag: Default::default(), nonce: [0; 16], stripe: None };
-        (Class::Admitted, path.client.ip(), (request, path))
-    };
     scheduler.queue_datagrams([1, 2].map(create_datagram).into(), Instant::now());
     let (_other, mut answered_sources) = (start_connection(&scheduler, 3, &other_count), Vec::new());
-    scheduler.run_next(&[Class::Handshake], |_, _| Duration::ZERO);
+    scheduler.run_next(&[Class::Handshake], drop);
     for _ in 0..2 {
-        scheduler.run_next(&Class::ALL, |_, datagrams| {
-            answered_sources.push(datagrams[0].1.client.ip());
-            Duration::ZERO
-        });
+        scheduler.run_next(&Class::ALL, |job| answered_sources.push(describe_job(job).1));
     }
-    assert_eq!(answered_sources, [IpAddr::from([10, 0, 0, 2])]);
+    assert_eq!(answered_sources, [2]);
     assert_eq!((other_count.load(Relaxed), flood_count.load(Relaxed)), (1, 2000));
 }
 
