@@ -162,7 +162,11 @@ impl Measurement<'_> {
             ((last.time - first.time).as_secs_f64(), last.answered_count - first.answered_count);
         // A flood that does not reach the node would pass every other check.
         let busy_cores = (last.job_seconds - first.job_seconds) / seconds;
-        let cost = if busy_cores < 0.1 { f64::INFINITY } else { 1e6 * busy_cores * seconds / answered_count };
+        let cost = if busy_cores < 0.1 / (1 + self.arguments.busy_thread_count) as f64 {
+            f64::INFINITY
+        } else {
+            1e6 * busy_cores * seconds / answered_count
+        };
         println!(
             "| {kind} | {address_count} | {socket_count} | {:.0} | {:.0} | {} | {} | {} | {} | {} | {} | {} |",
             answered_count / seconds,

@@ -25,6 +25,7 @@ use super::{
     metrics::{Event, Refusal},
     scheduler::{Admission, end_job, start_job_after},
     source::NodeSource,
+    source_filter::detach_filter,
 };
 use crate::{
     AdoptListError,
@@ -106,6 +107,8 @@ async fn serve_connection(
     slot: &mut ConnectionSlot,
     admission: Admission,
 ) -> Result<(), CloseReason> {
+    // Each connection would otherwise keep one version of its listener's filter in the kernel's memory.
+    detach_filter((&stream).into());
     let limits = &server.limits;
     let reception = EncryptedRequest::receive(stream, MAXIMUM_REQUEST_BYTES, ByteCounter::default());
     let encrypted_request = timeout(limits.idle_timeout, reception).await??;

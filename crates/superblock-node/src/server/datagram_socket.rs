@@ -16,7 +16,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 use tokio::{io::Interest, net::UdpSocket};
 
-use super::{ServerMetrics, metrics::Event, source_filter::SourceFilter};
+use super::{ServerMetrics, metrics::Event};
 
 /// The operating system lowers this to its own maximum (`net.core.rmem_max` on Linux).
 const SOCKET_RECEIVE_BYTES: usize = 4 << 20;
@@ -113,10 +113,6 @@ impl DatagramSocket {
     pub(super) async fn wait_until_writable(&self) {
         self.socket.try_io(Interest::WRITABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into())).ok();
         self.socket.writable().await.ok();
-    }
-
-    pub(super) fn apply_filter(&self, filter: &SourceFilter) -> io::Result<()> {
-        filter.attach_filter((&self.socket).into())
     }
 
     /// Passes one batch of waiting datagrams to `handle_datagram`. Returns whether more may wait.

@@ -1,10 +1,6 @@
 //! Queues and answers the requests on the UDP socket.
 
-use std::{
-    cell::Cell,
-    sync::Arc,
-    time::Instant,
-};
+use std::{cell::Cell, sync::Arc, time::Instant};
 
 use superblock_wire::{
     Request,
@@ -96,7 +92,8 @@ impl DatagramService {
 
     fn send_deferred_reply(&self, DeferredReply { tag, path, build_body }: DeferredReply) {
         let body = build_body();
-        let datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH).fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
+        let datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH)
+            .fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
         self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
         self.socket.send_datagrams(&datagrams, path);
     }

@@ -26,6 +26,7 @@ mod tip_cache;
 mod workers;
 
 use std::{
+    os::fd::AsFd,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -43,7 +44,7 @@ use self::{
     connection_table::ConnectionTable,
     datagrams::DatagramService,
     relay::Relay,
-    scheduler::Scheduler,
+    scheduler::{Class, Scheduler},
     source::Caches,
     starvation::StarvationMonitor,
     tip_cache::TipCache,
@@ -142,6 +143,12 @@ fn spawn_tasks(
 ) -> std::io::Result<JoinSet<()>> {
     let directory_task = relay::maintain_directory(server.clone());
     let monitor_task = monitor::monitor_server(server.clone(), sockets.datagram_socket.clone_descriptor()?);
+    let listener_descriptor = sockets.listener.as_fd().try_clone_to_owned()?;
+    let filter_task = source_filter::shed_load(
+        server.clone(),
+        sockets.datagram_socket.clone_descriptor()?,
+        listener_descriptor,
+    );
     let service =
         DatagramService::new(server.clone(), sockets.datagram_socket.register(server.metrics.clone())?);
     let workers = Workers::new(service, core_count);
@@ -149,11 +156,15 @@ fn spawn_tasks(
     tasks.spawn(directory_task);
     tasks.spawn(monitor_task);
     tasks.spawn(relay::start_batches(server.clone()));
-    tasks.spawn(workers.shed_load());
+    tasks.spawn(filter_task);
     let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());
     let get_delay = {
         let server = server.clone();
-        move || server.starvation.get_accept_delay(Instant::now())
+        move || {
+            server
+                .starvation
+                .get_accept_delay(server.scheduler.count_waiting_sources(Class::Handshake), Instant::now())
+        }
     };
     tasks.spawn(listener::accept_connections(listener, table, get_delay, move |stream, slot| {
         connection::serve(server.clone(), stream, slot)

@@ -5,7 +5,7 @@
 //! admitted jobs move to disk threads, so that they cannot hold up claims and handshakes.
 
 use std::{
-    sync::{Arc, Once},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -15,14 +15,13 @@ use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
     task::{coop::unconstrained, spawn_blocking, yield_now},
-    time::{sleep, sleep_until, timeout},
+    time::{sleep_until, timeout},
 };
 
 use super::{
     datagrams::DatagramService,
     metrics::Event,
     scheduler::Class,
-    source_filter::{FILTER_INTERVAL, SourceFilter},
     starvation::{StarvationMonitor, TURN_DURATION},
 };
 use crate::priority::lower_thread_priority;
@@ -132,25 +131,6 @@ impl Workers {
                         scheduler.wake_worker();
                     }
                 });
-            }
-        }
-    }
-
-    /// Drops expired jobs, and adapts the socket's filter to the dropped ones.
-    pub(super) async fn shed_load(self: Arc<Self>) {
-        let DatagramService { server, socket, .. } = &self.service;
-        let (mut filter, warning) = (SourceFilter::default(), Once::new());
-        loop {
-            sleep(FILTER_INTERVAL).await;
-            server.scheduler.remove_expired(Instant::now());
-            if filter.update_probabilities(server.scheduler.take_counts())
-                && let Err(error) = socket.apply_filter(&filter)
-            {
-                warning
-                    .call_once(|| tracing::warn!(%error, "cannot filter a flood of datagrams in the kernel"));
-                // The previous filter must not stay.
-                filter = SourceFilter::default();
-                socket.apply_filter(&filter).ok();
             }
         }
     }

@@ -33,7 +33,11 @@ use self::{
     queue::RequestQueue,
 };
 pub(super) use self::{directory::maintain_directory, inbound::InboundLinks, metrics::RelayMetrics};
-use super::{Server, datagram_socket::ReplyPath, scheduler::{DeferredReply, Scheduler}};
+use super::{
+    Server,
+    datagram_socket::ReplyPath,
+    scheduler::{DeferredReply, Scheduler},
+};
 use crate::descriptors::get_relay_socket_limit;
 
 /// Where an [`Answer`] goes.
@@ -89,7 +93,6 @@ impl Relay {
         }
         length.is_some()
     }
-
 }
 
 impl Recipient {

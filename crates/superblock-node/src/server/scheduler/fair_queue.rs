@@ -33,6 +33,8 @@ pub(crate) struct JobCounts {
     pub served_count: u64,
     /// The served and the dropped ones.
     pub ended_count: u64,
+    /// The ones that are in the queue now.
+    pub waiting_count: u64,
 }
 
 struct Account<T> {
@@ -167,7 +169,15 @@ impl<T> FairQueue<T> {
 
     /// Returns the counts since the last call, for the sources that still have an account.
     pub(super) fn take_counts(&mut self) -> impl Iterator<Item = (IpAddr, JobCounts)> {
-        self.accounts.iter_mut().map(|(source, account)| (*source, std::mem::take(&mut account.counts)))
+        self.accounts.iter_mut().map(|(source, account)| {
+            (
+                *source,
+                JobCounts {
+                    waiting_count: account.items.len() as u64,
+                    ..std::mem::take(&mut account.counts)
+                },
+            )
+        })
     }
 
     /// Removes each source's oldest items while they satisfy `is_expired`, and frees unused memory.

@@ -124,11 +124,7 @@ impl Scheduler {
     }
 
     /// Runs the next job among `classes`, or a batch of claims. Returns false if none waits.
-    pub(super) fn run_next(
-        &self,
-        classes: &[Class],
-        mut run_datagram_job: impl FnMut(DatagramJob),
-    ) -> bool {
+    pub(super) fn run_next(&self, classes: &[Class], mut run_datagram_job: impl FnMut(DatagramJob)) -> bool {
         let Some((class, mut jobs)) = self.state.lock().queues.pop_items(classes) else { return false };
         let now = Instant::now();
         let dropped_count = drop_jobs(jobs.extract_if(.., |job| job.is_expired(now)));
@@ -177,10 +173,13 @@ impl Scheduler {
         self.wake_requests.notified().await;
     }
 
-    /// Returns what became of the jobs of each source with a backlog since the last call, for each class
-    /// that has datagrams.
-    pub(super) fn take_counts(&self) -> Vec<(IpAddr, JobCounts)> {
-        [Class::Admitted, Class::Claim].map(|class| self.state.lock().queues.take_counts(class)).concat()
+    /// Returns what became of the jobs of each source with a backlog since the last call, for each of `classes`.
+    pub(super) fn take_counts(&self, classes: &[Class]) -> Vec<(IpAddr, JobCounts)> {
+        classes.iter().flat_map(|class| self.state.lock().queues.take_counts(*class)).collect()
+    }
+
+    pub(super) fn count_waiting_sources(&self, class: Class) -> usize {
+        self.state.lock().queues.count_waiting_sources(class)
     }
 
     /// Drops the jobs that have waited for their timeout without reaching the front.

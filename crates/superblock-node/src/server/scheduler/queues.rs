@@ -50,7 +50,11 @@ impl<T> Default for ClassQueues<T> {
 
 impl<T> ClassQueues<T> {
     pub(super) fn has_item(&self, classes: &[Class]) -> bool {
-        classes.iter().any(|class| self.queues[*class as usize].count_waiting_sources() > 0)
+        classes.iter().any(|class| self.count_waiting_sources(*class) > 0)
+    }
+
+    pub(super) fn count_waiting_sources(&self, class: Class) -> usize {
+        self.queues[class as usize].count_waiting_sources()
     }
 
     /// Returns the item that `item` displaces from a full queue.
