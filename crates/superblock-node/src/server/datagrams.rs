@@ -8,7 +8,6 @@ use superblock_wire::{
         DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_BODY_LENGTH, PeerRequest,
         is_query_request, split_body,
     },
-    encode,
 };
 
 use super::{

@@ -7,7 +7,10 @@ use std::{
 };
 
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    task::{coop::unconstrained, yield_now},
+};
 
 use super::{
     connection_table::{ConnectionSlot, ConnectionTable},
@@ -80,12 +83,15 @@ pub(crate) async fn accept_connections<F>(
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
-    loop {
-        if let Some(delay) = get_delay() {
-            tokio::time::sleep(delay).await;
+    // The runtime's own budget would leave most of a full backlog until after the next turn of a worker.
+    for index in (0..BACKLOG_LENGTH).cycle() {
+        match get_delay() {
+            Some(delay) => tokio::time::sleep(delay).await,
+            None if index == 0 => yield_now().await,
+            None => {}
         }
-        let descriptor = table.reserve_descriptor().await;
-        match listener.accept().await {
+        let descriptor = unconstrained(table.reserve_descriptor()).await;
+        match unconstrained(listener.accept()).await {
             Ok((stream, address)) => table.spawn_connection(address, descriptor, |slot| serve(stream, slot)),
             Err(error)
                 if matches!(

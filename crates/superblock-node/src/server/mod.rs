@@ -36,6 +36,7 @@ use superblock_wire::KeyPair;
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle, Runtime},
+    sync::Notify,
     task::JoinSet,
     time::sleep,
 };
@@ -71,6 +72,8 @@ struct Server {
     limits: ServerLimits,
     scheduler: Arc<Scheduler>,
     starvation: StarvationMonitor,
+    /// Notified by each turn that leaves datagrams in the UDP socket.
+    full_reads: Notify,
     tips: TipCache,
     caches: Caches,
     relay: Relay,
@@ -111,6 +114,7 @@ pub async fn run(
         metrics,
         limits,
         starvation: StarvationMonitor::default(),
+        full_reads: Notify::new(),
         tips: TipCache::new(limits.tip_retention),
         caches: Caches::default(),
         relay: Relay::new(sockets.source_ip),
@@ -161,9 +165,9 @@ fn spawn_tasks(
     let get_delay = {
         let server = server.clone();
         move || {
-            server
-                .starvation
-                .get_accept_delay(server.scheduler.count_waiting_sources(Class::Handshake), Instant::now())
+            // The sources of claims can be forged.
+            let source_count = server.scheduler.count_waiting_sources(&[Class::Admitted, Class::Handshake]);
+            server.starvation.get_accept_delay(source_count, Instant::now())
         }
     };
     tasks.spawn(listener::accept_connections(listener, table, get_delay, move |stream, slot| {

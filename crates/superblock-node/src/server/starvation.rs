@@ -45,7 +45,7 @@ impl StarvationMonitor {
         self.starved_until.lock().is_some_and(|time| now < time)
     }
 
-    /// Returns the pause after an accept, while `source_count` sources wait for a handshake. The listener's backlog
+    /// Returns the pause after an accept, while `source_count` sources wait for a job. The listener's backlog
     /// then fills, and the kernel drops everyone's SYNs alike, so this is only for more sources than its filter holds.
     pub(super) fn get_accept_delay(&self, source_count: usize, now: Instant) -> Option<Duration> {
         (source_count > SOURCE_LIMIT && self.is_starved(now)).then_some(STARVED_ACCEPT_INTERVAL)

@@ -145,6 +145,9 @@ impl Workers {
                 let is_cold = self.disk.lock().is_cold(start_time);
                 let classes: &[Class] = if is_cold { &[Class::Claim, Class::Handshake] } else { &Class::ALL };
                 let has_unread = self.service.receive_datagrams(start_time);
+                if has_unread {
+                    server.full_reads.notify_one();
+                }
                 self.run_jobs(classes, &server.starvation);
                 let has_backlog = server.scheduler.end_turn(classes);
                 if socket.flush_datagrams().is_pending() {

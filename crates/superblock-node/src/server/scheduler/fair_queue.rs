@@ -31,8 +31,6 @@ type Rank = (Duration, u64);
 pub(crate) struct JobCounts {
     pub queued_count: u64,
     pub served_count: u64,
-    /// The served and the dropped ones.
-    pub ended_count: u64,
     /// The ones that are in the queue now.
     pub waiting_count: u64,
 }
@@ -120,7 +118,6 @@ impl<T> FairQueue<T> {
         let account = self.accounts.get_mut(&source)?;
         let item = pop_item(&mut account.items)?;
         self.length -= 1;
-        account.counts.ended_count += 1;
         if account.items.is_empty() {
             self.waiting_sources.remove(&account.rank);
             match account.rank.0 > self.virtual_time {

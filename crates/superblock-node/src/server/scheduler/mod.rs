@@ -178,8 +178,10 @@ impl Scheduler {
         classes.iter().flat_map(|class| self.state.lock().queues.take_counts(*class)).collect()
     }
 
-    pub(super) fn count_waiting_sources(&self, class: Class) -> usize {
-        self.state.lock().queues.count_waiting_sources(class)
+    /// Returns the most sources that wait in one of `classes`.
+    pub(super) fn count_waiting_sources(&self, classes: &[Class]) -> usize {
+        let state = self.state.lock();
+        classes.iter().map(|class| state.queues.count_waiting_sources(*class)).max().unwrap_or(0)
     }
 
     /// Drops the jobs that have waited for their timeout without reaching the front.

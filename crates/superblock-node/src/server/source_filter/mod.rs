@@ -21,7 +21,9 @@ use super::{
 };
 
 const FILTER_INTERVAL: Duration = Duration::from_millis(200);
-/// The most that a probability grows in one interval. A sample without any request would otherwise release a flood.
+/// An interval ends early after this many turns that could not empty the UDP socket, which is about to overflow.
+const FULL_READ_LIMIT: usize = 3;
+/// The most that a probability grows in a whole interval. An empty sample would otherwise release a flood.
 const RECOVERY_FACTOR: f64 = 2.0;
 /// The filter's program then fits in the 20 KiB that older kernels permit.
 pub(super) const SOURCE_LIMIT: usize = 256;
@@ -57,10 +59,12 @@ impl Protocol {
         }
     }
 
-    /// A burst of datagrams that is still queued is no flood, but a handshake is dropped only after many intervals.
     fn count_unserved(self, counts: &JobCounts) -> u64 {
-        let dropped_count = counts.ended_count.saturating_sub(counts.served_count);
-        dropped_count + if self == Self::Tcp { counts.waiting_count } else { 0 }
+        match self {
+            Self::Udp => counts.queued_count.saturating_sub(counts.served_count),
+            // A handshake waits for many intervals.
+            Self::Tcp => counts.waiting_count,
+        }
     }
 }
 
@@ -76,10 +80,19 @@ pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, lis
     let (mut filters, warning) =
         (sockets.map(|(protocol, socket)| (SourceFilter::new(protocol), socket)), Once::new());
     loop {
-        tokio::time::sleep(FILTER_INTERVAL).await;
+        let start_time = Instant::now();
+        let full_reads = async {
+            for _ in 0..FULL_READ_LIMIT {
+                server.full_reads.notified().await;
+            }
+        };
+        tokio::time::timeout(FILTER_INTERVAL, full_reads).await.ok();
+        let factor_limit =
+            RECOVERY_FACTOR.powf(start_time.elapsed().div_duration_f64(FILTER_INTERVAL).min(1.0));
         server.scheduler.remove_expired(Instant::now());
         for (filter, socket) in &mut filters {
-            if filter.update_probabilities(&server.scheduler.take_counts(filter.protocol.get_classes()))
+            let counts = server.scheduler.take_counts(filter.protocol.get_classes());
+            if filter.update_probabilities(&counts, factor_limit)
                 && let Err(error) = filter.attach_filter(SockRef::from(&*socket))
             {
                 warning.call_once(|| tracing::warn!(%error, "cannot filter a flood in the kernel"));
@@ -102,21 +115,21 @@ impl SourceFilter {
         Self { protocol, probabilities: HashMap::new() }
     }
 
-    /// Adapts to the `counts` of the last interval, in which a source may occur more than once. Returns
-    /// whether the filter changed.
-    fn update_probabilities(&mut self, counts: &[(IpAddr, JobCounts)]) -> bool {
+    /// Adapts to the `counts` of the last interval, in which a source may occur more than once. No probability
+    /// grows by more than `factor_limit`. Returns whether the filter changed.
+    fn update_probabilities(&mut self, counts: &[(IpAddr, JobCounts)], factor_limit: f64) -> bool {
         let (protocol, Thresholds { total_count, excess_count }) =
             (self.protocol, self.protocol.get_thresholds());
         let is_overloaded =
             counts.iter().map(|(_, counts)| protocol.count_unserved(counts)).sum::<u64>() >= total_count;
         let mut factors =
-            HashMap::<_, _>::from_iter(self.probabilities.keys().map(|source| (*source, RECOVERY_FACTOR)));
+            HashMap::<_, _>::from_iter(self.probabilities.keys().map(|source| (*source, factor_limit)));
         for (source, counts) in counts {
             let is_flooding =
                 is_overloaded && protocol.count_unserved(counts) > counts.served_count + excess_count;
             if is_flooding || factors.contains_key(source) {
                 let allowed_count = 2 * counts.served_count + excess_count / 8;
-                let factor = factors.entry(*source).or_insert(RECOVERY_FACTOR);
+                let factor = factors.entry(*source).or_insert(factor_limit);
                 *factor = factor.min(allowed_count as f64 / counts.queued_count as f64);
             }
         }

@@ -1,47 +1,42 @@
 use super::*;
 
-/// Each row has one interval's queued, served, ended and waiting jobs, and the probability after it.
-fn assert_probabilities(protocol: Protocol, rows: &[([u64; 4], Option<f64>)]) {
+/// Each row has one interval's queued, served and waiting jobs, and the probability after it.
+fn assert_probabilities(protocol: Protocol, rows: &[([u64; 3], Option<f64>)]) {
     let (mut filter, source) = (SourceFilter::new(protocol), IpAddr::from([10, 0, 0, 1]));
-    for &(row @ [queued_count, served_count, ended_count, waiting_count], expected) in rows {
-        let counts = JobCounts { queued_count, served_count, ended_count, waiting_count };
-        let phone_counts = JobCounts { queued_count: 8, served_count: 0, ended_count: 4, waiting_count: 4 };
-        filter.update_probabilities(&[(source, counts), ([10, 0, 0, 2].into(), phone_counts)]);
+    for &(row @ [queued_count, served_count, waiting_count], expected) in rows {
+        let counts = JobCounts { queued_count, served_count, waiting_count };
+        let phone_counts = JobCounts { queued_count: 8, served_count: 0, waiting_count: 8 };
+        filter.update_probabilities(&[(source, counts), ([10, 0, 0, 2].into(), phone_counts)], 2.0);
         let expected = HashMap::from_iter(expected.map(|probability| (source, probability)));
         assert_eq!(filter.probabilities, expected, "{row:?}");
     }
 }
 
 #[test]
-fn a_source_is_sampled_only_while_it_sends_over_twice_what_is_served() {
-    assert_probabilities(
-        Protocol::Udp,
-        &[
-            ([10_000, 5000, 10_000, 0], None),
-            ([9000, 100, 100, 8900], None),
-            ([50, 0, 50, 0], None),
-            ([5000, 100, 5000, 0], None),
-            ([8000, 497, 8000, 0], Some(1.0 / 8.0)),
-            ([1000, 497, 32_000, 0], Some(1.0 / 8.0)),
-            ([1000, 997, 997, 0], Some(1.0 / 4.0)),
-            ([0, 0, 250, 0], Some(1.0 / 2.0)),
-            ([0, 0, 0, 0], None),
-        ],
-    );
+fn a_source_is_sampled_while_it_sends_over_twice_what_is_served_and_is_released_gradually() {
+    let rows = [
+        ([10_000, 5000, 0], None),
+        ([50, 0, 0], None),
+        ([5000, 100, 4900], None),
+        ([8000, 497, 0], Some(1.0 / 8.0)),
+        ([1000, 497, 0], Some(1.0 / 8.0)),
+        ([1000, 997, 0], Some(1.0 / 4.0)),
+        ([0, 0, 0], Some(1.0 / 2.0)),
+        ([0, 0, 0], None),
+    ];
+    assert_probabilities(Protocol::Udp, &rows);
 }
 
 #[test]
 fn connection_attempts_are_sampled_while_their_backlog_grows_faster_than_it_is_served() {
-    assert_probabilities(
-        Protocol::Tcp,
-        &[
-            ([200, 10, 10, 190], None),
-            ([1000, 1000, 1000, 2000], None),
-            ([404, 50, 50, 400], Some(1.0 / 4.0)),
-            ([0, 50, 50, 350], Some(1.0 / 2.0)),
-            ([0, 50, 50, 300], None),
-        ],
-    );
+    let rows = [
+        ([200, 10, 190], None),
+        ([1000, 1000, 2000], None),
+        ([404, 50, 400], Some(1.0 / 4.0)),
+        ([0, 50, 350], Some(1.0 / 2.0)),
+        ([0, 50, 300], None),
+    ];
+    assert_probabilities(Protocol::Tcp, &rows);
 }
 
 #[cfg(target_os = "linux")]
