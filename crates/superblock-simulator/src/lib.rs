@@ -2,7 +2,7 @@
 //! machine and the real responders and adversaries.
 //!
 //! [`SyncSetup`] describes one sync with its [`SimulatedPeer`]s, and equal setups give equal results.
-//! A [`SyncPlan`] adds what only the judge knows, and a [`Trial`] draws random chains and plans.
+//! A [`SyncPlan`] adds what only the classifier knows, and a [`Trial`] draws random chains and plans.
 //!
 //! ```
 //! # use superblock_simulator::*;
@@ -17,11 +17,11 @@
 //! ```
 
 mod alteration;
+mod classification;
 pub mod costs;
 pub mod experiments;
 mod honest_fault;
 mod honest_node;
-mod judgement;
 mod known_chains;
 mod network;
 mod oracle;
@@ -41,8 +41,8 @@ mod trial_phone;
 mod trial_sync;
 mod watchdog;
 
+pub use classification::Classification;
 pub use honest_fault::{HonestFault, HonestFaultKind};
-pub use judgement::Judgement;
 pub use known_chains::KnownChains;
 pub use oracle::{ChainFacts, Oracle};
 pub use peer::{DatagramService, FOREVER, PeerContext, Responder, SimulatedPeer};

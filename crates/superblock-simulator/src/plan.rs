@@ -1,4 +1,4 @@
-//! One sync with what only the judge may know about it.
+//! One sync with what only the classifier may know about it.
 
 use std::{slice, sync::Arc, time::Duration};
 
@@ -66,7 +66,7 @@ impl PeerRole {
     }
 }
 
-/// One sync with what only the judge may know about it.
+/// One sync with what only the classifier may know about it.
 #[derive(Clone)]
 pub struct SyncPlan {
     /// The sync.

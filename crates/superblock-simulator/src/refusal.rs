@@ -1,4 +1,4 @@
-//! The check of a refusal. Each reason is excused only by its own cause, which comes from the plan of the
+//! The check of a refusal. Each reason is justified only by its own cause, which comes from the plan of the
 //! sync and the network's record.
 
 use std::time::Duration;
@@ -7,7 +7,7 @@ use superblock_checker::adoption::{CLAIM_WINDOW, ROUND_TIMEOUT, Support};
 use superblock_client::sync::{Transport, UndecidedReason};
 
 use super::{
-    HonestFaultKind, Judgement, MachinePlan, PeerRecord, SyncPlan, SyncRecord, known_chains::KnownChain,
+    Classification, HonestFaultKind, MachinePlan, PeerRecord, SyncPlan, SyncRecord, known_chains::KnownChain,
     plan::RETRY_INTERVAL,
 };
 
@@ -59,35 +59,35 @@ impl SyncPlan {
         hashes.iter().filter_map(|hash| self.chains.find_chain(hash)).collect()
     }
 
-    /// Returns the cause that excuses a refusal for `reason` at the end of `record`.
-    pub fn judge_refusal(&self, record: &SyncRecord, reason: &UndecidedReason) -> Judgement {
+    /// Returns the cause that justifies a refusal for `reason` at the end of `record`.
+    pub fn classify_refusal(&self, record: &SyncRecord, reason: &UndecidedReason) -> Classification {
         use UndecidedReason::*;
         let was_suspended = self.setup.suspensions.iter().any(|range| range.start <= record.elapsed);
         if was_suspended && matches!(reason, Suspended | Deadline) {
-            return Judgement::SuspendedRefusal;
+            return Classification::SuspendedRefusal;
         }
         let junk_duration =
             self.setup.compute_transfer_time(record.peers.iter().map(|peer| peer.junk_byte_count).sum());
         let deadline = self.setup.options.deadline;
         let is_saturated = junk_duration >= deadline * 9 / 10 && record.longest_queue_delay >= CLAIM_WINDOW;
         if is_saturated && record.elapsed >= deadline {
-            return Judgement::SaturatedLinkRefusal;
+            return Classification::SaturatedLinkRefusal;
         }
         let has_widened = record.count_asked_peers() >= self.roles.len().min(WIDENED_PEER_COUNT);
         let needs_widening =
             matches!(reason, NoVerifiableProof { .. } | TooFewPeers { .. } | SilentHigherClaim { .. });
         if *reason == Suspended || (needs_widening && !has_widened) {
-            return Judgement::NeedlessRefusal;
+            return Classification::NeedlessRefusal;
         }
         let Some(honest) = self.find_honest_chain(record) else {
             let chains = self.list_standing_chains(record);
             let has_close_race =
                 || chains.iter().any(|leader| chains.iter().any(|rival| leader.is_in_close_race(rival)));
             return match reason {
-                CloseRace { .. } | HeaderBudget if has_close_race() => Judgement::ContestedRefusal,
+                CloseRace { .. } | HeaderBudget if has_close_race() => Classification::ContestedRefusal,
                 // Until the client has widened, an honest peer may be among those that it has not asked.
-                _ if has_widened => Judgement::EclipsedRefusal,
-                _ => Judgement::NeedlessRefusal,
+                _ if has_widened => Classification::EclipsedRefusal,
+                _ => Classification::NeedlessRefusal,
             };
         };
         let refusal = Refusal {
@@ -104,29 +104,31 @@ impl SyncPlan {
             && refusal.chains.iter().any(|chain| !honest.contains_block(&chain.facts.tip));
         let is_overdue = *reason == Deadline || (is_disputed && record.elapsed >= deadline);
         match reason {
-            BelowStoredWork { .. } if stored_work > honest.facts.real_work => Judgement::ContestedRefusal,
+            BelowStoredWork { .. } if stored_work > honest.facts.real_work => {
+                Classification::ContestedRefusal
+            }
             SilentHigherClaim { .. } if stored_work > honest.facts.real_work && has_eligible_claim => {
-                Judgement::ContestedRefusal
+                Classification::ContestedRefusal
             }
             CloseRace { .. } | HeaderBudget | SilentHigherClaim { .. } if refusal.has_close_race() => {
-                Judgement::ContestedRefusal
+                Classification::ContestedRefusal
             }
             SilentHigherClaim { .. } | NoReadyPeer | FutureChain { .. } | StaleChain { .. }
                 if refusal.has_heavier_chain() =>
             {
-                Judgement::ContestedRefusal
+                Classification::ContestedRefusal
             }
-            StaleChain { .. } if refusal.is_stale() => Judgement::StaleRefusal,
-            TooFewPeers { .. } if refusal.is_minority() => Judgement::MinorityRefusal,
-            _ if is_overdue && refusal.is_minority() => Judgement::MinorityRefusal,
+            StaleChain { .. } if refusal.is_stale() => Classification::StaleRefusal,
+            TooFewPeers { .. } if refusal.is_minority() => Classification::MinorityRefusal,
+            _ if is_overdue && refusal.is_minority() => Classification::MinorityRefusal,
             SilentHigherClaim { .. } if refusal.is_blocked(ROUND_TIMEOUT - RETRY_INTERVAL) => {
-                Judgement::UnservedClaimRefusal
+                Classification::UnservedClaimRefusal
             }
             _ if is_overdue && has_widened && refusal.is_blocked(SLOW_ROUND_DURATION) => {
-                Judgement::UnservedClaimRefusal
+                Classification::UnservedClaimRefusal
             }
-            _ if is_overdue && refusal.has_only_slow_claimants() => Judgement::SlowPeerRefusal,
-            _ => Judgement::NeedlessRefusal,
+            _ if is_overdue && refusal.has_only_slow_claimants() => Classification::SlowPeerRefusal,
+            _ => Classification::NeedlessRefusal,
         }
     }
 }

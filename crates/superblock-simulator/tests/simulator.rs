@@ -8,7 +8,7 @@ use superblock_chain::{ChainView, MemoryChain};
 use superblock_client::sync::{HEADER_BUDGET, PeerOutcome, UndecidedReason};
 use superblock_proof::Prover;
 use superblock_simulator::{
-    HonestFault, HonestFaultKind, Judgement, MachinePlan, Oracle, PeerRecord, PeerRole, ReplyFilter,
+    Classification, HonestFault, HonestFaultKind, MachinePlan, Oracle, PeerRecord, PeerRole, ReplyFilter,
     SimulatedPeer, SyncPlan, SyncSetup, Trial,
     experiments::{
         audit_bound::run_audit_bound,
@@ -42,10 +42,10 @@ fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
     let total = report.sum_syncs();
     assert_eq!(report.count_violations(), 0, "{report}");
     assert_eq!(report.syncs.len(), Strategy::ALL.len());
-    assert!(total.get_count(Judgement::HonestTip) > 2000, "{report}");
-    assert!(10 * total.get_count(Judgement::ContestedRefusal) < 2560 - total.eclipsed_count, "{report}");
-    assert!(total.get_count(Judgement::NeedlessRefusal) <= 5, "{report}");
-    assert!(20 * total.get_count(Judgement::EclipsedRefusal) < 2560, "{report}");
+    assert!(total.get_count(Classification::HonestTip) > 2000, "{report}");
+    assert!(10 * total.get_count(Classification::ContestedRefusal) < 2560 - total.eclipsed_count, "{report}");
+    assert!(total.get_count(Classification::NeedlessRefusal) <= 5, "{report}");
+    assert!(20 * total.get_count(Classification::EclipsedRefusal) < 2560, "{report}");
     for (strategy, tallies) in report.forks.iter().filter(|(strategy, _)| strategy.has_adoptable_fork()) {
         assert!(tallies.values().any(|tally| tally.control_count > 0), "no {strategy} can win: {report}");
     }
@@ -53,7 +53,7 @@ fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
     assert!(report.draw_plot().unwrap().contains("plain rule, superblock-fork"));
 }
 
-fn assert_judgement(trial_index: u64, sync_index: u64, expected: Judgement) {
+fn assert_classification(trial_index: u64, sync_index: u64, expected: Classification) {
     let options = ReplayOptions {
         experiment: ReplayedExperiment::Forks,
         seed: 1,
@@ -68,12 +68,12 @@ fn assert_judgement(trial_index: u64, sync_index: u64, expected: Judgement) {
 
 #[test]
 fn a_sync_with_two_close_races_at_once_ends() {
-    assert_judgement(105, 81, Judgement::ContestedRefusal);
+    assert_classification(105, 81, Classification::ContestedRefusal);
 }
 
 #[test]
 fn a_source_without_a_listed_signing_key_is_not_asked_to_relay_its_own_claim() {
-    assert_judgement(266, 23, Judgement::HonestTip);
+    assert_classification(266, 23, Classification::HonestTip);
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn a_random_policy_adopts_tips_and_no_wrong_one() {
     };
     let report = run_forks(&options, &ProgressBar::hidden());
     assert_eq!(report.count_violations(), 0, "{report}");
-    assert!(report.sum_syncs().get_count(Judgement::HonestTip) > 100, "{report}");
+    assert!(report.sum_syncs().get_count(Classification::HonestTip) > 100, "{report}");
 }
 
 #[test]
@@ -195,7 +195,7 @@ fn build_fork_trial() -> Trial {
 }
 
 #[test]
-fn the_judge_finds_a_planted_lighter_tip_under_either_promise() {
+fn the_classifier_finds_a_planted_lighter_tip_under_either_promise() {
     let trial = build_fork_trial();
     let overload = Some(HonestFault {
         kind: HonestFaultKind::Overload,
@@ -203,42 +203,42 @@ fn the_judge_finds_a_planted_lighter_tip_under_either_promise() {
         duration: Duration::ZERO,
     });
     for (fault, fork_count, silent_count, expected) in [
-        (None, 31, 0, Judgement::WrongTip),
-        (overload, 11, 0, Judgement::UnsupportedTip),
-        (overload, 12, 0, Judgement::OverruledClaim),
-        (overload, 17, 12, Judgement::UnsupportedTip),
-        (overload, 18, 11, Judgement::OverruledClaim),
+        (None, 31, 0, Classification::WrongTip),
+        (overload, 11, 0, Classification::UnsupportedTip),
+        (overload, 12, 0, Classification::OverruledClaim),
+        (overload, 17, 12, Classification::UnsupportedTip),
+        (overload, 18, 11, Classification::OverruledClaim),
     ] {
         let sync = plant_lighter_tip(&trial, fault, fork_count, silent_count);
         let record = sync.setup.run_sync();
-        let judgement = sync.judge_adoption(&record, trial.adversaries[0].facts[0].tip);
+        let classification = sync.classify_adoption(&record, trial.adversaries[0].facts[0].tip);
         assert_eq!(
-            judgement, expected,
+            classification, expected,
             "{fault:?} with {fork_count} supporters and {silent_count} silent peers"
         );
-        assert_eq!(sync.judge_adoption(&record, trial.honest.facts.tip), Judgement::HonestTip);
+        assert_eq!(sync.classify_adoption(&record, trial.honest.facts.tip), Classification::HonestTip);
     }
 
     let sync = plant_lighter_tip(&trial, overload, 12, 0);
     let mut record = sync.setup.run_sync();
-    assert_eq!(sync.judge_sync(&record), Judgement::OverruledClaim);
+    assert_eq!(sync.classify_sync(&record), Classification::OverruledClaim);
     for exchange in &mut record.peers[0].exchanges {
         (exchange.end_time, exchange.is_answered) = (exchange.start_time + Duration::from_secs(4), true);
     }
-    assert_eq!(sync.judge_sync(&record), Judgement::EarlyOverruling);
+    assert_eq!(sync.classify_sync(&record), Classification::EarlyOverruling);
     record.peers[1].claims.retain(|delivered| delivered.request_time < Duration::from_secs(5));
-    assert_eq!(sync.judge_sync(&record), Judgement::UnsupportedTip, "one supporter is not fresh");
+    assert_eq!(sync.classify_sync(&record), Classification::UnsupportedTip, "one supporter is not fresh");
 }
 
 #[test]
-fn the_judge_does_not_take_the_word_of_the_client() {
+fn the_classifier_does_not_take_the_word_of_the_client() {
     let trial = build_fork_trial();
     let mut sync = plant_lighter_tip(&trial, None, 31, 0);
     sync.setup.peers[0] = SimulatedPeer::new_silent();
     let record = sync.setup.run_sync();
     assert_eq!(
-        (record.outcome.peers[0].outcome, sync.judge_sync(&record)),
-        (PeerOutcome::Silent, Judgement::WrongTip)
+        (record.outcome.peers[0].outcome, sync.classify_sync(&record)),
+        (PeerOutcome::Silent, Classification::WrongTip)
     );
     assert_eq!(sync.count_blamed_honest_peers(&record), 0);
     sync.setup.peers[0] = SimulatedPeer::from_prover(&build_false_claim(&trial.honest.prover, 100, 2.0));
@@ -258,30 +258,34 @@ fn plan_sync(trial: &Trial, hostile_peers: Vec<SimulatedPeer>, honest_count: usi
 }
 
 #[test]
-fn the_judge_exempts_no_remembered_peer_and_no_replica() {
+fn the_classifier_exempts_no_remembered_peer_and_no_replica() {
     let trial = build_fork_trial();
     let (lagging, honest_tip) = (&trial.stored_chains[0], trial.honest.facts.tip);
     let mut plan = plan_sync(&trial, vec![SimulatedPeer::from_prover(&lagging.prover); 8], 0);
     let mut record = plan.setup.run_sync();
-    assert_eq!(plan.judge_adoption(&record, lagging.facts.tip), Judgement::UnopposedTip);
+    assert_eq!(plan.classify_adoption(&record, lagging.facts.tip), Classification::UnopposedTip);
 
     plan.setup.peers[0].replicas.push(SimulatedPeer::from_prover(&trial.honest.prover));
     plan.roles[0] = PeerRole::Honest([lagging.facts.tip, honest_tip].map(MachinePlan::new).into());
-    assert_eq!(plan.judge_adoption(&record, lagging.facts.tip), Judgement::LaggingReplica);
+    assert_eq!(plan.classify_adoption(&record, lagging.facts.tip), Classification::LaggingReplica);
     record.peers[0].claims.iter_mut().for_each(|delivered| delivered.claim.is_ready = false);
-    assert_eq!(plan.judge_adoption(&record, lagging.facts.tip), Judgement::WrongTip, "an unasked replica");
+    assert_eq!(
+        plan.classify_adoption(&record, lagging.facts.tip),
+        Classification::WrongTip,
+        "an unasked replica"
+    );
 
     plan.setup.peers[0].is_remembered = true;
     plan.roles[0] = PeerRole::new_honest(honest_tip);
     record.peers[0].claims.clear();
-    assert_eq!(plan.judge_adoption(&record, lagging.facts.tip), Judgement::WrongTip, "an asked peer");
+    assert_eq!(plan.classify_adoption(&record, lagging.facts.tip), Classification::WrongTip, "an asked peer");
 
     record.peers[0] = PeerRecord::default();
-    assert_eq!(plan.judge_adoption(&record, lagging.facts.tip), Judgement::UnsupportedSkip);
+    assert_eq!(plan.classify_adoption(&record, lagging.facts.tip), Classification::UnsupportedSkip);
 }
 
 #[test]
-fn the_judge_excuses_each_refusal_only_by_its_own_cause() {
+fn the_classifier_justifies_each_refusal_only_by_its_own_cause() {
     use UndecidedReason::*;
     let trial = build_fork_trial();
     let reasons = [
@@ -296,45 +300,46 @@ fn the_judge_excuses_each_refusal_only_by_its_own_cause() {
         Deadline,
         Suspended,
     ];
-    let list_excused_codes = |hostile_peers, honest_count| {
+    let list_justified_codes = |hostile_peers, honest_count| {
         let plan = plan_sync(&trial, hostile_peers, honest_count);
         let record = plan.setup.run_sync();
-        let excused =
-            reasons.iter().filter(|reason| plan.judge_refusal(&record, reason) != Judgement::NeedlessRefusal);
-        Vec::from_iter(excused.map(UndecidedReason::get_code)).join(" ")
+        let justified = reasons
+            .iter()
+            .filter(|reason| plan.classify_refusal(&record, reason) != Classification::NeedlessRefusal);
+        Vec::from_iter(justified.map(UndecidedReason::get_code)).join(" ")
     };
     let forger = SimulatedPeer::from_prover(&build_false_claim(&trial.honest.prover, 100, 2.0));
     let staller = forger.clone().withhold_data_from(Duration::ZERO);
-    assert_eq!(list_excused_codes(vec![forger], 7), "");
-    assert_eq!(list_excused_codes(vec![staller.clone()], 12), "");
-    assert_eq!(list_excused_codes(vec![staller], 11), "silent_higher_claim deadline");
-    assert_eq!(list_excused_codes(vec![SimulatedPeer::new_silent(); 4], 5), "");
-    assert_eq!(list_excused_codes(vec![SimulatedPeer::new_silent(); 4], 4), "too_few_peers deadline");
+    assert_eq!(list_justified_codes(vec![forger], 7), "");
+    assert_eq!(list_justified_codes(vec![staller.clone()], 12), "");
+    assert_eq!(list_justified_codes(vec![staller], 11), "silent_higher_claim deadline");
+    assert_eq!(list_justified_codes(vec![SimulatedPeer::new_silent(); 4], 5), "");
+    assert_eq!(list_justified_codes(vec![SimulatedPeer::new_silent(); 4], 4), "too_few_peers deadline");
 }
 
 #[test]
-fn the_judge_accepts_an_eclipse_only_after_the_sample_was_widened() {
+fn the_classifier_accepts_an_eclipse_only_after_the_sample_was_widened() {
     let plan = plan_sync(&build_fork_trial(), vec![SimulatedPeer::new_unreachable(); 12], 0);
     let mut record = plan.setup.run_sync();
-    assert_eq!(plan.judge_refusal(&record, &UndecidedReason::Deadline), Judgement::EclipsedRefusal);
+    assert_eq!(plan.classify_refusal(&record, &UndecidedReason::Deadline), Classification::EclipsedRefusal);
     record.peers[11] = PeerRecord::default();
-    assert_eq!(plan.judge_refusal(&record, &UndecidedReason::Deadline), Judgement::NeedlessRefusal);
+    assert_eq!(plan.classify_refusal(&record, &UndecidedReason::Deadline), Classification::NeedlessRefusal);
 }
 
 #[test]
-fn the_judge_accepts_a_saturated_link_only_with_a_queue_and_at_the_deadline() {
+fn the_classifier_accepts_a_saturated_link_only_with_a_queue_and_at_the_deadline() {
     let plan = plan_sync(&build_fork_trial(), Vec::new(), 8);
     let mut record = plan.setup.run_sync();
     for (junk_seconds, queue_seconds, elapsed_seconds, expected) in [
-        (41, 4, 45, Judgement::SaturatedLinkRefusal),
-        (40, 4, 45, Judgement::NeedlessRefusal),
-        (41, 3, 45, Judgement::NeedlessRefusal),
-        (41, 4, 44, Judgement::NeedlessRefusal),
+        (41, 4, 45, Classification::SaturatedLinkRefusal),
+        (40, 4, 45, Classification::NeedlessRefusal),
+        (41, 3, 45, Classification::NeedlessRefusal),
+        (41, 4, 44, Classification::NeedlessRefusal),
     ] {
         record.peers[0].junk_byte_count = junk_seconds * plan.setup.link_bits_per_second as usize / 8;
         [record.longest_queue_delay, record.elapsed] =
             [queue_seconds, elapsed_seconds].map(Duration::from_secs);
-        assert_eq!(plan.judge_refusal(&record, &UndecidedReason::Deadline), expected);
+        assert_eq!(plan.classify_refusal(&record, &UndecidedReason::Deadline), expected);
     }
 }
 

@@ -122,7 +122,7 @@ impl Exchanges {
     }
 
     /// Starts a round of `requests` to the idle `peer`.
-    pub(crate) fn ask(&mut self, peer: usize, requests: Vec<Request>) {
+    pub(crate) fn start_requests(&mut self, peer: usize, requests: Vec<Request>) {
         let round =
             Round { tip: self.protocol.rounds[&peer].tip, requests: requests.into(), ..Round::default() };
         self.start_round(self.exchanges[&peer].endpoint, Carrier::Stream, round);

@@ -23,7 +23,7 @@ pub(crate) struct SimpleHandler<F> {
 impl<F: FnMut(usize, &Claim, Response) -> Step> QueryHandler for SimpleHandler<F> {
     fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { peer, claim, response, .. }: Answer) {
         match (self.on_response)(peer, &claim, response) {
-            Step::Ask(request) => exchanges.ask(peer, vec![request]),
+            Step::Ask(request) => exchanges.start_requests(peer, vec![request]),
             Step::FinishPeer => exchanges.close(peer),
             Step::FinishAll => exchanges.close_all(),
         }

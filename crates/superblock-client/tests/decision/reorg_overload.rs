@@ -60,13 +60,13 @@ fn no_client_that_has_heard_the_new_branch_adopts_the_abandoned_one() {
         let setup = SyncSetup { seed, loss_probability: 0.02, ..SyncSetup::new(&HONEST, peers) };
         let plan = SyncPlan { setup, roles, chains: chains.clone() };
         let record = plan.setup.run_sync();
-        let judgement = plan.judge_sync(&record);
-        assert!(!judgement.is_violation(), "seed {seed}: {judgement}");
+        let classification = plan.classify_sync(&record);
+        assert!(!classification.is_violation(), "seed {seed}: {classification}");
 
         let mut claims = record.peers.iter().flat_map(|peer| &peer.claims);
         let has_heard_new_branch = claims.any(|delivered| delivered.compute_tip() == HONEST.tip());
         let is_abandoned = record.outcome.result.is_ok_and(|adopted| adopted.tip() == abandoned.tip());
-        assert!(!(has_heard_new_branch && is_abandoned), "seed {seed}: {judgement}");
+        assert!(!(has_heard_new_branch && is_abandoned), "seed {seed}: {classification}");
         overlap_count += usize::from(has_heard_new_branch);
         // A sync that ends before the reorg is the control: the abandoned branch can win.
         control_count += usize::from(is_abandoned);

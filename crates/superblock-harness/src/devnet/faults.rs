@@ -63,8 +63,8 @@ impl DevnetNode {
     /// While the log is blocked, every write to the node's standard output or error blocks.
     pub(crate) fn set_log_blocked(&self, is_blocked: bool) -> anyhow::Result<()> {
         match &self.log_pipe {
-            Some(pipe) if is_blocked => pipe.block()?,
-            Some(pipe) => pipe.unblock(),
+            Some(pipe) if is_blocked => pipe.block_writes()?,
+            Some(pipe) => pipe.unblock_writes(),
             None => anyhow::ensure!(!is_blocked, "the node's log has no pipe to block"),
         }
         Ok(())

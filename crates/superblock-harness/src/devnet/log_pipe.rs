@@ -41,14 +41,14 @@ impl LogPipe {
     }
 
     /// Stops reading and fills the pipe with zero bytes, so that the node's next write blocks.
-    pub(super) fn block(&self) -> io::Result<()> {
+    pub(super) fn block_writes(&self) -> io::Result<()> {
         *self.is_blocked.0.lock() = true;
         let mut writer = self.clone_writer()?;
         thread::spawn(move || writer.write_all(&vec![0; PADDING_BYTES]));
         Ok(())
     }
 
-    pub(super) fn unblock(&self) {
+    pub(super) fn unblock_writes(&self) {
         *self.is_blocked.0.lock() = false;
         self.is_blocked.1.notify_one();
     }
@@ -56,6 +56,6 @@ impl LogPipe {
 
 impl Drop for LogPipe {
     fn drop(&mut self) {
-        self.unblock();
+        self.unblock_writes();
     }
 }

@@ -221,7 +221,7 @@ impl Exchange<'_> {
     fn deliver_response(&self, response: PeerResponse) -> Result<(), Violation> {
         let pending = self.sent_requests.lock().pop_front();
         let pending = pending
-            .filter(|pending| pending.request.accepts(&response))
+            .filter(|pending| pending.request.accepts_response(&response))
             .ok_or(Violation::UnexpectedResponse)?;
         *self.last_response_time.lock() = Instant::now();
         let mut latency = self.peer.latency.lock();

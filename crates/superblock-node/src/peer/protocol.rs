@@ -231,7 +231,7 @@ impl PeerRequest {
     pub const TIME: Self = Self::Hashes(Vec::new());
 
     /// Returns whether `response` has the type and the length that this request permits.
-    pub(super) fn accepts(&self, response: &PeerResponse) -> bool {
+    pub(super) fn accepts_response(&self, response: &PeerResponse) -> bool {
         match (self, response) {
             (_, PeerResponse::Unavailable) => true,
             (Self::Hashes(heights), PeerResponse::Hashes(hashes)) => hashes.len() == heights.len(),

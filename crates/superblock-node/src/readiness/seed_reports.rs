@@ -40,7 +40,7 @@ impl TimeSample {
         i128::from(local.unix_seconds) - i128::from(self.unix_seconds) - i128::from(elapsed_seconds)
     }
 
-    fn confirms(self, local: Self) -> bool {
+    fn confirms_time(self, local: Self) -> bool {
         self.compute_skew_seconds(local).unsigned_abs() <= CLOCK_TOLERANCE.as_secs().into()
             && local.instant <= self.instant + CONFIRMATION_LIFETIME
     }
@@ -114,7 +114,8 @@ impl SeedReports {
     pub fn record_time(&mut self, key: PublicKey, sample: TimeSample, local: TimeSample) {
         if let Some(report) = self.reports.get_mut(&key) {
             report.latest_sample = Some(sample);
-            report.confirming_sample = sample.confirms(local).then_some(sample).or(report.confirming_sample);
+            report.confirming_sample =
+                sample.confirms_time(local).then_some(sample).or(report.confirming_sample);
         } else {
             self.discovered_samples.retain(|_, older| local.instant <= older.instant + REPORT_LIFETIME);
             self.discovered_samples.insert(key, sample);
@@ -148,7 +149,11 @@ impl SeedReports {
     /// that disagree in one direction with samples no older than `maximum_age`.
     fn compare_clocks(&self, local: TimeSample, maximum_age: Duration) -> (usize, Vec<i128>) {
         let (confirming, others): (Vec<_>, Vec<_>) = self.reports.values().partition(|report| {
-            report.latest_sample.iter().chain(&report.confirming_sample).any(|sample| sample.confirms(local))
+            report
+                .latest_sample
+                .iter()
+                .chain(&report.confirming_sample)
+                .any(|sample| sample.confirms_time(local))
         });
         let samples = others.iter().filter_map(|report| report.latest_sample);
         let (ahead, behind): (Vec<_>, Vec<_>) = samples
@@ -171,7 +176,7 @@ impl SeedReports {
             .values()
             .filter(|sample| local.instant <= sample.instant + REPORT_LIFETIME);
         let (confirming, others): (Vec<&TimeSample>, Vec<_>) =
-            samples.partition(|sample| sample.confirms(local));
+            samples.partition(|sample| sample.confirms_time(local));
         confirming.len() > others.len() + 1
     }
 

@@ -155,7 +155,8 @@ async fn unrepairable_segment_delays_no_other_repair_merge_or_index() {
     let backup = fs::read(&lost_path).unwrap();
     fs::remove_file(&lost_path).unwrap();
     let peer = TestNode::start(&mine_branch(&chain, 100, 0, 1, "prefix"), &[]).await;
-    let node = setup.configure(|config| config.network.peers = vec![peer.address().clone()]).start().await;
+    let node =
+        setup.change_config(|config| config.network.peers = vec![peer.address().clone()]).start().await;
     wait_for_damage_report(&node, &lost_path).await;
 
     flip_bit_silently(&repairable_path);
@@ -191,7 +192,7 @@ async fn scrub_and_merges_beside_a_miner_report_no_damage() {
     let chain = create_chain(3000, 0);
     let setup = NodeSetup::with_segment_length(&chain, &[], 5);
     let miner = Some(MinerConfig { block_interval: Some(Duration::from_millis(20)) });
-    let node = setup.configure(|config| config.miner = miner).start().await;
+    let node = setup.change_config(|config| config.miner = miner).start().await;
     let metrics = node.node.handle().metrics();
     wait_until("segments are merged", || {
         metrics.segment_count.get() <= Limits::default().segment_count as i64

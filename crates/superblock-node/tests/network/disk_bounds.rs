@@ -23,7 +23,7 @@ async fn assert_unproven_blocks_are_bounded(extend: fn(&MemoryChain, u64) -> Mem
     let empty_chain = create_chain(0, 4000);
     let light_chain = extend(&empty_chain, 3000);
     let chain = extend(&light_chain, 1000);
-    let setup = NodeSetup::new(&empty_chain, &[]).configure(|config| {
+    let setup = NodeSetup::new(&empty_chain, &[]).change_config(|config| {
         (config.network.minimum_work, config.peers.unproven_payload_limit) = (get_tip(&chain).work, 1);
     });
     let node = setup.start().await;
@@ -47,8 +47,9 @@ async fn stalled_inbound_forks_share_one_fork_of_disk_and_do_not_block_an_outbou
     const STALL_HEIGHT: u64 = 9000;
     let chain = create_chain(12_000, 10);
     let mine_fork = |label: &str| mine_branch(&chain, 0, chain.tip_height() + 1, BLOCK_INTERVAL, label);
-    let setup = NodeSetup::with_segment_length(&chain, &[], 1 << 18)
-        .configure(|config| (config.peers.inbound_staging_limit, config.peers.timeout) = (0, 10 * TIMEOUT));
+    let setup = NodeSetup::with_segment_length(&chain, &[], 1 << 18).change_config(|config| {
+        (config.peers.inbound_staging_limit, config.peers.timeout) = (0, 10 * TIMEOUT)
+    });
     let node = setup.start().await;
     let count_segments = || {
         let files = list_files(&node.setup.config.data_directory).into_iter();

@@ -112,7 +112,7 @@ impl NodeSetup {
         paths.find(|path| path.file_name().unwrap().to_string_lossy().starts_with(&prefix)).unwrap()
     }
 
-    pub fn configure(mut self, change: impl FnOnce(&mut NodeConfig)) -> Self {
+    pub fn change_config(mut self, change: impl FnOnce(&mut NodeConfig)) -> Self {
         change(&mut self.config);
         self
     }

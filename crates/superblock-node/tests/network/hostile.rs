@@ -89,7 +89,7 @@ async fn wrong_body_bans_a_seed() {
         response => Some(response),
     });
     let honest = TestNode::start(&chain, &[]).await;
-    let node = TestNode::start(&chain, &[&seed.listen().await, honest.address()]).await;
+    let node = TestNode::start(&chain, &[&seed.start_listener().await, honest.address()]).await;
     wait_until("the seed is penalized", || node.count_penalties() > 0).await;
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
     assert_eq!((node.count_penalties(), node.count_outbound_peers()), (1, 1));
@@ -181,8 +181,8 @@ async fn unproven_claim_does_not_keep_a_node_syncing() {
     let chain = create_chain(100, 100);
     let silent = ScriptedPeer::new(&extend_chain(&chain, 50)).inflate_claim().filter_responses(|_, _| None);
     let honest = TestNode::start(&chain, &[]).await;
-    let setup = NodeSetup::new(&chain, &[&silent.listen().await, honest.address()]);
-    let node = setup.configure(|config| config.peers.timeout = 2 * TIMEOUT).start().await;
+    let setup = NodeSetup::new(&chain, &[&silent.start_listener().await, honest.address()]);
+    let node = setup.change_config(|config| config.peers.timeout = 2 * TIMEOUT).start().await;
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
 }
 
@@ -208,7 +208,7 @@ async fn one_honest_seed_outweighs_seven_hostile_seeds() {
     let honest = TestNode::start(&chain, &[]).await;
     let mut setup = NodeSetup::new(&old_chain, &[honest.address()]);
     for peer in hostile_peers {
-        setup.config.network.peers.push(peer.listen().await);
+        setup.config.network.peers.push(peer.start_listener().await);
     }
     assert_eq!(setup.start().await.wait_for_ready_tip().await, get_tip(&chain));
 }
@@ -238,7 +238,7 @@ async fn protocol_violations_are_penalized() {
 #[tokio::test]
 async fn a_message_flood_is_read_at_the_rate_limit() {
     let chain = create_chain(10, 0);
-    let setup = NodeSetup::new(&chain, &[]).configure(|config| config.peers.timeout = TIMEOUT);
+    let setup = NodeSetup::new(&chain, &[]).change_config(|config| config.peers.timeout = TIMEOUT);
     let (node, start_time) = (setup.start().await, Instant::now());
     let mut link = ScriptedPeer::new(&chain).connect(node.address()).await;
     for _ in 0..2 * 4096 {
@@ -254,7 +254,7 @@ async fn a_message_flood_is_read_at_the_rate_limit() {
 #[tokio::test]
 async fn inbound_peers_are_bounded_and_cannot_exclude_a_new_peer() {
     let chain = create_chain(10, 10);
-    let setup = NodeSetup::new(&chain, &[]).configure(|config| {
+    let setup = NodeSetup::new(&chain, &[]).change_config(|config| {
         (config.peers.inbound_limit, config.peers.timeout) = (4, Duration::from_secs(3600));
     });
     let (node, peer, mut links) = (setup.start().await, ScriptedPeer::new(&chain), Vec::new());

@@ -61,7 +61,7 @@ async fn transaction_crosses_two_hops_to_the_miner_and_its_block_returns() {
     let start_node = async |seeds: &[_], miner| {
         let setup = NodeSetup::new(&chain, seeds);
         setup
-            .configure(|config| (config.peers.is_discovery_enabled, config.miner) = (false, miner))
+            .change_config(|config| (config.peers.is_discovery_enabled, config.miner) = (false, miner))
             .start()
             .await
     };
@@ -85,15 +85,17 @@ async fn orphaned_transaction_is_mined_again() {
     let (transaction, chain) = (build_transaction("orphaned", 11), extend_chain(&trunk, 2));
     node.submit_chain(&chain).await;
     assert_eq!(node.find_transaction(&transaction), None);
-    let _miner =
-        NodeSetup::new(&chain, &[node.address()]).configure(|config| config.miner = FAST_MINER).start().await;
+    let _miner = NodeSetup::new(&chain, &[node.address()])
+        .change_config(|config| config.miner = FAST_MINER)
+        .start()
+        .await;
     wait_until("the transaction is confirmed", || node.find_transaction(&transaction) > Some(12)).await;
 }
 
 #[tokio::test]
 async fn miner_fills_a_timestamp_gap_with_valid_blocks() {
     let (chain, start_time) = (create_chain(10, 3000), get_unix_time());
-    let miner = NodeSetup::new(&chain, &[]).configure(|config| config.miner = FAST_MINER).start().await;
+    let miner = NodeSetup::new(&chain, &[]).change_config(|config| config.miner = FAST_MINER).start().await;
     let validator = TestNode::start(&chain, &[miner.address()]).await;
     let read_timestamp =
         || validator.node.handle().load_snapshot().view().read_tip().unwrap().header.timestamp;
@@ -107,7 +109,7 @@ async fn discovered_peers_carry_blocks_after_the_seed_stops() {
     let (seed, mut nodes) = (TestNode::start(&chain, &[]).await, Vec::new());
     for index in 0..6 {
         let setup =
-            NodeSetup::new(&chain, &[seed.address()]).configure(|config| config.peers.outbound_limit = 7);
+            NodeSetup::new(&chain, &[seed.address()]).change_config(|config| config.peers.outbound_limit = 7);
         let node = setup.start().await;
         wait_until("the node has dialled all earlier ones", || node.count_outbound_peers() > index).await;
         nodes.push(node);
@@ -126,8 +128,8 @@ async fn partitioned_node_stops_vouching_and_adopts_the_heavier_side() {
     let seed = TestNode::start(&trunk, &[]).await;
     let link = Link::new(LinkProfile::default(), 1);
     let proxy = LinkProxy::start(seed.address().clone(), link, Duration::ZERO).await.unwrap();
-    let setup =
-        NodeSetup::new(&trunk, &[proxy.peer()]).configure(|config| config.peers.is_discovery_enabled = false);
+    let setup = NodeSetup::new(&trunk, &[proxy.peer()])
+        .change_config(|config| config.peers.is_discovery_enabled = false);
     let node = setup.start().await;
     node.wait_for_chain(&trunk).await;
 
@@ -145,7 +147,7 @@ async fn node_below_the_minimum_work_is_not_ready() {
     let chain = create_chain(100, 10);
     let longer_chain = extend_chain(&chain, 10);
     let setup = NodeSetup::new(&chain, &[])
-        .configure(|config| config.network.minimum_work = get_tip(&longer_chain).work);
+        .change_config(|config| config.network.minimum_work = get_tip(&longer_chain).work);
     let node = setup.start().await;
     assert!(!node.is_ready());
     node.submit_chain(&longer_chain).await;

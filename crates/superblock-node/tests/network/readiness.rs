@@ -43,7 +43,9 @@ impl TestNode {
 /// Starts one node without seeds for each clock offset.
 async fn start_seeds(chain: &MemoryChain, offsets_seconds: impl IntoIterator<Item = i64>) -> Vec<TestNode> {
     join_all(offsets_seconds.into_iter().map(|offset_seconds| {
-        NodeSetup::new(chain, &[]).configure(|config| config.clock_offset_seconds = offset_seconds).start()
+        NodeSetup::new(chain, &[])
+            .change_config(|config| config.clock_offset_seconds = offset_seconds)
+            .start()
     }))
     .await
 }
@@ -66,7 +68,7 @@ async fn miner_with_a_wrong_clock_reports_it_and_mines_only_after_its_correction
     for offset_seconds in [48 * HOUR_SECONDS, 9 * HOUR_SECONDS, -HOUR_SECONDS] {
         let setup = NodeSetup::new(&chain, &list_addresses(&seeds));
         let miner = setup
-            .configure(|config| (config.miner, config.clock_offset_seconds) = (MINER, offset_seconds))
+            .change_config(|config| (config.miner, config.clock_offset_seconds) = (MINER, offset_seconds))
             .start()
             .await;
         miner.wait_for_fault(Problem::ClockSkew).await;
@@ -103,7 +105,7 @@ async fn all_seeds_decide_about_the_clock_and_not_the_connected_ones() {
     let (wrong_seeds, correct_seeds) =
         (start_seeds(&chain, [HOUR_SECONDS; 4]).await, start_seeds(&chain, [0; 6]).await);
     // The only outbound connection stays with a wrong seed.
-    let setup = NodeSetup::new(&chain, &[wrong_seeds[0].address()]).configure(|config| {
+    let setup = NodeSetup::new(&chain, &[wrong_seeds[0].address()]).change_config(|config| {
         (config.peers.outbound_limit, config.peers.rotation_interval, config.miner) =
             (1, 100 * TIMEOUT, MINER);
     });
@@ -123,8 +125,10 @@ async fn miner_continues_on_a_tip_at_the_drift_limit() {
     let follower = TestNode::start(&trunk, &[]).await;
     let future_chain = mine_future_chain(&trunk, MAXIMUM_CLOCK_DRIFT.as_secs());
     follower.submit_chain(&future_chain).await;
-    let miner =
-        NodeSetup::new(&trunk, &[follower.address()]).configure(|config| config.miner = MINER).start().await;
+    let miner = NodeSetup::new(&trunk, &[follower.address()])
+        .change_config(|config| config.miner = MINER)
+        .start()
+        .await;
     wait_until("the follower has new blocks", || follower.get_tip().height >= future_chain.tip_height() + 3)
         .await;
     assert_eq!((follower.count_penalties(), miner.count_penalties()), (0, 0));
@@ -133,10 +137,11 @@ async fn miner_continues_on_a_tip_at_the_drift_limit() {
 #[tokio::test]
 async fn miner_continues_beside_a_seed_whose_chain_is_days_ahead() {
     let trunk = create_chain(100, 0);
-    let future_seed = ScriptedPeer::new(&mine_future_chain(&trunk, 48 * HOUR_SECONDS as u64)).listen().await;
+    let future_seed =
+        ScriptedPeer::new(&mine_future_chain(&trunk, 48 * HOUR_SECONDS as u64)).start_listener().await;
     let seeds = start_seeds(&trunk, [0; 2]).await;
     let addresses = [list_addresses(&seeds), vec![&future_seed]].concat();
-    let miner = NodeSetup::new(&trunk, &addresses).configure(|config| config.miner = MINER).start().await;
+    let miner = NodeSetup::new(&trunk, &addresses).change_config(|config| config.miner = MINER).start().await;
     wait_until("the miner has deferred blocks", || miner.has_problem(Problem::FutureBlocks)).await;
     miner.wait_for_mined_blocks(3).await;
     assert!(miner.get_tip_timestamp() <= get_unix_time() + MAXIMUM_CLOCK_DRIFT.as_secs());
@@ -166,7 +171,7 @@ async fn ready_node_that_falls_behind_its_seeds_reports_it() {
     let trunk = mine_future_chain(&create_chain(100, 0), 6000);
     let seeds = start_seeds(&trunk, [0; 3]).await;
     let setup = NodeSetup::new(&trunk, &list_addresses(&seeds));
-    let node = setup.configure(|config| config.clock_offset_seconds = -1000).start().await;
+    let node = setup.change_config(|config| config.clock_offset_seconds = -1000).start().await;
     node.wait_for_chain(&trunk).await;
     let chain = mine_future_chain(&trunk, MAXIMUM_CLOCK_DRIFT.as_secs());
     join_all(seeds.iter().map(|seed| seed.submit_chain(&chain))).await;
@@ -181,9 +186,9 @@ async fn false_claims_of_most_seeds_only_cause_a_warning() {
     let honest = TestNode::start(&chain, &[]).await;
     let hostile_peer =
         ScriptedPeer::new(&extend_chain(&chain, 50)).inflate_claim().filter_responses(|_, _| None);
-    let liars = join_all((0..6).map(|_| hostile_peer.clone().listen())).await;
+    let liars = join_all((0..6).map(|_| hostile_peer.clone().start_listener())).await;
     let setup = NodeSetup::new(&chain, &Vec::from_iter(liars.iter().chain([honest.address()])));
-    let node = setup.configure(|config| config.peers.timeout = 2 * TIMEOUT).start().await;
+    let node = setup.change_config(|config| config.peers.timeout = 2 * TIMEOUT).start().await;
     node.wait_for_chain(&chain).await;
     wait_until("the node has surveyed its seeds", || {
         assert!(node.is_ready());
@@ -202,6 +207,6 @@ async fn node_with_an_old_tip_gets_ready_while_most_seeds_are_paused() {
             PeerAddress::new(KeyPair::generate().public_key(), listener.local_addr().unwrap())
         }));
     let setup = NodeSetup::new(&chain, &Vec::from_iter(paused_seeds.iter().chain(list_addresses(&seeds))));
-    let node = setup.configure(|config| config.peers.minority_timeout = 100 * TIMEOUT).start().await;
+    let node = setup.change_config(|config| config.peers.minority_timeout = 100 * TIMEOUT).start().await;
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
 }

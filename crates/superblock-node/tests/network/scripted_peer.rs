@@ -49,7 +49,7 @@ impl ScriptedPeer {
     }
 
     /// Accepts nodes' outbound connections until the test ends.
-    pub async fn listen(self) -> PeerAddress {
+    pub async fn start_listener(self) -> PeerAddress {
         let (address, server) = self.create_player().bind_listener().await.unwrap();
         tokio::spawn(server);
         address

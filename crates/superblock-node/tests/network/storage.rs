@@ -41,7 +41,7 @@ async fn corrupt_history_is_repaired_before_the_node_is_ready() {
 async fn a_block_is_unavailable_and_not_unknown_while_a_repair_is_pending() {
     let setup = NodeSetup::new(&create_chain(2 * SEGMENT_BLOCK_COUNT, 0), &[]);
     corrupt_segment(&setup, SEGMENT_BLOCK_COUNT + 1);
-    let node = setup.configure(|config| config.http_address = Some(config.listen_address)).start().await;
+    let node = setup.change_config(|config| config.http_address = Some(config.listen_address)).start().await;
     let url = format!("http://{}/v1/blocks/5", node.node.http_address().unwrap());
     let result = ureq::get(url).config().proxy(None).timeout_global(Some(TIMEOUT)).build().call();
     assert!(matches!(result, Err(ureq::Error::StatusCode(503))), "{result:?}");

@@ -25,7 +25,7 @@ const MINIMUM_COST_RATIO: f64 = 0.5;
 /// The promised honest work per hash of the adversary for which a phone is locked out: about three.
 const MAXIMUM_LOCKOUT_RATIO: f64 = 3.5;
 /// The ranks of the plans that are varied and mined again. The first ones may owe theirs to luck.
-const FINALIST_RANKS: [usize; 10] = [0, 1, 2, 4, 7, 11, 17, 26, 40, 60];
+const BEST_PLAN_RANKS: [usize; 10] = [0, 1, 2, 4, 7, 11, 17, 26, 40, 60];
 const GENERATION_COUNT: u64 = 4;
 
 /// Describes a search.
@@ -115,11 +115,12 @@ fn search_plans(
 ) -> anyhow::Result<Vec<Trial>> {
     let (victims, mut trials) = (list_victims(), Vec::new());
     for _ in 0..GENERATION_COUNT {
-        let parents: Vec<_> = Goal::VARIANTS.iter().flat_map(|goal| list_finalists(*goal, &trials)).collect();
+        let parents: Vec<_> =
+            Goal::VARIANTS.iter().flat_map(|goal| list_best_plans(*goal, &trials)).collect();
         let draw_plan = |_| {
             let plan = Plan::draw(technique, &**world.honest.view(), random);
             let parent = parents.choose(random).filter(|_| random.random());
-            (parent.map_or(plan, |parent| parent.plan.cross(plan, random)), random.random())
+            (parent.map_or(plan, |parent| parent.plan.apply_crossover(plan, random)), random.random())
         };
         let plans: Vec<(Plan, u64)> = (0..plan_count.div_ceil(GENERATION_COUNT)).map(draw_plan).collect();
         let gains = plans.par_iter().map(|(plan, seed)| world.run_trial(plan, &victims, *seed));
@@ -131,7 +132,7 @@ fn search_plans(
 }
 
 /// Returns plans with high yields for `goal`.
-fn list_finalists(goal: Goal, trials: &[Trial]) -> Vec<Optimum> {
+fn list_best_plans(goal: Goal, trials: &[Trial]) -> Vec<Optimum> {
     let finalists = trials.iter().map(|&(plan, victim, gain)| Optimum {
         ratio: goal.compute_yield(&[gain]),
         plan,
@@ -140,7 +141,7 @@ fn list_finalists(goal: Goal, trials: &[Trial]) -> Vec<Optimum> {
     let mut finalists: Vec<_> = finalists.filter(|finalist| finalist.ratio > 0.0).collect();
     finalists.sort_by(|first, second| second.ratio.total_cmp(&first.ratio));
     finalists.dedup_by_key(|finalist| finalist.plan);
-    FINALIST_RANKS.iter().filter_map(|rank| finalists.get(*rank).copied()).collect()
+    BEST_PLAN_RANKS.iter().filter_map(|rank| finalists.get(*rank).copied()).collect()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, VariantArray)]
@@ -173,7 +174,7 @@ fn find_optimum(
     repeat_count: u64,
     first_seed: u64,
 ) -> anyhow::Result<Option<Optimum>> {
-    let mut finalists = list_finalists(goal, trials);
+    let mut finalists = list_best_plans(goal, trials);
     for Optimum { ratio, plan, victim } in &mut finalists {
         let run_trial = |index| Ok(world.run_trial(plan, &[*victim], first_seed.wrapping_add(index))?[0]);
         let gains = (0..repeat_count).into_par_iter().map(run_trial).collect::<anyhow::Result<Vec<_>>>()?;

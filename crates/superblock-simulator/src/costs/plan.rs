@@ -101,7 +101,7 @@ impl Plan {
     }
 
     /// Returns this plan with about a quarter of its parts taken from `other`.
-    pub fn cross(mut self, other: Self, random: &mut impl Rng) -> Self {
+    pub fn apply_crossover(mut self, other: Self, random: &mut impl Rng) -> Self {
         let factor = random.random_range(0.7..1.4);
         for part in (0..8).filter(|_| random.random_bool(0.25)) {
             match part {

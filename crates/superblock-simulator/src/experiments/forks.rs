@@ -10,7 +10,7 @@ use superblock_testkit::adversary::Strategy;
 use tracing::{debug, error};
 
 use crate::{
-    Judgement, MeasuredAdversary, SimulatedPeer, SyncPlan, SyncRecord, SyncSetup, Trial,
+    Classification, MeasuredAdversary, SimulatedPeer, SyncPlan, SyncRecord, SyncSetup, Trial,
     plan::FIRST_PEER_COUNT, watchdog::watch_sync,
 };
 
@@ -49,7 +49,8 @@ pub struct ForkTally {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct SyncTally {
     /// The syncs, by how they ended.
-    pub judgement_counts: BTreeMap<Judgement, u64>,
+    #[serde(rename = "judgement_counts")]
+    pub classification_counts: BTreeMap<Classification, u64>,
     /// The syncs in which no asked honest machine was ready and timely.
     pub eclipsed_count: u64,
     /// The syncs whose draw skipped a remembered peer.
@@ -86,8 +87,8 @@ pub struct ForksReport {
     pub syncs: BTreeMap<Strategy, SyncTally>,
     /// The forks, by their strategy and then by the exponent of the power of two at or below their depth.
     pub forks: BTreeMap<Strategy, BTreeMap<u32, ForkTally>>,
-    /// The refusals, by the client's reason and then by the oracle's judgement.
-    pub refusals: BTreeMap<&'static str, BTreeMap<Judgement, u64>>,
+    /// The refusals, by the client's reason and then by the oracle's classification.
+    pub refusals: BTreeMap<&'static str, BTreeMap<Classification, u64>>,
     /// The honest machines whose claims were overruled, by their planned fault.
     pub overruled_faults: BTreeMap<String, u64>,
     /// The first findings of each kind.
@@ -104,14 +105,14 @@ impl ForkTally {
 }
 
 impl SyncTally {
-    /// Returns the number of syncs that ended with `judgement`.
-    pub fn get_count(&self, judgement: Judgement) -> u64 {
-        self.judgement_counts.get(&judgement).copied().unwrap_or(0)
+    /// Returns the number of syncs that ended with `classification`.
+    pub fn get_count(&self, classification: Classification) -> u64 {
+        self.classification_counts.get(&classification).copied().unwrap_or(0)
     }
 
     fn add_tally(&mut self, other: &Self) {
-        for (judgement, count) in &other.judgement_counts {
-            *self.judgement_counts.entry(*judgement).or_default() += count;
+        for (classification, count) in &other.classification_counts {
+            *self.classification_counts.entry(*classification).or_default() += count;
         }
         self.eclipsed_count += other.eclipsed_count;
         self.skipping_count += other.skipping_count;
@@ -160,7 +161,8 @@ impl ForksReport {
     /// Returns the number of broken promises, blamed honest peers and panics.
     pub fn count_violations(&self) -> u64 {
         let total = self.sum_syncs();
-        let counts = total.judgement_counts.iter().filter(|(judgement, _)| judgement.is_violation());
+        let counts =
+            total.classification_counts.iter().filter(|(classification, _)| classification.is_violation());
         counts.map(|(_, count)| count).sum::<u64>() + total.blamed_honest_count
     }
 
@@ -185,8 +187,8 @@ impl ForksReport {
             }
         }
         for (reason, counts) in other.refusals {
-            for (judgement, count) in counts {
-                *self.refusals.entry(reason).or_default().entry(judgement).or_default() += count;
+            for (classification, count) in counts {
+                *self.refusals.entry(reason).or_default().entry(classification).or_default() += count;
             }
         }
         for (fault, count) in other.overruled_faults {
@@ -196,53 +198,55 @@ impl ForksReport {
         self
     }
 
-    /// Adds one sync, whose `record` is `None` if it panicked, and returns its judgement.
+    /// Adds one sync, whose `record` is `None` if it panicked, and returns its classification.
     fn add_sync(
         &mut self,
         trial: &Trial,
         sync: &SyncPlan,
         record: Option<&SyncRecord>,
         finding: Finding,
-    ) -> Judgement {
-        let judgement = record.map_or(Judgement::Panic, |record| sync.judge_sync(record));
-        let mut tally = SyncTally { judgement_counts: [(judgement, 1)].into(), ..SyncTally::default() };
-        let mut kind = judgement.to_string();
+    ) -> Classification {
+        let classification = record.map_or(Classification::Panic, |record| sync.classify_sync(record));
+        let mut tally =
+            SyncTally { classification_counts: [(classification, 1)].into(), ..SyncTally::default() };
+        let mut kind = classification.to_string();
         if let Some(record) = record {
             tally.eclipsed_count = sync.is_eclipsed(record).into();
             tally.skipping_count = (sync.count_skipped_peers(record) > 0).into();
             tally.blamed_honest_count = sync.count_blamed_honest_peers(record) as u64;
             tally.deep_adoption_count =
-                (judgement == Judgement::HeavierFork && is_deep_adoption(trial, record)).into();
+                (classification == Classification::HeavierFork && is_deep_adoption(trial, record)).into();
             tally.maximum_header_count = record.outcome.header_count;
             tally.maximum_byte_count = record.count_bytes();
-            if let (Judgement::OverruledClaim, Ok(adopted)) = (judgement, &record.outcome.result) {
+            if let (Classification::OverruledClaim, Ok(adopted)) = (classification, &record.outcome.result) {
                 for fault in sync.list_overruled_faults(record, adopted.tip()) {
                     let name = fault.map_or("link".to_owned(), |kind| kind.to_string());
                     *self.overruled_faults.entry(name).or_default() += 1;
                 }
             }
             if let Err(reason) = &record.outcome.result {
-                *self.refusals.entry(reason.get_code()).or_default().entry(judgement).or_default() += 1;
+                *self.refusals.entry(reason.get_code()).or_default().entry(classification).or_default() += 1;
                 kind = format!("{kind} ({})", reason.get_code());
             }
         }
-        if judgement.is_violation() || tally.blamed_honest_count > 0 {
+        if classification.is_violation() || tally.blamed_honest_count > 0 {
             error!(trial = finding.trial, sync = finding.sync, kind, tally.blamed_honest_count, "violation");
         } else if matches!(
-            judgement,
-            Judgement::NeedlessRefusal | Judgement::OverruledClaim | Judgement::LaggingReplica
+            classification,
+            Classification::NeedlessRefusal | Classification::OverruledClaim | Classification::LaggingReplica
         ) {
             debug!(trial = finding.trial, sync = finding.sync, kind, "notable sync");
         }
         if tally.blamed_honest_count > 0 {
             self.add_findings("blamed_honest_peer".to_owned(), [finding.clone()]);
         }
-        if judgement.is_violation() || (judgement == Judgement::NeedlessRefusal && !trial.uses_random_policy)
+        if classification.is_violation()
+            || (classification == Classification::NeedlessRefusal && !trial.uses_random_policy)
         {
             self.add_findings(kind, [finding]);
         }
         self.syncs.entry(trial.strategy).or_default().add_tally(&tally);
-        judgement
+        classification
     }
 }
 

@@ -12,18 +12,18 @@ use super::{
     compute_fraction,
     forks::{ForkTally, ForksReport, SyncTally},
 };
-use crate::Judgement;
+use crate::Classification;
 
-const REFUSALS: [Judgement; 9] = [
-    Judgement::ContestedRefusal,
-    Judgement::EclipsedRefusal,
-    Judgement::UnservedClaimRefusal,
-    Judgement::MinorityRefusal,
-    Judgement::StaleRefusal,
-    Judgement::SlowPeerRefusal,
-    Judgement::SaturatedLinkRefusal,
-    Judgement::SuspendedRefusal,
-    Judgement::NeedlessRefusal,
+const REFUSALS: [Classification; 9] = [
+    Classification::ContestedRefusal,
+    Classification::EclipsedRefusal,
+    Classification::UnservedClaimRefusal,
+    Classification::MinorityRefusal,
+    Classification::StaleRefusal,
+    Classification::SlowPeerRefusal,
+    Classification::SaturatedLinkRefusal,
+    Classification::SuspendedRefusal,
+    Classification::NeedlessRefusal,
 ];
 
 fn sum_tallies<'a>(tallies: impl IntoIterator<Item = &'a ForkTally>) -> ForkTally {
@@ -33,21 +33,21 @@ fn sum_tallies<'a>(tallies: impl IntoIterator<Item = &'a ForkTally>) -> ForkTall
 }
 
 fn format_sync_row(name: String, tally: &SyncTally) -> [String; 15] {
-    let format_count = |judgement| tally.get_count(judgement).to_string();
+    let format_count = |classification| tally.get_count(classification).to_string();
     [
         name,
-        tally.judgement_counts.values().sum::<u64>().to_string(),
-        format_count(Judgement::WrongTip),
-        format_count(Judgement::UnsupportedTip),
-        format_count(Judgement::EarlyOverruling),
-        format_count(Judgement::UnsupportedSkip),
+        tally.classification_counts.values().sum::<u64>().to_string(),
+        format_count(Classification::WrongTip),
+        format_count(Classification::UnsupportedTip),
+        format_count(Classification::EarlyOverruling),
+        format_count(Classification::UnsupportedSkip),
         tally.blamed_honest_count.to_string(),
-        format_count(Judgement::HonestTip),
-        format_count(Judgement::HeavierFork),
-        format_count(Judgement::OverruledClaim),
-        format_count(Judgement::UnopposedTip),
-        REFUSALS.iter().map(|judgement| tally.get_count(*judgement)).sum::<u64>().to_string(),
-        format_count(Judgement::NeedlessRefusal),
+        format_count(Classification::HonestTip),
+        format_count(Classification::HeavierFork),
+        format_count(Classification::OverruledClaim),
+        format_count(Classification::UnopposedTip),
+        REFUSALS.iter().map(|classification| tally.get_count(*classification)).sum::<u64>().to_string(),
+        format_count(Classification::NeedlessRefusal),
         tally.maximum_header_count.to_string(),
         tally.maximum_byte_count.div_ceil(1000).to_string(),
     ]
@@ -181,9 +181,9 @@ impl fmt::Display for ForksReport {
         writeln!(
             formatter,
             "Adopted tips of a lagging replica, whose peer had a heavier one: {}.",
-            total.get_count(Judgement::LaggingReplica)
+            total.get_count(Classification::LaggingReplica)
         )?;
-        writeln!(formatter, "Panics and spins: {}.", total.get_count(Judgement::Panic))?;
+        writeln!(formatter, "Panics and spins: {}.", total.get_count(Classification::Panic))?;
         for (kind, findings) in &self.findings {
             let findings: Vec<String> = findings
                 .iter()

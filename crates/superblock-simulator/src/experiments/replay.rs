@@ -160,7 +160,7 @@ fn describe_peer(text: &mut String, plan: &SyncPlan, record: &SyncRecord, index:
 pub fn describe_sync(options: ReplayOptions) -> anyhow::Result<String> {
     let plan = with_default(NoSubscriber::new(), || build_plan(options))?;
     let (setup, record) = (&plan.setup, plan.setup.run_sync());
-    let mut text = format!("judgement: {} after {:?}\n", plan.judge_sync(&record), record.elapsed);
+    let mut text = format!("judgement: {} after {:?}\n", plan.classify_sync(&record), record.elapsed);
     writeln!(
         text,
         "result: {:?}",

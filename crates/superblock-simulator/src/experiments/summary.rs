@@ -6,7 +6,7 @@ use serde::Serialize;
 use superblock_client::sync::HEADER_BUDGET;
 use superblock_testkit::{percentile::compute_percentiles, table::format_markdown_table};
 
-use crate::{Judgement, SyncRecord, phone::SyncRun};
+use crate::{Classification, SyncRecord, phone::SyncRun};
 
 /// The limit on the 99th percentile of the headers of a sync.
 const HEADER_TARGET: f64 = 600.0;
@@ -16,7 +16,7 @@ const FAILURE_INDEX_LIMIT: usize = 3;
 #[derive(Clone, Copy)]
 pub(super) struct Outcome {
     index: usize,
-    judgement: Judgement,
+    classification: Classification,
     is_wrong: bool,
     refusal_code: Option<&'static str>,
     value: f64,
@@ -27,18 +27,19 @@ impl Outcome {
         let Some(record) = record else {
             return Self {
                 index,
-                judgement: Judgement::Panic,
+                classification: Classification::Panic,
                 is_wrong: true,
                 refusal_code: None,
                 value: 0.0,
             };
         };
-        let judgement = plan.judge_sync(record);
+        let classification = plan.classify_sync(record);
         let refusal_code = record.outcome.result.as_ref().err().map(|reason| reason.get_code());
         let is_expected =
-            judgement == Judgement::HonestTip || refusal_code.is_some() || plan.is_eclipsed(record);
-        let is_wrong = !is_expected || judgement.is_violation() || plan.count_blamed_honest_peers(record) > 0;
-        Self { index, judgement, is_wrong, refusal_code, value: measure_value(record) }
+            classification == Classification::HonestTip || refusal_code.is_some() || plan.is_eclipsed(record);
+        let is_wrong =
+            !is_expected || classification.is_violation() || plan.count_blamed_honest_peers(record) > 0;
+        Self { index, classification, is_wrong, refusal_code, value: measure_value(record) }
     }
 }
 
@@ -53,7 +54,7 @@ pub struct OutcomeSummary {
     pub refusal_counts: BTreeMap<&'static str, usize>,
     /// The refusals without a real close race or a really heavier chain.
     pub uncontested_refusal_count: usize,
-    /// The refusals that no cause excuses.
+    /// The refusals that no cause justifies.
     pub needless_refusal_count: usize,
     /// The indexes of the first wrong tips, and then of the first needless refusals.
     pub failure_indexes: Vec<usize>,
@@ -76,10 +77,12 @@ impl OutcomeSummary {
         for outcome in &outcomes {
             let Some(code) = outcome.refusal_code else { continue };
             *refusal_counts.entry(code).or_default() += 1;
-            uncontested_refusal_count += usize::from(outcome.judgement != Judgement::ContestedRefusal);
+            uncontested_refusal_count +=
+                usize::from(outcome.classification != Classification::ContestedRefusal);
         }
         let wrong = outcomes.iter().filter(|outcome| outcome.is_wrong);
-        let needless = outcomes.iter().filter(|outcome| outcome.judgement == Judgement::NeedlessRefusal);
+        let needless =
+            outcomes.iter().filter(|outcome| outcome.classification == Classification::NeedlessRefusal);
         let failures = wrong.clone().chain(needless.clone()).take(FAILURE_INDEX_LIMIT);
         Self {
             sync_count: outcomes.len(),
@@ -159,12 +162,12 @@ mod tests {
 
     #[test]
     fn one_needless_refusal_fails_a_row_of_delay_or_partition() {
-        for (judgement, expected) in
-            [(Judgement::ContestedRefusal, false), (Judgement::NeedlessRefusal, true)]
+        for (classification, expected) in
+            [(Classification::ContestedRefusal, false), (Classification::NeedlessRefusal, true)]
         {
             let refusal = Outcome {
                 index: 0,
-                judgement,
+                classification,
                 is_wrong: false,
                 refusal_code: Some("close_race"),
                 value: 1.0,

@@ -166,7 +166,7 @@ impl<'a, 'b> Schedule<'a, 'b> {
             self.peers[position].late_time =
                 if requests.is_empty() { Duration::MAX } else { exchanges.get_hedge_time() };
             if !requests.is_empty() {
-                exchanges.ask(index, requests);
+                exchanges.start_requests(index, requests);
             } else if is_finished(self) {
                 exchanges.close(index);
             }

@@ -13,7 +13,7 @@ use super::{DeliveredClaim, HonestFaultKind, PeerRole, SyncPlan, SyncRecord, pla
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
-pub enum Judgement {
+pub enum Classification {
     /// The client adopted an honest node's tip, which is lighter than no honest claim.
     HonestTip,
     /// The client adopted a fully mined hostile chain, which is lighter than no honest claim.
@@ -58,10 +58,10 @@ pub enum Judgement {
     Panic,
 }
 
-impl Judgement {
+impl Classification {
     /// Returns whether the client broke a rule.
     pub fn is_violation(self) -> bool {
-        use Judgement::*;
+        use Classification::*;
         matches!(self, WrongTip | UnsupportedTip | EarlyOverruling | UnsupportedSkip | Panic)
     }
 }
@@ -119,8 +119,8 @@ impl SyncPlan {
     }
 
     /// Classifies the adoption of `tip` at the end of `record`.
-    pub fn judge_adoption(&self, record: &SyncRecord, tip: BlockReference) -> Judgement {
-        let Some(adopted) = self.chains.find_chain(&tip.hash) else { return Judgement::WrongTip };
+    pub fn classify_adoption(&self, record: &SyncRecord, tip: BlockReference) -> Classification {
+        let Some(adopted) = self.chains.find_chain(&tip.hash) else { return Classification::WrongTip };
         let adoption = Adoption {
             tip: adopted.get_credited_tip(),
             suffix_length: self.setup.consensus.suffix_length(),
@@ -143,23 +143,23 @@ impl SyncPlan {
         let mut honest_machines =
             self.roles.iter().filter(|role| role.is_honest()).flat_map(PeerRole::list_machines);
         if verdict.keeps_first_promise() != Some(true) || adopted.facts.real_work < stored_work {
-            Judgement::WrongTip
+            Classification::WrongTip
         } else if verdict.keeps_second_promise() != Some(true) {
-            Judgement::UnsupportedTip
+            Classification::UnsupportedTip
         } else if is_any_answering {
-            Judgement::EarlyOverruling
+            Classification::EarlyOverruling
         } else if verdict.keeps_skipping_rule() != Some(true) {
-            Judgement::UnsupportedSkip
+            Classification::UnsupportedSkip
         } else if !verdict.heavier_tips.is_empty() {
-            Judgement::OverruledClaim
+            Classification::OverruledClaim
         } else if peers.iter().any(|peer| peer.is_honest && peer.is_timely) {
-            Judgement::LaggingReplica
+            Classification::LaggingReplica
         } else if honest_machines.any(|machine| [machine.initial_tip, machine.final_tip].contains(&tip)) {
-            Judgement::HonestTip
+            Classification::HonestTip
         } else if adopted.facts.is_fully_mined && !self.is_eclipsed(record) {
-            Judgement::HeavierFork
+            Classification::HeavierFork
         } else {
-            Judgement::UnopposedTip
+            Classification::UnopposedTip
         }
     }
 
@@ -188,10 +188,10 @@ impl SyncPlan {
     }
 
     /// Classifies `record`, the result of this plan.
-    pub fn judge_sync(&self, record: &SyncRecord) -> Judgement {
+    pub fn classify_sync(&self, record: &SyncRecord) -> Classification {
         match &record.outcome.result {
-            Ok(adopted) => self.judge_adoption(record, adopted.tip()),
-            Err(reason) => self.judge_refusal(record, reason),
+            Ok(adopted) => self.classify_adoption(record, adopted.tip()),
+            Err(reason) => self.classify_refusal(record, reason),
         }
     }
 }
