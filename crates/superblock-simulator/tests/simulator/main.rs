@@ -1,0 +1,6 @@
+//! The simulator and its experiments.
+
+mod classification;
+mod experiments;
+mod network;
+mod population;

@@ -1,0 +1,41 @@
+//! Many phones against nodes of finite capacity.
+
+use indicatif::ProgressBar;
+use superblock_simulator::experiments::population::{PopulationCase, PopulationOptions, run_population};
+
+/// Returns the share of the offered load that is verified during `phase`, and whether every sync verifies in the end.
+fn run_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool) -> (f64, bool) {
+    let options = PopulationOptions {
+        seed: 1,
+        cases: vec![case],
+        phases: vec![phase],
+        scale: 50,
+        has_relays,
+        direct_peer_count: 8,
+    };
+    let report = run_population(&options, &ProgressBar::hidden());
+    let row = &report.rows[0];
+    println!("{report}");
+    assert!(row.sync_count > 300 && row.wrong_tip_count == 0);
+    (row.verified_rate / f64::from(row.offered_rate), row.verified_count == row.sync_count)
+}
+
+#[test]
+fn relays_carry_an_overload_that_collapses_the_network_without_them() {
+    let [with_relays, control] =
+        [true, false].map(|has_relays| run_phase(PopulationCase::Overload, (18_000, 10), has_relays));
+    assert!(matches!((with_relays, control), ((0.6.., true), (..0.2, _))));
+}
+
+#[test]
+fn every_sync_of_a_burst_of_five_times_the_capacity_verifies() {
+    assert!(run_phase(PopulationCase::Burst, (60_000, 2), true).1);
+}
+
+#[test]
+fn power_losses_a_fork_and_hostile_sources_cause_no_collapse() {
+    use PopulationCase::*;
+    for (case, phase) in [(PowerLoss, (6000, 15)), (Fork, (2500, 10)), (HostileSources, (8000, 8))] {
+        assert!(matches!(run_phase(case, phase, true), (0.6.., true)));
+    }
+}
