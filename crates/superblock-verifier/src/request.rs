@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use superblock_chain::Work;
 use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, OpeningRequest, ProofError, Segment};
 use superblock_wire::{
     Request, Response, encode,
@@ -13,8 +14,6 @@ use superblock_wire::{
 
 use crate::{Evidence, Tip, TipIndex, WrongReply};
 
-/// The samples of a round's first opening. They expose most liars, and bound what a wrong reply costs.
-const FIRST_OPENING_POINT_COUNT: usize = 12;
 /// Covers a claim with its details.
 const MAXIMUM_CLAIM_BYTES: usize = 256;
 /// Covers an interlink of 129 entries, or a history path, with the other fields of its message.
@@ -48,7 +47,9 @@ pub struct Round {
     pub prefix_sizes: BTreeSet<u64>,
     /// The heights to open.
     pub heights: BTreeSet<u64>,
-    /// Whether to request only as many prefixes, heights and samples as one small opening has.
+    /// The unanswered samples that belong in the first opening. If it has none, the lowest do.
+    pub first_points: BTreeSet<Work>,
+    /// Whether to request only the first opening.
     pub is_abridged: bool,
     /// The part of the proof.
     pub proof: Option<ProofRange>,
@@ -176,13 +177,13 @@ fn take_front<T>(values: &mut Vec<T>, limit: usize) -> Vec<T> {
     values.drain(..limit.min(values.len())).collect()
 }
 
-/// The first opening has samples from the whole range, and the others have neighbouring ones, which share nodes.
+/// The openings after the first have neighbouring samples, which share nodes.
 fn list_openings(tip: &Tip, round: &Round) -> Vec<Question> {
     let mut points = tip.unanswered_points.clone();
     points.sort_unstable();
-    let (stride, mut positions) = (points.len().div_ceil(FIRST_OPENING_POINT_COUNT), 0..);
-    let mut work_points: Vec<_> =
-        points.extract_if(.., |_| positions.next().is_some_and(|position| position % stride == 0)).collect();
+    let has_selection = points.iter().any(|point| round.first_points.contains(point));
+    let is_first = |point: &mut Work| !has_selection || round.first_points.contains(point);
+    let mut work_points: Vec<_> = points.extract_if(.., is_first).take(MAXIMUM_OPENED_BLOCKS).collect();
     let prefix_sizes = round.prefix_sizes.range(..=tip.block.height).copied();
     let mut prefix_sizes: Vec<_> =
         prefix_sizes.filter(|size| *size > 0 && !tip.prefix_roots.contains_key(size)).collect();

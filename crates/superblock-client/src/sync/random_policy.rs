@@ -128,6 +128,14 @@ impl RandomPolicy {
         let round = Round {
             prefix_sizes,
             heights,
+            first_points: state
+                .evidence()
+                .get_tip(tip)
+                .unanswered_points()
+                .iter()
+                .copied()
+                .filter(|point| point % 4 == 0)
+                .collect(),
             is_abridged: random.random(),
             proof: random.random_bool(0.3).then_some(range),
             needs_ancestry: random.random(),

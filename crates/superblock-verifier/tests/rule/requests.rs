@@ -44,7 +44,7 @@ fn nothing_is_requested_twice_or_beyond_a_tip() {
         heights: values.into(),
         proof: Some(ProofRange { after_height: 0, header_limit: u16::MAX }),
         needs_ancestry: true,
-        is_abridged: false,
+        ..Round::default()
     };
     let expected = OpeningRequest {
         prefix_sizes: values[1..4].to_vec(),
@@ -56,7 +56,7 @@ fn nothing_is_requested_twice_or_beyond_a_tip() {
 }
 
 #[test]
-fn the_first_opening_has_twelve_spread_samples_and_none_exceeds_a_nodes_limits() {
+fn the_first_opening_has_the_selected_samples_and_none_exceeds_a_nodes_limits() {
     for (is_abridged, expected) in
         [(false, &[(64, 20, 12), (6, 0, 32), (0, 10, 4)][..]), (true, &[(64, 20, 12)])]
     {
@@ -67,6 +67,7 @@ fn the_first_opening_has_twelve_spread_samples_and_none_exceeds_a_nodes_limits()
         let round = Round {
             prefix_sizes: (1..=70).collect(),
             heights: (1..=30).collect(),
+            first_points: points.iter().copied().step_by(4).chain([1]).collect(),
             is_abridged,
             ..Round::default()
         };
