@@ -42,12 +42,16 @@ impl SampleLog {
         points
     }
 
-    /// Returns the number of points that are uniform over the work after `fork_work`.
+    /// Returns the points that are uniform over the work after `fork_work`.
+    pub fn list_points_after(&self, fork_work: Work) -> impl Iterator<Item = Work> {
+        let samples =
+            self.samples.iter().filter(move |(start_work, point)| (*start_work..*point).contains(&fork_work));
+        samples.map(|(_, point)| *point)
+    }
+
+    /// Returns the number of those points.
     pub fn count_samples_after(&self, fork_work: Work) -> usize {
-        self.samples
-            .iter()
-            .filter(|(start_work, point)| *start_work <= fork_work && fork_work < *point)
-            .count()
+        self.list_points_after(fork_work).count()
     }
 
     /// Returns how many more points to draw after `fork_work`, so that a tip that has this fork

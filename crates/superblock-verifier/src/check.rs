@@ -181,9 +181,10 @@ impl Evidence {
         let Some(proof) = tip.proof() else { return false };
         let (fork_point, difficulty) =
             (winner.find_common_header(proof).to_reference(), compute_recent_difficulty(consensus, winner));
-        let unanswered_count = tip.unanswered_points.iter().filter(|point| **point > fork_point.work).count();
+        let points = Vec::from_iter(tip.samples.list_points_after(fork_point.work));
+        let unanswered_count = tip.unanswered_points.iter().filter(|point| points.contains(point)).count();
         let is_credible = proof.compute_fork_level(fork_point.height) == 0
-            || tip.count_samples_after(&fork_point) >= FORK_SAMPLE_COUNT + unanswered_count;
+            || points.len() >= FORK_SAMPLE_COUNT + unanswered_count;
         let headers = proof.get_headers_after(fork_point.height);
         let score =
             compute_limited_score(consensus, headers, tip.block.work - fork_point.work, 2 * difficulty);

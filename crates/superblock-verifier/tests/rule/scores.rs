@@ -75,3 +75,14 @@ fn a_proof_with_a_gap_has_no_veto_until_eight_samples_after_the_fork_point_are_a
         assert_eq!(is_vetoed(&driver, &heavier, &winner), expected);
     }
 }
+
+#[test]
+fn unanswered_samples_of_a_later_range_do_not_remove_a_veto() {
+    let [winner, heavier] =
+        [mine_fork_point().mine_blocks(25), mine_fork_point().start_branch(2).mine_blocks(200)]
+            .map(Miner::build_chain);
+    let mut driver = start_sync(&heavier, &winner);
+    driver.fetch_samples(&heavier, FORK_HEIGHT, 8);
+    driver.draw_samples(&heavier, FORK_HEIGHT + 1, 50);
+    assert!(is_vetoed(&driver, &heavier, &winner));
+}
