@@ -31,15 +31,19 @@ impl Body {
     }
 
     pub(super) fn insert_chunk(&mut self, Chunk { body_length, offset, bytes }: &Chunk) -> Insertion {
+        let is_probe = bytes.is_empty() && *offset == 0 && *body_length > 0;
         let is_aligned = offset.is_multiple_of(CHUNK_LENGTH)
             && offset < body_length
             && bytes.len() == CHUNK_LENGTH.min(body_length - offset) as usize;
-        if is_aligned && self.bytes.is_empty() {
+        let is_first = self.bytes.is_empty();
+        if is_first && (is_aligned || is_probe) {
             self.bytes = vec![0; *body_length as usize];
             self.missing_chunks = (1 << body_length.div_ceil(CHUNK_LENGTH)) - 1;
         }
         let bit = 1 << (offset / CHUNK_LENGTH);
-        if !is_aligned || self.bytes.len() != *body_length as usize {
+        if is_probe {
+            return if is_first { Insertion::Partial } else { Insertion::Duplicate };
+        } else if !is_aligned || self.bytes.len() != *body_length as usize {
             return Insertion::Invalid;
         } else if self.missing_chunks & bit == 0 {
             return Insertion::Duplicate;

@@ -8,7 +8,7 @@ use superblock_wire::datagram::{ByteRange, CHUNK_LENGTH, Chunk, DatagramReply, D
 
 use super::{Action, Entry, Part, Protocol, RequestTable, body::Insertion};
 
-/// After this many flights, one that follows no reply asks for a single chunk. A machine that is merely
+/// After this many flights, one that follows no reply asks for at most one chunk. A machine that is merely
 /// slow answers every flight, and would fill the link with duplicates.
 const FULL_FLIGHT_COUNT: u32 = 1;
 
@@ -61,8 +61,10 @@ impl RequestTable {
         };
         for (index, (part, body)) in &entry.bodies {
             let range = body.find_missing_range();
-            let (offset, length) =
-                (range.start, if is_full { range.end - range.start } else { CHUNK_LENGTH });
+            // An empty chunk shows that the machine answers, and hardly any query fits in one chunk.
+            let is_probe = matches!(part, Part::Query(_)) && body.bytes.is_empty();
+            let length = if is_full { range.end - range.start } else { CHUNK_LENGTH * u32::from(!is_probe) };
+            let offset = range.start;
             send_datagram(Some(*index), &|tag| match part.clone() {
                 Part::Update { rounded_height, .. } => DatagramRequest::Data {
                     tag,
