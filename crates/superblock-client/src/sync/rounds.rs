@@ -9,7 +9,9 @@ use superblock_verifier::{
 use superblock_wire::{Request, message::SEGMENT_HEADER_LIMIT};
 
 use super::{
-    plan::{Plan, ProofExtent, Query, has_passed_screen},
+    plan::{
+        Plan, ProofExtent, Query, count_usual_headers, find_challenge, has_passed_screen, select_first_points,
+    },
     retry::is_in_flight,
     state::{Purpose, SyncState},
 };
@@ -28,17 +30,40 @@ pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
     state.cancel_requests(|state, id, purpose| {
         let Purpose::Round { tip, extent } = purpose else { return false };
         // A proof that the plan no longer asks for, as before a screen, costs too many headers.
+        let is_duplicate = extent >= Some(ProofExtent::Prefetch) && has_duplicate_proof(state, id, tip);
         let is_withdrawn = extent >= Some(ProofExtent::Prefetch)
             && plan.queries.get(&tip).is_some_and(|query| query.extent < Some(ProofExtent::Prefetch))
             && state.evidence().get_tip(tip).proof().is_none()
-            && !has_passed_screen(state.evidence().get_tip(tip));
-        is_withdrawn || is_redundant(state, id, tip)
+            && (extent == Some(ProofExtent::Prefetch) || !has_passed_screen(state.evidence().get_tip(tip)));
+        is_withdrawn || is_duplicate || is_redundant(state, id, tip)
     });
     let mut queries: Vec<_> = plan.queries.iter().collect();
     queries.sort_by_key(|(tip, _)| {
         (state.get_service(**tip), Reverse(state.evidence().get_tip(**tip).block().work))
     });
     queries.into_iter().for_each(|(tip, query)| open_tip_rounds(state, plan, *tip, query));
+}
+
+/// Returns whether the round `id` still asks for headers of a proof that is complete.
+fn has_duplicate_proof(state: &SyncState, id: RequestId, tip: TipIndex) -> bool {
+    let mut later_questions = state.verifier.list_questions(id).skip(1);
+    state.evidence().get_tip(tip).proof().is_some()
+        && later_questions.any(|request| matches!(request, Request::Proof { .. }))
+}
+
+/// Returns whether `tip` has unanswered samples, and one round to another peer than `peer` has them all.
+fn has_full_round(state: &SyncState, tip: TipIndex, peer: usize) -> bool {
+    let points = state.evidence().get_tip(tip).unanswered_points();
+    let has_point = |id, point| {
+        let mut questions = state.verifier.list_questions(id);
+        questions.any(
+            |request| matches!(request, Request::Opening(opening) if opening.work_points.contains(point)),
+        )
+    };
+    let mut rounds = state
+        .list_requests()
+        .filter(|(_, entry, purpose)| is_round_for(*purpose, tip) && entry.endpoint.peer != peer);
+    !points.is_empty() && rounds.any(|(id, ..)| points.iter().all(|point| has_point(id, point)))
 }
 
 /// Returns whether others have answered the round `id`, or have overtaken it in the proof.
@@ -131,6 +156,8 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
         matches!(purpose, Purpose::Round { .. }) && !state.get_machine(endpoint).is_slow
     };
     let machine_count = match machines.first().map(|(_, endpoint)| state.get_machine(*endpoint)) {
+        // A challenge is small, and its failure refutes a claimant.
+        _ if find_challenge(state.evidence(), tip).is_some() => usize::MAX,
         Some(best) if !best.is_slow && !best.answered_rounds.is_empty() => 1,
         // Each round has its own timeout, so a slow machine waits for what prompt ones will add to it.
         Some(best) if best.is_slow && list_timely_requests(state, plan).any(is_prompt_round) => 0,
@@ -147,17 +174,42 @@ fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Qu
         _ => purpose == Purpose::Claim(ClaimKind::FirstWithUpdate),
     });
     let extent = query.extent.filter(|extent| !is_downloading || *extent == ProofExtent::Suffix);
+    if let Some(challenge) = find_challenge(state.evidence(), tip) {
+        for endpoint in select_machines(state, plan, tip, false) {
+            state.open_round(endpoint, tip, &challenge, None, None);
+        }
+        return;
+    }
     let has_wrong_reply = count_refuted_claimants(state.evidence(), tip) > 0;
     for (position, endpoint) in
         select_machines(state, plan, tip, extent >= Some(ProofExtent::Prefetch)).into_iter().enumerate()
     {
         let answered_rounds = &state.get_machine(endpoint).answered_rounds;
+        // A few samples refute the further claimants of a liar. One that keeps answering them gets the whole round.
+        if state.get_machine(endpoint).is_slow
+            && answered_rounds.len() < 2
+            && has_full_round(state, tip, endpoint.peer)
+        {
+            let first_points = select_first_points(state.evidence().get_tip(tip), &query.round, true);
+            state.open_round(
+                endpoint,
+                tip,
+                &Round { first_points, is_abridged: true, ..Round::default() },
+                None,
+                None,
+            );
+            continue;
+        }
         let is_trial = has_wrong_reply && answered_rounds.is_empty();
         let is_crowded = answered_rounds.is_empty()
             && state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip)).count()
                 >= FULL_ROUND_LIMIT;
         let extent = extent.map(|extent| {
-            if is_crowded || (is_trial && extent == ProofExtent::Whole) { ProofExtent::Trial } else { extent }
+            if is_crowded || (is_trial && extent >= ProofExtent::Prefetch) {
+                ProofExtent::Trial
+            } else {
+                extent
+            }
         });
         let download_count = answered_rounds
             .iter()
@@ -165,8 +217,14 @@ fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Qu
             .count();
         let (proof, update) =
             extent.map(|extent| select_proof_range(state.evidence(), tip, extent, download_count)).unzip();
+        let is_abridged = (position > 0 && answered_rounds.is_empty()) || is_trial;
         let round = Round {
-            is_abridged: (position > 0 && answered_rounds.is_empty()) || is_trial,
+            first_points: select_first_points(
+                state.evidence().get_tip(tip),
+                &query.round,
+                is_abridged || state.get_machine(endpoint).is_slow,
+            ),
+            is_abridged,
             proof,
             needs_ancestry: query.round.needs_ancestry && !is_downloading,
             ..query.round.clone()
@@ -186,7 +244,9 @@ fn find_shared_height(evidence: &Evidence, tip: TipIndex) -> u64 {
     let heights = proven_tips.map(|other| {
         let is_near =
             |leader, rival| evidence.list_claims(rival).any(|claim| evidence.is_near(leader, claim));
-        match evidence.list_claims(other).next().is_some() && (is_near(tip, other) || is_near(other, tip)) {
+        match evidence.list_claims(other).next().is_some()
+            && (is_near(tip, other) || is_near(other, tip) || evidence.is_settled(tip, other))
+        {
             true => evidence.get_tip(other).block().height,
             false => evidence.locate_fork(tip, other).common_height,
         }
@@ -208,8 +268,8 @@ fn select_proof_range(
     let (after_height, suffix_length) = (consensus.get_stable_height(shared_height), parameters.k as u16 + 1);
     let before_height = headers.last().map_or(u64::MAX, |oldest| oldest.header.height);
     // A liar's long proof would leave too little of the budget for the honest one, so it waits for its screen.
-    let usual_count = parameters.m * (tip.block().height.max(1).ilog2() + 2) + parameters.k;
-    let whole_limit = if extent == ProofExtent::Prefetch { usual_count as u16 } else { u16::MAX };
+    let whole_limit =
+        if extent == ProofExtent::Prefetch { count_usual_headers(evidence, index) as u16 } else { u16::MAX };
     let (after_height, header_limit) = match (extent, download_count) {
         (ProofExtent::Suffix, _) => (0, suffix_length),
         (ProofExtent::Trial, _) => (0, TRIAL_HEADER_COUNT),

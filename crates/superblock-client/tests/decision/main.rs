@@ -6,6 +6,7 @@ mod cheap_chains;
 mod confirmations;
 mod connect_allowance;
 mod deep_forks;
+mod dispute_costs;
 mod extreme_options;
 mod fixture;
 mod header_budget;

@@ -15,6 +15,8 @@ pub(super) const SCREEN_SAMPLE_COUNT: usize = 12;
 pub(super) const FIRST_SAMPLE_COUNT: usize = 4;
 /// The further samples of a leader whose superblocks do not beat a rival's.
 const LOW_SCORE_SAMPLE_COUNT: usize = 64;
+/// The blocks by which an interpolation of work errs, besides a 16th of the distance, if the hash rate swings by a quarter daily.
+const INTERPOLATION_MARGIN: u64 = 128;
 
 /// Returns whether `tip` has answered all its samples, and at least those of one screen.
 pub(in crate::sync) fn has_passed_screen(tip: &Tip) -> bool {
@@ -78,11 +80,14 @@ impl Planner<'_> {
         proof: &Proof,
         requirement: &Requirement,
     ) -> Result<bool, UndecidedReason> {
-        let evidence = self.evidence;
+        let (evidence, requirement) = (self.evidence, &self.advance_start(proof, requirement));
         let mut gap = evidence.find_audit_gap(leader, proof, requirement).ok_or_else(|| {
             evidence.find_close_race(leader, requirement).unwrap_or(UndecidedReason::HeaderBudget)
         })?;
         let sample_count = evidence.count_missing_samples(leader, requirement);
+        if sample_count > 0 && gap != AuditGap::default() && !self.can_afford_audit(leader, requirement) {
+            return Ok(false);
+        }
         if !gap.draws.is_empty() && sample_count > 0 && self.has_low_score(proof, requirement) {
             let allowance =
                 OPTIONAL_HEADER_LIMIT.saturating_sub(evidence.estimate_headers(leader, requirement));
@@ -94,6 +99,22 @@ impl Planner<'_> {
             );
         }
         Ok(self.request_gap(leader, gap))
+    }
+
+    /// Returns `requirement` with a start just below the last common block, whose work is estimated until it has been
+    /// opened. That saves samples without a further round. If the estimate is too high, they do not count and are repeated.
+    fn advance_start(&self, proof: &Proof, requirement: &Requirement) -> Requirement {
+        let Requirement { mut start, rival, .. } = *requirement;
+        if let Some((_, common_height)) = rival
+            && let Some(next) = proof.get_headers_after(common_height).first().map(|next| next.header)
+            && common_height > start.height
+        {
+            let mean_work = next.work.saturating_sub(start.work) as f64 / (next.height - start.height) as f64;
+            let distance = (common_height - start.height).min(next.height - common_height);
+            let margin = distance.min(distance / 16 + INTERPOLATION_MARGIN);
+            start.work += ((common_height - start.height - margin) as f64 * mean_work) as Work;
+        }
+        Requirement { start, ..*requirement }
     }
 
     /// The comparison at the fork level: returns whether the leader's best argument fails to beat the

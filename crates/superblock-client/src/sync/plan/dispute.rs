@@ -1,12 +1,12 @@
 //! What to ask about the lighter tips.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use superblock_verifier::{FORK_SAMPLE_COUNT, Requirement, TipIndex};
 
 use super::{
     Halt, Planner, ProofExtent, Step,
-    audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT},
+    audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT, has_passed_screen},
     fork_search::{EXPENSIVE_RATIO, ForkSearch},
     wait_until,
 };
@@ -21,13 +21,23 @@ const UNSCREENED_RIVAL_COUNT: usize = 2;
 /// Among more rivals than that, the most samples that the leader answers to save the wait for a slow one.
 const SLOW_RIVAL_SAMPLE_LIMIT: usize = 128;
 
+/// What the examination of one rival needs to know about the others.
+struct OtherRivals {
+    are_many: bool,
+    /// Whether an audit against a prompt one, which the sync cannot do without, is to come first.
+    has_open_audit: bool,
+    /// The services of the heavier ones that are in a close race.
+    race_services: BTreeSet<Service>,
+}
+
 impl Planner<'_> {
-    /// Returns what the tips among `lighter` require of `leader`, apart from those that stalled before they could say.
+    /// Returns what the tips among `lighter` require of `leader`, apart from those that stalled before they could say,
+    /// and whether that list is complete.
     pub(super) fn list_rival_requirements(
         &mut self,
         leader: TipIndex,
         lighter: &[TipIndex],
-    ) -> Step<Vec<Requirement>> {
+    ) -> Step<(Vec<Requirement>, bool)> {
         let evidence = self.evidence;
         let mut rivals = lighter.to_vec();
         rivals.retain(|&rival| {
@@ -57,8 +67,17 @@ impl Planner<'_> {
                 || has_passed_before,
         )?;
         let (mut requirements, mut unresolved, mut race) = (Vec::new(), Vec::new(), None);
+        let has_open_audit = rivals.iter().any(|(rival, fork)| {
+            self.state.get_service(*rival) == Service::Prompt
+                && fork.ratio <= evidence.policy().close_race_ratio
+        });
+        let mut others = OtherRivals {
+            are_many: rivals.len() > UNSCREENED_RIVAL_COUNT,
+            has_open_audit: has_open_audit && lighter.len() > UNSCREENED_RIVAL_COUNT,
+            race_services: BTreeSet::new(),
+        };
         for (rival, fork) in &rivals {
-            match self.examine_rival(leader, *rival, fork, rivals.len()) {
+            match self.examine_rival(leader, *rival, fork, &mut others) {
                 Ok(requirement) => requirements.push(requirement),
                 Err(Halt::Pending) => unresolved.push(*rival),
                 Err(refusal) => race = race.or(Some((*rival, refusal))),
@@ -82,8 +101,11 @@ impl Planner<'_> {
         }
         let have_stalled =
             slow == unresolved && slow.iter().all(|rival| self.state.get_service(*rival) == Service::Stalled);
-        wait_until(is_complete && have_stalled)?;
-        Ok(requirements)
+        let is_early = slow == unresolved
+            && !requirements.is_empty()
+            && (has_passed_screen(tip) || tip.proof().is_some());
+        wait_until(is_complete && (have_stalled || is_early))?;
+        Ok((requirements, have_stalled))
     }
 
     /// Returns the work that `rival` requires the leader to show, or the refusal for a close race.
@@ -94,13 +116,13 @@ impl Planner<'_> {
         leader: TipIndex,
         rival: TipIndex,
         fork: &ForkSearch,
-        rival_count: usize,
+        others: &mut OtherRivals,
     ) -> Step<Requirement> {
         let requirement = self.evidence.build_requirement(leader, rival);
         let is_screened = fork.is_bracketed()
             && match fork.ratio {
                 ratio if ratio > EXPENSIVE_RATIO => self.require_screen(rival, &fork.start),
-                ratio if ratio > NEGLIGIBLE_RATIO && rival_count > UNSCREENED_RIVAL_COUNT => {
+                ratio if ratio > NEGLIGIBLE_RATIO && others.are_many => {
                     let has_samples = self.evidence.get_tip(rival).count_samples_after(&fork.start)
                         >= FIRST_SAMPLE_COUNT / 2;
                     self.require_samples(rival, &fork.start, if has_samples { 0 } else { FIRST_SAMPLE_COUNT })
@@ -110,26 +132,31 @@ impl Planner<'_> {
         let (is_examined, is_slow) =
             (is_screened && fork.is_located(), self.state.get_service(rival) > Service::Prompt);
         if let Some(reason) = self.evidence.find_close_race(leader, &requirement) {
+            // One close race suffices for a refusal, and none matters while a heavier tip stands.
+            let is_first = fork.is_bracketed()
+                && !self.is_outranked(leader)
+                && others.race_services.insert(self.state.get_service(rival));
             if is_slow && !fork.is_bracketed() {
                 self.start_rival_screen(rival, leader);
-            } else if is_slow && fork.is_bracketed() {
+            } else if is_slow && is_first {
                 // Each of its rounds takes seconds, so it gets all its samples in one.
                 self.require_samples(rival, &fork.start, CLOSE_RACE_SAMPLE_COUNT);
             }
-            wait_until(is_examined && self.require_block(leader, fork.common_height))?;
+            wait_until(is_examined && is_first && self.require_block(leader, fork.common_height))?;
             let have_passed =
                 [leader, rival].map(|tip| self.require_samples(tip, &fork.start, CLOSE_RACE_SAMPLE_COUNT));
             wait_until(have_passed == [true; 2])?;
             return Err(Halt::Refuse(reason));
         }
         let is_cheap = self.evidence.is_affordable(leader, &requirement)
-            && (rival_count <= UNSCREENED_RIVAL_COUNT
+            && !others.has_open_audit
+            && (!others.are_many
                 || self.evidence.count_missing_samples(leader, &requirement) <= SLOW_RIVAL_SAMPLE_LIMIT);
         wait_until(is_examined || (is_slow && is_cheap))?;
         Ok(requirement)
     }
 
-    fn is_queried(&self, tip: TipIndex) -> bool {
+    pub(super) fn is_queried(&self, tip: TipIndex) -> bool {
         self.plan.queries.get(&tip).is_some_and(|query| {
             let point_count = self.evidence.get_tip(tip).unanswered_points().len();
             query.draw.is_some()
@@ -153,7 +180,12 @@ impl Planner<'_> {
         let is_audit_next = has_proof
             && self.state.first_download.is_some()
             && self.state.get_service(tip) == Service::Prompt
-            && fork.ratio <= EXPENSIVE_RATIO;
+            && fork.ratio <= EXPENSIVE_RATIO
+            && self
+                .evidence
+                .get_tip(tip)
+                .proof()
+                .is_some_and(|proof| self.evidence.find_sparse_requirement(proof).is_none());
         is_audit_next
             || !fork.is_bracketed()
             || (self.require_block(tip, fork.start.height) || has_proof)

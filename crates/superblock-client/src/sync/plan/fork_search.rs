@@ -1,18 +1,21 @@
 //! The search for the last block that the histories of two tips share.
 
 use superblock_chain::{BlockReference, Work};
-use superblock_proof::Proof;
-use superblock_verifier::{Evidence, Fork, TipIndex, compute_work_ratio};
+use superblock_proof::{MAXIMUM_PREFIX_SIZES, Proof};
+use superblock_verifier::{Fork, Tip, TipIndex, compute_work_ratio};
 
 use super::Planner;
+use crate::sync::{machines::Service, state::SyncState};
 
 /// Above this share of the leader's work a rival is screened and located closely, because that costs
 /// less than the samples that its claim adds to the leader's audit.
 pub(super) const EXPENSIVE_RATIO: f64 = 0.6;
+/// Below this share, locating a fork to a quarter of its depth adds at most 15 samples.
+const CHEAP_RATIO: f64 = 0.25;
 /// The parts into which one round divides the uncertain range.
 const SPLIT_COUNT: u64 = 32;
-/// The prefixes of a guided round. Each is a tenth deeper than the last, up to a close race.
-const GUIDED_SIZE_COUNT: i32 = 17;
+/// A guided round has at least this many prefixes per doubling of the depth, where it expects the fork.
+const GUIDED_SPLIT_COUNT: u64 = 16;
 
 /// The state of the search for the [`Fork`] of a leader and a rival.
 pub(super) struct ForkSearch {
@@ -25,10 +28,14 @@ pub(super) struct ForkSearch {
     depth: u64,
     /// The blocks of the shorter chain, genesis included.
     end_size: u64,
+    /// Whether a further round takes both sides little time.
+    is_prompt: bool,
 }
 
 impl ForkSearch {
-    fn new(evidence: &Evidence, leader: TipIndex, rival: TipIndex) -> Self {
+    fn new(state: &SyncState, leader: TipIndex, rival: TipIndex) -> Self {
+        let evidence = state.evidence();
+        let is_prompt = [leader, rival].map(|tip| state.get_service(tip)) == [Service::Prompt; 2];
         let Fork { common_height, uncertainty, start } = evidence.locate_fork(leader, rival);
         let (leader, rival) = (evidence.get_tip(leader).block(), evidence.get_tip(rival).block());
         Self {
@@ -38,12 +45,17 @@ impl ForkSearch {
             uncertainty,
             depth: leader.height - common_height,
             end_size: leader.height.min(rival.height) + 1,
+            is_prompt,
         }
     }
 
     /// Returns whether a further search would save fewer samples than it costs.
     pub(super) fn is_located(&self) -> bool {
-        let divisor = if self.ratio > EXPENSIVE_RATIO { SPLIT_COUNT } else { 4 };
+        let divisor = match self.ratio {
+            ratio if ratio > EXPENSIVE_RATIO => SPLIT_COUNT,
+            ratio if ratio > CHEAP_RATIO && self.is_prompt => 12,
+            _ => 4,
+        };
         self.uncertainty <= (self.depth / divisor).max(1)
     }
 
@@ -70,16 +82,27 @@ impl ForkSearch {
     }
 }
 
-/// Returns the prefixes around every fork point at which a rival with `rival_work` is no close race.
-/// The leader's work after such a point is one to five times its lead, so its proof shows the heights.
-fn list_guided_sizes(proof: &Proof, rival_work: Work) -> impl Iterator<Item = u64> {
-    let tip = proof.tip().header;
-    (1..=GUIDED_SIZE_COUNT).map(move |step| {
-        let work = tip.work.saturating_sub(((tip.work - rival_work) as f64 * 1.1_f64.powi(step)) as Work);
-        let index = proof.headers().partition_point(|header| header.header.work <= work) - 1;
-        let height = proof.headers()[index].header.height;
-        (height + 1).next_multiple_of(((tip.height - height) / SPLIT_COUNT / 2).next_power_of_two())
-    })
+/// Returns prefixes that locate the fork in one round unless `rival` is expensive, and otherwise bracket it. The
+/// leader's work after the fork is its lead divided by one minus the ratio, so its proof shows the heights.
+fn list_guided_sizes(proof: &Proof, rival: BlockReference) -> Vec<u64> {
+    let (tip, headers) = (proof.tip().header, proof.headers());
+    let find_index = |work: Work| headers.partition_point(|header| header.header.work < work);
+    let expensive_work = ((tip.work - rival.work) as f64 / (1.0 - EXPENSIVE_RATIO)) as Work;
+    let expensive_size = headers[find_index(tip.work.saturating_sub(expensive_work))].header.height;
+    let find_next_size = |size: &u64| {
+        let split_count = if *size >= expensive_size { GUIDED_SPLIT_COUNT } else { 1 };
+        let shift = ((tip.height - size) / split_count).max(1).ilog2();
+        Some(size.checked_sub(1)? >> shift << shift)
+    };
+    let end_size = headers[find_index(rival.work)].header.height.min(rival.height);
+    std::iter::successors(find_next_size(&end_size), find_next_size).take(MAXIMUM_PREFIX_SIZES / 2).collect()
+}
+
+/// Returns false if `block` is not below `tip`, or its work does not fit between the proof's headers.
+fn may_contain_block(tip: &Tip, block: BlockReference) -> bool {
+    let mut headers = tip.walk().headers().iter().map(|header| header.header);
+    block.height < tip.block().height
+        && headers.all(|header| header.height.cmp(&block.height) == header.work.cmp(&block.work))
 }
 
 impl Planner<'_> {
@@ -87,13 +110,13 @@ impl Planner<'_> {
     pub(super) fn search_fork(&mut self, leader: TipIndex, rival: TipIndex) -> ForkSearch {
         let (leader_tip, rival_tip) = (self.evidence.get_tip(leader), self.evidence.get_tip(rival));
         let (fork, sides) =
-            (ForkSearch::new(self.evidence, leader, rival), [(leader, leader_tip), (rival, rival_tip)]);
+            (ForkSearch::new(self.state, leader, rival), [(leader, leader_tip), (rival, rival_tip)]);
         if !fork.is_located() {
             let is_first_round = sides.iter().any(|(_, tip)| !tip.has_prefix(tip.block().height));
             let guide = leader_tip.proof().filter(|_| is_first_round && !self.has_misbehaviour);
             let sizes = guide.map_or_else(
                 || fork.list_prefix_sizes(),
-                |proof| list_guided_sizes(proof, rival_tip.block().work).collect(),
+                |proof| list_guided_sizes(proof, rival_tip.block()),
             );
             for (index, tip) in sides {
                 let sizes = sizes.iter().copied().chain([tip.block().height]);
@@ -102,7 +125,7 @@ impl Planner<'_> {
                     .prefix_sizes
                     .extend(sizes.filter(|size| *size <= tip.block().height && !tip.has_prefix(*size)));
             }
-            if fork.common_height == 0 && rival_tip.block().height < leader_tip.block().height {
+            if fork.common_height == 0 && may_contain_block(leader_tip, rival_tip.block()) {
                 self.require_block(leader, rival_tip.block().height);
             }
         }

@@ -3,12 +3,12 @@
 use superblock_proof::Proof;
 use superblock_verifier::{HEADER_BUDGET, Requirement, TipIndex};
 
-use super::{Halt, Planner, ProofExtent, Step, wait_until};
+use super::{
+    Halt, Planner, ProofExtent, Step,
+    audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT},
+    wait_until,
+};
 use crate::sync::{machines::Service, state::Purpose};
-
-/// While few peers have answered, a download starts only if the sync has fewer headers than this, and
-/// pauses at half the budget, so that fast liars cannot spend the budget before a slow honest peer is heard.
-const EARLY_DOWNLOAD_HEADER_LIMIT: usize = 100;
 
 impl<'a> Planner<'a> {
     /// Once the first claims are in, fetches the heaviest prompt tip's update if a third of them are near it, and waits
@@ -59,14 +59,27 @@ impl<'a> Planner<'a> {
         if self.state.get_service(leader) > Service::Prompt
             && tip.sample_count() > tip.unanswered_points().len()
         {
-            self.request_suffix(leader);
+            if evidence.count_headers() <= HEADER_BUDGET / 3 {
+                self.request_suffix(leader);
+            }
             self.require_block(leader, evidence.consensus().get_stable_height(tip.block().height));
         }
-        let mut requirements = self.list_rival_requirements(leader, lighter)?;
+        let (mut requirements, is_complete) = self.list_rival_requirements(leader, lighter)?;
         let proof = self.request_proof(leader).ok_or(Halt::Pending)?;
         requirements.extend(self.find_stored_requirement(leader)?);
-        requirements.extend(evidence.find_sparse_requirement(proof));
-        let mut has_passed = tip.unanswered_points().is_empty();
+        if let Some(sparse) = evidence.find_sparse_requirement(proof) {
+            // A sparse span is almost never honest, and a screen exposes it.
+            wait_until(self.require_screen(leader, &sparse.start))?;
+            requirements.push(sparse);
+        }
+        // Samples against a deeper fork also count against a shallower one, so the rivals of a widened sample come first.
+        let is_widening = self.plan.draw_count > 0 || self.is_claim_expected();
+        wait_until(
+            !is_widening
+                || tip.sample_count() > SCREEN_SAMPLE_COUNT + FIRST_SAMPLE_COUNT
+                || requirements.is_empty(),
+        )?;
+        let mut has_passed = is_complete && tip.unanswered_points().is_empty();
         for requirement in &requirements {
             has_passed &= self.require_audit(leader, proof, requirement).map_err(Halt::Refuse)?;
         }
@@ -95,15 +108,15 @@ impl<'a> Planner<'a> {
         if let Some(proof) = tip.proof().filter(|_| !needs_ancestry) {
             return Some(proof);
         }
-        let has_started = tip.walk().headers().len() as u64 > evidence.consensus().suffix_length() + 1;
-        let header_limit = if has_started { HEADER_BUDGET / 2 } else { EARLY_DOWNLOAD_HEADER_LIMIT };
-        let may_download = self.has_heard_each_peer()
-            || evidence.list_drawn_peers().filter(|(_, peer)| peer.has_answered()).count()
-                >= evidence.policy().peer_count
-            || (!self.is_claim_expected() && evidence.count_headers() < header_limit);
-        if may_download {
+        let is_screen_open = tip.proof().is_none() && !tip.unanswered_points().is_empty();
+        let extent = match self.is_speculative(leader) {
+            _ if is_screen_open && self.state.get_service(leader) == Service::Prompt => None,
+            false => Some(ProofExtent::Whole),
+            true => self.can_afford_download(leader).then_some(ProofExtent::Prefetch),
+        };
+        if extent.is_some() {
             let query = self.get_query(leader);
-            query.extent = tip.proof().is_none().then_some(ProofExtent::Whole);
+            query.extent = extent.filter(|_| tip.proof().is_none());
             query.round.needs_ancestry = needs_ancestry;
         }
         None

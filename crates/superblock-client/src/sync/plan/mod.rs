@@ -2,9 +2,12 @@
 
 mod audit;
 mod dispute;
+mod extensions;
 mod fork_search;
 mod leader;
+mod openings;
 mod peers;
+mod speculation;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -14,7 +17,11 @@ use superblock_verifier::{
     UndecidedReason, VerifiedChain,
 };
 
-pub(super) use self::audit::has_passed_screen;
+pub(super) use self::{
+    audit::has_passed_screen,
+    openings::{find_challenge, select_first_points},
+    speculation::count_usual_headers,
+};
 use super::{machines::Service, state::SyncState};
 
 /// A part of a tip's proof, by ascending size.
@@ -165,11 +172,12 @@ impl<'a> Planner<'a> {
 
     /// Examines the tips from the heaviest down, for as long as all heavier ones are slow.
     fn select_winner(&mut self) -> Step<VerifiedChain> {
-        let (evidence, ranking) = (self.evidence, self.evidence.rank_tips());
+        let (evidence, mut ranking) = (self.evidence, self.evidence.rank_tips());
         self.favourite = ranking.first().copied();
         wait_until(evidence.list_drawn_peers().next().is_some() || evidence.peers().is_empty())?;
         self.prefetch_proof(&ranking)?;
         wait_until(!self.is_claim_expected() || (self.has_misbehaviour && !ranking.is_empty()))?;
+        let extensions = self.extract_extensions(&mut ranking);
         let first_tip = *ranking.first().ok_or_else(|| Halt::Refuse(explain_lack_of_tips(evidence)))?;
         for (rank, &tip) in ranking.iter().enumerate() {
             let others = ranking.iter().copied().filter(|other| *other != tip);
@@ -186,8 +194,20 @@ impl<'a> Planner<'a> {
             if result.is_ok() || is_prompt {
                 self.favourite = Some(tip);
             }
+            if matches!(result, Err(Halt::Pending)) && !self.is_queried(tip) && self.is_outranked(tip) {
+                self.record_blockers(tip, &heavier);
+            }
             match result.map(|()| evidence.check_adoption(tip, self.state.get_unix_time())) {
-                Ok(Ok(chain)) => return Ok(chain),
+                Ok(Ok(chain)) => {
+                    let adopt =
+                        |tip: &TipIndex| evidence.check_adoption(*tip, self.state.get_unix_time()).ok();
+                    return Ok(extensions.iter().find_map(adopt).unwrap_or(chain));
+                }
+                Ok(Err(_)) | Err(Halt::Refuse(_))
+                    if extensions.iter().any(|tip| self.plan.queries.contains_key(tip)) =>
+                {
+                    return Err(Halt::Pending);
+                }
                 Ok(Err(Missing::Eligibility(reason))) | Err(Halt::Refuse(reason)) => {
                     return Err(match (rank > 0).then(|| self.wait_for_blockers(tip, &ranking[..rank])) {
                         // Overruling the heavier tips would not end the race.

@@ -1,0 +1,66 @@
+//! The headers that a tip may cost before it is known to be needed. The other half of the budget is reserved, so that
+//! fast liars cannot spend it before a slow honest peer is heard, or has sent its proof.
+
+use std::collections::BTreeSet;
+
+use superblock_verifier::{Evidence, HEADER_BUDGET, Requirement, TipIndex};
+
+use super::{Planner, ProofExtent};
+use crate::sync::{machines::Service, state::Purpose};
+
+const SPECULATIVE_HEADER_LIMIT: usize = HEADER_BUDGET / 2;
+
+/// Returns the headers that the proof of `tip` lacks, if it is no longer than those of most honest chains.
+pub(in crate::sync) fn count_usual_headers(evidence: &Evidence, tip: TipIndex) -> usize {
+    let (parameters, tip) = (evidence.consensus().parameters(), evidence.get_tip(tip));
+    let usual_count = parameters.m * (tip.block().height.max(1).ilog2() + 2) + parameters.k;
+    // An update repeats the last k blocks.
+    let known_count = tip.walk().headers().len().saturating_sub(parameters.k as usize + 1);
+    (usual_count as usize).saturating_sub(known_count) * usize::from(tip.proof().is_none())
+}
+
+impl Planner<'_> {
+    fn has_heard_enough_peers(&self) -> bool {
+        let answer_count = self.evidence.list_drawn_peers().filter(|(_, peer)| peer.has_answered()).count();
+        answer_count >= self.evidence.policy().peer_count || self.has_heard_each_peer()
+    }
+
+    pub(super) fn is_speculative(&self, tip: TipIndex) -> bool {
+        !self.has_heard_enough_peers() || self.is_outranked(tip)
+    }
+
+    /// Returns whether a heavier, slow tip stands that `tip` has too few claimants to overrule.
+    pub(super) fn is_outranked(&self, tip: TipIndex) -> bool {
+        let evidence = self.evidence;
+        let is_preferred = |other: &TipIndex| {
+            self.get_work(*other) > self.get_work(tip)
+                && !evidence.is_recent_ancestor(tip, *other)
+                && self.state.get_service(*other) == Service::Slow
+        };
+        let count_near_claims =
+            || evidence.list_valid_claims().filter(|claim| evidence.is_near(tip, claim)).count();
+        evidence.rank_tips().iter().any(is_preferred)
+            && count_near_claims() < evidence.policy().supporter_count
+    }
+
+    /// Returns whether a speculative `tip` may download a proof of usual length, besides those that are requested.
+    pub(super) fn can_afford_download(&self, tip: TipIndex) -> bool {
+        let evidence = self.evidence;
+        let requested_tips = self.state.list_requests().filter_map(|(.., purpose)| match purpose {
+            Purpose::Round { tip, extent } if extent >= Some(ProofExtent::Prefetch) => Some(tip),
+            _ => None,
+        });
+        let tips = BTreeSet::from_iter(requested_tips.chain([tip]));
+        let header_count: usize = tips.into_iter().map(|tip| count_usual_headers(evidence, tip)).sum();
+        evidence.get_tip(tip).proof().is_some()
+            || ((self.has_heard_enough_peers() || !self.is_claim_expected())
+                && count_usual_headers(evidence, tip) > 0
+                && evidence.count_headers() + header_count <= SPECULATIVE_HEADER_LIMIT)
+    }
+
+    /// Returns whether the samples for `requirement` may be drawn now.
+    pub(super) fn can_afford_audit(&self, tip: TipIndex, requirement: &Requirement) -> bool {
+        self.evidence.estimate_headers(tip, requirement) <= SPECULATIVE_HEADER_LIMIT
+            || !self.is_speculative(tip)
+    }
+}
