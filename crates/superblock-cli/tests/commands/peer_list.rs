@@ -154,6 +154,10 @@ fn a_list_is_signed_only_for_one_network_that_names_the_key() {
         &format!("{command} publisher.key --network history/network.toml"),
         &["names no publisher"],
     );
+    let (default_path, other_path) = (workspace.get_path("network.toml"), workspace.get_path("app.toml"));
+    std::fs::rename(&default_path, &other_path).unwrap();
+    workspace.run_command(&format!("{command} publisher.key"), 0);
+    std::fs::rename(other_path, default_path).unwrap();
     let publisher = workspace.run_command("key show publisher.key", 0).stdout;
     workspace.run_command("generate --blocks 200 --output-directory other", 0);
     workspace.run_command(

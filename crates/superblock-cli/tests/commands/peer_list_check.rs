@@ -1,7 +1,12 @@
 //! `superblock peer-list check` against node processes.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
-use superblock_testkit::port::ReservedPort;
+use superblock_node::peer::submit_chain;
+use superblock_proof::Prover;
+use superblock_store::StoreView;
+use superblock_testkit::{chains::build_branch, port::ReservedPort};
 use superblock_wire::PeerAddress;
 use tokio::{io::copy_bidirectional, net::TcpListener, runtime::Runtime};
 
@@ -42,6 +47,20 @@ fn check_passes_a_mining_network_and_finds_its_newest_list() {
     assert_eq!(list_statuses(&report), [(&*peers[1], "healthy"), (&*peers[2], "healthy")]);
     assert_eq!([&report["version"], &report["machines"][0]["list_version"]], [version; 2]);
     network.workspace.assert_error("peer-list check --network network.toml", &["lists no peer"]);
+}
+
+#[test]
+fn check_passes_nodes_with_different_tips_of_equal_work() {
+    let (mut network, runtime) = (ListNetwork::start(1, ""), Runtime::new().unwrap());
+    let peers = [network.get_address(0), network.start_node("")];
+    let base = Prover::new(StoreView::open(network.workspace.get_path("history")).unwrap()).unwrap();
+    for (seed, peer) in (0..).zip(&peers) {
+        let (branch, timeout) = (build_branch(&base, base.tip().height, 1, seed), Duration::from_secs(120));
+        runtime.block_on(submit_chain(&peer.parse().unwrap(), &**branch.view(), timeout)).unwrap();
+    }
+    network.write_app_file(&peers);
+    let report = network.workspace.run_json("peer-list check --network app.toml", 0);
+    assert_ne!(report["machines"][0]["tip"], report["machines"][1]["tip"]);
 }
 
 #[test]

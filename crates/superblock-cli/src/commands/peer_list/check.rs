@@ -115,6 +115,12 @@ async fn compare_chains(
     };
     for (machine, check) in machines.iter_mut().filter(|machine| machine.tip.is_some()).zip(&report.blocks) {
         let BlockId { height, hash } = check.block;
+        // Honest nodes keep different tips of equal work until the next block.
+        if machine.stable_tip == Some(verified.stable_tip)
+            && machine.tip.is_some_and(|tip| tip.work == verified.tip.work)
+        {
+            continue;
+        }
         let (status, cause) = match check.status {
             BlockStatus::OnChain if height >= verified.stable_tip.height => continue,
             BlockStatus::OnChain => (MachineStatus::Lagging, "is below the stable tip"),

@@ -43,6 +43,8 @@ pub(super) struct MachineReport {
     tcp: Finding,
     /// The tip that a sync with only this machine verified.
     pub(super) tip: Option<BlockReference>,
+    #[serde(skip)]
+    pub(super) stable_tip: Option<BlockReference>,
     pub(super) list_version: Option<u64>,
 }
 
@@ -161,7 +163,8 @@ impl Prober<'_> {
                 format_args!("it signs with {key}, but {listed_key} is listed"),
             );
         }
-        let tip = udp_sync.result.or(tcp_sync.result).ok().map(|verified| verified.tip);
-        Ok(MachineReport { peer: peer.clone(), finding, udp, tcp, tip, list_version })
+        let verified = udp_sync.result.or(tcp_sync.result).ok();
+        let (tip, stable_tip) = verified.map(|verified| (verified.tip, verified.stable_tip)).unzip();
+        Ok(MachineReport { peer: peer.clone(), finding, udp, tcp, tip, stable_tip, list_version })
     }
 }

@@ -28,8 +28,8 @@ const NETWORK_FILE_NAME: &str = "network.toml";
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Arguments {
-    /// The file of the network that the list is for [default: the network.toml, in the working directory or
-    /// directly in a subdirectory, that names the key as its publisher].
+    /// The file of the network that the list is for [default: the one that names the key as its publisher, among
+    /// *.toml and */network.toml].
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
     /// The key that the network file names as its publisher, or its successor.
@@ -55,7 +55,10 @@ pub struct Arguments {
 /// write it into a subdirectory.
 fn find_network_file(keys: &[SigningKey]) -> anyhow::Result<PathBuf> {
     let entries = fs::read_dir(".").context("cannot list the working directory; give --network")?;
-    let mut paths = Vec::from_iter(entries.flatten().map(|entry| entry.path().join(NETWORK_FILE_NAME)));
+    let mut paths = Vec::from_iter(
+        entries.flatten().flat_map(|entry| [entry.path(), entry.path().join(NETWORK_FILE_NAME)]),
+    );
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
     paths.sort();
     let mut matches =
         [NETWORK_FILE_NAME.into()].into_iter().chain(paths).filter(|path| path.is_file()).filter_map(
@@ -64,9 +67,9 @@ fn find_network_file(keys: &[SigningKey]) -> anyhow::Result<PathBuf> {
                 keys.contains(&network.publisher?).then(|| (path, network.genesis_hash()))
             },
         );
-    let (path, genesis_hash) = matches.next().with_context(|| {
-        format!("a list must name its network, and no {NETWORK_FILE_NAME} here has --key-file as its publisher; give --network")
-    })?;
+    let (path, genesis_hash) = matches.next().context(
+        "a list must name its network, and no network file here has --key-file as its publisher; give --network",
+    )?;
     if let Some((other_path, _)) = matches.find(|(_, other_hash)| *other_hash != genesis_hash) {
         bail!(
             "{} and {} are different networks with this publisher; give --network",
