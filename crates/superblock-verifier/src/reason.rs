@@ -41,6 +41,9 @@ pub enum UndecidedReason {
     Deadline,
     #[error("the process was suspended during the sync, so the peers' claims expired")]
     Suspended,
+    #[deprecated(note = "no sync returns it since 0.4.0")]
+    #[error("peers delayed the decision")]
+    Delayed,
 }
 
 impl UndecidedReason {
@@ -58,7 +61,8 @@ impl UndecidedReason {
             Self::FutureChain { .. } => "future_chain",
             Self::HeaderBudget => "header_budget",
             Self::Deadline => "deadline",
-
+            #[expect(deprecated, reason = "programs of 0.3.0 match it")]
+            Self::Delayed => "delayed",
             Self::Suspended => "suspended",
         }
     }

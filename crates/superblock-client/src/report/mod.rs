@@ -163,6 +163,12 @@ impl SyncReport {
             _ if session.has_proxy() => self.carrier = Some(Carrier::Proxy),
             _ => self.carrier = Some(Carrier::Tcp),
         }
+        // A portal ends a sync by shortening its deadline.
+        if self.network_failure == Some(NetworkFailure::CaptivePortal)
+            && self.result == Err(UndecidedReason::Deadline)
+        {
+            self.result = Err(UndecidedReason::NoVerifiableProof { tried_count: self.peers.len() });
+        }
     }
 
     pub(crate) fn set_result(&mut self, result: Result<VerifiedTip, UndecidedReason>) {

@@ -144,6 +144,7 @@ async fn a_portal_ends_a_call_at_once_but_a_third_of_the_peers_cannot_imitate_it
         let client = network.open_with_options(options);
         let (report, sent) =
             (client.sync(TIMEOUT).await.unwrap(), client.send(b"payment", TIMEOUT).await.unwrap());
+        assert_eq!(report.result.unwrap_err().get_code(), "no_verifiable_proof");
         for (failure, elapsed) in
             [(report.network_failure, report.elapsed), (sent.network_failure, sent.elapsed)]
         {
