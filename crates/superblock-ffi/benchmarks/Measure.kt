@@ -1,4 +1,4 @@
-// Kotlin's side of measure_payments.py. Arguments: confirm|follow NETWORK_FILE STATE_FILE ID...
+// Kotlin's side of measure_payments.py. Arguments: sync|send|confirm|follow NETWORK_FILE STATE_FILE ID...
 
 import kotlinx.coroutines.runBlocking
 import superblock.AsyncWalletClient
@@ -12,10 +12,18 @@ fun main(arguments: Array<String>) =
         val (mode, networkPath, statePath) = arguments
         val ids = arguments.drop(3)
         val client = WalletClient(networkPath, statePath)
-        if (mode == "confirm") {
-            while (readlnOrNull() != null) {
-                val (result, duration) = measureTimedValue { AsyncWalletClient(client).confirmMany(ids) }
-                println("${result.payments.count { it.confirmation != null }} ${duration.inWholeMicroseconds / 1e6}")
+        if (mode != "follow") {
+            val asyncClient = AsyncWalletClient(client)
+            for (line in generateSequence(::readlnOrNull)) {
+                val (successCount, duration) =
+                    measureTimedValue {
+                        when (mode) {
+                            "sync" -> listOfNotNull(asyncClient.sync().verified).size
+                            "send" -> asyncClient.send(line.toByteArray()).acceptedPeerCount.toInt()
+                            else -> asyncClient.confirmMany(ids).payments.count { it.confirmation != null }
+                        }
+                    }
+                println("$successCount ${duration.inWholeMicroseconds / 1e6}")
             }
         } else {
             val follower = Follower(client)

@@ -1,4 +1,4 @@
-"""Python's side of measure_payments.py. Usage: measure.py confirm|follow NETWORK_FILE STATE_FILE ID..."""
+"""Python's side of measure_payments.py. Usage: measure.py sync|send|confirm|follow NETWORK_FILE STATE_FILE ID..."""
 
 import sys
 import time
@@ -7,11 +7,21 @@ from superblock import Follower, WalletClient
 
 mode, network_path, state_path, *ids = sys.argv[1:]
 client = WalletClient(network_path, state_path)
-if mode == "confirm":
-    while sys.stdin.readline():
+
+
+def run_call(line: str) -> int:
+    """Returns the number of verified tips, accepting peers or confirmed payments."""
+    if mode == "sync":
+        return int(client.sync().verified is not None)
+    if mode == "send":
+        return client.send(line.encode()).accepted_peer_count
+    return sum(bool(payment.confirmation) for payment in client.confirm_many(ids).payments)
+
+
+if mode != "follow":
+    while line := sys.stdin.readline():
         start = time.perf_counter()
-        payments = client.confirm_many(ids).payments
-        print(sum(bool(payment.confirmation) for payment in payments), time.perf_counter() - start, flush=True)
+        print(run_call(line), time.perf_counter() - start, flush=True)
 else:
     follower = Follower(client)
     for payment_id in ids:

@@ -1,4 +1,4 @@
-// Swift's side of measure_payments.py. Arguments: confirm|follow NETWORK_FILE STATE_FILE ID...
+// Swift's side of measure_payments.py. Arguments: sync|send|confirm|follow NETWORK_FILE STATE_FILE ID...
 
 import Foundation
 import Superblock
@@ -10,11 +10,17 @@ func printLine(_ line: String) {
 let arguments = CommandLine.arguments
 let ids = Array(arguments.dropFirst(4))
 let client = try WalletClient(networkPath: arguments[2], statePath: arguments[3])
-if arguments[1] == "confirm" {
-  while readLine() != nil {
+if arguments[1] != "follow" {
+  let asyncClient = AsyncWalletClient(client)
+  while let line = readLine() {
     let start = Date()
-    let payments = try await AsyncWalletClient(client).confirmMany(transactionIds: ids).payments
-    printLine("\(payments.compactMap(\.confirmation).count) \(Date().timeIntervalSince(start))")
+    let successCount =
+      switch arguments[1] {
+      case "sync": try await asyncClient.sync().verified == nil ? 0 : 1
+      case "send": Int(try await asyncClient.send(transaction: Data(line.utf8)).acceptedPeerCount)
+      default: try await asyncClient.confirmMany(transactionIds: ids).payments.compactMap(\.confirmation).count
+      }
+    printLine("\(successCount) \(Date().timeIntervalSince(start))")
   }
 } else {
   let follower = Follower(client: client)

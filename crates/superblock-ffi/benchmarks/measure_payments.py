@@ -1,4 +1,4 @@
-"""Measures payments and following through each binding. scripts/measure-payments runs it.
+"""Measures syncs, payments and following through each binding. scripts/measure-payments runs it.
 
 Usage: measure_payments.py HISTORY_DIRECTORY
 """
@@ -46,15 +46,15 @@ async def start_phone(devnet: Devnet, language: str, mode: str, ids: list[str]) 
             await process.wait()
 
 
-async def measure_confirm(devnet: Devnet, language: str, name: str, ids: list[str]) -> None:
+async def measure_calls(devnet: Devnet, language: str, mode: str, name: str, ids: list[str]) -> None:
     durations, sizes = [], []
-    async with start_phone(devnet, language, "confirm", ids) as phone:
+    async with start_phone(devnet, language, mode, ids) as phone:
         assert phone.process.stdin
         for _ in range(1 + CALL_COUNT):
             phone.link.byte_count = 0
-            phone.process.stdin.write(b"\n")
-            confirmed_count, seconds = await phone.read_words()
-            assert int(confirmed_count) == len(ids)
+            phone.process.stdin.write(f"{random.randbytes(125).hex()}\n".encode())
+            success_count, seconds = await phone.read_words()
+            assert int(success_count) >= {"sync": 1, "send": 5, "confirm": len(ids)}[mode]
             await asyncio.sleep(0.3)
             durations.append(float(seconds))
             sizes.append(phone.link.byte_count / 1000)
@@ -96,13 +96,15 @@ def list_payments(devnet: Devnet, heights: Iterable[int], count: int) -> list[st
 async def measure_all(directory: Path, history_directory: str) -> None:
     with start_devnet(directory, "--history-directory", history_directory, "--no-mine") as devnet:
         heights = range(devnet.request_json("/v1/status")["tip"]["height"], 0, -1)
-        for name, ids in {
-            "the newest payments of 20 blocks": list_payments(devnet, heights, 20),
-            "200 payments across the history": list_payments(
-                devnet, random.Random(1).sample(heights, len(heights)), 200
-            ),
-        }.items():
-            await asyncio.gather(*(measure_confirm(devnet, language, name, ids) for language in LANGUAGES))
+        shuffled_heights = random.Random(1).sample(heights, len(heights))
+        for call in [
+            ("sync", "sync", list[str]()),
+            ("send", "sending 250 bytes", []),
+            ("confirm", "one payment", list_payments(devnet, heights, 1)),
+            ("confirm", "the newest payments of 20 blocks", list_payments(devnet, heights, 20)),
+            ("confirm", "200 payments across the history", list_payments(devnet, shuffled_heights, 200)),
+        ]:
+            await asyncio.gather(*(measure_calls(devnet, language, *call) for language in LANGUAGES))
         cases = [(language, is_offline) for language in LANGUAGES for is_offline in (False, True)]
         await asyncio.gather(*(measure_idle(devnet, *case) for case in cases))
     with start_devnet(directory, "--history-directory", history_directory, "--mining-interval", "15s") as devnet:

@@ -1,6 +1,8 @@
 """Runs `superblock send`, `sync --follow` and `confirm` against 24 node processes, over links of 100 ms.
 
-Usage: SUPERBLOCK_EXECUTABLE=PATH PYTHONPATH=tests python benchmarks/measure_sends.py faults|hung-node|many-ids
+Usage: SUPERBLOCK_EXECUTABLE=PATH PYTHONPATH=tests python benchmarks/measure_sends.py EXPERIMENT HISTORY_DIRECTORY
+
+EXPERIMENT is faults, hung-node, many-ids or commands.
 """
 
 import asyncio
@@ -16,19 +18,24 @@ import time
 from collections import Counter
 from collections.abc import Coroutine
 from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 from link import Link
 from support import EXECUTABLE, Devnet, start_devnet, start_process
 
-BLOCK_COUNT = 500_000
 WALLET_COUNT = 6
 FAULT_SECONDS = 180
 RECOVERY_SECONDS = 1200
 SEND_COUNT = 300
 TRANSACTION_DOMAIN = b"\x05"
+
+
+def get_tip_height(devnet: Devnet) -> int:
+    return int(devnet.request_json("/v1/status")["tip"]["height"])
 
 
 class Wallet:
@@ -59,7 +66,7 @@ class Wallet:
             reports = [json.loads(line) for line in output if line.endswith(b"\n")]
         for report in reports:
             for send in [report] if "id" in report else report.get("sends", []):
-                self.statuses[send["id"]].add(send["status"])
+                self.statuses.setdefault(send["id"], set()).add(send["status"])
         return reports
 
     async def send_payment(self, timeout_ms: int = 45_000, kill_seconds: float | None = None) -> list[Any]:
@@ -112,14 +119,14 @@ async def inject_node_faults(nodes: list[Any], end: float, processes: ExitStack)
 
 async def check_faults(devnet: Devnet, nodes: list[Any], wallets: list[Wallet]) -> None:
     with ExitStack() as processes:
-        end = time.monotonic() + FAULT_SECONDS
+        end, first_height = time.monotonic() + FAULT_SECONDS, get_tip_height(devnet)
         tasks: list[Coroutine[Any, Any, None]] = [inject_node_faults(nodes, end, processes)]
         for wallet in wallets:
             tasks += [wallet.send_until(end), wallet.follow_until(end), wallet.interrupt_link_until(end)]
         await asyncio.gather(*tasks)
         stored_sends = await asyncio.gather(*(wallet.wait_for_stable_sends() for wallet in wallets))
         mined: dict[str, str] = {}
-        for height in range(devnet.request_json("/v1/status")["tip"]["height"], BLOCK_COUNT - 100, -1):
+        for height in range(get_tip_height(devnet), first_height - 100, -1):
             block = devnet.request_json(f"/v1/blocks/{height}")
             mined.update(dict.fromkeys(block["transactions"], block["hash"]))
     statuses = {id: names for wallet in wallets for id, names in wallet.statuses.items()}
@@ -150,9 +157,8 @@ async def measure_hung_node(process_id: int, wallet: Wallet) -> None:
 
 
 async def measure_many_ids(devnet: Devnet, wallet: Wallet) -> None:
-    ids = [
-        devnet.request_json(f"/v1/blocks/{height}")["transactions"][0] for height in range(100, BLOCK_COUNT + 1, 100)
-    ]
+    heights = random.sample(range(100, get_tip_height(devnet) + 1, 100), 5000)
+    ids = [devnet.request_json(f"/v1/blocks/{height}")["transactions"][0] for height in heights]
     await wallet.run_command("sync")
     for id_count in [200, 1000, 5000] * 3:
         (report,) = await wallet.run_command("confirm", "--transaction", *random.sample(ids, id_count))
@@ -161,9 +167,26 @@ async def measure_many_ids(devnet: Devnet, wallet: Wallet) -> None:
         )
 
 
-async def run_experiment(name: str, directory: Path) -> None:
+async def measure_commands(devnet: Devnet, wallet: Wallet) -> None:
+    """The times include the start of each process."""
+    transaction_id = devnet.request_json("/v1/blocks/100")["transactions"][0]
+    for name, run_command in [
+        ("sync", partial(wallet.run_command, "sync")),
+        ("confirm", partial(wallet.run_command, "confirm", "--transaction", transaction_id)),
+        ("send", partial(wallet.send_payment)),
+    ]:
+        times = []
+        for _ in range(21):
+            start = time.monotonic()
+            (report,) = await run_command()
+            times.append(time.monotonic() - start)
+            assert report["status"] in ("verified", "confirmed", "accepted"), report
+        print(f"{name}: first {times[0]:.2f} s, then median {median(times[1:]):.2f} s, max {max(times[1:]):.2f} s")
+
+
+async def run_experiment(name: str, history_directory: str, directory: Path) -> None:
     mining_flag = "--mining-interval=1s" if name == "faults" else "--no-mine"
-    with start_devnet(directory / "net", f"--blocks={BLOCK_COUNT}", "--nodes=24", mining_flag) as devnet:
+    with start_devnet(directory / "net", "--history-directory", history_directory, "--nodes=24", mining_flag) as devnet:
         nodes = json.loads((directory / "net/devnet.json").read_text())["nodes"]
         wallets = [Wallet(directory / str(index)) for index in range(WALLET_COUNT)]
         await asyncio.gather(*(wallet.connect(devnet) for wallet in wallets))
@@ -174,9 +197,11 @@ async def run_experiment(name: str, directory: Path) -> None:
                 await measure_hung_node(nodes[0]["pid"], wallets[0])
             case "many-ids":
                 await measure_many_ids(devnet, wallets[0])
+            case "commands":
+                await measure_commands(devnet, wallets[0])
             case _:
                 sys.exit(__doc__)
 
 
 with tempfile.TemporaryDirectory() as temporary_directory:
-    asyncio.run(run_experiment(sys.argv[1], Path(temporary_directory)))
+    asyncio.run(run_experiment(sys.argv[1], sys.argv[2], Path(temporary_directory)))

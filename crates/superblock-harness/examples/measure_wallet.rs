@@ -87,6 +87,7 @@ async fn main() -> anyhow::Result<()> {
         let heights = (0..count).map(|index| last_height - index * spacing);
         heights.map(|height| (height, build_payment(seed, height, 0).compute_id())).collect::<Vec<_>>()
     };
+    measure_payments(network_path, "a sync alone", &[]).await?;
     let spacing = block_count / 200 / PAYMENT_INTERVAL * PAYMENT_INTERVAL;
     for (name, payments) in [
         ("20 payments in the last 20 blocks", list_payments(20, 1, block_count)),

@@ -7,5 +7,5 @@ let package = Package(
   name: "App",
   platforms: [.macOS(.v13)],
   dependencies: [.package(path: "../Superblock")],
-  targets: ["AsyncTest", "Measure", "Wallet"].map { .executableTarget(name: $0, dependencies: ["Superblock"]) }
+  targets: ["AsyncTest", "ManualTest", "Measure", "Wallet"].map { .executableTarget(name: $0, dependencies: ["Superblock"]) }
 )

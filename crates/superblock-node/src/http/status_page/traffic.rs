@@ -114,8 +114,11 @@ impl TrafficHistory {
         let format_length = |rate: f64| format!("{:.2}", 100.0 * rate / scale as f64);
         html! {
             p #rate {
-                "Now " strong { (format_rate(totals.last().copied().unwrap_or(0.0))) } " per second"
-                span.note { ", peak " (format_rate(peak_rate)) }
+                span {
+                    "Now " strong { (format_rate(totals.last().copied().unwrap_or(0.0))) } " per second"
+                    span.note { ", peak " (format_rate(peak_rate)) }
+                }
+                span.note { span.answered { "■" } " answered " span.refused { "■" } " refused" }
             }
             figure.chart {
                 div.note.scale { span { (format_count(scale)) } span { "0" } }
@@ -131,7 +134,6 @@ impl TrafficHistory {
                 }
                 figcaption {
                     span { (SAMPLE_INTERVAL.as_secs() * INTERVAL_COUNT as u64 / 60) " min ago" }
-                    span { span.answered { "■" } " answered " span.refused { "■" } " refused" }
                     span { "now" }
                 }
             }
