@@ -38,7 +38,7 @@ fn start_tcp_proxy(runtime: &Runtime, address: &str) -> String {
 #[test]
 fn check_passes_a_mining_network_and_finds_its_newest_list() {
     let network = ListNetwork::start(3, "--mine --mining-interval 1s");
-    let peers = [0, 1, 2].map(|index| network.get_address(index));
+    let peers = [0, 1, 2].map(|index| network.get_address(index).replace("127.0.0.1", "localhost"));
     network.write_app_file(&peers[..1]);
     let command = "peer-list check --network app.toml";
     assert!(network.workspace.run_command(command, 0).stdout.ends_with("1 of 1 machines are healthy.\n"));

@@ -8,7 +8,9 @@ use superblock_client::{
     PaymentStatus, PeerOutcome, SyncReport, Transport, UndecidedReason,
 };
 use superblock_wire::{
-    NetworkFile, PeerAddress, Request, Response, decode, encode,
+    Host, NetworkFile, PeerAddress, Request, Response, decode,
+    dial::resolve_host,
+    encode,
     message::MAXIMUM_MESSAGE_BYTES,
     transport::{self, ByteCounter},
 };
@@ -123,7 +125,13 @@ impl Prober<'_> {
             dialer: Some(Arc::new(|_| Box::pin(async { Err(io::Error::other("only UDP was tried")) }))),
             ..Environment::with_udp_sockets()
         };
-        let options = ClientOptions { peers: vec![peer], environment, ..ClientOptions::default() };
+        // A client with a dialer resolves no name. The TCP probe reports a name that does not resolve.
+        let addresses = resolve_host(&environment.resolver, &peer.host, peer.port).await;
+        let hosts = addresses.map_or(vec![peer.host.clone()], |addresses| {
+            addresses.iter().map(|address| Host::Ip(address.ip())).collect()
+        });
+        let peers = hosts.into_iter().map(|host| PeerAddress { host, ..peer.clone() }).collect();
+        let options = ClientOptions { peers, environment, ..ClientOptions::default() };
         Ok(Client::new(self.network.clone(), None, options)?.sync(self.timeout).await?)
     }
 
