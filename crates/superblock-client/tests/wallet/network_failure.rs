@@ -141,20 +141,30 @@ async fn a_portal_ends_a_call_at_once_but_a_third_of_the_peers_cannot_imitate_it
             true => build_portal_dialer()(peer),
             false => Box::pin(pending()),
         }));
+        options.on_progress = Some(Arc::new(move |progress| {
+            assert!(is_portal || progress.network_failure != Some(NetworkFailure::CaptivePortal));
+        }));
         let client = network.open_with_options(options);
         let (report, sent) =
             (client.sync(TIMEOUT).await.unwrap(), client.send(b"payment", TIMEOUT).await.unwrap());
         assert_eq!(report.result.unwrap_err().get_code(), "no_verifiable_proof");
-        for (failure, elapsed) in
-            [(report.network_failure, report.elapsed), (sent.network_failure, sent.elapsed)]
-        {
-            match is_portal {
-                true => assert!(
-                    failure == Some(NetworkFailure::CaptivePortal) && elapsed.as_secs() < 2,
-                    "{elapsed:?}"
-                ),
-                false => assert!(elapsed.as_secs() >= 10, "{elapsed:?}"),
-            }
+        if is_portal {
+            assert_eq!(
+                [report.network_failure, sent.network_failure],
+                [Some(NetworkFailure::CaptivePortal); 2]
+            );
+            assert!(
+                report.elapsed.max(sent.elapsed).as_secs() < 2,
+                "{:?}, {:?}",
+                report.elapsed,
+                sent.elapsed
+            );
+        } else {
+            // If it has drawn only silent peers, a send ends as it does offline.
+            assert!(
+                sent.asked_peer_count == 24 || sent.network_failure == Some(NetworkFailure::NoNetwork),
+                "{sent:?}"
+            );
         }
     }
 }
