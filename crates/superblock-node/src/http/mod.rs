@@ -87,12 +87,7 @@ pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: Server
         .with_state(state.clone());
     let table = ConnectionTable::new(fit_reserved_count(CONNECTION_LIMIT), 0, TableMetrics::default());
     tokio::join!(
-        accept_connections(
-            listener,
-            table,
-            || None,
-            |stream, slot| serve_connection(router.clone(), stream, slot)
-        ),
+        accept_connections(listener, table, |stream, slot| serve_connection(router.clone(), stream, slot)),
         state.traffic.record_samples(),
     );
 }

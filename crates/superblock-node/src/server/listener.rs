@@ -17,8 +17,9 @@ use super::{
     datagram_socket::BoundSocket,
 };
 
-/// Short, so that an overloaded machine drops a SYN instead of completing a connection that it cannot serve.
-const BACKLOG_LENGTH: u32 = 256;
+/// It holds the connections of one turn of a starved worker. The listener's filter drops the SYNs of an overloaded
+/// machine by source, and a full backlog would drop everyone's alike.
+const BACKLOG_LENGTH: u32 = 1024;
 /// The pause after the process runs out of descriptors or memory.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The TCP ports that are tried for port 0, because the same UDP port can be in use.
@@ -74,21 +75,17 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Spawns `serve` for each connection. A task ends when `table` evicts it or this future is dropped.
-/// `get_delay` returns the pause before the next accept.
 pub(crate) async fn accept_connections<F>(
     listener: TcpListener,
     table: ConnectionTable,
-    get_delay: impl Fn() -> Option<Duration>,
     serve: impl Fn(TcpStream, ConnectionSlot) -> F,
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
     // The runtime's own budget would leave most of a full backlog until after the next turn of a worker.
     for index in (0..BACKLOG_LENGTH).cycle() {
-        match get_delay() {
-            Some(delay) => tokio::time::sleep(delay).await,
-            None if index == 0 => yield_now().await,
-            None => {}
+        if index == 0 {
+            yield_now().await;
         }
         let descriptor = unconstrained(table.reserve_descriptor()).await;
         match unconstrained(listener.accept()).await {

@@ -36,17 +36,17 @@ use superblock_wire::KeyPair;
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle, Runtime},
-    sync::Notify,
     task::JoinSet,
     time::sleep,
 };
 
 use self::{
-    connection_table::ConnectionTable,
+    connection_table::{ConnectionTable, get_source},
     datagrams::DatagramService,
     relay::Relay,
-    scheduler::{Class, Scheduler},
+    scheduler::Scheduler,
     source::Caches,
+    source_filter::SocketLoad,
     starvation::StarvationMonitor,
     tip_cache::TipCache,
     workers::{DISK_THREADS_PER_CORE, Workers},
@@ -72,8 +72,7 @@ struct Server {
     limits: ServerLimits,
     scheduler: Arc<Scheduler>,
     starvation: StarvationMonitor,
-    /// Notified by each turn that leaves datagrams in the UDP socket.
-    full_reads: Notify,
+    socket_load: SocketLoad,
     tips: TipCache,
     caches: Caches,
     relay: Relay,
@@ -114,7 +113,7 @@ pub async fn run(
         metrics,
         limits,
         starvation: StarvationMonitor::default(),
-        full_reads: Notify::new(),
+        socket_load: SocketLoad::default(),
         tips: TipCache::new(limits.tip_retention),
         caches: Caches::default(),
         relay: Relay::new(sockets.source_ip),
@@ -162,15 +161,8 @@ fn spawn_tasks(
     tasks.spawn(relay::start_batches(server.clone()));
     tasks.spawn(filter_task);
     let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());
-    let get_delay = {
-        let server = server.clone();
-        move || {
-            // The sources of claims can be forged.
-            let source_count = server.scheduler.count_waiting_sources(&[Class::Admitted, Class::Handshake]);
-            server.starvation.get_accept_delay(source_count, Instant::now())
-        }
-    };
-    tasks.spawn(listener::accept_connections(listener, table, get_delay, move |stream, slot| {
+    tasks.spawn(listener::accept_connections(listener, table, move |stream, slot| {
+        server.socket_load.record_accept(get_source(slot.remote_address()));
         connection::serve(server.clone(), stream, slot)
     }));
     Ok(tasks)

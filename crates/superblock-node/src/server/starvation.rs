@@ -7,15 +7,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::source_filter::SOURCE_LIMIT;
-
 /// A worker runs jobs for this long before it reads the sockets again.
 pub(super) const TURN_DURATION: Duration = Duration::from_millis(1);
 /// The same for a worker that gets less than half of that time.
 const STARVED_TURN_DURATION: Duration = Duration::from_millis(30);
 /// How long the server counts as starved after a turn of [`STARVED_TURN_DURATION`].
 const STARVATION_DURATION: Duration = Duration::from_millis(500);
-const STARVED_ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
 const STARVED_BATCH_INTERVAL_FACTOR: u32 = 3;
 
 #[derive(Default)]
@@ -41,14 +38,8 @@ impl StarvationMonitor {
         duration < STARVED_TURN_DURATION
     }
 
-    fn is_starved(&self, now: Instant) -> bool {
+    pub(super) fn is_starved(&self, now: Instant) -> bool {
         self.starved_until.lock().is_some_and(|time| now < time)
-    }
-
-    /// Returns the pause after an accept, while `source_count` sources wait for a job. The listener's backlog
-    /// then fills, and the kernel drops everyone's SYNs alike, so this is only for more sources than its filter holds.
-    pub(super) fn get_accept_delay(&self, source_count: usize, now: Instant) -> Option<Duration> {
-        (source_count > SOURCE_LIMIT && self.is_starved(now)).then_some(STARVED_ACCEPT_INTERVAL)
     }
 
     /// Returns the time between two relay batches. Each costs a signature and a verification per peer.
@@ -70,19 +61,16 @@ mod tests {
     }
 
     #[test]
-    fn only_a_preempted_worker_lengthens_turns_and_delays_accepts_and_batches() {
+    fn only_a_preempted_worker_lengthens_turns_and_delays_batches() {
         let (monitor, now, interval) =
             (StarvationMonitor::default(), Instant::now(), Duration::from_millis(50));
-        let get_delays = |time| {
-            (monitor.get_accept_delay(SOURCE_LIMIT + 1, time), monitor.scale_batch_interval(interval, time))
-        };
+        let get_state = |time| (monitor.is_starved(time), monitor.scale_batch_interval(interval, time));
         assert_eq!(measure_turn(&monitor, now, 0.6), Some(1));
         assert!(!monitor.continue_turn(now, now + STARVED_TURN_DURATION, || STARVED_TURN_DURATION));
         assert!(monitor.continue_turn(now, now + STARVED_TURN_DURATION / 2, || Duration::ZERO));
-        assert_eq!(get_delays(now), (None, interval));
+        assert_eq!(get_state(now), (false, interval));
         assert_eq!(measure_turn(&monitor, now, 0.4), Some(30));
-        assert_eq!(get_delays(now + STARVATION_DURATION), (Some(STARVED_ACCEPT_INTERVAL), 3 * interval));
-        assert_eq!(monitor.get_accept_delay(SOURCE_LIMIT, now + STARVATION_DURATION), None);
-        assert_eq!(get_delays(now + STARVED_TURN_DURATION + STARVATION_DURATION), (None, interval));
+        assert_eq!(get_state(now + STARVATION_DURATION), (true, 3 * interval));
+        assert_eq!(get_state(now + STARVED_TURN_DURATION + STARVATION_DURATION), (false, interval));
     }
 }

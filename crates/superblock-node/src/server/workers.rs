@@ -146,7 +146,7 @@ impl Workers {
                 let classes: &[Class] = if is_cold { &[Class::Claim, Class::Handshake] } else { &Class::ALL };
                 let has_unread = self.service.receive_datagrams(start_time);
                 if has_unread {
-                    server.full_reads.notify_one();
+                    server.socket_load.record_full_read();
                 }
                 self.run_jobs(classes, &server.starvation);
                 let has_backlog = server.scheduler.end_turn(classes);

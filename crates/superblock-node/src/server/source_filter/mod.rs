@@ -4,102 +4,73 @@
 //! alike. A source that the scheduler mostly does not serve is therefore sampled before the socket, at twice
 //! the rate at which it is served. That costs it no reply.
 
+mod sampling;
+
 use std::{
     collections::HashMap,
     io,
     net::IpAddr,
     os::fd::OwnedFd,
     sync::{Arc, Once},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
+use parking_lot::Mutex;
 use socket2::SockRef;
+use tokio::{sync::Notify, time::timeout};
 
-use super::{
-    Server,
-    scheduler::{Class, JobCounts},
-};
+use self::sampling::{FILTER_INTERVAL, IntervalCounts, Protocol, SourceFilter};
+use super::{Server, scheduler::Class};
 
-const FILTER_INTERVAL: Duration = Duration::from_millis(200);
 /// An interval ends early after this many turns that could not empty the UDP socket, which is about to overflow.
 const FULL_READ_LIMIT: usize = 3;
-/// The most that a probability grows in a whole interval. An empty sample would otherwise release a flood.
-const RECOVERY_FACTOR: f64 = 2.0;
-/// The filter's program then fits in the 20 KiB that older kernels permit.
-pub(super) const SOURCE_LIMIT: usize = 256;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Protocol {
-    Udp,
-    /// Only a SYN is ever dropped.
-    Tcp,
+/// What the filters need to know besides the scheduler's counts.
+#[derive(Default)]
+pub(super) struct SocketLoad {
+    full_reads: Notify,
+    accept_counts: Mutex<HashMap<IpAddr, u64>>,
 }
 
-/// The counts per interval below which no source is newly sampled.
-struct Thresholds {
-    /// The unserved jobs of all sources.
-    total_count: u64,
-    /// The excess of one source's unserved jobs over its served ones.
-    excess_count: u64,
-}
-
-impl Protocol {
-    fn get_classes(self) -> &'static [Class] {
-        match self {
-            Self::Udp => &[Class::Admitted, Class::Claim],
-            Self::Tcp => &[Class::Handshake],
-        }
+impl SocketLoad {
+    /// Records a turn that left datagrams in the UDP socket.
+    pub(super) fn record_full_read(&self) {
+        self.full_reads.notify_one();
     }
 
-    fn get_thresholds(self) -> Thresholds {
-        match self {
-            // Fewer fit in the socket, and sampling also drops the requests with a cookie of the phones behind a busy NAT.
-            Self::Udp => Thresholds { total_count: 5000, excess_count: 50 },
-            Self::Tcp => Thresholds { total_count: 256, excess_count: 8 },
-        }
+    pub(super) fn record_accept(&self, source: IpAddr) {
+        *self.accept_counts.lock().entry(source).or_default() += 1;
     }
 
-    fn count_unserved(self, counts: &JobCounts) -> u64 {
-        match self {
-            Self::Udp => counts.queued_count.saturating_sub(counts.served_count),
-            // A handshake waits for many intervals.
-            Self::Tcp => counts.waiting_count,
+    async fn wait_for_full_reads(&self) {
+        for _ in 0..FULL_READ_LIMIT {
+            self.full_reads.notified().await;
         }
     }
 }
 
-struct SourceFilter {
-    protocol: Protocol,
-    /// The sampled sources, each with the probability that one of its packets passes.
-    probabilities: HashMap<IpAddr, f64>,
-}
-
-/// Drops expired jobs, and adapts the filters of both sockets to the unserved ones.
+/// Drops expired jobs, and adapts the filters of both sockets.
 pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, listener: OwnedFd) {
-    let sockets = [(Protocol::Udp, datagram_socket), (Protocol::Tcp, listener)];
-    let (mut filters, warning) =
-        (sockets.map(|(protocol, socket)| (SourceFilter::new(protocol), socket)), Once::new());
+    let Server { scheduler, socket_load, starvation, .. } = &*server;
+    let [mut udp_filter, mut tcp_filter] = [Protocol::Udp, Protocol::Tcp].map(SourceFilter::new);
+    let mut start_time = Instant::now();
     loop {
-        let start_time = Instant::now();
-        let full_reads = async {
-            for _ in 0..FULL_READ_LIMIT {
-                server.full_reads.notified().await;
-            }
+        timeout(FILTER_INTERVAL, socket_load.wait_for_full_reads()).await.ok();
+        let now = Instant::now();
+        scheduler.remove_expired(now);
+        let mut counts = IntervalCounts {
+            duration: now - std::mem::replace(&mut start_time, now),
+            jobs: scheduler.take_counts(&[Class::Admitted, Class::Claim]),
+            accepts: HashMap::new(),
+            waiting_source_count: scheduler.count_waiting_sources(&[Class::Admitted, Class::Handshake]),
         };
-        tokio::time::timeout(FILTER_INTERVAL, full_reads).await.ok();
-        let factor_limit =
-            RECOVERY_FACTOR.powf(start_time.elapsed().div_duration_f64(FILTER_INTERVAL).min(1.0));
-        server.scheduler.remove_expired(Instant::now());
-        for (filter, socket) in &mut filters {
-            let counts = server.scheduler.take_counts(filter.protocol.get_classes());
-            if filter.update_probabilities(&counts, factor_limit)
-                && let Err(error) = filter.attach_filter(SockRef::from(&*socket))
-            {
-                warning.call_once(|| tracing::warn!(%error, "cannot filter a flood in the kernel"));
-                filter.probabilities.clear();
-                detach_filter(SockRef::from(&*socket));
-            }
+        udp_filter.update_socket(&counts, &datagram_socket);
+        let accepts = std::mem::take(&mut *socket_load.accept_counts.lock());
+        if starvation.is_starved(now) {
+            counts.accepts = accepts;
         }
+        counts.jobs = scheduler.take_counts(&[Class::Handshake]);
+        tcp_filter.update_socket(&counts, &listener);
     }
 }
 
@@ -111,44 +82,25 @@ pub(super) fn detach_filter(socket: SockRef) {
 }
 
 impl SourceFilter {
-    fn new(protocol: Protocol) -> Self {
-        Self { protocol, probabilities: HashMap::new() }
-    }
-
-    /// Adapts to the `counts` of the last interval, in which a source may occur more than once. No probability
-    /// grows by more than `factor_limit`. Returns whether the filter changed.
-    fn update_probabilities(&mut self, counts: &[(IpAddr, JobCounts)], factor_limit: f64) -> bool {
-        let (protocol, Thresholds { total_count, excess_count }) =
-            (self.protocol, self.protocol.get_thresholds());
-        let is_overloaded =
-            counts.iter().map(|(_, counts)| protocol.count_unserved(counts)).sum::<u64>() >= total_count;
-        let mut factors =
-            HashMap::<_, _>::from_iter(self.probabilities.keys().map(|source| (*source, factor_limit)));
-        for (source, counts) in counts {
-            let is_flooding =
-                is_overloaded && protocol.count_unserved(counts) > counts.served_count + excess_count;
-            if is_flooding || factors.contains_key(source) {
-                let allowed_count = 2 * counts.served_count + excess_count / 8;
-                let factor = factors.entry(*source).or_insert(factor_limit);
-                *factor = factor.min(allowed_count as f64 / counts.queued_count as f64);
-            }
+    fn update_socket(&mut self, counts: &IntervalCounts, socket: &OwnedFd) {
+        static WARNING: Once = Once::new();
+        let (previous, empty) =
+            (std::mem::replace(self, self.compute_next(counts)), Self::new(self.protocol));
+        if *self != empty
+            && let Err(error) = self.attach_filter(socket.into())
+        {
+            WARNING.call_once(|| tracing::warn!(%error, "cannot filter a flood in the kernel"));
+            *self = empty.clone();
         }
-        let apply_factor =
-            |(source, factor)| (source, factor * self.probabilities.get(&source).unwrap_or(&1.0));
-        let mut sources: Vec<(IpAddr, f64)> = factors.into_iter().map(apply_factor).collect();
-        sources.retain(|(_, probability)| *probability < 1.0);
-        sources.sort_by(|left, right| left.1.total_cmp(&right.1));
-        let probabilities = sources.into_iter().take(SOURCE_LIMIT).collect();
-        std::mem::replace(&mut self.probabilities, probabilities) != self.probabilities
+        if *self == empty && previous != empty {
+            detach_filter(socket.into());
+        }
     }
 
     /// Replaces the filter of `socket`.
     #[cfg(target_os = "linux")]
     fn attach_filter(&self, socket: SockRef) -> io::Result<()> {
-        match self.probabilities.is_empty() {
-            true => socket.detach_filter(),
-            false => socket.attach_filter(&self.build_program()),
-        }
+        socket.attach_filter(&self.build_program())
     }
 
     /// Only Linux has socket filters.
@@ -171,6 +123,8 @@ impl SourceFilter {
         let encode = |code: u32, value| socket2::SockFilter::new(code as u16, 0, 0, value);
         let skip_unless =
             |code: u32, value, count| socket2::SockFilter::new((BPF_JMP | code) as u16, 0, count, value);
+        let load_threshold =
+            |probability: f64| encode(BPF_LDX | BPF_IMM, (probability * f64::from(u32::MAX)) as u32);
         let load_header = |size, offset: i32| encode(BPF_LD | BPF_ABS | size, (SKF_NET_OFF + offset) as u32);
         let mut program = match self.protocol {
             Protocol::Udp => Vec::new(),
@@ -205,12 +159,12 @@ impl SourceFilter {
                 skip_unless(BPF_JEQ, words[0], 4),
                 encode(BPF_LD | BPF_MEM, 1),
                 skip_unless(BPF_JEQ, words[1], 2),
-                encode(BPF_LDX | BPF_IMM, (probability * f64::from(u32::MAX)) as u32),
+                load_threshold(*probability),
                 encode(BPF_JMP | BPF_JA, 6 * later_count + 1),
             ]);
         }
         program.extend([
-            encode(BPF_RET, u32::MAX),
+            load_threshold(self.other_probability),
             encode(BPF_LD | BPF_ABS | BPF_W, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
             skip_unless(BPF_JGE | BPF_X, 0, 1),
             encode(BPF_RET, 0),

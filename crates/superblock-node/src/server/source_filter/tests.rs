@@ -1,4 +1,16 @@
-use super::*;
+use std::net::Ipv4Addr;
+
+use super::{sampling::SOURCE_LIMIT, *};
+use crate::server::scheduler::JobCounts;
+
+fn create_counts() -> IntervalCounts {
+    IntervalCounts {
+        duration: FILTER_INTERVAL,
+        jobs: Vec::new(),
+        accepts: HashMap::new(),
+        waiting_source_count: 0,
+    }
+}
 
 /// Each row has one interval's queued, served and waiting jobs, and the probability after it.
 fn assert_probabilities(protocol: Protocol, rows: &[([u64; 3], Option<f64>)]) {
@@ -6,7 +18,8 @@ fn assert_probabilities(protocol: Protocol, rows: &[([u64; 3], Option<f64>)]) {
     for &(row @ [queued_count, served_count, waiting_count], expected) in rows {
         let counts = JobCounts { queued_count, served_count, waiting_count };
         let phone_counts = JobCounts { queued_count: 8, served_count: 0, waiting_count: 8 };
-        filter.update_probabilities(&[(source, counts), ([10, 0, 0, 2].into(), phone_counts)], 2.0);
+        let jobs = vec![(source, counts), ([10, 0, 0, 2].into(), phone_counts)];
+        filter = filter.compute_next(&IntervalCounts { jobs, ..create_counts() });
         let expected = HashMap::from_iter(expected.map(|probability| (source, probability)));
         assert_eq!(filter.probabilities, expected, "{row:?}");
     }
@@ -39,11 +52,42 @@ fn connection_attempts_are_sampled_while_their_backlog_grows_faster_than_it_is_s
     assert_probabilities(Protocol::Tcp, &rows);
 }
 
+/// Returns the connections that a starved node accepts from each source in its tenth interval of `attempt_counts`.
+fn count_accepts(attempt_counts: &[u64], waiting_source_count: usize) -> Vec<u64> {
+    let (mut filter, mut accept_counts) = (SourceFilter::new(Protocol::Tcp), Vec::new());
+    let sources = (0..).map(|index| IpAddr::from(Ipv4Addr::from_bits(index)));
+    for _ in 0..10 {
+        // The fractions of a connection add up over the sources.
+        let mut total = 0.5;
+        let count_passed = |(source, count): (IpAddr, &u64)| {
+            total = total % 1.0 + filter.get_probability(source) * *count as f64;
+            total as u64
+        };
+        accept_counts = sources.clone().zip(attempt_counts).map(count_passed).collect();
+        let accepts = sources.clone().zip(accept_counts.clone()).filter(|(_, count)| *count > 0).collect();
+        filter = filter.compute_next(&IntervalCounts { accepts, waiting_source_count, ..create_counts() });
+    }
+    accept_counts
+}
+
+#[test]
+fn a_starved_node_shares_its_accepts_between_busy_sources_and_drops_none_of_a_phone() {
+    let phone_counts = [2; 300];
+    let attempt_counts = [&[5000, 50][..], &phone_counts].concat();
+    assert_eq!(count_accepts(&attempt_counts, SOURCE_LIMIT), [&[10, 10][..], &phone_counts].concat());
+}
+
+#[test]
+fn a_starved_node_limits_all_accepts_while_more_sources_wait_than_its_filter_holds() {
+    assert_eq!(count_accepts(&[1; 1000], SOURCE_LIMIT + 1).iter().sum::<u64>(), 20);
+}
+
 #[cfg(target_os = "linux")]
 mod kernel {
     use std::{
         io::{Read, Write},
         net::{SocketAddr, TcpListener, UdpSocket},
+        time::Duration,
     };
 
     use socket2::{Domain, Socket, Type};
@@ -53,10 +97,8 @@ mod kernel {
     /// Returns a filter of the greatest length.
     fn create_filter(protocol: Protocol, source: &str, probability: f64) -> SourceFilter {
         let others = (1..SOURCE_LIMIT).map(|number| ([10, 0, 0, number as u8].into(), 0.0));
-        SourceFilter {
-            protocol,
-            probabilities: others.chain([(source.parse().unwrap(), probability)]).collect(),
-        }
+        let probabilities = others.chain([(source.parse().unwrap(), probability)]).collect();
+        SourceFilter { probabilities, ..SourceFilter::new(protocol) }
     }
 
     #[test]

@@ -1,0 +1,126 @@
+//! Decides which sources to sample, and at what rate. This module performs no I/O and reads no clock.
+
+use std::{collections::HashMap, net::IpAddr, time::Duration};
+
+use crate::server::scheduler::JobCounts;
+
+pub(super) const FILTER_INTERVAL: Duration = Duration::from_millis(200);
+/// The filter's program then fits in the 20 KiB that older kernels permit.
+pub(super) const SOURCE_LIMIT: usize = 256;
+/// The connections per second that a starved node accepts from all busy sources, and at least from all others.
+const STARVED_ACCEPT_RATE: f64 = 100.0;
+/// A source with more connections in one interval is busy. One phone opens fewer.
+const BUSY_ACCEPT_COUNT: u64 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Protocol {
+    Udp,
+    /// Only a SYN is ever dropped.
+    Tcp,
+}
+
+/// The counts per interval below which no source is newly sampled for its unserved jobs.
+struct Thresholds {
+    /// The unserved jobs of all sources.
+    total_count: u64,
+    /// The excess of one source's unserved jobs over its served ones.
+    excess_count: u64,
+}
+
+impl Protocol {
+    fn get_thresholds(self) -> Thresholds {
+        match self {
+            // Fewer fit in the socket, and sampling also drops the requests with a cookie of the phones behind a busy NAT.
+            Self::Udp => Thresholds { total_count: 5000, excess_count: 50 },
+            Self::Tcp => Thresholds { total_count: 256, excess_count: 8 },
+        }
+    }
+
+    fn count_unserved(self, counts: &JobCounts) -> u64 {
+        match self {
+            Self::Udp => counts.queued_count.saturating_sub(counts.served_count),
+            // A handshake waits for many intervals.
+            Self::Tcp => counts.waiting_count,
+        }
+    }
+}
+
+/// What one socket's sources did in the last interval.
+pub(super) struct IntervalCounts {
+    pub duration: Duration,
+    /// A source may occur more than once.
+    pub jobs: Vec<(IpAddr, JobCounts)>,
+    /// The accepted connections if the node is starved, and otherwise none. Most of their cost is then the kernel's,
+    /// which no job is charged.
+    pub accepts: HashMap<IpAddr, u64>,
+    /// The sources with a waiting job, without those that can be forged.
+    pub waiting_source_count: usize,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) struct SourceFilter {
+    pub protocol: Protocol,
+    /// The sampled sources, each with the probability that one of its packets passes.
+    pub probabilities: HashMap<IpAddr, f64>,
+    /// That of all other sources. It falls only while more sources wait than the filter can tell apart.
+    pub other_probability: f64,
+}
+
+impl SourceFilter {
+    pub(super) fn new(protocol: Protocol) -> Self {
+        Self { protocol, probabilities: HashMap::new(), other_probability: 1.0 }
+    }
+
+    /// Returns the filter for the interval after that of `counts`.
+    pub(super) fn compute_next(&self, counts: &IntervalCounts) -> Self {
+        let (protocol, Thresholds { total_count, excess_count }) =
+            (self.protocol, self.protocol.get_thresholds());
+        // A probability at most doubles in an interval. An empty sample would otherwise release a flood.
+        let factor_limit = counts.duration.div_duration_f64(FILTER_INTERVAL).min(1.0).exp2();
+        let mut factors: HashMap<_, _> =
+            self.probabilities.keys().map(|source| (*source, factor_limit)).collect();
+        let mut limit_source = |source: IpAddr, allowed_count: f64, count: u64| {
+            let factor = factors.entry(source).or_insert(factor_limit);
+            *factor = factor.min(allowed_count / count as f64);
+        };
+
+        let is_overloaded =
+            counts.jobs.iter().map(|(_, jobs)| protocol.count_unserved(jobs)).sum::<u64>() >= total_count;
+        for (source, jobs) in &counts.jobs {
+            let is_flooding =
+                is_overloaded && protocol.count_unserved(jobs) > jobs.served_count + excess_count;
+            if is_flooding || self.probabilities.contains_key(source) {
+                limit_source(*source, (2 * jobs.served_count + excess_count / 8) as f64, jobs.queued_count);
+            }
+        }
+
+        let accept_limit = STARVED_ACCEPT_RATE * counts.duration.as_secs_f64();
+        let (busy_sources, other_sources): (Vec<_>, Vec<_>) =
+            (counts.accepts.iter()).partition(|(source, count)| {
+                **count > BUSY_ACCEPT_COUNT || self.probabilities.contains_key(source)
+            });
+        for &(source, count) in &busy_sources {
+            let share_count = busy_sources.len().max(self.probabilities.len());
+            limit_source(*source, accept_limit / share_count as f64, *count);
+        }
+        let other_count: u64 = match counts.waiting_source_count > SOURCE_LIMIT {
+            true => other_sources.into_iter().map(|(_, count)| count).sum(),
+            false => 0,
+        };
+        let other_factor = factor_limit.min(accept_limit / other_count as f64);
+
+        let apply_factor = |(source, factor)| (source, factor * self.get_probability(source));
+        let mut sources: Vec<(IpAddr, f64)> = factors.into_iter().map(apply_factor).collect();
+        sources.retain(|(_, probability)| *probability < 1.0);
+        sources.sort_by(|left, right| left.1.total_cmp(&right.1));
+        Self {
+            protocol,
+            probabilities: sources.into_iter().take(SOURCE_LIMIT).collect(),
+            other_probability: (self.other_probability * other_factor).min(1.0),
+        }
+    }
+
+    pub(super) fn get_probability(&self, source: IpAddr) -> f64 {
+        self.probabilities.get(&source).copied().unwrap_or(self.other_probability)
+    }
+}
