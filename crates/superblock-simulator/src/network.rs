@@ -31,6 +31,9 @@ const EVENT_LIMIT: usize = 1_000_000;
 /// The same for the timeouts of one sync. A driver that gets this many spins.
 pub(super) const TIMEOUT_LIMIT: usize = 50_000;
 
+/// The IPv4 and UDP headers, which even an empty datagram puts on the link.
+const UDP_HEADER_BYTES: usize = 28;
+
 /// A datagram on its way to the client.
 #[derive(Clone)]
 struct Reply {
@@ -290,7 +293,10 @@ impl<'a> Network<'a> {
     fn find_next_packet(&self) -> Option<(Duration, Source)> {
         let datagram = self.replies.first_key_value().map(|((ready_time, _), reply)| {
             let is_passed = self.setup.reply_filter.is_passed(self.filtered_count);
-            ((*ready_time, if is_passed { reply.bytes.len() } else { 0 }), Source::Datagram)
+            (
+                (*ready_time, if is_passed { reply.bytes.len().max(UDP_HEADER_BYTES) } else { 0 }),
+                Source::Datagram,
+            )
         });
         let segments = self.connections.iter().filter_map(|(&serial, connection)| {
             Some((connection.stream.peek_packet()?, Source::Stream { serial }))

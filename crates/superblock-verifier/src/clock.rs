@@ -12,6 +12,8 @@ const SCHEDULING_TOLERANCE: Duration = Duration::from_millis(100);
 const LONGEST_BYTE_DURATION: Duration = Duration::from_micros(600);
 /// The time of one byte at 400 kbit/s. A link that has been faster can still fall to that rate.
 const SHORTEST_BYTE_DURATION: Duration = Duration::from_micros(20);
+/// The IPv6 and TCP headers. Even an empty packet occupies the link.
+const PACKET_HEADER_BYTES: usize = 60;
 
 /// Measures *link time*: the driver's time without the intervals in which the process did not run or
 /// the link may have been busy receiving. No peer times out for either.
@@ -88,12 +90,13 @@ impl LinkClock {
     /// Records that `byte_count` bytes have just arrived.
     pub fn record_read(&mut self, byte_count: usize) {
         self.read_byte_count = self.read_byte_count.saturating_add(byte_count.try_into().unwrap_or(u32::MAX));
-        let mean_duration = self.run_time / self.read_byte_count.max(1);
+        // Bytes arrive during a pause too.
+        let mean_duration = self.elapsed / self.read_byte_count.max(1);
         let byte_duration = mean_duration.clamp(SHORTEST_BYTE_DURATION, self.compute_transfer_time(1));
         // The first bytes waited for a round trip, not for the link.
         if self.byte_duration.replace(byte_duration).is_some() {
-            self.last_read_duration =
-                (self.run_time - self.last_read_time).min(self.compute_transfer_time(byte_count));
+            self.last_read_duration = (self.run_time - self.last_read_time)
+                .min(self.compute_transfer_time(byte_count.saturating_add(PACKET_HEADER_BYTES)));
             self.busy_duration += self.last_read_duration;
         }
         self.last_read_time = self.run_time;

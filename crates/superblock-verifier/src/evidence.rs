@@ -1,13 +1,13 @@
 //! All that one sync has learned. Only the [`Verifier`](crate::Verifier) adds to it.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use superblock_chain::Consensus;
 use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
 use superblock_wire::{Claim, ClaimDetails, PublicKey, SigningKey, message::list_named_ancestors};
 
 use crate::{
-    HEADER_BUDGET, Policy, RequestId, StoredChain, Tip, WrongReply, stalls::RoundFailures, tip::NamedBlock,
+    HEADER_BUDGET, Policy, RequestId, StoredChain, Tip, WrongReply, stalls::ClaimMachines, tip::NamedBlock,
 };
 
 /// Identifies a peer by its position in the draw.
@@ -60,10 +60,8 @@ pub struct Peer {
     pub list_version: u64,
     /// The key of its signed claims, if it has stated one over Noise.
     pub stated_signing_key: Option<SigningKey>,
-    /// Whether it has left a claim unserved, other than by losing tips in one restart.
-    pub has_missed_round: bool,
-    /// The number of claims that had arrived when it first lost a tip.
-    pub(crate) lost_claim_count: Option<usize>,
+    /// The machines that have missed a round, or lost a tip and then its replacement.
+    pub(crate) failed_replicas: BTreeSet<usize>,
 }
 
 impl Peer {
@@ -104,7 +102,7 @@ pub struct ClaimRecord {
     pub is_late: bool,
     /// Whether it can be overruled.
     pub state: ClaimState,
-    pub(crate) failures: RoundFailures,
+    pub(crate) machines: ClaimMachines,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -154,8 +152,7 @@ impl Evidence {
             header_count: 0,
             list_version: 0,
             stated_signing_key: None,
-            has_missed_round: false,
-            lost_claim_count: None,
+            failed_replicas: BTreeSet::new(),
         };
         Self {
             consensus,
@@ -198,7 +195,7 @@ impl Evidence {
                 ready_request: None,
                 is_late: true,
                 state: ClaimState::Standing,
-                failures: RoundFailures::default(),
+                machines: ClaimMachines::default(),
             });
             self.claims.len() - 1
         });
@@ -207,9 +204,11 @@ impl Evidence {
         record.is_late &= !(is_first_claim && peer.windows.contains(&Window::Open));
         if let Origin::Machine { replica, ends_window } = origin {
             record.replica = Some(replica);
+            record.machines.claimants.insert(replica);
             record.is_late &= !ends_window
                 || std::mem::replace(&mut peer.windows[replica], Window::Answered) != Window::Open;
         }
+        record.machines.is_relayed |= matches!(origin, Origin::Relay);
         record.request = record.request.max(request);
         record.ready_request = record.ready_request.max(claim.is_ready.then_some(request));
         peer.list_version = peer.list_version.max(details.list_version);

@@ -25,6 +25,9 @@ const WASTED_BYTE_ALLOWANCE: u32 = 32_768;
 /// A retry that is later than this starts a new attempt.
 const RETRY_TOLERANCE: Duration = Duration::from_millis(250);
 
+/// The longest lookup that delays a window. A resolver repeats a lost query after 5 s.
+const LOOKUP_LIMIT: Duration = Duration::from_secs(6);
+
 /// Why a connection has ended. None of these is authenticated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionFailure {
@@ -88,12 +91,13 @@ impl Timer {
     }
 
     /// Returns the time at which it expires, unless the attempt is not full or ends before that.
-    fn find_expiry_time(&self, scale: f64) -> Option<Duration> {
+    fn find_expiry_time(&self, scale: f64, machines: &BTreeMap<Endpoint, MachineRecord>) -> Option<Duration> {
         let [window, attempt_duration] = [self.limit.window, self.limit.attempt_duration]
             .map(|duration| Duration::try_from_secs_f64(duration.as_secs_f64() * scale).ok());
         let attempt_end =
             self.updated_at.checked_add(attempt_duration?.saturating_sub(self.counted_duration))?;
-        let time = attempt_end.max(self.first_sent_at?.checked_add(window?)?);
+        let start = self.first_sent_at?.max(machines.get(&self.endpoint)?.lookup_end.unwrap_or_default());
+        let time = attempt_end.max(start.checked_add(window?)?);
         (self.missing_datagram_count == 0 && time <= self.attempt_end && !self.has_expired).then_some(time)
     }
 }
@@ -103,6 +107,8 @@ struct MachineRecord {
     wasted_byte_count: u32,
     /// The time beyond their limits that its answers have taken, thanks to restarts.
     overtime: Duration,
+    /// The end of the first lookup of its name, before which nothing is really sent.
+    lookup_end: Option<Duration>,
 }
 
 /// The timers of the open requests. All times are link times. An event for a closed request has no effect.
@@ -179,13 +185,21 @@ impl Timeouts {
         let now = self.clock.now();
         let is_counting = |timer: &Timer| timer.missing_datagram_count == 0 && now <= timer.attempt_end;
         timer.update_count(now);
-        let was_counting = is_counting(timer) && timer.first_sent_at.is_some();
+        let (was_counting, counted_duration) =
+            (is_counting(timer) && timer.first_sent_at.is_some(), timer.counted_duration);
         timer.first_sent_at.get_or_insert(now);
         update(timer, self.machines.entry(timer.endpoint).or_default());
-        if is_counting(timer) && !was_counting {
-            // Time from before this attempt must not be refunded into it.
+        if is_counting(timer) && (!was_counting || timer.counted_duration < counted_duration) {
+            // Time from before this attempt or restart must not be refunded into it.
             self.clock.refund_time(Duration::ZERO);
         }
+    }
+
+    /// Records that a lookup for `endpoint` has begun or ended. No window starts during the first.
+    pub fn record_lookup(&mut self, endpoint: Endpoint, is_pending: bool) {
+        let time = self.clock.now() + if is_pending { LOOKUP_LIMIT } else { Duration::ZERO };
+        let end = self.machines.entry(endpoint).or_default().lookup_end.get_or_insert(time);
+        *end = time.min(*end);
     }
 
     /// Records that `id` has been sent by datagram.
@@ -285,7 +299,7 @@ impl Timeouts {
     /// Returns the earliest time at which a request expires if nothing else happens.
     pub fn find_next_expiry(&self) -> Option<Duration> {
         let scale = self.compute_scale();
-        self.timers.values().filter_map(|timer| timer.find_expiry_time(scale)).min()
+        self.timers.values().filter_map(|timer| timer.find_expiry_time(scale, &self.machines)).min()
     }
 
     /// Returns the requests that have timed out since the last call.
@@ -293,7 +307,7 @@ impl Timeouts {
         let (scale, now) = (self.compute_scale(), self.clock.now());
         let mut expired_ids = Vec::new();
         for (id, timer) in &mut self.timers {
-            if timer.find_expiry_time(scale).is_some_and(|time| time <= now) {
+            if timer.find_expiry_time(scale, &self.machines).is_some_and(|time| time <= now) {
                 timer.has_expired = true;
                 expired_ids.push(*id);
             }

@@ -1,6 +1,9 @@
 //! Connects the requests with the evidence: a reply adds facts, and a timeout closes a window or stalls a claim.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Consensus, Work};
@@ -19,6 +22,10 @@ use crate::{
     replies::create_unrequested_error,
     request::{Expected, Question, encode_questions, list_claim_questions},
 };
+
+/// A pause of the process that ends at a timeout is invisible to the clock. So a timeout takes effect only after
+/// this delay, in which the replies that wait in the sockets are read.
+const READ_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 struct RequestState {
@@ -39,6 +46,8 @@ struct RequestState {
     /// The parts of a claim that this attempt has brought.
     details: ClaimDetails,
     claimed_tip: Option<TipIndex>,
+    /// Whether the machine has answered "unknown tip".
+    is_tip_unknown: bool,
 }
 
 impl RequestState {
@@ -53,6 +62,8 @@ pub struct Verifier {
     evidence: Evidence,
     timeouts: Timeouts,
     requests: BTreeMap<RequestId, RequestState>,
+    /// The requests that have just timed out, each with the link time at which that takes effect.
+    expired_requests: Vec<(Duration, RequestId)>,
     /// Draws the nonces and the samples.
     generator: StdRng,
 }
@@ -71,6 +82,7 @@ impl Verifier {
             evidence: Evidence::new(consensus, policy, candidates, stored),
             timeouts: Timeouts::default(),
             requests: BTreeMap::new(),
+            expired_requests: Vec::new(),
             generator: StdRng::from_seed(seed),
         }
     }
@@ -145,6 +157,7 @@ impl Verifier {
             pending: VecDeque::new(),
             details: ClaimDetails::default(),
             claimed_tip: None,
+            is_tip_unknown: false,
         };
         self.requests.insert(id, state);
         id
@@ -160,11 +173,13 @@ impl Verifier {
         id
     }
 
-    /// Opens a request with which `endpoint` relays the claims of up to 32 drawn `peers`. Its timeout has no effect.
+    /// Opens a request with which `endpoint` relays the claims of up to 32 drawn `peers` whose signing keys are
+    /// known. Its timeout has no effect.
     pub fn open_relay_request(&mut self, endpoint: Endpoint, peers: &BTreeSet<PeerIndex>) -> RequestId {
         let id = self.open_request(endpoint, None, Vec::new(), self.evidence.policy.get_claim_limit());
         let peers: Vec<_> = peers
             .range(..PeerIndex(self.evidence.drawn_count))
+            .filter(|peer| self.evidence.peers[peer.0].candidate.signing_key.is_some())
             .take(MAXIMUM_RELAYED_PEERS)
             .copied()
             .collect();
@@ -263,12 +278,12 @@ impl Verifier {
                 return Ok(());
             }
             (_, Response::UnknownTip { claim, details }) if state.tip.is_some() => {
-                // The round's timer runs on without a further attempt.
+                let new_tip = evidence.add_claim(peer, origin, id, &claim, &details)?;
                 state.pending.clear();
-                if let Some(lost_claim) = state.claim {
-                    evidence.record_lost_tip(lost_claim, state.endpoint.replica);
+                state.is_tip_unknown = true;
+                if let Some(claim_index) = state.claim {
+                    evidence.record_unknown_tip(claim_index, state.endpoint.replica, new_tip);
                 }
-                evidence.add_claim(peer, origin, id, &claim, &details)?;
                 return Ok(());
             }
             (_, response) => {
@@ -355,13 +370,23 @@ impl Verifier {
         is_valid
     }
 
+    /// Returns the earliest link time at which [`Self::expire_requests`] has work, if nothing else happens.
+    pub fn find_next_expiry(&self) -> Option<Duration> {
+        self.expired_requests.iter().map(|(time, _)| *time).chain(self.timeouts.find_next_expiry()).min()
+    }
+
     /// Closes the windows, and stalls the claims, whose time is up.
     pub fn expire_requests(&mut self) {
-        for id in self.timeouts.expire_requests() {
-            let Some(request) = self.requests.get(&id) else { continue };
+        let now = self.timeouts.clock().now();
+        self.expired_requests
+            .extend(self.timeouts.expire_requests().into_iter().map(|id| (now + READ_DELAY, id)));
+        for (_, id) in self.expired_requests.extract_if(.., |(time, _)| *time <= now) {
+            let Some(request) = self.requests.get(&id).filter(|_| self.timeouts.is_open(id)) else {
+                continue;
+            };
             let (peer, replica) = (&mut self.evidence.peers[request.endpoint.peer], request.endpoint.replica);
             if let Some(claim) = request.claim {
-                self.evidence.record_expired_round(claim, replica);
+                self.evidence.record_expired_round(claim, replica, request.is_tip_unknown);
             } else if request.ends_window && peer.windows[replica] == Window::Open {
                 peer.windows[replica] = Window::Closed;
             }

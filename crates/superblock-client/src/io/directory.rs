@@ -25,10 +25,13 @@ struct Lookup {
     endpoint: Endpoint,
     addresses: BoxFuture<'static, io::Result<Vec<SocketAddr>>>,
     actions: Vec<Action>,
+    is_reported: bool,
 }
 
 pub(super) struct LookupResult {
-    pub(super) peer: usize,
+    pub(super) endpoint: Endpoint,
+    /// Whether [`Directory::take_pending_lookups`] has returned it.
+    pub(super) is_reported: bool,
     pub(super) added_replica_count: io::Result<usize>,
     /// The deferred actions, in order.
     pub(super) actions: Vec<Action>,
@@ -100,7 +103,7 @@ impl Directory {
         };
         let (resolver, host, port) = (resolver.clone(), listed.host.clone(), listed.port);
         let addresses = Box::pin(async move { resolve_host(&resolver, &host, port).await });
-        self.lookups.push(Lookup { endpoint, addresses, actions: vec![action] });
+        self.lookups.push(Lookup { endpoint, addresses, actions: vec![action], is_reported: false });
         None
     }
 
@@ -108,13 +111,20 @@ impl Directory {
         self.lookups.clear();
     }
 
+    /// Returns the endpoint of each unfinished lookup, once.
+    pub(super) fn take_pending_lookups(&mut self) -> impl Iterator<Item = Endpoint> {
+        self.lookups.iter_mut().filter_map(|lookup| {
+            (!std::mem::replace(&mut lookup.is_reported, true)).then_some(lookup.endpoint)
+        })
+    }
+
     /// Returns a lookup that has ended. After a failure, the next action starts another.
     pub(super) fn poll_lookups(&mut self, context: &mut Context<'_>) -> Poll<LookupResult> {
         for index in 0..self.lookups.len() {
             if let Poll::Ready(result) = self.lookups[index].addresses.poll_unpin(context) {
-                let Lookup { endpoint, actions, .. } = self.lookups.remove(index);
+                let Lookup { endpoint, actions, is_reported, .. } = self.lookups.remove(index);
                 let added_replica_count = result.map(|addresses| self.record_addresses(endpoint, &addresses));
-                return Poll::Ready(LookupResult { peer: endpoint.peer, added_replica_count, actions });
+                return Poll::Ready(LookupResult { endpoint, is_reported, added_replica_count, actions });
             }
         }
         Poll::Pending

@@ -235,6 +235,9 @@ impl Session {
         while let Poll::Ready(result) = self.directory.poll_lookups(context) {
             self.finish_lookup(result);
         }
+        let pending = self.directory.take_pending_lookups();
+        self.events
+            .extend(pending.map(|endpoint| Event::Other(Input::Lookup { endpoint, is_pending: true })));
         if self.events.is_empty() {
             self.poll_connections(context, get_read_limit);
         }
@@ -285,8 +288,11 @@ impl Session {
         self.events.push_back(Event::Other(Input::Disconnect { connection, failure, cause }));
     }
 
-    fn finish_lookup(&mut self, LookupResult { peer, added_replica_count, actions }: LookupResult) {
-        let count = self.directory.count_replicas(peer);
+    fn finish_lookup(&mut self, result: LookupResult) {
+        let LookupResult { endpoint, is_reported, added_replica_count, actions } = result;
+        self.events
+            .extend(is_reported.then_some(Event::Other(Input::Lookup { endpoint, is_pending: false })));
+        let (peer, count) = (endpoint.peer, self.directory.count_replicas(endpoint.peer));
         let has_more_replicas = added_replica_count.as_ref().is_ok_and(|count| *count > 0);
         self.events.extend(has_more_replicas.then_some(Event::Other(Input::ReplicaCount { peer, count })));
         for action in actions {

@@ -1,4 +1,4 @@
-//! The schedule of a full attempt: three flights of datagrams, and then connections until the timeout.
+//! The schedule of a full attempt: three flights of datagrams, and then connections and rarer flights until the timeout.
 
 use std::time::Duration;
 
@@ -9,6 +9,9 @@ use super::{Carrier, Protocol, RequestTable};
 
 /// The further wait between connections for a request that has timed out.
 const EXPIRED_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// The interval of the flights after the third. An overloaded node drops connects, and can still answer those.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl RequestTable {
     /// Returns the time at which the last flight of `id` counts as lost.
@@ -46,7 +49,9 @@ impl RequestTable {
                     (_, Some(_)) => entry.flight_at + interval / 2,
                 })
             }
-            Carrier::Datagram => entry.progress_at.map(|_| self.compute_loss_time(timeouts, id)),
+            Carrier::Datagram if entry.progress_at.is_some() => Some(self.compute_loss_time(timeouts, id)),
+            Carrier::Datagram => (!timeouts.has_expired(id))
+                .then(|| self.compute_loss_time(timeouts, id).max(entry.flight_at + REPEAT_INTERVAL)),
             Carrier::Stream => {
                 let needs_stream = !entry.uses_datagrams
                     || entry.has_datagram_failure

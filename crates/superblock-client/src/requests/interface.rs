@@ -45,6 +45,8 @@ pub enum Input<'a> {
     /// `byte_count` bytes arrived on `connection`, as part of a message or not. `None` stands for a
     /// connection of another state machine on the same link.
     Bytes { connection: Option<ConnectionId>, byte_count: usize },
+    /// The actions for `endpoint` wait for a lookup of its name, or no longer do.
+    Lookup { endpoint: Endpoint, is_pending: bool },
     /// The names of `peer` have resolved to `count` machines.
     ReplicaCount { peer: usize, count: usize },
     /// The time of [`StateMachine::poll_timeout`] has come.

@@ -291,6 +291,9 @@ impl RequestTable {
             Input::Disconnect { connection, failure, .. } => {
                 self.record_disconnect(protocol.timeouts_mut(), connection, failure)
             }
+            Input::Lookup { endpoint, is_pending } => {
+                protocol.timeouts_mut().record_lookup(endpoint, is_pending)
+            }
             Input::ReplicaCount { .. } | Input::Timeout => {}
         }
         self.remove_ended_requests(protocol.timeouts_mut());

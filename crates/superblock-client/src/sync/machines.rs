@@ -106,12 +106,11 @@ impl SyncState {
 
     /// Returns the times by which the open windows would close, had no late connect restarted their timers.
     fn list_usual_window_ends(&self) -> impl Iterator<Item = Duration> {
-        self.list_requests().filter_map(|(_, entry, purpose)| {
-            let peer = &self.evidence().peers()[entry.endpoint.peer];
+        self.list_requests().filter_map(|(id, entry, purpose)| {
             let is_awaited = matches!(purpose, Purpose::Claim(_))
                 && entry.failed_attempt_count == 0
-                && !peer.has_answered()
-                && peer.windows[entry.endpoint.replica] == Window::Open;
+                && !self.evidence().peers()[entry.endpoint.peer].has_answered()
+                && !self.verifier.timeouts().has_expired(id);
             let end = entry.first_attempt_at?.saturating_add(self.evidence().policy().claim_timeout);
             is_awaited.then_some(end)
         })
@@ -187,11 +186,7 @@ impl SyncState {
                 .filter(|time| *time > self.now() || !self.get_machine(entry.endpoint).is_overdue)
         });
         let window_ends = self.list_usual_window_ends().filter(|time| *time > self.now());
-        times
-            .chain(window_ends)
-            .chain(self.verifier.timeouts().find_next_expiry())
-            .min()
-            .unwrap_or(Duration::MAX)
+        times.chain(window_ends).chain(self.verifier.find_next_expiry()).min().unwrap_or(Duration::MAX)
     }
 
     /// Records the delays of the open requests.

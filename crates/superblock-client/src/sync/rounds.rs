@@ -134,8 +134,7 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
         });
         // Without a further round, the claims of a peer that has only lost earlier tips would never stall.
         let is_counted = |(id, ..): &(RequestId, _, _)| {
-            state.evidence().peers()[endpoint.peer].has_missed_round
-                || !state.verifier.timeouts().has_expired(*id)
+            state.evidence().has_failed_claimant(claim) || !state.verifier.timeouts().has_expired(*id)
         };
         (!claim.is_late || rounds.clone().filter(is_counted).count() < OPEN_ROUND_LIMIT)
             && !rounds.any(|(.., purpose)| is_round_for(purpose, tip))

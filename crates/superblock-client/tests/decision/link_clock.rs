@@ -45,3 +45,43 @@ fn the_time_of_an_earlier_flood_does_not_shorten_a_later_timeout() {
         );
     }
 }
+
+/// Returns an honest peer that claims after 1 s, and seven peers of [`LIGHTER`]. One of those sends `datagram_count`
+/// datagrams of `length` bytes after 600 ms.
+fn set_up_flood(link_bits_per_second: u64, datagram_count: usize, length: usize) -> SyncSetup {
+    let honest = SimulatedPeer { response_delay: to_duration(900), ..SimulatedPeer::from_prover(&HONEST) };
+    let mut peers = oppose_peer(honest, 7);
+    peers[1] = peers[1].clone().alter_datagrams(move |context, _, mut actions| {
+        if context.index == 0 {
+            actions.push(Action::Delay(to_duration(500)));
+            actions.extend(vec![Action::SendRaw(vec![0; length]); datagram_count]);
+        }
+        actions
+    });
+    let stored = Some(superblock_testkit::chains::build_stored_chain(&LIGHTER));
+    SyncSetup { link_bits_per_second, stored, ..SyncSetup::new(&HONEST, peers) }
+}
+
+#[track_caller]
+fn assert_no_lighter_tip(setup: &SyncSetup) {
+    let record = setup.run_sync();
+    let is_lighter = record.outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip());
+    assert!(!is_lighter, "the lighter fork was adopted after {:?}", record.elapsed);
+}
+
+#[test]
+fn empty_datagrams_that_fill_the_link_close_no_window() {
+    // Either flood occupies the link for 5.6 s.
+    assert_adopts_honest_tip(&set_up_flood(400_000, 233, 1200).run_sync());
+    assert_no_lighter_tip(&set_up_flood(400_000, 10_000, 0));
+}
+
+#[test]
+fn bytes_that_arrive_during_a_pause_do_not_raise_the_assumed_link_rate() {
+    let setup = set_up_flood(64_000, 100, 1200);
+    assert_adopts_honest_tip(&setup.run_sync());
+    assert_no_lighter_tip(&SyncSetup {
+        suspensions: Vec::from([to_duration(600)..to_duration(1600)]),
+        ..setup
+    });
+}

@@ -48,3 +48,17 @@ fn a_slow_clock_does_not_overrule_an_unready_peer() {
     let setup = SyncSetup::new(&HONEST, oppose_peer(SimulatedPeer::from_syncing_prover(&HONEST), 19));
     assert_no_lighter_tip(&SyncSetup { clock_offset_seconds: -3 * 60 * 60, ..setup }, &HONEST);
 }
+
+#[test]
+fn a_peer_that_drops_connects_is_not_overruled_after_a_partition_of_500_ms() {
+    let honest = SimulatedPeer {
+        connect_delay: superblock_simulator::FOREVER,
+        round_trip: to_duration(700),
+        ..SimulatedPeer::from_prover(&HONEST)
+    };
+    assert_adopts_honest_tip(&SyncSetup::new(&HONEST, oppose_peer(honest.clone(), 12)).run_sync());
+    for start in (0..6000).step_by(100) {
+        let honest = honest.clone().add_partition(to_duration(start)..to_duration(start + 500));
+        assert_no_lighter_tip(&SyncSetup::new(&HONEST, oppose_peer(honest, 12)), &HONEST);
+    }
+}

@@ -299,3 +299,26 @@ async fn peer_sends_no_segment_above_the_smallest_path() {
     let accepted = listener.accept().await.unwrap().0;
     assert!(socket2::SockRef::from(&accepted).tcp_mss().unwrap() <= 1280 - 60);
 }
+
+/// A resolver repeats a lost query after 5 s.
+#[tokio::test]
+async fn time_of_a_lookup_does_not_count_against_its_peer() {
+    for delay_seconds in [0, 5] {
+        let mut network = TestNetwork::new(8);
+        network.disable_relays();
+        network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 600, TIP_HEIGHT - 500)));
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
+        for index in 0..8 {
+            let host = if index == 0 { "slow.test" } else { "127.0.0.1" };
+            listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), host);
+        }
+        let mut options = build_socket_options(&network, None).0;
+        options.environment.resolver = Arc::new(move |_| {
+            std::thread::sleep(std::time::Duration::from_secs(delay_seconds));
+            Ok(vec![Ipv4Addr::LOCALHOST.into()])
+        });
+        let height = expect_verified(&network.open_with_options(options)).await.tip.height;
+        let datagram_count = network.peers[0].datagrams.lock().unwrap().len();
+        assert_eq!(height, TIP_HEIGHT, "delay_seconds {delay_seconds}, datagram_count {datagram_count}");
+    }
+}

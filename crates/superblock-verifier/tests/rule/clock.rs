@@ -75,7 +75,9 @@ fn a_pause_above_5_s_is_a_permanent_suspension() {
 #[test]
 fn each_read_but_the_first_stops_the_clock_for_its_transfer_time_since_the_last_read() {
     let mut timeouts = Timeouts::default();
-    for (interval, byte_count, expected) in [(1000, 100, 1000), (1000, 1000, 1400), (100, 1000, 1400)] {
+    for (interval, byte_count, expected) in
+        [(1000, 100, 1000), (1000, 940, 1400), (100, 940, 1400), (100, 0, 1464)]
+    {
         assert_eq!(read_bytes(&mut timeouts, interval, byte_count).now(), to_duration(expected));
     }
 }
@@ -108,7 +110,7 @@ fn only_the_last_read_becomes_refundable_and_only_once() {
     read_bytes(&mut timeouts, 1000, 1);
     read_bytes(&mut timeouts, 1000, 500);
     for expected in [60, 120] {
-        let clock = read_bytes(&mut timeouts, 1000, 100);
+        let clock = read_bytes(&mut timeouts, 1000, 40);
         (0..2).for_each(|_| clock.mark_read_unrequested());
         assert_eq!(clock.refundable_duration(), to_duration(expected));
     }

@@ -13,6 +13,9 @@ use superblock_wire::{Response, encode};
 use crate::chains::Chain;
 pub use crate::peers::*;
 
+/// The time after which a timeout takes effect.
+pub const READ_DELAY_MS: u64 = 20;
+
 pub fn to_duration(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -154,6 +157,11 @@ impl Driver {
     /// Lets `milliseconds` pass, and then expires the requests whose time is up.
     pub fn advance_time(&mut self, milliseconds: u64) {
         advance_time(self.verifier.timeouts_mut(), milliseconds);
+        let timeouts = self.verifier.timeouts();
+        if timeouts.find_next_expiry().is_some_and(|time| time <= timeouts.clock().now()) {
+            self.verifier.expire_requests();
+            advance_time(self.verifier.timeouts_mut(), READ_DELAY_MS);
+        }
         self.verifier.expire_requests();
     }
 

@@ -17,6 +17,7 @@ mod contradictions;
 mod inherited_audit;
 mod leader;
 mod locating;
+mod lost_tips;
 mod overruling;
 mod remembered_audit;
 mod replies;

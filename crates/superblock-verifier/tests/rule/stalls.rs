@@ -58,6 +58,21 @@ fn a_round_of_5_s_stalls_only_its_own_peers_claim_of_its_own_tip() {
 }
 
 #[test]
+fn an_answer_that_is_read_within_20_ms_of_its_timeout_stalls_nothing() {
+    for (read_delay, expected) in [(READ_DELAY_MS - 1, false), (READ_DELAY_MS, true)] {
+        let (mut driver, chain) = start_sync(1);
+        let id = start_round(&mut driver, &chain);
+        advance_time(driver.verifier.timeouts_mut(), 5000);
+        driver.verifier.expire_requests();
+        assert_eq!(driver.verifier.find_next_expiry(), Some(to_duration(5000 + READ_DELAY_MS)));
+        driver.advance_time(read_delay);
+        driver.answer_request(id, &chain);
+        driver.advance_time(1);
+        assert_eq!(list_stalls(&driver)[0], expected);
+    }
+}
+
+#[test]
 fn a_round_that_is_answered_or_never_sent_stalls_nothing() {
     let (mut driver, chain) = start_sync(1);
     driver.open_any_round(to_endpoint(1), &chain);
@@ -137,7 +152,7 @@ fn from_15_s_on_a_late_claim_stalls_if_its_own_peer_has_failed() {
         let (mut driver, chain) = start_sync(1);
         add_late_claim(&mut driver, 0);
         apply_failure(&mut driver, &chain);
-        driver.advance_time(9999);
+        driver.advance_time(9999 - READ_DELAY_MS);
         assert_eq!(list_stalls(&driver)[1..4], [false; 3]);
         driver.advance_time(1);
         assert_eq!(list_stalls(&driver)[1..4], [false, false, true]);

@@ -41,9 +41,9 @@ fn apply_events(timeouts: &mut Timeouts, id: RequestId, events: &[Event]) {
         match event {
             Wait(milliseconds) => advance_time(timeouts, milliseconds),
             Flood(milliseconds) => {
-                timeouts.clock_mut().record_read(0);
                 advance_time(timeouts, milliseconds);
-                timeouts.clock_mut().record_read(1_000_000);
+                // 400 kbit/s, with the headers of one packet.
+                timeouts.clock_mut().record_read(50 * milliseconds as usize - 60);
                 timeouts.clock_mut().mark_read_unrequested();
             }
             Pause => {
@@ -265,4 +265,14 @@ fn a_flood_from_before_a_full_attempt_is_not_refunded_into_it() {
         apply_events(&mut timeouts, id, events);
         assert_eq!(timeouts.clock().refundable_duration(), to_duration(expected), "{events:?}");
     }
+}
+
+#[test]
+fn a_flood_from_before_a_restart_is_not_refunded_into_the_restarted_timer() {
+    let mut timeouts = create_timeouts(&[500]);
+    let id = timeouts.open_request(to_endpoint(0), CLAIM_LIMIT, false);
+    apply_events(&mut timeouts, id, &[Attempt, Wait(1000), Flood(1000), Connect]);
+    run_request(&mut timeouts, &[Datagram, Answer]);
+    advance_time(&mut timeouts, 2400);
+    assert_eq!(timeouts.expire_requests(), [], "2,400 of 3,400 ms have passed since the connect");
 }
