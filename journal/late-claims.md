@@ -15,10 +15,26 @@ late claim, reorganized and restarted counted as failed, so its new claim could 
 | Forgive it for a first claim, if it comes within 2.5 s | The old rule. It fails a node that loses a late tip, or takes 3 s to restart. |
 | Forgive one lost tip per peer | Not built: one restart can lose two claimed tips of the same branch. |
 | Forgive all tips claimed before the first loss, and judge when the round expires | Peers that lose tips in turn took 20.8 s. Two schedules reached the deadline: three expired rounds about forgiven tips kept the client from opening a fourth. |
-| **The same, judged when the answer arrives, and expired rounds do not count towards that limit** | Built. |
+| The same, judged when the answer arrives, and expired rounds do not count towards that limit | A model's review broke it twice. A relay can delay a claim from before the restart, and a healthy machine rightly lacks each tip of a replica that is catching up. |
+| **A machine fails by losing the tip that it gave in place of a lost one. A claim loses its timeouts only if all its possible authors have failed.** | Built. It needs no order of arrival. |
 
 The 15 s after which a failed peer loses its timeouts were link time. Oversized datagrams stretched them to 20.8 s. They are now run time, like the deadline
 that they protect. Whether a peer has failed is still judged in link time.
+
+## Time that counted against a timely peer
+
+The same review confirmed six more faults, each with a failing test. The first five adopted a lighter fork.
+
+| fault | fix |
+|---|---|
+| A pause of the process that ends within 100 ms after a timer is invisible, and the timer fired before the sockets were read. | A timeout takes effect 20 ms later, unless the request has been answered by then. |
+| The link's rate was bytes per run time, but bytes also arrive during a pause. After one, a flood on a slow link stopped the clock too briefly. | Bytes per elapsed time. |
+| Empty datagrams filled the link and stopped no clock. The simulator charged no headers either. | Each read counts 60 bytes more. The rate does not, or small packets could raise it. |
+| A node that drops connects got no datagram after the third, and the closer flights below made one short outage enough: 7 of 60 schedules. | A flight every second until the timeout. |
+| A window ran during the lookup of its name. One lost DNS query closed it before anything was sent. | It starts after the first lookup, or 6 s, because a peer controls its own name server. |
+| The time of an earlier flood was refunded into a restarted timer. | A restart discards it. |
+
+The random policy also named a peer to a relay whose signing key was unknown, so its claim arrived and could not be verified. The verifier now omits such peers.
 
 ## Delays
 
