@@ -21,21 +21,6 @@ pub(crate) fn contains_block(view: &dyn ChainView, height: u64, hash: Hash) -> b
     view.read_record(height).is_ok_and(|record| record.hash == hash)
 }
 
-/// Runs `job` on a thread that may block.
-pub(crate) fn run_blocking<T: Send + 'static>(
-    job: impl FnOnce() -> T + Send + 'static,
-) -> impl Future<Output = T> + Send + 'static {
-    let task = tokio::task::spawn_blocking(job);
-    async move {
-        match task.await.map_err(tokio::task::JoinError::try_into_panic) {
-            Ok(output) => output,
-            Err(Ok(panic)) => std::panic::resume_unwind(panic),
-            // The runtime is shutting down, and drops this future next.
-            Err(Err(_)) => std::future::pending().await,
-        }
-    }
-}
-
 /// The store with its published snapshot. Methods that write block the calling thread.
 pub(crate) struct ChainService {
     pub store: Store,

@@ -3,6 +3,7 @@
 //! A tip changes on one path only: validate, write, flush, then publish one [`Snapshot`]. The proof
 //! server, the HTTP API and the peer network read snapshots through a [`NodeHandle`].
 
+mod blocking;
 mod chain_service;
 mod clock;
 mod config;

@@ -8,7 +8,8 @@ use tokio::time::sleep;
 
 use crate::{
     MinerConfig, NodeEvent, Snapshot,
-    chain_service::{ChainService, StagedBranch, run_blocking},
+    blocking::run_blocking,
+    chain_service::{ChainService, StagedBranch},
     readiness::ClockStatus,
     sync::MAXIMUM_CLOCK_DRIFT,
 };
@@ -25,8 +26,8 @@ const MAXIMUM_HASH_RATE_GROWTH: f64 = 1024.0;
 
 /// The result of one job.
 enum Progress {
-    /// A block at the current time was committed.
-    Mined,
+    /// A block at the current time was committed, or no timestamp gap remains.
+    Finished,
     /// No solution was found, a timestamp gap was filled, or another block arrived first.
     Unfinished,
     /// The clock is disputed, or the next timestamp would be too far ahead of it.
@@ -62,7 +63,7 @@ async fn run_jobs(
         let (service, snapshot) = (chain.clone(), chain.handle.wait_for_snapshot(Snapshot::is_ready).await);
         let load_state = |snapshot: &Snapshot| ChainState::load(&**snapshot.view(), snapshot.tip().height);
         match run_blocking(move || job(&service, load_state(&snapshot)?, &snapshot)).await {
-            Ok(Progress::Mined) => return,
+            Ok(Progress::Finished) => return,
             Ok(Progress::Unfinished) | Err(StoreError::StaleBranch { .. }) => continue,
             Ok(Progress::AwaitingClock) => {}
             Err(error) => chain.report_error(&error),
@@ -94,13 +95,13 @@ fn fill_timestamp_gap(
     }
     let block_count = branch.count_blocks();
     if block_count == 0 {
-        return Ok(if is_solved { Progress::Mined } else { Progress::Unfinished });
+        return Ok(if is_solved { Progress::Finished } else { Progress::Unfinished });
     }
     tracing::info!(block_count, "filling a timestamp gap in maximal steps");
     commit_blocks(chain, branch).map(|_| Progress::Unfinished)
 }
 
-/// Mines one block at the current time with the oldest transactions of the pool.
+/// Mines one block at the current time with the pool's transactions of lowest rank.
 fn mine_block(
     chain: &Arc<ChainService>,
     mut state: ChainState,
@@ -154,5 +155,5 @@ fn commit_blocks(chain: &ChainService, branch: StagedBranch) -> Result<Progress,
         return Ok(Progress::Unfinished);
     }
     chain.handle.metrics().mined_block_count.inc_by(block_count);
-    Ok(Progress::Mined)
+    Ok(Progress::Finished)
 }

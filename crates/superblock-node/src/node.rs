@@ -9,7 +9,8 @@ use tokio::{net::TcpListener, sync::mpsc, task::JoinSet};
 
 use crate::{
     NodeConfig, NodeEvent, NodeHandle, TipState,
-    chain_service::{ChainService, run_blocking},
+    blocking::run_blocking,
+    chain_service::ChainService,
     descriptors::fit_reserved_count,
     http,
     miner::run_miner,
@@ -18,7 +19,8 @@ use crate::{
     pool::PoolFile,
     proof_cache::ProofCache,
     readiness::run_watchdog,
-    server::{self, ServerMetrics, ServerSockets},
+    server,
+    server::{ServerMetrics, ServerSockets},
     sync::{SyncContext, maintain_store},
 };
 

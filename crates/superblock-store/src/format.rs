@@ -6,6 +6,7 @@
 /// The version of the files that this release writes, and the newest that it reads.
 pub const FORMAT_VERSION: u32 = 1;
 
-pub(crate) const LOG_FILE_NAME: &str = "chain.log";
+/// The file that every data directory has.
+pub const LOG_FILE_NAME: &str = "chain.log";
 pub(crate) const TEMPORARY_LOG_FILE_NAME: &str = "chain.log.tmp";
 pub(crate) const LOCK_FILE_NAME: &str = "chain.lock";

@@ -57,7 +57,7 @@ pub use branch::Branch;
 pub use context::Limits;
 pub use defect::Defect;
 pub use error::StoreError;
-pub use format::FORMAT_VERSION;
+pub use format::{FORMAT_VERSION, LOG_FILE_NAME};
 pub use scrub::{ScrubCursor, ScrubStep};
 pub use share::share_history;
 pub use store::Store;

@@ -3,26 +3,24 @@
 mod identity;
 mod log_queue;
 mod logging;
+mod settings;
 
 use std::{
-    net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::Context;
-use serde::Deserialize;
 use serde_json::json;
 use superblock_chain::ChainView;
-use superblock_node::{AdoptListError, MinerConfig, Node, NodeConfig, NodeHandle, PeerConfig, Problem};
-use superblock_wire::{
-    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, SignedPeerList, TextFile, read_bounded_file,
-};
+use superblock_node::{AdoptListError, Node, NodeConfig, NodeHandle, Problem};
+use superblock_wire::{MAXIMUM_PEER_LIST_BYTES, SignedPeerList, TextFile, read_bounded_file};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{
     identity::Identity,
-    logging::{LogLevel, NodeLogging},
+    logging::NodeLogging,
+    settings::{Settings, load_config},
 };
 use crate::output::{ExitStatus, Output};
 
@@ -42,122 +40,6 @@ pub struct Arguments {
     clock_offset_file: Option<PathBuf>,
     #[command(flatten)]
     settings: Settings,
-}
-
-/// The flags, which are also the keys of the configuration file.
-#[derive(clap::Args, Clone, Default, PartialEq, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-struct Settings {
-    /// The network file.
-    #[arg(long, value_name = "FILE", required_unless_present = "config")]
-    network: Option<PathBuf>,
-    /// Where the chain is stored. It is created if it is missing.
-    #[arg(long, value_name = "DIRECTORY", required_unless_present = "config")]
-    data_directory: Option<PathBuf>,
-    /// The IP address and port for clients and peers.
-    #[arg(long, value_name = "ADDRESS", required_unless_present = "config")]
-    listen: Option<SocketAddr>,
-    /// A seed, as key@host:port. Replaces the network file's address book.
-    #[arg(long = "peer", value_name = "PEER")]
-    peers: Vec<PeerAddress>,
-    /// Serve the HTTP API, which has no authentication [without a value: 127.0.0.1:7401].
-    #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:7401")]
-    http: Option<SocketAddr>,
-    /// A key from `superblock key generate` [default: node.key in the data directory, created if missing].
-    #[arg(long, value_name = "FILE")]
-    key_file: Option<PathBuf>,
-    /// The IP address and port that other nodes should dial, if they differ from --listen.
-    #[arg(long, value_name = "ADDRESS")]
-    advertise: Option<SocketAddr>,
-    /// The local IP address of outbound connections, on a host that has several.
-    #[arg(long, value_name = "IP")]
-    source_ip: Option<IpAddr>,
-    /// Dial only the seeds, and exchange no addresses.
-    #[arg(long)]
-    no_discovery: bool,
-    /// Serve this list from `superblock peer-list sign` to wallets, and pass it to other nodes.
-    #[arg(long, value_name = "FILE")]
-    peer_list: Option<PathBuf>,
-    /// Mine while the node is ready.
-    #[arg(long)]
-    mine: bool,
-    /// This miner's mean time per block, until the difficulty has grown 1,024-fold [default: a
-    /// constant hash rate that starts at one block per block interval].
-    #[arg(long, value_name = "DURATION", value_parser = superblock_node::duration::parse_duration)]
-    #[serde(deserialize_with = "superblock_node::duration::deserialize_duration")]
-    mining_interval: Option<Duration>,
-    /// Stay unready, so that wallets and load balancers turn to other nodes before maintenance.
-    #[arg(long)]
-    drain: bool,
-    /// The least severe level that is logged [default: RUST_LOG, or info].
-    #[arg(long, value_name = "LEVEL")]
-    log_level: Option<LogLevel>,
-    /// Append the events that `superblock check` reads to this file. Unlike the log, it drops nothing:
-    /// the node waits for each write, and stops if one fails.
-    #[arg(long, value_name = "FILE")]
-    event_log: Option<PathBuf>,
-}
-
-impl Settings {
-    /// Fills the unset flags from the file at `path`.
-    fn merge_file(self, path: &Path) -> anyhow::Result<Self> {
-        let file: Self = TextFile::read(path)?.parse_toml()?;
-        let resolve_path = |value: Option<PathBuf>| Some(path.parent()?.join(value?));
-        Ok(Self {
-            network: self.network.or(resolve_path(file.network)),
-            data_directory: self.data_directory.or(resolve_path(file.data_directory)),
-            listen: self.listen.or(file.listen),
-            peers: if self.peers.is_empty() { file.peers } else { self.peers },
-            http: self.http.or(file.http),
-            key_file: self.key_file.or(resolve_path(file.key_file)),
-            advertise: self.advertise.or(file.advertise),
-            source_ip: self.source_ip.or(file.source_ip),
-            no_discovery: self.no_discovery || file.no_discovery,
-            peer_list: self.peer_list.or(resolve_path(file.peer_list)),
-            mine: self.mine || file.mine,
-            mining_interval: self.mining_interval.or(file.mining_interval),
-            drain: self.drain || file.drain,
-            log_level: self.log_level.or(file.log_level),
-            event_log: self.event_log.or(resolve_path(file.event_log)),
-        })
-    }
-}
-
-/// Returns the settings, and the configuration that they describe with a random key.
-fn load_config(arguments: &Arguments) -> anyhow::Result<(Settings, NodeConfig)> {
-    let config_path = arguments.config.as_deref();
-    let settings = match config_path {
-        Some(path) => arguments.settings.clone().merge_file(path)?,
-        None => arguments.settings.clone(),
-    };
-    let describe_missing_key = |key: &str| {
-        let path = config_path.unwrap_or(Path::new("")).display();
-        format!("{path} does not set `{key}`, and --{} is not given", key.replace('_', "-"))
-    };
-    let network_path = settings.network.as_ref().with_context(|| describe_missing_key("network"))?;
-    let data_directory =
-        settings.data_directory.as_ref().with_context(|| describe_missing_key("data_directory"))?;
-    let listen_address = settings.listen.with_context(|| describe_missing_key("listen"))?;
-    let mut network = NetworkFile::load(network_path)?;
-    let relayed_peers = network.peers.clone();
-    if !settings.peers.is_empty() {
-        network.peers = settings.peers.clone();
-    }
-    let config = NodeConfig {
-        relayed_peers,
-        listen_address,
-        http_address: settings.http,
-        peers: PeerConfig {
-            is_discovery_enabled: !settings.no_discovery,
-            advertised_address: settings.advertise,
-            source_ip: settings.source_ip,
-            ..PeerConfig::default()
-        },
-        miner: settings.mine.then_some(MinerConfig { block_interval: settings.mining_interval }),
-        is_draining: settings.drain,
-        ..NodeConfig::new(network, data_directory)
-    };
-    Ok((settings, config))
 }
 
 /// After a large block is freed, glibc serves blocks of that size from per-thread arenas and keeps
@@ -212,7 +94,7 @@ fn reload_config(
     node: &NodeHandle,
     logging: &NodeLogging,
 ) -> anyhow::Result<()> {
-    let (settings, config) = load_config(arguments)?;
+    let (settings, config) = load_config(&arguments.settings, arguments.config.as_deref())?;
     let snapshot = node.load_snapshot();
     let (expected_hash, hash) =
         (snapshot.view().consensus().genesis().hash, config.network.consensus.genesis().hash);
@@ -257,7 +139,7 @@ async fn run_node(
 ) -> anyhow::Result<ExitStatus> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut hangup = signal(SignalKind::hangup())?;
-    let (settings, config) = load_config(arguments)?;
+    let (settings, config) = load_config(&arguments.settings, arguments.config.as_deref())?;
     logging.set_level(settings.log_level)?;
     settings.event_log.as_deref().map(|path| logging.open_event_log(path)).transpose()?;
     let identity = Identity::load(settings.key_file.as_deref(), &config.data_directory)?;

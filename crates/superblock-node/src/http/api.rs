@@ -20,7 +20,7 @@ use superblock_chain::{
 use superblock_store::StoreView;
 
 use super::{ApiError, HttpState};
-use crate::{NodeHandle, Problem, Snapshot, SubmitError, chain_service::run_blocking};
+use crate::{NodeHandle, Problem, Snapshot, SubmitError, blocking::run_blocking};
 
 /// The hexadecimal digits of a hash that the pages print.
 pub(super) const SHORT_HASH_LENGTH: usize = 16;

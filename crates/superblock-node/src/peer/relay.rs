@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     NodeHandle, SubmitError,
-    chain_service::run_blocking,
+    blocking::run_blocking,
     pool::{Origin, RankClass},
 };
 

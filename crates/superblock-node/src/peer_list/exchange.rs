@@ -14,7 +14,7 @@ use superblock_wire::{
 };
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::{NodeHandle, chain_service::run_blocking, peer::link::connect_from};
+use crate::{NodeHandle, blocking::run_blocking, peer::link::connect_from};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     AdoptListError,
-    chain_service::run_blocking,
+    blocking::run_blocking,
     pool::{Origin, SubmitError},
 };
 

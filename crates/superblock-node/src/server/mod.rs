@@ -57,7 +57,7 @@ pub use self::{
     metrics::ServerMetrics,
 };
 pub(crate) use self::{metrics::RequestCounts, monitor::ListStatus};
-use crate::{NodeHandle, chain_service::run_blocking, descriptors::fit_client_count};
+use crate::{NodeHandle, blocking::run_blocking, descriptors::fit_client_count};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -13,10 +13,7 @@ use super::{
     saturation::measure_duration,
     validate::{check_claim, check_unknown},
 };
-use crate::{
-    chain_service::{StagedBranch, run_blocking},
-    peer::protocol::MAXIMUM_BATCH_LENGTH,
-};
+use crate::{blocking::run_blocking, chain_service::StagedBranch, peer::protocol::MAXIMUM_BATCH_LENGTH};
 
 /// A long download is committed after this time, or after one full segment of the store.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);

@@ -10,11 +10,7 @@ use tokio::{
 };
 
 use super::{SyncContext, repair::repair_segments};
-use crate::{
-    Problem,
-    chain_service::{ChainService, run_blocking},
-    priority::run_on_idle_time,
-};
+use crate::{Problem, blocking::run_blocking, chain_service::ChainService, priority::run_on_idle_time};
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);

@@ -35,7 +35,8 @@ pub(crate) use self::maintenance::maintain_store;
 use self::{keyed_mutex::KeyedMutex, saturation::SaturationTimer, staging::StagingBudget};
 use crate::{
     NodeConfig,
-    chain_service::{ChainService, run_blocking},
+    blocking::run_blocking,
+    chain_service::ChainService,
     peer::{Peer, PeerError, Violation},
 };
 

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use super::{SyncContext, SyncError, download::Download};
-use crate::{chain_service::run_blocking, peer::Peer};
+use crate::{blocking::run_blocking, peer::Peer};
 
 /// How often the store's record of damage is read, which needs no I/O.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -9,7 +9,6 @@ use superblock_wire::{FileAccess, KeyPair, PublicKey, TextFile, write_atomically
 const DEFAULT_KEY_FILE_NAME: &str = "node.key";
 /// Holds the public key that last used a data directory.
 const IDENTITY_FILE_NAME: &str = "node.identity";
-const CHAIN_LOG_FILE_NAME: &str = "chain.log";
 
 /// The key of this run, and what the data directory says about earlier runs.
 pub struct Identity {
@@ -38,7 +37,7 @@ impl Identity {
                 default_path.display()
             ),
         };
-        let has_chain = data_directory.join(CHAIN_LOG_FILE_NAME).exists();
+        let has_chain = data_directory.join(superblock_store::LOG_FILE_NAME).exists();
         Ok(Self { key_pair, new_key_path, identity_path, previous_key, has_chain })
     }
 
