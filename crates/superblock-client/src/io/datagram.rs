@@ -8,19 +8,26 @@ use std::{
 };
 
 use socket2::SockRef;
-use superblock_wire::{PeerAddress, datagram::MAXIMUM_DATAGRAM_SIZE, dial::bind_udp_socket};
+use superblock_wire::{PeerAddress, dial::bind_udp_socket};
 use tokio::{io::ReadBuf, net::UdpSocket};
+
+/// No datagram is truncated, because the timeouts must know for how long it has occupied the link.
+const RECEIVE_BUFFER_SIZE: usize = 65_536;
 
 /// One UDP socket per address family, each opened by its first datagram. Hosts must be IP addresses.
 #[derive(Debug, Default)]
-pub struct UdpSockets([Option<UdpSocket>; 2]);
+pub struct UdpSockets {
+    sockets: [Option<UdpSocket>; 2],
+    /// Alternates, so that a flood of one socket does not starve the other.
+    first_index: usize,
+}
 
 impl DatagramSocket for UdpSockets {
     fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
         let address = peer.to_socket_address().ok_or_else(|| {
             io::Error::new(io::ErrorKind::InvalidInput, format!("host {} is not an IP address", peer.host))
         })?;
-        let socket = match &mut self.0[usize::from(address.is_ipv6())] {
+        let socket = match &mut self.sockets[usize::from(address.is_ipv6())] {
             Some(socket) => socket,
             slot => {
                 let socket = bind_udp_socket(address.ip())?;
@@ -37,8 +44,10 @@ impl DatagramSocket for UdpSockets {
     }
 
     fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
-        let mut bytes = [MaybeUninit::uninit(); MAXIMUM_DATAGRAM_SIZE];
-        for slot in &mut self.0 {
+        let mut bytes = [MaybeUninit::uninit(); RECEIVE_BUFFER_SIZE];
+        self.first_index ^= 1;
+        for index in [self.first_index, self.first_index ^ 1] {
+            let slot = &mut self.sockets[index];
             let mut buffer = ReadBuf::uninit(&mut bytes);
             match slot.as_ref().map(|socket| socket.poll_recv_from(context, &mut buffer)) {
                 Some(Poll::Ready(Ok(source))) => return Poll::Ready((source, buffer.filled().to_vec())),
@@ -62,4 +71,29 @@ pub trait DatagramSocket: Send {
     /// Returns the next received datagram with its source. The client ignores the source, and
     /// authenticates the contents.
     fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)>;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn oversized_datagrams_keep_their_length_and_starve_no_other_socket() {
+        let (mut sockets, sender) = (UdpSockets::default(), UdpSocket::bind("127.0.0.1:0").await.unwrap());
+        for (slot, lengths) in sockets.sockets.iter_mut().zip([&[9000; 3][..], &[100]]) {
+            let socket = slot.insert(UdpSocket::bind("127.0.0.1:0").await.unwrap());
+            for length in lengths {
+                sender.send_to(&vec![0; *length], socket.local_addr().unwrap()).await.unwrap();
+            }
+            socket.readable().await.unwrap();
+        }
+        let mut lengths = Vec::new();
+        for _ in 0..2 {
+            lengths.push(poll_fn(|context| sockets.poll_datagram(context)).await.1.len());
+        }
+        lengths.sort_unstable();
+        assert_eq!(lengths, [100, 9000]);
+    }
 }

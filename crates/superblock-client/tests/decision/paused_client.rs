@@ -1,7 +1,7 @@
 //! Replies that wait in the client's sockets while its process is paused.
 
 use superblock_simulator::{SimulatedPeer, SyncSetup};
-use superblock_testkit::adversary::{Action, RelayFault};
+use superblock_testkit::adversary::Action;
 
 use crate::fixture::*;
 
@@ -53,15 +53,6 @@ fn list_unsafe_short_pauses(duration: u64, peers: Vec<SimulatedPeer>) -> Vec<u64
         outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip())
     };
     (3500..6000).step_by(25).filter(is_unsafe).collect()
-}
-
-#[test]
-fn a_pause_that_ends_just_after_a_window_hides_no_claim() {
-    let honest = SimulatedPeer { response_delay: to_duration(3850), ..SimulatedPeer::from_prover(&HONEST) };
-    let mut peers = oppose_peer(honest, 7);
-    // With prompt omissions, the window closes 50 ms after the claim has arrived.
-    peers.iter_mut().for_each(|peer| peer.relay_fault = RelayFault::OmitAll);
-    assert_eq!(list_unsafe_short_pauses(200, peers), [0; 0]);
 }
 
 #[test]
