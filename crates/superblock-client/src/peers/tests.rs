@@ -53,6 +53,13 @@ fn first_eight_keys_are_uniform_whatever_their_replica_counts_and_prefixes() {
 }
 
 #[test]
+fn each_replica_is_drawn_first_in_half_of_the_draws() {
+    let list = [build_peer(1, "a.example"), build_peer(1, "b.example")];
+    let is_first = |seed: &u64| draw_peers(&list, &mut StdRng::seed_from_u64(*seed))[0] == list[0];
+    assert!((450..550).contains(&(0..1000).filter(is_first).count()));
+}
+
+#[test]
 fn repeated_address_is_one_replica() {
     let list = [build_peer(1, "a.example"), build_peer(1, "a.example"), build_peer(1, "b.example")];
     assert_eq!(draw_key_bytes(&list, 0), [1, 1]);

@@ -10,6 +10,8 @@ mod datagrams;
 mod interface;
 mod round_trip;
 mod streams;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -1,0 +1,120 @@
+use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
+
+use super::*;
+
+/// Runs the full attempt at `id` for 3 s, and returns each transmission with its milliseconds.
+fn run_full_attempt(driver: &mut Driver, id: RequestId) -> Vec<(u64, Carrier)> {
+    let mut transmissions = Vec::new();
+    let mut due_time = driver.now();
+    for milliseconds in 0..3000 {
+        let is_due = due_time <= driver.now();
+        due_time = driver.table.send_full_attempt(&mut driver.protocol, id);
+        let actions = driver.drain_actions();
+        assert!(milliseconds == 0 || is_due != actions.is_empty(), "wrong due time at {milliseconds} ms");
+        transmissions.extend(actions.iter().filter_map(|action| match action {
+            Action::SendDatagram { .. } => Some((milliseconds, Carrier::Datagram)),
+            Action::Send { .. } => Some((milliseconds, Carrier::Stream)),
+            _ => None,
+        }));
+        driver.advance_clock(1);
+    }
+    assert_eq!(driver.table.find_due_time(driver.timeouts(), id, Carrier::Stream), None);
+    transmissions
+}
+
+#[test]
+fn a_full_attempt_connects_with_its_third_flight_and_sends_one_each_second_until_it_expires() {
+    use Carrier::*;
+    let mut driver = Driver::new();
+    let id = driver.open_claim_request(MACHINE);
+    assert_eq!(
+        run_full_attempt(&mut driver, id),
+        [(0, Datagram), (300, Datagram), (600, Datagram), (600, Stream), (1600, Datagram), (2600, Datagram)]
+    );
+    driver.advance_clock(8000);
+    assert_eq!(driver.protocol.timeouts.expire_requests(), [id]);
+    assert_eq!(run_full_attempt(&mut driver, id), []);
+}
+
+#[test]
+fn a_full_attempt_starts_on_an_idle_connection() {
+    use Carrier::*;
+    let mut driver = Driver::new();
+    driver.open_idle_connection(MACHINE);
+    driver.obtain_cookie(MACHINE, 10);
+    let id = driver.open_claim_request(MACHINE);
+    assert_eq!(
+        run_full_attempt(&mut driver, id),
+        [(0, Stream), (200, Datagram), (300, Datagram), (400, Datagram), (1400, Datagram), (2400, Datagram)]
+    );
+}
+
+#[test]
+fn a_full_attempt_connects_at_once_after_a_forged_claim() {
+    let mut driver = Driver::new();
+    driver.protocol.rejects_datagrams = true;
+    let id = driver.open_claim_request(MACHINE);
+    let reply = build_claim_reply(driver.send_flight(id)[0].get_tag());
+    driver.receive_reply(&reply);
+    assert_eq!(run_full_attempt(&mut driver, id)[0], (0, Carrier::Stream));
+}
+
+#[test]
+fn a_reset_is_retried_after_100_ms_and_2_s_later_once_its_request_has_expired() {
+    let mut driver = Driver::new();
+    let id = driver.open_claim_request(MACHINE);
+    let connection = driver.send_attempt(id);
+    driver.fail_connection(connection, ConnectionFailure::Reset);
+    assert_eq!(run_full_attempt(&mut driver, id)[0], (100, Carrier::Stream));
+
+    let id = driver.open_request(MACHINE, None);
+    assert_eq!(run_full_attempt(&mut driver, id), [(0, Carrier::Stream)]);
+    driver.advance_clock(7000);
+    assert!(driver.protocol.timeouts.expire_requests().contains(&id));
+    driver.fail_connection(ConnectionId { endpoint: MACHINE, serial: 3 }, ConnectionFailure::Reset);
+    assert_eq!(run_full_attempt(&mut driver, id), [(2100, Carrier::Stream)]);
+}
+
+#[test]
+fn a_data_flight_is_lost_a_packet_after_the_timeout_and_a_gap_in_its_reply_sooner() {
+    let mut driver = Driver::new();
+    driver.obtain_cookie(MACHINE, 400);
+    let id = driver.open_data_request(MACHINE, &[QUERY]);
+    let [.., requests] = [(); 3].map(|()| driver.send_flight(id));
+    let compute_packet_time =
+        |driver: &Driver| driver.timeouts().clock().compute_transfer_time(MAXIMUM_DATAGRAM_SIZE);
+    let expected_time = driver.now() + to_duration(800) + compute_packet_time(&driver);
+    assert_eq!(driver.table.find_due_time(driver.timeouts(), id, Carrier::Datagram), Some(expected_time));
+
+    driver.receive_reply(&list_chunks(&requests[0])[3]);
+    let expected_time = driver.now() + to_duration(100) + 2 * compute_packet_time(&driver);
+    assert_eq!(driver.table.find_due_time(driver.timeouts(), id, Carrier::Datagram), Some(expected_time));
+}
+
+#[test]
+fn a_reply_beside_a_connection_postpones_the_next_flight() {
+    let mut driver = Driver::new();
+    driver.obtain_cookie(MACHINE, 100);
+    let id = driver.open_data_request(MACHINE, &[QUERY]);
+    let (requests, _) = (driver.send_flight(id), driver.send_attempt(id));
+    driver.receive_reply(&list_chunks(&requests[0])[0]);
+    let expected_time = driver.table.compute_loss_time(driver.timeouts(), id);
+    assert_eq!(driver.table.find_due_time(driver.timeouts(), id, Carrier::Datagram), Some(expected_time));
+}
+
+#[test]
+fn the_retransmission_timeout_is_twice_the_lowest_sample_and_a_bounded_allowance_for_the_spread() {
+    for (samples, expected_timeout, expected_allowance) in [
+        (&[][..], 300, 0),
+        (&[50], 200, 0),
+        (&[150], 300, 0),
+        (&[170, 150, 160], 380, 80),
+        (&[150, 1149], 600, 300),
+        (&[150, 1150], 300, 0),
+    ] {
+        let mut driver = Driver::new();
+        samples.iter().for_each(|milliseconds| driver.obtain_cookie(MACHINE, *milliseconds));
+        let durations = [driver.table.get_retransmission_timeout(), driver.table.get_spread_allowance()];
+        assert_eq!(durations, [expected_timeout, expected_allowance].map(to_duration), "{samples:?}");
+    }
+}
