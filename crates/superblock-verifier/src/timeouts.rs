@@ -217,8 +217,14 @@ impl Timeouts {
     /// Records that `id` has been queued on a connection that carries no other request. After a long interruption, its
     /// timer starts again.
     pub fn record_attempt(&mut self, id: RequestId) {
+        let run_time = self.clock.run_time();
         self.update_timer(id, |timer, _| {
-            if timer.updated_at.saturating_sub(timer.attempt_end) > RETRY_TOLERANCE {
+            // A machine can recover while a busy link stops the clock.
+            let lateness =
+                timer.retry_run_time.map_or(timer.updated_at.saturating_sub(timer.attempt_end), |time| {
+                    run_time.saturating_sub(time)
+                });
+            if lateness > RETRY_TOLERANCE {
                 timer.counted_duration = Duration::ZERO;
             }
             (timer.attempt_end, timer.retry_run_time) = (Duration::MAX, None);

@@ -276,3 +276,15 @@ fn a_flood_from_before_a_restart_is_not_refunded_into_the_restarted_timer() {
     advance_time(&mut timeouts, 2400);
     assert_eq!(timeouts.expire_requests(), [], "2,400 of 3,400 ms have passed since the connect");
 }
+
+#[test]
+fn a_late_retry_restarts_the_timer_although_the_link_was_busy() {
+    for (flood_duration, expected) in [(350, 4000), (351, 5400)] {
+        let mut timeouts = create_timeouts(&[100]);
+        run_request(
+            &mut timeouts,
+            &[FullAttempt, Wait(2000), Failure(Reset, 0), Flood(flood_duration), Attempt],
+        );
+        assert_eq!(timeouts.find_next_expiry(), Some(to_duration(expected)), "{flood_duration}");
+    }
+}
