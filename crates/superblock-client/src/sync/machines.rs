@@ -1,10 +1,9 @@
 //! How each machine has answered in this sync. That guides the plan and the retries, and never a timeout.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use superblock_verifier::{
-    ATTEMPT_DATAGRAM_COUNT, ClaimRecord, ClaimState, Endpoint, PeerIndex, RequestId, TipIndex,
-    WIDE_SAMPLE_SIZE, Window,
+    ATTEMPT_DATAGRAM_COUNT, ClaimState, Endpoint, PeerIndex, RequestId, TipIndex, WIDE_SAMPLE_SIZE, Window,
 };
 
 use super::{
@@ -90,12 +89,17 @@ impl SyncState {
     /// supporters overrule it. Unheard peers count for `tip`, because under overload the hostile ones are heard first.
     pub(super) fn is_minority_tip(&self, tip: TipIndex) -> bool {
         let evidence = self.evidence();
+        // Many claims share few tips, and each comparison of two tips reads all claims.
+        let (mut is_serving, mut results) =
+            (vec![false; evidence.peers().len()], BTreeMap::from([(tip, true)]));
+        for claim in evidence.list_valid_claims() {
+            is_serving[claim.peer.0] |=
+                *results.entry(claim.tip).or_insert_with(|| evidence.is_recent_ancestor(tip, claim.tip));
+        }
         let others = evidence.list_drawn_peers().filter(|(index, peer)| {
             let is_resolved =
                 peer.has_answered() || peer.is_skipped() || !peer.windows.contains(&Window::Open);
-            let is_served =
-                |claim: &ClaimRecord| claim.tip == tip || evidence.is_recent_ancestor(tip, claim.tip);
-            peer.wrong_reply.is_some() || (is_resolved && !evidence.list_peer_claims(*index).any(is_served))
+            peer.wrong_reply.is_some() || (is_resolved && !is_serving[index.0])
         });
         2 * others.count() >= evidence.peers().len().min(WIDE_SAMPLE_SIZE)
     }

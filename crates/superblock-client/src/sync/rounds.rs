@@ -86,20 +86,25 @@ fn is_redundant(state: &SyncState, id: RequestId, index: TipIndex) -> bool {
     })
 }
 
-fn list_timely_requests(state: &SyncState, plan: &Plan) -> impl Iterator<Item = (Endpoint, Purpose)> {
-    let requests = state.list_requests().filter(|(id, entry, purpose)| {
+fn has_timely_request(
+    state: &SyncState,
+    plan: &Plan,
+    is_selected: impl Fn(Endpoint, Purpose) -> bool,
+) -> bool {
+    let mut requests =
+        state.list_requests().filter(|(_, entry, purpose)| is_selected(entry.endpoint, *purpose));
+    requests.any(|(id, entry, purpose)| {
         let is_lost = entry.flight_count > 0
             && entry.uses_datagrams
             && entry.progress_at.is_none()
             && !entry.has_connection()
-            && !is_in_flight(state, *id);
+            && !is_in_flight(state, id);
         // Nothing carries such a round any further, so it would never be overdue.
         let is_abandoned = entry.has_datagram_failure
             && entry.first_attempt_at.is_none()
-            && matches!(purpose, Purpose::Round { tip, .. } if !plan.queries.contains_key(tip));
-        !is_lost && !is_abandoned && !state.is_overdue(entry, *purpose)
-    });
-    requests.map(|(_, entry, purpose)| (entry.endpoint, purpose))
+            && matches!(purpose, Purpose::Round { tip, .. } if !plan.queries.contains_key(&tip));
+        !is_lost && !is_abandoned && !state.is_overdue(entry, purpose)
+    })
 }
 
 fn is_round_for(purpose: Purpose, tip: TipIndex) -> bool {
@@ -117,7 +122,7 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
     let may_be_busy = state.has_datagram_answer() && !state.is_minority_tip(tip);
     let mut open_rounds = state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip));
     let is_hedge = open_rounds.clone().next().is_some();
-    if list_timely_requests(state, plan).any(|(_, purpose)| is_round_for(purpose, tip))
+    if has_timely_request(state, plan, |_, purpose| is_round_for(purpose, tip))
         || (may_be_busy
             && open_rounds.any(|(id, entry, _)| !entry.has_datagram_failure && is_in_flight(state, id)))
     {
@@ -151,15 +156,14 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
             is_hedge.then_some(endpoint.peer),
         )
     });
-    let is_prompt_round = |(endpoint, purpose)| {
-        matches!(purpose, Purpose::Round { .. }) && !state.get_machine(endpoint).is_slow
-    };
+    let is_prompt_round =
+        |endpoint, purpose| matches!(purpose, Purpose::Round { .. }) && !state.get_machine(endpoint).is_slow;
     let machine_count = match machines.first().map(|(_, endpoint)| state.get_machine(*endpoint)) {
         // A challenge is small, and its failure refutes a claimant.
         _ if find_challenge(state.evidence(), tip).is_some() => usize::MAX,
         Some(best) if !best.is_slow && !best.answered_rounds.is_empty() => 1,
         // Each round has its own timeout, so a slow machine waits for what prompt ones will add to it.
-        Some(best) if best.is_slow && list_timely_requests(state, plan).any(is_prompt_round) => 0,
+        Some(best) if best.is_slow && has_timely_request(state, plan, is_prompt_round) => 0,
         _ if may_be_busy => (2 * count_refuted_claimants(state.evidence(), tip)).max(1),
         _ => (failed_count * if is_download { 2 } else { 6 }).max(1),
     };
@@ -168,7 +172,7 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
 
 fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Query) {
     // Proofs share most of their headers, so one is downloaded at a time.
-    let is_downloading = list_timely_requests(state, plan).any(|(_, purpose)| match purpose {
+    let is_downloading = has_timely_request(state, plan, |_, purpose| match purpose {
         Purpose::Round { extent, .. } => extent >= Some(ProofExtent::Prefetch),
         _ => purpose == Purpose::Claim(ClaimKind::FirstWithUpdate),
     });

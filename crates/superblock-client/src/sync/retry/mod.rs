@@ -211,18 +211,18 @@ fn send_once(state: &mut SyncState, id: RequestId) {
 /// Returns the further time for which a round about the majority's tip may wait in a busy node. It doubles with
 /// each earlier round that is unanswered. An audit is too costly to repeat without it.
 fn compute_queue_delay(state: &SyncState, id: RequestId) -> Duration {
-    if !state.table.entries()[&id].is_data_request() {
-        return Duration::ZERO;
-    }
-    let rounds = state.list_requests().filter_map(|(id, entry, purpose)| match purpose {
-        Purpose::Round { tip, .. } if entry.progress_at.is_none() && !entry.has_datagram_failure => {
-            Some((id, tip))
-        }
+    let find_waiting_tip = |entry: &Entry, purpose| match purpose {
+        Purpose::Round { tip, .. } if entry.progress_at.is_none() && !entry.has_datagram_failure => Some(tip),
         _ => None,
-    });
-    let own_round = rounds.clone().find(|(other, tip)| *other == id && !state.is_minority_tip(*tip));
-    let Some((_, tip)) = own_round else { return Duration::ZERO };
-    let earlier_count = rounds.filter(|(other, other_tip)| *other < id && *other_tip == tip).count();
+    };
+    let entry = &state.table.entries()[&id];
+    let tip = state.get_request(id).and_then(|(_, purpose)| find_waiting_tip(entry, purpose));
+    let Some(tip) = tip.filter(|tip| entry.is_data_request() && !state.is_minority_tip(*tip)) else {
+        return Duration::ZERO;
+    };
+    let earlier = state.list_requests().take_while(|(other, ..)| *other < id);
+    let earlier_count =
+        earlier.filter(|(_, entry, purpose)| find_waiting_tip(entry, *purpose) == Some(tip)).count();
     let is_audit = !state.evidence().get_tip(tip).unanswered_points().is_empty();
     NODE_QUEUE_TIMEOUT * ((1 << (earlier_count + usize::from(is_audit)).min(4)) / 2)
 }
