@@ -6,6 +6,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 |---|---|---|
 | [baseline](baseline.md) | The baseline | |
 | [bindings](bindings.md) | Asynchronous calls and packages | |
+| [captive-portals](captive-portals.md) | Naming a captive portal | |
 | [catch-up](catch-up.md) | Catching up | |
 | [chain-length](chain-length.md) | Costs that grew with the chain | |
 | [checker-reachability](checker-reachability.md) | Who was reachable | [checks-that-can-fail](checks-that-can-fail.md) |
@@ -53,6 +54,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [stateless-load](stateless-load.md) | The stateless prover under load | [relay-load](relay-load.md) |
 | [stateless-server](stateless-server.md) | The stateless server | partly: [node-scheduler](node-scheduler.md) |
 | [storage](storage.md) | Segments and a log, against redb | |
+| [status-page](status-page.md) | What the status page and the alerts observe | |
 | [storage-faults](storage-faults.md) | Damage under a running node | |
 | [suffix-length-and-close-race](suffix-length-and-close-race.md) | The default k and the close-race threshold | |
 | [transport](transport.md) | Transport: Noise NK, with AWS-LC on the node | |
