@@ -6,9 +6,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockReference, Level};
 use superblock_proof::{Proof, Score, compute_score};
-use superblock_verifier::{
-    ClaimRecord, ClaimState, Evidence, PeerIndex, UndecidedReason, VerifiedChain, Window,
-};
+use superblock_verifier::{ClaimRecord, Evidence, PeerIndex, UndecidedReason, VerifiedChain, Window};
 use superblock_wire::SigningKey;
 
 use super::state::SyncState;
@@ -195,7 +193,7 @@ fn build_peer_report(state: &SyncState, index: PeerIndex, adopted: Option<&Verif
         (_, None) => describe_silence("it did not answer within its window"),
         (_, Some((claim, _))) if claim.ready_request.is_none() => (PeerOutcome::Syncing, None),
         (_, Some((claim, block))) => match adopted.map(VerifiedChain::tip) {
-            None if claim.state == ClaimState::Standing => (PeerOutcome::Undecided, None),
+            None if !evidence.has_expired(claim) => (PeerOutcome::Undecided, None),
             Some(adopted_tip) if block == adopted_tip => (PeerOutcome::Agreed, None),
             Some(_) if fork.is_some_and(|(common_height, _)| common_height == block.height) => {
                 (PeerOutcome::Behind, None)
