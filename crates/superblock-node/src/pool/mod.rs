@@ -180,7 +180,8 @@ impl TransactionPool {
         let mut last_sequence = *self.last_sequence.borrow();
         for (rank, entry) in rank_entries(queues, ANNOUNCED_BLOCK_COUNT, *epoch) {
             let sequence = sequences.get(&entry.id).copied().unwrap_or_else(|| {
-                last_sequence = RankClass::from_rank(rank).to_sequence(last_sequence);
+                let class = RankClass::from_rank(rank).max(queues.compute_least_class(entry));
+                last_sequence = class.to_sequence(last_sequence);
                 last_sequence
             });
             announced_ids.insert(sequence, entry.id);

@@ -83,6 +83,17 @@ impl SourceQueues {
         self.queues.iter()
     }
 
+    /// Returns the least class that `entry` may be announced with: the best of its offers, each limited by its backlog.
+    pub fn compute_least_class(&self, entry: &Entry) -> RankClass {
+        let compute_class = |&(source, class): &(Source, RankClass)| match source.group {
+            Group::Wallets(_) | Group::InboundPeers(_) => {
+                class.max(RankClass::from_backlog(self.queues[&source].offers.len() - 1))
+            }
+            _ => class,
+        };
+        entry.offers.iter().map(compute_class).min().unwrap_or_default()
+    }
+
     /// Adds `transaction` unless it is present, and then acts as [`Self::add_offer`].
     pub fn insert(
         &mut self,

@@ -4,6 +4,8 @@ use superblock_chain::payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT
 
 /// A shorter transaction takes as large a share of a block as one of this size.
 pub(super) const MINIMUM_WEIGHT: usize = MAXIMUM_PAYLOAD_BYTES / MAXIMUM_TRANSACTION_COUNT;
+/// A longer backlog raises no class further, so that a busy NAT keeps its share beside a few flooding sources.
+const BACKLOG_LIMIT: usize = 8;
 
 /// A rank, rounded down to 0 or to [`MINIMUM_WEIGHT`] times a power of two. With exact ranks, a peer
 /// could put ever new transactions at the front of its queue, and have each relayed as its first.
@@ -18,6 +20,12 @@ impl RankClass {
     pub(super) fn from_rank(rank: usize) -> Self {
         let class = (rank / MINIMUM_WEIGHT).checked_ilog2().map_or(0, |exponent| exponent + 1);
         Self(u64::from(class).min(Self::COUNT - 1) as u8)
+    }
+
+    /// Returns the least class for a source with `other_count` further transactions. At a miner, all sources of a
+    /// peer share one queue, in which a single payment must not wait behind the first transaction of each flooding source.
+    pub(super) fn from_backlog(other_count: usize) -> Self {
+        Self::from_rank(MINIMUM_WEIGHT * other_count.min(BACKLOG_LIMIT))
     }
 
     pub(super) fn to_rank(self) -> usize {

@@ -233,19 +233,31 @@ fn a_block_during_the_search_of_the_chain_keeps_its_transaction_out_of_the_pool(
     assert!(!fixture.pool.contains(&id));
 }
 
-#[test]
-fn a_payment_overtakes_a_flood_that_entered_at_every_node_over_two_hops() {
+/// Each of `prefix_count` prefixes sends `flood_count` transactions to each node of a tree, whose root mines.
+fn assert_payment_overtakes_flood(prefix_count: u8, flood_count: usize) {
     let mut nodes = Vec::from_iter((0..13).map(Fixture::new));
     let copy_toward_miner = |nodes: &[Fixture]| {
         (1..13).rev().for_each(|index| nodes[(index - 1) / 3].copy_from(&nodes[index], index as u8));
     };
     for node in &mut nodes {
-        (0..3000).for_each(|_| assert!(node.send(FLOOD, 256).is_ok()));
+        for origin in (0..prefix_count).map(|prefix| create_wallet([20, prefix, 0, 1])) {
+            (0..flood_count).for_each(|_| assert!(node.send(origin, 256).is_ok()));
+        }
     }
     copy_toward_miner(&nodes);
     let id = nodes[12].send(HONEST, 2048).unwrap();
     copy_toward_miner(&nodes);
     assert!(nodes[0].mine_block().contains(&id));
+}
+
+#[test]
+fn a_payment_overtakes_a_flood_that_entered_at_every_node_over_two_hops() {
+    assert_payment_overtakes_flood(1, 3000);
+}
+
+#[test]
+fn a_payment_overtakes_a_flood_from_100_prefixes_over_two_hops() {
+    assert_payment_overtakes_flood(100, 30);
 }
 
 #[test]
