@@ -1,7 +1,6 @@
 //! The task that opens, accepts and ends peer connections, and announces the node's state.
 
 use std::{
-    collections::VecDeque,
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
@@ -17,7 +16,7 @@ use tokio::{
 
 use super::{
     LocalFeeds, Peer, PeerError,
-    address_book::AddressBook,
+    address_book::{AddressBook, select_largest_group},
     link::Link,
     protocol::{Announcement, GossipAddress, Hello, PeerRequest, PeerResponse, SyncStatus},
     relay::TransactionRelay,
@@ -37,7 +36,7 @@ const SYNCING_TICK: Duration = Duration::from_millis(25);
 const READY_TICK: Duration = Duration::from_millis(250);
 /// A connection that lasted this long resets its address's backoff.
 const STABLE_DURATION: Duration = Duration::from_secs(30);
-/// The inbound connections that may wait for their `Hello`. A further one replaces the oldest.
+/// The inbound connections that may wait for their `Hello`. A further one replaces the oldest of the source with most.
 const MAXIMUM_OPENING_COUNT: usize = 256;
 
 /// The far end of an attempt or a connection.
@@ -71,7 +70,7 @@ pub(crate) struct PeerNetwork {
     relay: Arc<TransactionRelay>,
     announcement: watch::Sender<Announcement>,
     tasks: JoinSet<ConnectionEvent>,
-    inbound_openings: VecDeque<AbortHandle>,
+    inbound_openings: Vec<(IpAddr, AbortHandle)>,
     next_peer_id: u64,
 }
 
@@ -91,7 +90,7 @@ impl PeerNetwork {
             announcement: watch::Sender::new(Announcement::from_genesis(&node_config.network.consensus)),
             relay: Arc::default(),
             tasks: JoinSet::new(),
-            inbound_openings: VecDeque::new(),
+            inbound_openings: Vec::new(),
             next_peer_id: 0,
             context,
         };
@@ -176,10 +175,12 @@ impl PeerNetwork {
         };
         let link = async move { Ok((connection.into(), socket_address)) };
         let opening = self.spawn_opening(Endpoint::Inbound(socket_address), addresses, link);
-        self.inbound_openings.retain(|opening| !opening.is_finished());
-        self.inbound_openings.push_back(opening);
+        self.inbound_openings.retain(|(_, opening)| !opening.is_finished());
+        self.inbound_openings.push((ip_address, opening));
         if self.inbound_openings.len() > fit_reserved_count(MAXIMUM_OPENING_COUNT) {
-            self.inbound_openings.pop_front().inspect(|oldest| oldest.abort());
+            let sources = self.inbound_openings.iter().map(|(ip_address, _)| (*ip_address).into());
+            let oldest_index = select_largest_group(sources.zip(0..))[0];
+            self.inbound_openings.remove(oldest_index).1.abort();
         }
     }
 

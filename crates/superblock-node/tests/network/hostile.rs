@@ -269,3 +269,33 @@ async fn inbound_peers_are_bounded_and_cannot_exclude_a_new_peer() {
     let longer_chain = extend_chain(&chain, 1);
     assert_eq!(node.submit_chain(&longer_chain).await, get_tip(&longer_chain));
 }
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn connections_without_a_hello_do_not_displace_that_of_another_address() {
+    use superblock_chain::ChainView;
+    use superblock_node::peer::{
+        link::Link,
+        protocol::{Announcement, Hello, SyncStatus},
+    };
+    let chain = create_chain(10, 10);
+    let setup =
+        NodeSetup::new(&chain, &[]).change_config(|config| config.peers.timeout = Duration::from_secs(3600));
+    let (node, genesis_hash) = (setup.start().await, chain.consensus().genesis().hash);
+    let open_link = async |host_number| {
+        let source_ip = Some([127, 0, 0, host_number].into());
+        let (mut link, _) = Link::connect(node.address(), source_ip, &genesis_hash).await.unwrap();
+        assert!(matches!(link.reader.read_message().await, Ok(Message::Hello(_))));
+        link
+    };
+    let (mut link, mut flood) = (open_link(2).await, Vec::new());
+    for _ in 0..260 {
+        flood.push(open_link(3).await);
+    }
+    assert!(flood[0].reader.read_message().await.is_err());
+    let announcement = Announcement::read(&chain, SyncStatus::Ready).unwrap();
+    let hello = Hello { advertised_address: None, addresses: Vec::new(), announcement };
+    link.writer.write_message(&Message::Hello(hello)).await.unwrap();
+    link.writer.write_message(&Message::Request(PeerRequest::TransactionIds(0))).await.unwrap();
+    while !matches!(link.reader.read_message().await.unwrap(), Message::Response(_)) {}
+}
