@@ -1,5 +1,6 @@
 //! Tests of real node processes on loopback: the devnet, load, floods and scenarios.
 
+pub mod cores;
 pub mod devnet;
 mod http;
 pub mod load;

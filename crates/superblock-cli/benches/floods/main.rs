@@ -7,16 +7,17 @@ mod phones;
 use std::{
     net::Ipv4Addr,
     path::PathBuf,
-    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use superblock_checker::recording::get_unix_micros;
-use superblock_harness::request_flood::{FloodKind, FloodOptions, RequestFlood};
+use superblock_harness::{
+    cores::{BusyThreads, list_cores, pin_thread},
+    request_flood::{FloodKind, FloodOptions, RequestFlood},
+};
 use superblock_node::duration::DurationText;
 use tokio::runtime::Runtime;
 
@@ -236,28 +237,8 @@ impl Measurement<'_> {
     }
 }
 
-fn pin_thread(cores: &[usize]) -> rustix::io::Result<()> {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|core| set.set(*core));
-    sched_setaffinity(None, &set)
-}
-
-/// Keeps one thread busy on each of `cores`, until the result is dropped.
-fn start_busy_threads(cores: &[usize]) -> Arc<()> {
-    let guard = Arc::new(());
-    for &core in cores {
-        let guard = Arc::downgrade(&guard);
-        thread::spawn(move || {
-            pin_thread(&[core]).expect("the process started with this core");
-            while guard.strong_count() > 0 {}
-        });
-    }
-    guard
-}
-
 fn main() -> Result<()> {
-    let (arguments, affinity, mut miss_count) = (Arguments::parse(), sched_getaffinity(None)?, 0);
-    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| affinity.is_set(*core)));
+    let (arguments, cores, mut miss_count) = (Arguments::parse(), list_cores()?, 0);
     for &core_count in &arguments.core_counts {
         ensure!(core_count < cores.len(), "--cores has {core_count}, expected less than {}", cores.len());
         pin_thread(&cores[core_count..])?;
@@ -270,7 +251,8 @@ fn main() -> Result<()> {
             &cores[..core_count],
             arguments.hostile_count,
         )?;
-        let _busy_threads = start_busy_threads(&cores[..core_count].repeat(arguments.busy_thread_count));
+        let busy_threads = BusyThreads::default();
+        busy_threads.start_threads(&cores[..core_count], arguments.busy_thread_count);
         let (phones, runtime) = (network.create_phones()?, Runtime::new()?);
         let suffix_length = phones.network.consensus.suffix_length() as f64;
         let mut measurement = Measurement { arguments: &arguments, network, phones, runtime, miss_count };

@@ -16,7 +16,10 @@ use superblock_chain::{
     payload::{self, MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
 };
 use superblock_checker::recording::{NodeChange, Record, SyncRecords, read_records};
-use superblock_harness::devnet::{Devnet, DevnetNode, DevnetOptions};
+use superblock_harness::{
+    cores::build_pinning_prefix,
+    devnet::{Devnet, DevnetNode, DevnetOptions},
+};
 use superblock_node::{READINESS_LEASE, server::ServerLimits};
 use superblock_store::{Block, Store, StoreView};
 use superblock_testkit::{
@@ -91,8 +94,7 @@ impl Network {
             .extend(["--json", "--mine", "--mining-interval", "500ms"].map(String::from));
         // Without seeds, the miner stays ready while the target is paused.
         devnet.nodes[0].peers.clear();
-        let core_list = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
-        devnet.nodes[1].arguments.splice(..0, ["taskset".into(), "-c".into(), core_list]);
+        devnet.nodes[1].arguments.splice(..0, build_pinning_prefix(cores));
         devnet.nodes[1].arguments.push("--json".into());
         // Nodes that follow the miner see it at different heights, and would then build different forks.
         for node in &mut devnet.nodes {

@@ -5,17 +5,27 @@ use superblock_store::StoreView;
 use superblock_testkit::{branch::BranchObserver, hostile_peer::HostilePeers};
 
 use super::{Action, Scenario};
-use crate::devnet::Devnet;
+use crate::{
+    cores::{BusyThreads, build_pinning_prefix, list_cores},
+    devnet::Devnet,
+};
 
-/// Pins the stopped nodes to their cores, and prepares them for the faults that the events of `scenario` give them.
-pub(super) fn enable_machine_faults(scenario: &Scenario, devnet: &mut Devnet) -> anyhow::Result<()> {
+/// Pins the stopped nodes to their cores, and starts the threads that compete for those.
+pub(super) fn assign_cores(scenario: &Scenario, devnet: &mut Devnet) -> anyhow::Result<BusyThreads> {
+    let busy_threads = BusyThreads::default();
     if let Some(core_count) = scenario.nodes.core_count {
-        let mut cores = (0..std::thread::available_parallelism()?.get()).map(|core| core.to_string()).cycle();
+        let mut all_cores = list_cores()?.into_iter().cycle();
         for node in &mut devnet.nodes[..scenario.nodes.count_honest()] {
-            let core_list = Vec::from_iter(cores.by_ref().take(core_count)).join(",");
-            node.arguments.splice(0..0, ["taskset".to_owned(), "--cpu-list".to_owned(), core_list]);
+            let cores = Vec::from_iter(all_cores.by_ref().take(core_count));
+            node.arguments.splice(..0, build_pinning_prefix(&cores));
+            busy_threads.start_threads(&cores, scenario.nodes.busy_thread_count);
         }
     }
+    Ok(busy_threads)
+}
+
+/// Prepares the stopped nodes for the faults that the events of `scenario` give them.
+pub(super) fn enable_machine_faults(scenario: &Scenario, devnet: &mut Devnet) -> anyhow::Result<()> {
     for node in scenario.list_affected_nodes(|action| matches!(action, Action::StepClock { .. })) {
         devnet.nodes[node].enable_clock_steps();
     }

@@ -82,6 +82,9 @@ pub struct NodeSettings {
     pub count: usize,
     /// The cores to which `taskset` pins each honest node. Nodes share cores if the machine has too few.
     pub core_count: Option<usize>,
+    /// The busy threads that compete with a node for each of those cores.
+    #[serde(default)]
+    pub busy_thread_count: usize,
     /// The n-th node of a seeded order is drawn with weight `n^-zipf_exponent`.
     #[serde(default)]
     pub zipf_exponent: f64,
@@ -142,6 +145,11 @@ impl NodeSettings {
         ensure!(self.count_honest() > 0, "count is {}, expected more than the hostile nodes", self.count);
         check_range("hostile_peer_count", self.hostile_peer_count, 0..=MAXIMUM_HOSTILE_PEER_COUNT)?;
         self.core_count.map_or(Ok(()), |count| check_range("core_count", count, 1..=1024))?;
+        check_range("busy_thread_count", self.busy_thread_count, 0..=16)?;
+        ensure!(
+            self.busy_thread_count == 0 || self.core_count.is_some(),
+            "busy_thread_count needs core_count"
+        );
         check_range("zipf_exponent", self.zipf_exponent, 0.0..=10.0)?;
         for hostile in &self.hostile {
             hostile.hash_share.map_or(Ok(()), |share| check_range("hash_share", share, 0.001..=0.499))?;

@@ -28,9 +28,10 @@ use tokio::runtime::Handle;
 use super::{
     Scenario,
     event::Disk,
-    fault_setup::{enable_machine_faults, start_hostile_peers},
+    fault_setup::{assign_cores, enable_machine_faults, start_hostile_peers},
 };
 use crate::{
+    cores::BusyThreads,
     devnet::{Devnet, DevnetOptions},
     reorg::{REORG_ATTEMPT_COUNT, Reorg},
 };
@@ -54,6 +55,7 @@ pub(super) struct Network {
     sides: Vec<Option<usize>>,
     is_paused: Vec<bool>,
     next_branch_seed: u64,
+    _busy_threads: BusyThreads,
 }
 
 impl Network {
@@ -99,6 +101,7 @@ impl Network {
                 }
             }
         }
+        let busy_threads = assign_cores(scenario, &mut devnet)?;
         enable_machine_faults(scenario, &mut devnet)?;
         let hostile_peers = runtime.block_on(start_hostile_peers(scenario, &mut devnet, &recorder))?;
         devnet.start_nodes(&interrupt)?;
@@ -117,6 +120,7 @@ impl Network {
             proxies,
             sides: vec![None; options.honest_count],
             next_branch_seed: scenario.seed,
+            _busy_threads: busy_threads,
         })
     }
 
