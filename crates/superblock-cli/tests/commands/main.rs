@@ -3,6 +3,7 @@
 mod bad_input;
 mod check;
 mod demo;
+mod deployment;
 mod devnet;
 mod generate;
 mod hostile_node;

@@ -2,14 +2,24 @@
 
 #![cfg(target_os = "linux")]
 
-use std::{net::TcpStream, process::Command};
+use std::{
+    net::{TcpStream, UdpSocket},
+    process::Command,
+};
 
 use clap::ValueEnum;
+use rustix::process::Signal;
 use serde_json::Value;
 use superblock_harness::request_flood::{FloodKind, FloodOptions, RequestFlood};
+use superblock_node::READINESS_LEASE;
 use superblock_store::StoreView;
+use superblock_wire::{
+    NetworkFile,
+    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
+    message::MAXIMUM_BATCH_LENGTH,
+};
 
-use crate::support::{Process, Workspace, fetch_body, wait_until};
+use crate::support::{Process, Workspace, fetch_body, fetch_tip, wait_until};
 
 /// Starts a node with `arguments`, in a shell that first runs `setup_command`.
 fn start_node(workspace: &Workspace, setup_command: &str, arguments: &str) -> (Process, Value) {
@@ -67,6 +77,72 @@ fn the_node_answers_every_kind_of_flood_and_a_wallet_meanwhile() {
         assert_eq!(read_metric(&node, r#"refused_connections_total{reason="invalid"}"#), 0, "{kind}");
         assert_eq!(read_metric(&node, r#"datagrams_total{outcome="invalid"}"#), 0, "{kind}");
     }
+}
+
+/// Starts a miner, and a ready node that has no other seed.
+fn start_miner_and_follower(workspace: &Workspace) -> [(Process, Value); 2] {
+    let miner = start_node(workspace, "true", "--mine --mining-interval 50ms --no-discovery");
+    let follower = workspace.start_server(&format!(
+        "node --network history/network.toml --data-directory follower --listen 127.0.0.1:0 --http 127.0.0.1:0 --peer {}",
+        miner.1["peer"].as_str().unwrap()
+    ));
+    wait_until("the follower is ready", || fetch_tip(&follower.1));
+    [miner, follower]
+}
+
+fn fetch_height(node: &Value) -> u64 {
+    wait_until("the node is ready", || fetch_tip(node))["height"].as_u64().unwrap()
+}
+
+#[test]
+fn a_block_overtakes_the_queued_requests_of_a_flood() {
+    const CONNECTION_COUNT: u64 = 400;
+    let workspace = Workspace::new();
+    let [(_miner_process, miner), (_process, node)] = start_miner_and_follower(&workspace);
+    let _flood = start_flood(&workspace, &node, FloodKind::Argument, CONNECTION_COUNT);
+    wait_until("the flood", || {
+        (read_metric(&node, "served_connections_total") >= CONNECTION_COUNT).then_some(())
+    });
+    let count_answers = || read_metric(&node, r#"request_seconds_count{request="argument"}"#);
+    // Each connection has queued 8 batches. A pause of this thread only causes another attempt.
+    wait_until("a block arrives before one batch of each connection is answered", || {
+        let height = fetch_height(&miner) + 1;
+        let first_count = count_answers();
+        wait_until("the block", || (fetch_height(&node) >= height).then_some(()));
+        (1..CONNECTION_COUNT * MAXIMUM_BATCH_LENGTH as u64)
+            .contains(&(count_answers() - first_count))
+            .then_some(())
+    });
+}
+
+#[test]
+fn a_node_that_missed_over_k_blocks_for_its_lease_answers_queued_requests_as_unready() {
+    let workspace = Workspace::new();
+    let [(_miner_process, miner), (process, node)] = start_miner_and_follower(&workspace);
+    let network = NetworkFile::load(&workspace.get_path("history/network.toml")).unwrap();
+    let (socket, suffix_length) =
+        (UdpSocket::bind("127.0.0.1:0").unwrap(), network.consensus.suffix_length());
+    socket.connect(node["peer"].as_str().unwrap().rsplit('@').next().unwrap()).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let request = DatagramRequest::Claim { tag: Default::default(), nonce: [0; 16], stripe: None }.encode();
+
+    process.send_signal(Signal::STOP);
+    // The signal takes effect a little later.
+    let least_height = fetch_height(&miner) + suffix_length;
+    wait_until("k more blocks", || (fetch_height(&miner) >= least_height + suffix_length).then_some(()));
+    std::thread::sleep(READINESS_LEASE);
+    (0..10).for_each(|_| assert_eq!(socket.send(&request).unwrap(), request.len()));
+    process.send_signal(Signal::CONT);
+    let first_ready_height = wait_until("a ready claim", || {
+        let mut reply = [0; MAXIMUM_DATAGRAM_SIZE];
+        let length = socket.send(&request).and_then(|_| socket.recv(&mut reply)).ok()?;
+        let DatagramReply::Claim { signed, .. } = DatagramReply::decode(&reply[..length])? else {
+            return None;
+        };
+        let (claim, _) = signed.get_unverified_claim();
+        claim.is_ready.then_some(claim.tip.header.height)
+    });
+    assert!(first_ready_height >= least_height, "{first_ready_height} < {least_height}");
 }
 
 #[test]

@@ -50,6 +50,11 @@ fn connection_resets_do_not_overrule_the_honest_peer() {
 }
 
 #[test]
+fn request_floods_do_not_overrule_the_honest_peer() {
+    run_small_version("request-flood.toml", 110_000);
+}
+
+#[test]
 fn overload_after_a_reorg_gives_no_phone_the_abandoned_branch() {
     run_shipped_scenario("reorg-overload.toml", 5000, 0.5);
 }
