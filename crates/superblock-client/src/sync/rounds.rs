@@ -10,7 +10,8 @@ use superblock_wire::{Request, message::SEGMENT_HEADER_LIMIT};
 
 use super::{
     plan::{
-        Plan, ProofExtent, Query, count_usual_headers, find_challenge, has_passed_screen, select_first_points,
+        Plan, ProofExtent, Query, count_usual_headers, find_challenge, has_passed_screen, may_extend,
+        select_first_points,
     },
     retry::is_in_flight,
     state::{Purpose, SyncState},
@@ -20,7 +21,7 @@ use crate::requests::Part;
 /// The headers that a claimant is asked for first, once another claimant of its tip has given a wrong reply.
 const TRIAL_HEADER_COUNT: u16 = 4;
 /// The limit of a second request for a proof, when the first ended too early for a merge.
-const MERGE_RETRY_HEADER_COUNT: u16 = 2 * SEGMENT_HEADER_LIMIT as u16;
+const MERGE_RETRY_HEADER_COUNT: u16 = SEGMENT_HEADER_LIMIT as u16;
 /// A machine with this many open rounds gets none for a late claim, which bounds the claims that it can add.
 const OPEN_ROUND_LIMIT: usize = 3;
 /// Beyond this many open rounds about one tip, a machine's first gets only a trial of the proof.
@@ -44,11 +45,26 @@ pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
     queries.into_iter().for_each(|(tip, query)| open_tip_rounds(state, plan, *tip, query));
 }
 
-/// Returns whether the round `id` still asks for headers of a proof that is complete.
-fn has_duplicate_proof(state: &SyncState, id: RequestId, tip: TipIndex) -> bool {
-    let mut later_questions = state.verifier.list_questions(id).skip(1);
-    state.evidence().get_tip(tip).proof().is_some()
-        && later_questions.any(|request| matches!(request, Request::Proof { .. }))
+/// Returns whether the download `id` still asks for headers that have arrived meanwhile, for its tip or a related one.
+fn has_duplicate_proof(state: &SyncState, id: RequestId, index: TipIndex) -> bool {
+    let (evidence, tip) = (state.evidence(), state.evidence().get_tip(index));
+    state.verifier.list_questions(id).enumerate().any(|(position, request)| match *request {
+        Request::Proof { .. } if tip.proof().is_some() => position > 0,
+        Request::Proof { after_height, .. } => {
+            tip.walk().headers().len() as u64 <= evidence.consensus().suffix_length() + 1
+                // A new round would restart its timer, and over Noise the first segment makes it redundant.
+                && state.table.entries()[&id].first_attempt_at.is_none()
+                && count_downloads(state, state.table.entries()[&id].endpoint, index) == 0
+                && after_height.saturating_add(2 * evidence.consensus().suffix_length())
+                    < select_proof_range(evidence, index, ProofExtent::Whole, 0).0.after_height
+        }
+        _ => false,
+    })
+}
+
+fn count_downloads(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> usize {
+    let rounds = state.get_machine(endpoint).answered_rounds.iter();
+    rounds.filter(|(other, extent)| *other == tip && *extent >= Some(ProofExtent::Prefetch)).count()
 }
 
 /// Returns whether `tip` has unanswered samples, and one round to another peer than `peer` has them all.
@@ -176,7 +192,7 @@ fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Qu
         Purpose::Round { extent, .. } => extent >= Some(ProofExtent::Prefetch),
         _ => purpose == Purpose::Claim(ClaimKind::FirstWithUpdate),
     });
-    let extent = query.extent.filter(|extent| !is_downloading || *extent == ProofExtent::Suffix);
+    let extent = query.extent.filter(|extent| !is_downloading || *extent <= ProofExtent::Suffix);
     if let Some(challenge) = find_challenge(state.evidence(), tip) {
         for endpoint in select_machines(state, plan, tip, false) {
             state.open_round(endpoint, tip, &challenge, None, None);
@@ -188,7 +204,7 @@ fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Qu
         select_machines(state, plan, tip, extent >= Some(ProofExtent::Prefetch)).into_iter().enumerate()
     {
         let answered_rounds = &state.get_machine(endpoint).answered_rounds;
-        // A few samples refute the further claimants of a liar. One that keeps answering them gets the whole round.
+        // A few samples refute the further claimants of a forger. One that keeps answering them gets the whole round.
         if state.get_machine(endpoint).is_slow
             && answered_rounds.len() < 2
             && has_full_round(state, tip, endpoint.peer)
@@ -214,10 +230,7 @@ fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Qu
                 extent
             }
         });
-        let download_count = answered_rounds
-            .iter()
-            .filter(|(other, extent)| *other == tip && *extent >= Some(ProofExtent::Prefetch))
-            .count();
+        let download_count = count_downloads(state, endpoint, tip);
         let (proof, update) =
             extent.map(|extent| select_proof_range(state.evidence(), tip, extent, download_count)).unzip();
         let is_abridged = (position > 0 && answered_rounds.is_empty()) || is_trial;
@@ -245,8 +258,10 @@ fn find_shared_height(evidence: &Evidence, tip: TipIndex) -> u64 {
         .map(|claim| claim.tip)
         .filter(|other| evidence.get_tip(*other).proof().is_some());
     let heights = proven_tips.map(|other| {
-        let is_near =
-            |leader, rival| evidence.list_claims(rival).any(|claim| evidence.is_near(leader, claim));
+        let is_near = |leader, rival| {
+            may_extend(evidence, leader, rival)
+                || evidence.list_claims(rival).any(|claim| evidence.is_near(leader, claim))
+        };
         match evidence.list_claims(other).next().is_some()
             && (is_near(tip, other) || is_near(other, tip) || evidence.is_settled(tip, other))
         {
@@ -270,11 +285,12 @@ fn select_proof_range(
         (consensus.parameters(), tip.walk().headers(), find_shared_height(evidence, index));
     let (after_height, suffix_length) = (consensus.get_stable_height(shared_height), parameters.k as u16 + 1);
     let before_height = headers.last().map_or(u64::MAX, |oldest| oldest.header.height);
-    // A liar's long proof would leave too little of the budget for the honest one, so it waits for its screen.
+    // A forger's long proof would leave too little of the budget for the honest one, so it waits for its screen.
     let whole_limit =
         if extent == ProofExtent::Prefetch { count_usual_headers(evidence, index) as u16 } else { u16::MAX };
     let (after_height, header_limit) = match (extent, download_count) {
         (ProofExtent::Suffix, _) => (0, suffix_length),
+        (ProofExtent::Extension(header_count), _) => (0, header_count),
         (ProofExtent::Trial, _) => (0, TRIAL_HEADER_COUNT),
         (_, 0) if (1..before_height.saturating_sub(1)).contains(&after_height) => (after_height, whole_limit),
         (_, 0 | 1) if after_height > 0 => (0, MERGE_RETRY_HEADER_COUNT),

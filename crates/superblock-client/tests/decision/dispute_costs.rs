@@ -115,5 +115,32 @@ fn lighter_proofs_leave_the_budget_to_a_slow_heavier_tip() {
     let record = SyncSetup::new(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
     let reports = &record.outcome.peers[..7];
-    assert_eq!(reports.iter().filter(|report| report.header_count > 150).count(), 1, "{reports:?}");
+    assert_eq!(reports.iter().filter(|report| report.header_count > 150).count(), 0, "{reports:?}");
+}
+
+#[test]
+fn a_long_list_is_drawn_to_32_only_if_more_than_four_peers_are_slow() {
+    let staller = stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0));
+    for (staller_count, list_length, expected_count) in
+        [(1, 100, 18), (2, 100, 18), (4, 100, 20), (5, 100, 32), (1, 32, 32)]
+    {
+        let peers = [vec![staller.clone(); staller_count], list_peers(&HONEST, list_length - staller_count)];
+        let record = SyncSetup::new(&HONEST, peers.concat()).run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 10_000);
+        assert_eq!(record.outcome.peers.len(), expected_count, "{staller_count} of {list_length}");
+    }
+}
+
+#[test]
+fn an_orphaned_tip_between_an_audited_tip_and_its_extension_blocks_neither() {
+    let orphan = start_late(&build_fork(12, 7), to_duration(600));
+    let peers = [
+        list_peers(&build_fork(10, 0), 4),
+        list_peers(&LIGHTER, 2),
+        vec![orphan, start_late(&HONEST, to_duration(3000))],
+    ];
+    let record = SyncSetup::new(&HONEST, peers.concat()).run_sync();
+    assert_adopts_honest_tip(&record);
+    assert_ends_within(&record, 6000);
 }

@@ -2,16 +2,14 @@
 
 use superblock_chain::{BlockReference, Work};
 use superblock_proof::{Proof, compute_score};
-use superblock_verifier::{
-    AuditGap, FORK_SAMPLE_COUNT, OPTIONAL_HEADER_LIMIT, Requirement, Tip, TipIndex, UndecidedReason,
-};
+use superblock_verifier::{AuditGap, FORK_SAMPLE_COUNT, Requirement, Tip, TipIndex, UndecidedReason};
 
-use super::Planner;
+use super::{Planner, openings::ABRIDGED_SAMPLE_COUNT};
 use crate::sync::machines::Service;
 
 /// The samples after a fork point that a claim answers before anything larger is downloaded for it.
 pub(super) const SCREEN_SAMPLE_COUNT: usize = 12;
-/// The samples with which a screen starts. They expose most liars.
+/// The samples with which a screen starts. They expose most forgers.
 pub(super) const FIRST_SAMPLE_COUNT: usize = 4;
 /// The further samples of a leader whose superblocks do not beat a rival's.
 const LOW_SCORE_SAMPLE_COUNT: usize = 64;
@@ -51,14 +49,16 @@ impl Planner<'_> {
         self.require_samples(tip, start, if is_sufficient { 0 } else { SCREEN_SAMPLE_COUNT })
     }
 
-    /// Starts the screen of a tip before its fork with `rival` is located. If the rival is honest, a liar has
+    /// Starts the screen of a tip before its fork with `rival` is located. If the rival is honest, a forger has
     /// invented at least its lead.
     pub(super) fn start_screen(&mut self, index: TipIndex, rival: TipIndex) {
         let tip = self.evidence.get_tip(index);
         if tip.proof().is_none() && tip.sample_count() == 0 {
             let (work, rival_work) = (tip.block().work, self.get_work(rival));
-            let draws = (rival_work < work)
-                .then_some((rival_work.saturating_sub(work - rival_work), FIRST_SAMPLE_COUNT));
+            // A slow forger that passes by luck costs a round of several seconds.
+            let is_slow = self.state.get_service(index) > Service::Prompt;
+            let count = if is_slow { ABRIDGED_SAMPLE_COUNT } else { FIRST_SAMPLE_COUNT };
+            let draws = (rival_work < work).then_some((rival_work.saturating_sub(work - rival_work), count));
             self.request_gap(index, AuditGap { heights: Vec::new(), draws: Vec::from_iter(draws) });
         }
     }
@@ -74,11 +74,13 @@ impl Planner<'_> {
     }
 
     /// Returns whether `leader`, whose proof is `proof`, meets `requirement`, and otherwise requests what it lacks.
+    /// A low score adds at most `allowance` samples.
     pub(super) fn require_audit(
         &mut self,
         leader: TipIndex,
         proof: &Proof,
         requirement: &Requirement,
+        allowance: usize,
     ) -> Result<bool, UndecidedReason> {
         let (evidence, requirement) = (self.evidence, &self.advance_start(proof, requirement));
         let mut gap = evidence.find_audit_gap(leader, proof, requirement).ok_or_else(|| {
@@ -89,8 +91,6 @@ impl Planner<'_> {
             return Ok(false);
         }
         if !gap.draws.is_empty() && sample_count > 0 && self.has_low_score(proof, requirement) {
-            let allowance =
-                OPTIONAL_HEADER_LIMIT.saturating_sub(evidence.estimate_headers(leader, requirement));
             evidence.require_samples(
                 leader,
                 &requirement.start,

@@ -41,16 +41,16 @@ impl Planner<'_> {
         let evidence = self.evidence;
         let mut rivals = lighter.to_vec();
         rivals.retain(|&rival| {
-            !evidence.is_settled(leader, rival)
-                && !evidence.is_audit_remembered(leader, rival)
-                && evidence.find_audited_tip(leader, rival).is_none()
+            !evidence.is_settled(leader, rival) && !evidence.is_audit_remembered(leader, rival)
         });
+        let are_many = rivals.len() > UNSCREENED_RIVAL_COUNT;
+        rivals.retain(|&rival| evidence.find_audited_tip(leader, rival).is_none());
         let is_complete = rivals.extract_if(.., |rival| self.request_anchor(leader, *rival)).count() == 0;
         if self.state.get_service(leader) > Service::Prompt {
             wait_until(self.screen_against_one(leader, &rivals))?;
         } else if !rivals.is_empty() {
             wait_until(!self.request_extension(leader, lighter))?;
-            // Among many rivals, a probable liar answers the samples for one before those for all the others.
+            // Among many rivals, a probable forger answers the samples for one before those for all the others.
             let is_suspect = self.has_misbehaviour
                 && rivals.len() > UNSCREENED_RIVAL_COUNT
                 && self.find_common_tip().is_some_and(|tip| rivals.contains(&tip));
@@ -72,8 +72,8 @@ impl Planner<'_> {
                 && fork.ratio <= evidence.policy().close_race_ratio
         });
         let mut others = OtherRivals {
-            are_many: rivals.len() > UNSCREENED_RIVAL_COUNT,
-            has_open_audit: has_open_audit && lighter.len() > UNSCREENED_RIVAL_COUNT,
+            are_many,
+            has_open_audit: has_open_audit && are_many,
             race_services: BTreeSet::new(),
         };
         for (rival, fork) in &rivals {
@@ -91,6 +91,9 @@ impl Planner<'_> {
             }
             wait_until(have_passed[0])?;
             unresolved.push(rival);
+        }
+        if unresolved.iter().any(|rival| self.has_slow_claimants(*rival)) {
+            self.draw_supporters();
         }
         // A rival that has no open question waits for the leader, and is not set aside for that.
         let is_slow =
@@ -173,7 +176,7 @@ impl Planner<'_> {
         })
     }
 
-    /// Returns false while `tip` lacks the samples that expose most liars before their proof is
+    /// Returns false while `tip` lacks the samples that expose most forgers before their proof is
     /// downloaded. It opens the block before them too, so that the pair check bounds the work after it.
     fn screen_tip(&mut self, tip: TipIndex, fork: &ForkSearch) -> bool {
         let has_proof = self.evidence.get_tip(tip).proof().is_some();
@@ -211,7 +214,7 @@ impl Planner<'_> {
     }
 
     /// Once any peer has misbehaved, screens the tips after the first of `ranking` in parallel, so that
-    /// several liars cost the time of one. It stops at a tip that has shown its last blocks, or after the
+    /// several forgers cost the time of one. It stops at a tip that has shown its last blocks, or after the
     /// one with the most claimants.
     pub(super) fn screen_lighter_tips(&mut self, ranking: &[TipIndex]) {
         let (evidence, has_misbehaviour) = (self.evidence, self.has_misbehaviour);

@@ -2,36 +2,41 @@
 
 use std::cmp::Reverse;
 
-use superblock_verifier::{Missing, TipIndex};
+use superblock_chain::Work;
+use superblock_verifier::{Evidence, Missing, TipIndex};
 
 use super::{Planner, ProofExtent};
 use crate::sync::machines::Service;
 
+/// Returns whether the heights and the work of the two tips suggest that `tip` extends `base` by at most k blocks.
+pub(in crate::sync) fn may_extend(evidence: &Evidence, tip: TipIndex, base: TipIndex) -> bool {
+    let (consensus, tip, base) =
+        (evidence.consensus(), evidence.get_tip(tip).header(), evidence.get_tip(base).header());
+    (consensus.get_stable_height(tip.height)..tip.height).contains(&base.height)
+        && tip.work.saturating_sub(base.work) / Work::from(tip.height - base.height)
+            <= 2 * consensus.compute_block_work(base)
+        && consensus.check_pair(base, tip).is_ok()
+}
+
 impl Planner<'_> {
     /// Removes from `ranking` the extensions of a tip whose audit has begun, and returns them. They inherit that audit.
-    /// A prompt tip that may be one counts as one until its last blocks arrive.
     pub(super) fn extract_extensions(&mut self, ranking: &mut Vec<TipIndex>) -> Vec<TipIndex> {
         let evidence = self.evidence;
         let Some(base_rank) = self.find_audited_rank(ranking) else { return Vec::new() };
         let base = ranking[base_rank];
-        let is_extension = |index: &TipIndex| match evidence.get_tip(*index) {
-            tip if tip.walk().headers().is_empty() => {
-                let heights = evidence.consensus().get_stable_height(tip.block().height)..tip.block().height;
-                heights.contains(&evidence.get_tip(base).block().height)
-                    && evidence.list_claims(*index).all(|claim| evidence.is_near(base, claim))
-                    && self.state.get_service(*index) == Service::Prompt
-            }
-            _ => evidence.is_on_chain(*index, base),
-        };
-        let extensions = Vec::from_iter(ranking[..base_rank].iter().copied().filter(is_extension));
-        if extensions.first().is_none_or(|newest| !self.can_replace(base, *newest, &ranking[base_rank + 1..]))
-        {
+        let extensions =
+            Vec::from_iter(ranking[..base_rank].iter().copied().filter(|tip| self.is_extension(*tip, base)));
+        if extensions.first().is_none_or(|newest| !self.can_replace(base, *newest, ranking)) {
             return Vec::new();
         }
-        // The last blocks of the heaviest contain those of the others, which an empty query merges.
-        let unproven = extensions.iter().filter(|tip| evidence.get_tip(**tip).walk().headers().is_empty());
-        for (position, &tip) in unproven.enumerate() {
-            self.get_query(tip).extent = (position == 0).then_some(ProofExtent::Suffix);
+        // The headers of the heaviest contain those of the others, which an empty query merges.
+        let mut is_first = true;
+        for &index in extensions.iter().filter(|tip| evidence.get_tip(**tip).proof().is_none()) {
+            let tip = evidence.get_tip(index);
+            let header_count = tip.block().height.abs_diff(evidence.get_tip(base).block().height) + 1;
+            let is_requested = tip.walk().headers().is_empty() && std::mem::take(&mut is_first);
+            self.get_query(index).extent =
+                is_requested.then_some(ProofExtent::Extension(header_count as u16));
         }
         ranking.retain(|tip| !extensions.contains(tip));
         // A sibling with equal work has been orphaned.
@@ -39,27 +44,36 @@ impl Planner<'_> {
         extensions
     }
 
-    /// Returns the rank of the prompt tip with a proof that has the most samples, if any has some.
+    /// A prompt tip that may extend `base` counts as an extension until its last blocks arrive.
+    fn is_extension(&self, tip: TipIndex, base: TipIndex) -> bool {
+        match self.evidence.get_tip(tip).walk().headers() {
+            [] => may_extend(self.evidence, tip, base) && self.state.get_service(tip) == Service::Prompt,
+            _ => self.evidence.is_on_chain(tip, base),
+        }
+    }
+
+    /// Returns the rank of the prompt tip that has the most samples, if any has some.
     fn find_audited_rank(&self, ranking: &[TipIndex]) -> Option<usize> {
         let tips = ranking.iter().map(|index| (*index, self.evidence.get_tip(*index))).enumerate().rev();
         let audited = tips.filter(|(_, (index, tip))| {
-            tip.sample_count() > 0
-                && tip.proof().is_some()
-                && self.state.get_service(*index) == Service::Prompt
+            tip.sample_count() > 0 && self.state.get_service(*index) == Service::Prompt
         });
         audited.max_by_key(|(_, (_, tip))| tip.sample_count()).map(|(rank, _)| rank)
     }
 
-    /// Returns false if `base` would be refused for a reason that need not apply to its `extension`.
-    fn can_replace(&self, base: TipIndex, extension: TipIndex, lighter: &[TipIndex]) -> bool {
+    /// Returns false if `base` would be refused, or blocked by one of `ranking`, where its `extension` need not be.
+    fn can_replace(&self, base: TipIndex, extension: TipIndex, ranking: &[TipIndex]) -> bool {
         let evidence = self.evidence;
-        let is_same_race = |rival: &TipIndex| {
-            let requirement = evidence.build_requirement(base, *rival);
-            evidence.is_settled(base, *rival)
+        let has_same_effect = |other: &TipIndex| {
+            if self.get_work(*other) > self.get_work(base) {
+                return self.get_work(*other) > self.get_work(extension) || self.is_extension(*other, base);
+            }
+            let requirement = evidence.build_requirement(base, *other);
+            evidence.is_settled(base, *other)
                 || evidence.find_close_race(base, &requirement).is_some()
                     == evidence.find_close_race(extension, &requirement).is_some()
         };
-        lighter.iter().all(is_same_race)
+        ranking.iter().all(has_same_effect)
             && !matches!(
                 evidence.check_adoption(base, self.state.get_unix_time()),
                 Err(Missing::Eligibility(_))

@@ -1,7 +1,7 @@
 //! What to ask of a tip that may win.
 
 use superblock_proof::Proof;
-use superblock_verifier::{HEADER_BUDGET, Requirement, TipIndex};
+use superblock_verifier::{HEADER_BUDGET, OPTIONAL_HEADER_LIMIT, Requirement, TipIndex};
 
 use super::{
     Halt, Planner, ProofExtent, Step,
@@ -12,7 +12,7 @@ use crate::sync::{machines::Service, state::Purpose};
 
 impl<'a> Planner<'a> {
     /// Once the first claims are in, fetches the heaviest prompt tip's update if a third of them are near it, and waits
-    /// for that: the proof makes the search for a fork shorter, and often needless. A lone liar's proof must wait
+    /// for that: the proof makes the search for a fork shorter, and often needless. A lone forger's proof must wait
     /// for its screen.
     pub(super) fn prefetch_proof(&mut self, ranking: &[TipIndex]) -> Step<()> {
         let tip = match self.state.first_download {
@@ -39,6 +39,7 @@ impl<'a> Planner<'a> {
         let count_near_claims =
             || evidence.list_valid_claims().filter(|claim| evidence.is_near(tip, claim)).count();
         !is_imminent
+            && !self.is_outranked(tip)
             && evidence.get_tip(tip).walk().headers().is_empty()
             && evidence.get_tip(tip).sample_count() == 0
             && state
@@ -80,8 +81,13 @@ impl<'a> Planner<'a> {
                 || requirements.is_empty(),
         )?;
         let mut has_passed = is_complete && tip.unanswered_points().is_empty();
+        let sample_counts =
+            requirements.iter().map(|requirement| evidence.count_missing_samples(leader, requirement));
+        let header_count = sample_counts
+            .fold(evidence.count_headers() + tip.unanswered_points().len(), usize::saturating_add);
+        let allowance = OPTIONAL_HEADER_LIMIT.saturating_sub(header_count);
         for requirement in &requirements {
-            has_passed &= self.require_audit(leader, proof, requirement).map_err(Halt::Refuse)?;
+            has_passed &= self.require_audit(leader, proof, requirement, allowance).map_err(Halt::Refuse)?;
         }
         wait_until(has_passed)
     }

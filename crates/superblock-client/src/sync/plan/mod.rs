@@ -19,6 +19,7 @@ use superblock_verifier::{
 
 pub(super) use self::{
     audit::has_passed_screen,
+    extensions::may_extend,
     openings::{find_challenge, select_first_points},
     speculation::count_usual_headers,
 };
@@ -29,6 +30,8 @@ use super::{machines::Service, state::SyncState};
 pub(super) enum ProofExtent {
     /// A few headers, which expose most impostors.
     Trial,
+    /// This many headers, which reach down to another claimed tip.
+    Extension(u16),
     /// The headers down to the block k deep.
     Suffix,
     /// A proof of usual length, before it is known to be needed.
@@ -183,11 +186,10 @@ impl<'a> Planner<'a> {
             let others = ranking.iter().copied().filter(|other| *other != tip);
             let (heavier, lighter): (Vec<_>, Vec<_>) =
                 others.partition(|other| self.get_work(*other) > self.get_work(tip));
-            let slow_claims = evidence.list_claims(tip).filter(|claim| self.state.is_slow(claim.peer));
-            if slow_claims.count() > 1
+            if self.has_slow_claimants(tip)
                 || !heavier.iter().all(|other| evidence.is_recent_ancestor(tip, *other))
             {
-                self.widen_sample();
+                self.draw_supporters();
             }
             let is_prompt = self.state.get_service(tip) == Service::Prompt;
             let result = self.examine_tip(tip, &lighter);
@@ -204,7 +206,7 @@ impl<'a> Planner<'a> {
                     return Ok(extensions.iter().find_map(adopt).unwrap_or(chain));
                 }
                 Ok(Err(_)) | Err(Halt::Refuse(_))
-                    if extensions.iter().any(|tip| self.plan.queries.contains_key(tip)) =>
+                    if extensions.iter().any(|tip| evidence.get_tip(*tip).walk().headers().is_empty()) =>
                 {
                     return Err(Halt::Pending);
                 }
@@ -242,7 +244,7 @@ impl<'a> Planner<'a> {
 
     /// Records that the `slow` tips hold up `winner`.
     fn record_blockers(&mut self, winner: TipIndex, slow: &[TipIndex]) -> UndecidedReason {
-        self.widen_sample();
+        self.draw_supporters();
         let reason = UndecidedReason::SilentHigherClaim {
             claimed_work: slow.iter().map(|tip| self.get_work(*tip)).max().unwrap_or(0),
             work: self.get_work(winner),
@@ -262,6 +264,10 @@ impl<'a> Planner<'a> {
             && self.state.now().saturating_sub(answered_at)
                 >= (self.evidence.policy().request_timeout / 5).saturating_mul(12);
         if is_final { Halt::Refuse(reason) } else { Halt::Pending }
+    }
+
+    fn has_slow_claimants(&self, tip: TipIndex) -> bool {
+        self.evidence.list_claims(tip).filter(|claim| self.state.is_slow(claim.peer)).count() > 1
     }
 
     fn get_work(&self, tip: TipIndex) -> Work {

@@ -6,8 +6,8 @@ use superblock_chain::{ValidationError, Work};
 use superblock_proof::{MAXIMUM_OPENED_BLOCKS, ProofError};
 use superblock_verifier::{Evidence, Round, Tip, TipIndex, WrongReply};
 
-/// The samples that expose a liar, unless it has mined most of its work.
-const ABRIDGED_SAMPLE_COUNT: usize = 6;
+/// The samples that expose a forger, unless it has mined most of its work.
+pub(super) const ABRIDGED_SAMPLE_COUNT: usize = 6;
 
 /// Returns the samples of the first opening of `round`. For a machine that `is_suspect`, they cover the whole range. Otherwise they
 /// are the lowest, because neighbours share nodes, and as few as leave the other openings full.

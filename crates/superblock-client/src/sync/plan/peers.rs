@@ -7,6 +7,8 @@ use crate::sync::machines::Service;
 
 /// The most close races of one sync that are checked with new claims.
 const RACE_CHECK_LIMIT: usize = 3;
+/// The fewest peers that are drawn to overrule a claim.
+const NARROW_SAMPLE_SIZE: usize = 18;
 
 impl Planner<'_> {
     /// Returns whether `peer` is replaced as if it were silent, although its window may be open.
@@ -47,6 +49,29 @@ impl Planner<'_> {
 
     pub(super) fn widen_sample(&mut self) {
         self.draw_peers(self.evidence.count_widening_peers());
+    }
+
+    /// Draws the peers that may overrule a slow claim. Each further hostile one can add an audit, so a long list is
+    /// drawn only as far as the quorum needs, while few peers are slow. Returns whether that is the case.
+    pub(super) fn draw_supporters(&mut self) -> bool {
+        let peers = self.evidence.list_drawn_peers();
+        let slow_peers = peers.clone().filter(|(index, peer)| {
+            peer.wrong_reply.is_none()
+                && (peer.is_skipped() || self.state.is_slow(*index) || self.is_overdue(*index))
+        });
+        let slow_count = slow_peers.count();
+        // Their tips get a full attempt only once half of a widened sample does not serve them.
+        let sample_size = NARROW_SAMPLE_SIZE.max(WIDE_SAMPLE_SIZE / 2 + slow_count);
+        let is_narrow = self.evidence.peers().len() > WIDE_SAMPLE_SIZE
+            && self.evidence.count_widening_peers() > 0
+            && slow_count <= NARROW_SAMPLE_SIZE / 4;
+        let common_tip = self.find_common_tip().filter(|tip| is_narrow && !self.has_slow_claimants(*tip));
+        let count = common_tip.and_then(|tip| self.count_quorum_draws(Some(tip)));
+        match count {
+            Some(count) => self.draw_peers(count.max(sample_size.saturating_sub(peers.count()))),
+            None => self.widen_sample(),
+        }
+        count.is_some()
     }
 
     /// Returns the number of peers to draw until the supporter quorum is within reach, for `tip` or for any, if a
@@ -93,7 +118,14 @@ impl Planner<'_> {
     /// the sample, and then asks the skipped ones.
     pub(super) fn seek_supporters(&mut self, winner: TipIndex, unserved: &[TipIndex]) {
         let support = self.evidence.count_support(winner, unserved, RequestId::default());
-        if !support.is_quorum(self.evidence.policy()) {
+        if support.is_quorum(self.evidence.policy()) {
+            return;
+        }
+        if !unserved.is_empty() && self.draw_supporters() {
+            let missing_count =
+                self.evidence.policy().supporter_count.saturating_sub(support.supporter_count);
+            self.draw_peers(missing_count.max(1) * usize::from(!self.is_claim_expected()));
+        } else {
             self.draw_peers(
                 WIDE_SAMPLE_SIZE.saturating_sub(support.sample_size)
                     * usize::from(!unserved.is_empty() || !self.is_claim_expected()),

@@ -1,5 +1,5 @@
 //! The headers that a tip may cost before it is known to be needed. The other half of the budget is reserved, so that
-//! fast liars cannot spend it before a slow honest peer is heard, or has sent its proof.
+//! fast forgers cannot spend it before a slow honest peer is heard, or has sent its proof.
 
 use std::collections::BTreeSet;
 
@@ -53,7 +53,8 @@ impl Planner<'_> {
         let tips = BTreeSet::from_iter(requested_tips.chain([tip]));
         let header_count: usize = tips.into_iter().map(|tip| count_usual_headers(evidence, tip)).sum();
         evidence.get_tip(tip).proof().is_some()
-            || ((self.has_heard_enough_peers() || !self.is_claim_expected())
+            || (!self.is_claim_expected()
+                && !self.is_outranked(tip)
                 && count_usual_headers(evidence, tip) > 0
                 && evidence.count_headers() + header_count <= SPECULATIVE_HEADER_LIMIT)
     }
