@@ -54,7 +54,9 @@ impl DatagramService {
                 if self.links.open_link(&self.socket, datagram, path).is_some() {
                     return;
                 }
+                let source = get_source(path.client);
                 let Some(mut request) = DatagramRequest::decode(datagram) else {
+                    self.server.socket_load.record_invalid(source, datagram);
                     return self.server.metrics.record_datagrams(DatagramOutcome::Invalid, 1);
                 };
                 if matches!(request, DatagramRequest::Claim { .. }) && PeerRequest::decode(datagram).is_none()
@@ -69,13 +71,16 @@ impl DatagramService {
                     |cookie| self.responder.verify_cookie(cookie, path.client, now - self.start_time);
                 let class =
                     if request.get_cookie().is_some_and(is_valid) { Class::Admitted } else { Class::Claim };
+                if class == Class::Claim && request.get_cookie().is_some() {
+                    self.server.socket_load.record_invalid(source, datagram);
+                }
                 // A decoded request can be 24 times as large as its datagram, so one without a body is not kept.
                 if let DatagramRequest::Query { request, .. } = &mut request
                     && (class == Class::Claim || !is_query_request(request))
                 {
                     *request = Request::Claim;
                 }
-                requests.push((class, get_source(path.client), (request, path)));
+                requests.push((class, source, (request, path)));
             });
             self.server.scheduler.queue_datagrams(requests, now);
         }

@@ -47,7 +47,8 @@ pub const CHUNK_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - DATA_REPLY_OVERHEAD) as u
 pub const MAXIMUM_BODY_LENGTH: u32 = 32 * CHUNK_LENGTH;
 
 // No reply is a valid request, so two nodes cannot answer each other.
-const CLAIM_REQUEST: u8 = 0x11;
+/// The first byte of a [`DatagramRequest::Claim`]. That of every other request is higher.
+pub const CLAIM_REQUEST: u8 = 0x11;
 const DATA_REQUEST: u8 = 0x12;
 const QUERY_REQUEST: u8 = 0x13;
 const RELAY_REQUEST: u8 = 0x14;

@@ -173,9 +173,9 @@ impl Scheduler {
         self.wake_requests.notified().await;
     }
 
-    /// Returns what became of the jobs of each source with a backlog since the last call, for each of `classes`.
-    pub(super) fn take_counts(&self, classes: &[Class]) -> Vec<(IpAddr, JobCounts)> {
-        classes.iter().flat_map(|class| self.state.lock().queues.take_counts(*class)).collect()
+    /// Returns what became of the jobs of each source with a backlog in `class` since the last call.
+    pub(super) fn take_counts(&self, class: Class) -> Vec<(IpAddr, JobCounts)> {
+        self.state.lock().queues.take_counts(class)
     }
 
     /// Returns the most sources that wait in one of `classes`.

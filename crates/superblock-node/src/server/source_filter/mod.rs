@@ -4,6 +4,8 @@
 //! alike. A source that the scheduler mostly does not serve is therefore sampled before the socket, at twice
 //! the rate at which it is served. That costs it no reply.
 
+#[cfg(target_os = "linux")]
+mod program;
 mod sampling;
 
 use std::{
@@ -17,9 +19,10 @@ use std::{
 
 use parking_lot::Mutex;
 use socket2::SockRef;
+use superblock_wire::datagram::CLAIM_REQUEST;
 use tokio::{sync::Notify, time::timeout};
 
-use self::sampling::{FILTER_INTERVAL, IntervalCounts, Protocol, SourceFilter};
+use self::sampling::{FILTER_INTERVAL, IntervalCounts, PacketKind, SourceFilter, convert_invalid_counts};
 use super::{Server, scheduler::Class};
 
 /// An interval ends early after this many turns that could not empty the UDP socket, which is about to overflow.
@@ -29,7 +32,8 @@ const FULL_READ_LIMIT: usize = 3;
 #[derive(Default)]
 pub(super) struct SocketLoad {
     full_reads: Notify,
-    accept_counts: Mutex<HashMap<IpAddr, u64>>,
+    /// By [`PacketKind`], the invalid datagrams and the accepted connections.
+    packet_counts: [Mutex<HashMap<IpAddr, u64>>; 3],
 }
 
 impl SocketLoad {
@@ -39,7 +43,17 @@ impl SocketLoad {
     }
 
     pub(super) fn record_accept(&self, source: IpAddr) {
-        *self.accept_counts.lock().entry(source).or_default() += 1;
+        self.record_packet(PacketKind::Syn, source);
+    }
+
+    /// Records a `datagram` that is malformed or has an invalid cookie.
+    pub(super) fn record_invalid(&self, source: IpAddr, datagram: &[u8]) {
+        let is_claim = datagram.first() == Some(&CLAIM_REQUEST);
+        self.record_packet(if is_claim { PacketKind::Claim } else { PacketKind::Data }, source);
+    }
+
+    fn record_packet(&self, kind: PacketKind, source: IpAddr) {
+        *self.packet_counts[kind as usize].lock().entry(source).or_default() += 1;
     }
 
     async fn wait_for_full_reads(&self) {
@@ -52,26 +66,57 @@ impl SocketLoad {
 /// Drops expired jobs, and adapts the filters of both sockets.
 pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, listener: OwnedFd) {
     let Server { scheduler, socket_load, starvation, .. } = &*server;
-    let [mut udp_filter, mut tcp_filter] = [Protocol::Udp, Protocol::Tcp].map(SourceFilter::new);
-    let mut start_time = Instant::now();
+    let mut udp_filters = [PacketKind::Claim, PacketKind::Data].map(SourceFilter::new);
+    let (mut tcp_filters, mut start_time) = ([SourceFilter::new(PacketKind::Syn)], Instant::now());
     loop {
         timeout(FILTER_INTERVAL, socket_load.wait_for_full_reads()).await.ok();
         let now = Instant::now();
+        let duration = now - std::mem::replace(&mut start_time, now);
         scheduler.remove_expired(now);
-        let mut counts = IntervalCounts {
-            duration: now - std::mem::replace(&mut start_time, now),
-            jobs: scheduler.take_counts(&[Class::Admitted, Class::Claim]),
-            accepts: HashMap::new(),
-            waiting_source_count: scheduler.count_waiting_sources(&[Class::Admitted, Class::Handshake]),
+        let waiting_source_count = scheduler.count_waiting_sources(&[Class::Admitted, Class::Handshake]);
+        let take_counts = |class, kind: PacketKind| {
+            let mut jobs = scheduler.take_counts(class);
+            let packet_counts = std::mem::take(&mut *socket_load.packet_counts[kind as usize].lock());
+            let mut accepts = HashMap::new();
+            match kind {
+                PacketKind::Syn if starvation.is_starved(now) => accepts = packet_counts,
+                PacketKind::Syn => {}
+                _ => jobs.extend(convert_invalid_counts(packet_counts, duration)),
+            }
+            IntervalCounts { duration, jobs, accepts, waiting_source_count }
         };
-        udp_filter.update_socket(&counts, &datagram_socket);
-        let accepts = std::mem::take(&mut *socket_load.accept_counts.lock());
-        if starvation.is_starved(now) {
-            counts.accepts = accepts;
-        }
-        counts.jobs = scheduler.take_counts(&[Class::Handshake]);
-        tcp_filter.update_socket(&counts, &listener);
+        let udp_counts =
+            [take_counts(Class::Claim, PacketKind::Claim), take_counts(Class::Admitted, PacketKind::Data)];
+        update_socket(&datagram_socket, &mut udp_filters, &udp_counts);
+        update_socket(&listener, &mut tcp_filters, &[take_counts(Class::Handshake, PacketKind::Syn)]);
     }
+}
+
+/// Adapts each of the `filters` of `socket` to its element of `counts`.
+fn update_socket(socket: &OwnedFd, filters: &mut [SourceFilter], counts: &[IntervalCounts]) {
+    static WARNING: Once = Once::new();
+    let was_active = filters.iter().any(SourceFilter::is_active);
+    filters.iter_mut().zip(counts).for_each(|(filter, counts)| *filter = filter.compute_next(counts));
+    if filters.iter().any(SourceFilter::is_active) {
+        // The default memory limit of a socket before Linux 6.9 does not hold two long programs.
+        let result = attach_filters(socket.into(), filters).or_else(|_| {
+            detach_filter(socket.into());
+            attach_filters(socket.into(), filters)
+        });
+        let Err(error) = result else { return };
+        WARNING.call_once(|| tracing::warn!(%error, "cannot filter a flood in the kernel"));
+        filters.iter_mut().for_each(|filter| *filter = SourceFilter::new(filter.kind));
+    }
+    if was_active {
+        detach_filter(socket.into());
+    }
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables, reason = "only Linux has socket filters"))]
+fn attach_filters(socket: SockRef, filters: &[SourceFilter]) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket.attach_filter(&program::build_program(filters))?;
+    Ok(())
 }
 
 /// Removes the filter of `socket`, if it has one.
@@ -79,99 +124,6 @@ pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, lis
 pub(super) fn detach_filter(socket: SockRef) {
     #[cfg(target_os = "linux")]
     socket.detach_filter().ok();
-}
-
-impl SourceFilter {
-    fn update_socket(&mut self, counts: &IntervalCounts, socket: &OwnedFd) {
-        static WARNING: Once = Once::new();
-        let (previous, empty) =
-            (std::mem::replace(self, self.compute_next(counts)), Self::new(self.protocol));
-        if *self != empty
-            && let Err(error) = self.attach_filter(socket.into())
-        {
-            WARNING.call_once(|| tracing::warn!(%error, "cannot filter a flood in the kernel"));
-            *self = empty.clone();
-        }
-        if *self == empty && previous != empty {
-            detach_filter(socket.into());
-        }
-    }
-
-    /// Replaces the filter of `socket`.
-    #[cfg(target_os = "linux")]
-    fn attach_filter(&self, socket: SockRef) -> io::Result<()> {
-        socket.attach_filter(&self.build_program())
-    }
-
-    /// Only Linux has socket filters.
-    #[cfg(not(target_os = "linux"))]
-    fn attach_filter(&self, _: SockRef) -> io::Result<()> {
-        Ok(())
-    }
-
-    /// Returns the filter in classic BPF, which needs no privilege.
-    #[cfg(target_os = "linux")]
-    fn build_program(&self) -> Vec<socket2::SockFilter> {
-        use nix::libc::{
-            BPF_ABS, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX,
-            BPF_MEM, BPF_RET, BPF_ST, BPF_W, BPF_X, SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
-        };
-        /// No 16 bits of an IPv6 prefix have this value.
-        const IPV4_MARK: u32 = 1 << 16;
-        const TCP_FLAGS_OFFSET: u32 = 13;
-        const TCP_ACK_OR_RST: u32 = 0x14;
-        let encode = |code: u32, value| socket2::SockFilter::new(code as u16, 0, 0, value);
-        let skip_unless =
-            |code: u32, value, count| socket2::SockFilter::new((BPF_JMP | code) as u16, 0, count, value);
-        let load_threshold =
-            |probability: f64| encode(BPF_LDX | BPF_IMM, (probability * f64::from(u32::MAX)) as u32);
-        let load_header = |size, offset: i32| encode(BPF_LD | BPF_ABS | size, (SKF_NET_OFF + offset) as u32);
-        let mut program = match self.protocol {
-            Protocol::Udp => Vec::new(),
-            Protocol::Tcp => vec![
-                encode(BPF_LD | BPF_ABS | BPF_B, TCP_FLAGS_OFFSET),
-                skip_unless(BPF_JSET, TCP_ACK_OR_RST, 1),
-                encode(BPF_RET, u32::MAX),
-            ],
-        };
-        // Memory word 0 gets the first 32 bits of the source address, and word 1 the next 16.
-        program.extend([
-            load_header(BPF_B, 0),
-            skip_unless(BPF_JGE, 6 << 4, 4),
-            load_header(BPF_W, 8),
-            encode(BPF_ST, 0),
-            load_header(BPF_H, 12),
-            encode(BPF_JMP | BPF_JA, 3),
-            load_header(BPF_W, 12),
-            encode(BPF_ST, 0),
-            encode(BPF_LD | BPF_IMM, IPV4_MARK),
-            encode(BPF_ST, 1),
-        ]);
-        for (later_count, (source, probability)) in
-            (0..self.probabilities.len() as u32).rev().zip(&self.probabilities)
-        {
-            let words = match source {
-                IpAddr::V4(address) => [address.to_bits(), IPV4_MARK],
-                IpAddr::V6(address) => [(address.to_bits() >> 96) as u32, address.segments()[2].into()],
-            };
-            program.extend([
-                encode(BPF_LD | BPF_MEM, 0),
-                skip_unless(BPF_JEQ, words[0], 4),
-                encode(BPF_LD | BPF_MEM, 1),
-                skip_unless(BPF_JEQ, words[1], 2),
-                load_threshold(*probability),
-                encode(BPF_JMP | BPF_JA, 6 * later_count + 1),
-            ]);
-        }
-        program.extend([
-            load_threshold(self.other_probability),
-            encode(BPF_LD | BPF_ABS | BPF_W, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
-            skip_unless(BPF_JGE | BPF_X, 0, 1),
-            encode(BPF_RET, 0),
-            encode(BPF_RET, u32::MAX),
-        ]);
-        program
-    }
 }
 
 #[cfg(test)]

@@ -5,18 +5,23 @@ use std::{collections::HashMap, net::IpAddr, time::Duration};
 use crate::server::scheduler::JobCounts;
 
 pub(super) const FILTER_INTERVAL: Duration = Duration::from_millis(200);
-/// The filter's program then fits in the 20 KiB that older kernels permit.
+/// Two filters then fit in the 4,096 instructions of one program.
 pub(super) const SOURCE_LIMIT: usize = 256;
 /// The connections per second that a starved node accepts from all busy sources, and at least from all others.
 const STARVED_ACCEPT_RATE: f64 = 100.0;
 /// A source with more connections in one interval is busy. One phone opens fewer.
 const BUSY_ACCEPT_COUNT: u64 = 4;
+/// The invalid datagrams per second that count as served.
+const INVALID_DATAGRAM_RATE: f64 = 12_500.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Protocol {
-    Udp,
-    /// Only a SYN is ever dropped.
-    Tcp,
+pub(super) enum PacketKind {
+    /// Claim requests are sampled by themselves, because a phone that hears no honest claim can adopt a fork, and one
+    /// whose audit is delayed only waits.
+    Claim,
+    /// All other datagrams.
+    Data,
+    Syn,
 }
 
 /// The counts per interval below which no source is newly sampled for its unserved jobs.
@@ -27,25 +32,37 @@ struct Thresholds {
     excess_count: u64,
 }
 
-impl Protocol {
+impl PacketKind {
     fn get_thresholds(self) -> Thresholds {
         match self {
-            // Fewer fit in the socket, and sampling also drops the requests with a cookie of the phones behind a busy NAT.
-            Self::Udp => Thresholds { total_count: 5000, excess_count: 50 },
-            Self::Tcp => Thresholds { total_count: 256, excess_count: 8 },
+            // Fewer fit in the socket.
+            Self::Claim | Self::Data => Thresholds { total_count: 5000, excess_count: 50 },
+            Self::Syn => Thresholds { total_count: 256, excess_count: 8 },
         }
     }
 
     fn count_unserved(self, counts: &JobCounts) -> u64 {
         match self {
-            Self::Udp => counts.queued_count.saturating_sub(counts.served_count),
+            Self::Claim | Self::Data => counts.queued_count.saturating_sub(counts.served_count),
             // A handshake waits for many intervals.
-            Self::Tcp => counts.waiting_count,
+            Self::Syn => counts.waiting_count,
         }
     }
 }
 
-/// What one socket's sources did in the last interval.
+/// Returns the counts that give each source of invalid datagrams an equal share of [`INVALID_DATAGRAM_RATE`].
+pub(super) fn convert_invalid_counts(
+    counts: HashMap<IpAddr, u64>,
+    duration: Duration,
+) -> impl Iterator<Item = (IpAddr, JobCounts)> {
+    let served_count =
+        (INVALID_DATAGRAM_RATE * duration.as_secs_f64()) as u64 / counts.len().clamp(1, SOURCE_LIMIT) as u64;
+    counts.into_iter().map(move |(source, queued_count)| {
+        (source, JobCounts { queued_count, served_count, waiting_count: 0 })
+    })
+}
+
+/// What the sources of one kind of packet did in the last interval.
 pub(super) struct IntervalCounts {
     pub duration: Duration,
     /// A source may occur more than once.
@@ -59,7 +76,7 @@ pub(super) struct IntervalCounts {
 
 #[derive(Clone, PartialEq)]
 pub(super) struct SourceFilter {
-    pub protocol: Protocol,
+    pub kind: PacketKind,
     /// The sampled sources, each with the probability that one of its packets passes.
     pub probabilities: HashMap<IpAddr, f64>,
     /// That of all other sources. It falls only while more sources wait than the filter can tell apart.
@@ -67,14 +84,13 @@ pub(super) struct SourceFilter {
 }
 
 impl SourceFilter {
-    pub(super) fn new(protocol: Protocol) -> Self {
-        Self { protocol, probabilities: HashMap::new(), other_probability: 1.0 }
+    pub(super) fn new(kind: PacketKind) -> Self {
+        Self { kind, probabilities: HashMap::new(), other_probability: 1.0 }
     }
 
     /// Returns the filter for the interval after that of `counts`.
     pub(super) fn compute_next(&self, counts: &IntervalCounts) -> Self {
-        let (protocol, Thresholds { total_count, excess_count }) =
-            (self.protocol, self.protocol.get_thresholds());
+        let (kind, Thresholds { total_count, excess_count }) = (self.kind, self.kind.get_thresholds());
         // A probability at most doubles in an interval. An empty sample would otherwise release a flood.
         let factor_limit = counts.duration.div_duration_f64(FILTER_INTERVAL).min(1.0).exp2();
         let mut factors: HashMap<_, _> =
@@ -85,10 +101,9 @@ impl SourceFilter {
         };
 
         let is_overloaded =
-            counts.jobs.iter().map(|(_, jobs)| protocol.count_unserved(jobs)).sum::<u64>() >= total_count;
+            counts.jobs.iter().map(|(_, jobs)| kind.count_unserved(jobs)).sum::<u64>() >= total_count;
         for (source, jobs) in &counts.jobs {
-            let is_flooding =
-                is_overloaded && protocol.count_unserved(jobs) > jobs.served_count + excess_count;
+            let is_flooding = is_overloaded && kind.count_unserved(jobs) > jobs.served_count + excess_count;
             if is_flooding || self.probabilities.contains_key(source) {
                 limit_source(*source, (2 * jobs.served_count + excess_count / 8) as f64, jobs.queued_count);
             }
@@ -114,10 +129,14 @@ impl SourceFilter {
         sources.retain(|(_, probability)| *probability < 1.0);
         sources.sort_by(|left, right| left.1.total_cmp(&right.1));
         Self {
-            protocol,
+            kind,
             probabilities: sources.into_iter().take(SOURCE_LIMIT).collect(),
             other_probability: (self.other_probability * other_factor).min(1.0),
         }
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        *self != Self::new(self.kind)
     }
 
     pub(super) fn get_probability(&self, source: IpAddr) -> f64 {

@@ -13,8 +13,8 @@ fn create_counts() -> IntervalCounts {
 }
 
 /// Each row has one interval's queued, served and waiting jobs, and the probability after it.
-fn assert_probabilities(protocol: Protocol, rows: &[([u64; 3], Option<f64>)]) {
-    let (mut filter, source) = (SourceFilter::new(protocol), IpAddr::from([10, 0, 0, 1]));
+fn assert_probabilities(kind: PacketKind, rows: &[([u64; 3], Option<f64>)]) {
+    let (mut filter, source) = (SourceFilter::new(kind), IpAddr::from([10, 0, 0, 1]));
     for &(row @ [queued_count, served_count, waiting_count], expected) in rows {
         let counts = JobCounts { queued_count, served_count, waiting_count };
         let phone_counts = JobCounts { queued_count: 8, served_count: 0, waiting_count: 8 };
@@ -37,7 +37,7 @@ fn a_source_is_sampled_while_it_sends_over_twice_what_is_served_and_is_released_
         ([0, 0, 0], Some(1.0 / 2.0)),
         ([0, 0, 0], None),
     ];
-    assert_probabilities(Protocol::Udp, &rows);
+    assert_probabilities(PacketKind::Data, &rows);
 }
 
 #[test]
@@ -49,12 +49,22 @@ fn connection_attempts_are_sampled_while_their_backlog_grows_faster_than_it_is_s
         ([0, 50, 350], Some(1.0 / 2.0)),
         ([0, 50, 300], None),
     ];
-    assert_probabilities(Protocol::Tcp, &rows);
+    assert_probabilities(PacketKind::Syn, &rows);
+}
+
+#[test]
+fn invalid_datagrams_are_sampled_only_beyond_what_the_socket_holds() {
+    let sources = [1, 2].map(|host_number| IpAddr::from([10, 0, 0, host_number]));
+    let jobs =
+        convert_invalid_counts(sources.into_iter().zip([10_024, 1000]).collect(), FILTER_INTERVAL).collect();
+    let filter =
+        SourceFilter::new(PacketKind::Data).compute_next(&IntervalCounts { jobs, ..create_counts() });
+    assert_eq!(sources.map(|source| filter.get_probability(source)), [0.25, 1.0]);
 }
 
 /// Returns the connections that a starved node accepts from each source in its tenth interval of `attempt_counts`.
 fn count_accepts(attempt_counts: &[u64], waiting_source_count: usize) -> Vec<u64> {
-    let (mut filter, mut accept_counts) = (SourceFilter::new(Protocol::Tcp), Vec::new());
+    let (mut filter, mut accept_counts) = (SourceFilter::new(PacketKind::Syn), Vec::new());
     let sources = (0..).map(|index| IpAddr::from(Ipv4Addr::from_bits(index)));
     for _ in 0..10 {
         // The fractions of a connection add up over the sources.
@@ -95,10 +105,10 @@ mod kernel {
     use super::*;
 
     /// Returns a filter of the greatest length.
-    fn create_filter(protocol: Protocol, source: &str, probability: f64) -> SourceFilter {
+    fn create_filter(kind: PacketKind, source: &str, probability: f64) -> SourceFilter {
         let others = (1..SOURCE_LIMIT).map(|number| ([10, 0, 0, number as u8].into(), 0.0));
         let probabilities = others.chain([(source.parse().unwrap(), probability)]).collect();
-        SourceFilter { probabilities, ..SourceFilter::new(protocol) }
+        SourceFilter { probabilities, ..SourceFilter::new(kind) }
     }
 
     #[test]
@@ -115,9 +125,9 @@ mod kernel {
             let [Ok(sender), Ok(receiver)] = [0; 2].map(|port| UdpSocket::bind((sender_ip, port))) else {
                 continue;
             };
-            let filter = create_filter(Protocol::Udp, source, probability);
-            for (filter, datagram) in [(filter, &[0][..]), (SourceFilter::new(Protocol::Udp), &[0; 2])] {
-                filter.attach_filter((&receiver).into()).unwrap();
+            let filter = create_filter(PacketKind::Data, source, probability);
+            for (filter, datagram) in [(filter, &[0][..]), (SourceFilter::new(PacketKind::Data), &[0; 2])] {
+                attach_filters((&receiver).into(), std::slice::from_ref(&filter)).unwrap();
                 sender.send_to(datagram, receiver.local_addr().unwrap()).unwrap();
             }
             assert_eq!(
@@ -125,6 +135,23 @@ mod kernel {
                 expected_length,
                 "{sender_ip} {source} {probability}"
             );
+        }
+    }
+
+    #[test]
+    fn the_claim_requests_of_a_source_and_its_other_datagrams_are_sampled_separately() {
+        for (claim_probability, dropped, expected) in [(1.0, 0, CLAIM_REQUEST), (0.0, CLAIM_REQUEST, 0)] {
+            let [sender, receiver] = [0; 2].map(|port| UdpSocket::bind(("127.0.0.2", port)).unwrap());
+            let filters =
+                [(PacketKind::Claim, claim_probability), (PacketKind::Data, 1.0 - claim_probability)]
+                    .map(|(kind, probability)| create_filter(kind, "127.0.0.2", probability));
+            attach_filters((&receiver).into(), &filters).unwrap();
+            for first_byte in [dropped, expected] {
+                sender.send_to(&[first_byte], receiver.local_addr().unwrap()).unwrap();
+            }
+            let mut datagram = [9];
+            receiver.recv(&mut datagram).unwrap();
+            assert_eq!(datagram, [expected]);
         }
     }
 
@@ -138,10 +165,10 @@ mod kernel {
             socket
         };
         let (mut earlier_client, (mut earlier_stream, _)) = (start_connection(2), listener.accept().unwrap());
-        let filter = create_filter(Protocol::Tcp, "127.0.0.2", 0.0);
-        filter.attach_filter((&listener).into()).unwrap();
+        let filter = create_filter(PacketKind::Syn, "127.0.0.2", 0.0);
+        attach_filters((&listener).into(), std::slice::from_ref(&filter)).unwrap();
         // A connection in the backlog has its listener's filter.
-        filter.attach_filter((&earlier_stream).into()).unwrap();
+        attach_filters((&earlier_stream).into(), std::slice::from_ref(&filter)).unwrap();
         let _clients = [2, 3].map(start_connection);
         assert_eq!(listener.accept().unwrap().1.ip(), IpAddr::from([127, 0, 0, 3]));
         earlier_client.write_all(&[7]).unwrap();

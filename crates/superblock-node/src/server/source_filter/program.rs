@@ -1,0 +1,92 @@
+//! Compiles filters to classic BPF, which needs no privilege.
+
+use std::net::IpAddr;
+
+use nix::libc::{
+    BPF_ABS, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM,
+    BPF_RET, BPF_ST, BPF_W, BPF_X, SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
+};
+use socket2::SockFilter;
+use superblock_wire::datagram::CLAIM_REQUEST;
+
+use super::sampling::{PacketKind, SourceFilter};
+
+/// No 16 bits of an IPv6 prefix have this value.
+const IPV4_MARK: u32 = 1 << 16;
+const UDP_PAYLOAD_OFFSET: u32 = 8;
+const TCP_FLAGS_OFFSET: u32 = 13;
+const TCP_ACK_OR_RST: u32 = 0x14;
+
+fn encode(code: u32, value: u32) -> SockFilter {
+    SockFilter::new(code as u16, 0, 0, value)
+}
+
+fn skip_unless(condition: u32, value: u32, count: u8) -> SockFilter {
+    SockFilter::new((BPF_JMP | condition) as u16, 0, count, value)
+}
+
+/// Returns a program that applies to each packet the one of `filters` that has its kind, and passes all others.
+pub(super) fn build_program(filters: &[SourceFilter]) -> Vec<SockFilter> {
+    let skip_one_if = |condition: u32, value| SockFilter::new((BPF_JMP | condition) as u16, 1, 0, value);
+    let mut program = Vec::new();
+    for filter in filters {
+        let (offset, test) = match filter.kind {
+            PacketKind::Claim => (UDP_PAYLOAD_OFFSET, skip_one_if(BPF_JEQ, CLAIM_REQUEST.into())),
+            PacketKind::Data => (UDP_PAYLOAD_OFFSET, skip_unless(BPF_JEQ, CLAIM_REQUEST.into(), 1)),
+            PacketKind::Syn => (TCP_FLAGS_OFFSET, skip_unless(BPF_JSET, TCP_ACK_OR_RST, 1)),
+        };
+        let sampler = build_sampler(filter);
+        program.extend([
+            encode(BPF_LD | BPF_ABS | BPF_B, offset),
+            test,
+            encode(BPF_JMP | BPF_JA, sampler.len() as u32),
+        ]);
+        program.extend(sampler);
+    }
+    program.push(encode(BPF_RET, u32::MAX));
+    program
+}
+
+/// Returns instructions that pass a packet with the probability of its source.
+fn build_sampler(filter: &SourceFilter) -> Vec<SockFilter> {
+    let load_threshold =
+        |probability: f64| encode(BPF_LDX | BPF_IMM, (probability * f64::from(u32::MAX)) as u32);
+    let load_header = |size, offset: i32| encode(BPF_LD | BPF_ABS | size, (SKF_NET_OFF + offset) as u32);
+    // Memory word 0 gets the first 32 bits of the source address, and word 1 the next 16.
+    let mut program = vec![
+        load_header(BPF_B, 0),
+        skip_unless(BPF_JGE, 6 << 4, 4),
+        load_header(BPF_W, 8),
+        encode(BPF_ST, 0),
+        load_header(BPF_H, 12),
+        encode(BPF_JMP | BPF_JA, 3),
+        load_header(BPF_W, 12),
+        encode(BPF_ST, 0),
+        encode(BPF_LD | BPF_IMM, IPV4_MARK),
+        encode(BPF_ST, 1),
+    ];
+    for (later_count, (source, probability)) in
+        (0..filter.probabilities.len() as u32).rev().zip(&filter.probabilities)
+    {
+        let words = match source {
+            IpAddr::V4(address) => [address.to_bits(), IPV4_MARK],
+            IpAddr::V6(address) => [(address.to_bits() >> 96) as u32, address.segments()[2].into()],
+        };
+        program.extend([
+            encode(BPF_LD | BPF_MEM, 0),
+            skip_unless(BPF_JEQ, words[0], 4),
+            encode(BPF_LD | BPF_MEM, 1),
+            skip_unless(BPF_JEQ, words[1], 2),
+            load_threshold(*probability),
+            encode(BPF_JMP | BPF_JA, 6 * later_count + 1),
+        ]);
+    }
+    program.extend([
+        load_threshold(filter.other_probability),
+        encode(BPF_LD | BPF_ABS | BPF_W, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
+        skip_unless(BPF_JGE | BPF_X, 0, 1),
+        encode(BPF_RET, 0),
+        encode(BPF_RET, u32::MAX),
+    ]);
+    program
+}
