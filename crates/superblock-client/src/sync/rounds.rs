@@ -1,6 +1,6 @@
 //! The choice of the machines that get the plan's queries. One round has all that is needed about one tip.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use superblock_proof::Update;
 use superblock_verifier::{
@@ -10,8 +10,8 @@ use superblock_wire::{Request, message::SEGMENT_HEADER_LIMIT};
 
 use super::{
     plan::{
-        Plan, ProofExtent, Query, count_usual_headers, find_challenge, has_passed_screen, may_extend,
-        select_first_points,
+        Plan, ProofExtent, Query, count_usual_headers, find_challenge, has_large_audit, has_passed_screen,
+        may_extend, select_first_points,
     },
     retry::is_in_flight,
     state::{Purpose, SyncState},
@@ -149,6 +149,18 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
         .collect();
     let failed_count = count_refuted_claimants(state.evidence(), tip)
         + machines.iter().filter(|(_, endpoint)| state.get_machine(*endpoint).is_slow).count();
+    if has_large_audit(state.evidence().get_tip(tip)) {
+        let (evidence, get_height) = (state.evidence(), |tip| state.evidence().get_tip(tip).block().height);
+        let mut peers = BTreeSet::from_iter(machines.iter().map(|(claim, _)| claim.peer));
+        let claims = evidence.list_valid_claims().filter(|claim| {
+            get_height(claim.tip) > get_height(tip)
+                && evidence.is_on_chain(claim.tip, tip)
+                && peers.insert(claim.peer)
+        });
+        machines.extend(
+            claims.flat_map(|claim| state.list_machines(claim.peer).map(move |endpoint| (claim, endpoint))),
+        );
+    }
     machines.retain(|(claim, endpoint)| {
         let mut rounds = state.list_requests().filter(|(_, entry, purpose)| {
             entry.endpoint == *endpoint && matches!(purpose, Purpose::Round { .. })

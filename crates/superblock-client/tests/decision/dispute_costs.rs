@@ -1,10 +1,10 @@
 //! The samples and headers that a dispute costs.
 
-use superblock_client::sync::HEADER_BUDGET;
+use superblock_client::sync::{HEADER_BUDGET, Transport};
 use superblock_proof::Prover;
 use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
-    adversary::{build_cheap_tip, build_suppression_filter},
+    adversary::{Action, build_cheap_tip, build_suppression_filter},
     chains::{build_branch, build_false_claim, build_history_options, build_prover, build_stored_chain},
     generator::HistoryPlan,
 };
@@ -143,4 +143,19 @@ fn an_orphaned_tip_between_an_audited_tip_and_its_extension_blocks_neither() {
     let record = SyncSetup::new(&HONEST, peers.concat()).run_sync();
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 6000);
+}
+
+#[test]
+fn the_claimants_of_an_extension_finish_a_large_audit_whose_tip_has_a_slow_claimant() {
+    let base = build_fork(5, 0);
+    let is_audit =
+        |request: &Request| matches!(request, Request::Opening(opening) if opening.work_points.len() == 32);
+    let claimant = replace_responses(&base, is_audit, vec![Action::StaySilent]);
+    let peers = [vec![claimant], list_peers(&build_fork(40, 0), 7), list_peers(&HONEST, 3)];
+    let stored = Some(build_stored_chain(&build_fork(2000, 1750)));
+    let mut setup = SyncSetup { stored, ..SyncSetup::new(&HONEST, peers.concat()) };
+    setup.options.transport = Transport::Streams;
+    let record = setup.run_sync();
+    assert_adopts(&record, &base);
+    assert!((8..11).map(|peer| count_samples(&record, peer)).sum::<usize>() > 128);
 }

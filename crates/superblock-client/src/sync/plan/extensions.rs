@@ -3,10 +3,13 @@
 use std::cmp::Reverse;
 
 use superblock_chain::Work;
-use superblock_verifier::{Evidence, Missing, TipIndex};
+use superblock_verifier::{Evidence, Missing, Tip, TipIndex};
 
 use super::{Planner, ProofExtent};
 use crate::sync::machines::Service;
+
+/// A sync avoids a second audit with more samples than this.
+pub(super) const LARGE_SAMPLE_COUNT: usize = 128;
 
 /// Returns whether the heights and the work of the two tips suggest that `tip` extends `base` by at most k blocks.
 pub(in crate::sync) fn may_extend(evidence: &Evidence, tip: TipIndex, base: TipIndex) -> bool {
@@ -16,6 +19,11 @@ pub(in crate::sync) fn may_extend(evidence: &Evidence, tip: TipIndex, base: TipI
         && tip.work.saturating_sub(base.work) / Work::from(tip.height - base.height)
             <= 2 * consensus.compute_block_work(base)
         && consensus.check_pair(base, tip).is_ok()
+}
+
+/// Returns whether `tip` has too many samples to repeat them for an extension, whose claimants therefore serve it too.
+pub(in crate::sync) fn has_large_audit(tip: &Tip) -> bool {
+    tip.proof().is_some() && tip.sample_count() > LARGE_SAMPLE_COUNT
 }
 
 impl Planner<'_> {
@@ -52,11 +60,23 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns the rank of the prompt tip that has the most samples, if any has some.
+    /// Returns the rank of the tip with the most samples, among those that have some and a prompt machine to answer them.
     fn find_audited_rank(&self, ranking: &[TipIndex]) -> Option<usize> {
         let tips = ranking.iter().map(|index| (*index, self.evidence.get_tip(*index))).enumerate().rev();
         let audited = tips.filter(|(_, (index, tip))| {
-            tip.sample_count() > 0 && self.state.get_service(*index) == Service::Prompt
+            tip.sample_count() > 0
+                && match self.state.get_service(*index) {
+                    Service::Prompt => true,
+                    Service::Slow => {
+                        has_large_audit(tip)
+                            && ranking.iter().any(|other| {
+                                self.get_work(*other) > tip.block().work
+                                    && self.state.get_service(*other) == Service::Prompt
+                                    && self.is_extension(*other, *index)
+                            })
+                    }
+                    Service::Stalled => false,
+                }
         });
         audited.max_by_key(|(_, (_, tip))| tip.sample_count()).map(|(rank, _)| rank)
     }

@@ -19,7 +19,7 @@ use superblock_verifier::{
 
 pub(super) use self::{
     audit::has_passed_screen,
-    extensions::may_extend,
+    extensions::{has_large_audit, may_extend},
     openings::{find_challenge, select_first_points},
     speculation::count_usual_headers,
 };

@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 
 use superblock_verifier::{Evidence, HEADER_BUDGET, Requirement, TipIndex};
 
-use super::{Planner, ProofExtent};
+use super::{
+    Planner, ProofExtent,
+    extensions::{LARGE_SAMPLE_COUNT, has_large_audit},
+};
 use crate::sync::{machines::Service, state::Purpose};
 
 const SPECULATIVE_HEADER_LIMIT: usize = HEADER_BUDGET / 2;
@@ -61,7 +64,14 @@ impl Planner<'_> {
 
     /// Returns whether the samples for `requirement` may be drawn now.
     pub(super) fn can_afford_audit(&self, tip: TipIndex, requirement: &Requirement) -> bool {
-        self.evidence.estimate_headers(tip, requirement) <= SPECULATIVE_HEADER_LIMIT
-            || !self.is_speculative(tip)
+        let is_large = self.evidence.count_missing_samples(tip, requirement) > LARGE_SAMPLE_COUNT;
+        let is_audited = |other: &TipIndex| {
+            self.get_work(*other) > self.get_work(tip)
+                && has_large_audit(self.evidence.get_tip(*other))
+                && self.state.get_service(*other) == Service::Slow
+        };
+        (self.evidence.estimate_headers(tip, requirement) <= SPECULATIVE_HEADER_LIMIT
+            || !self.is_speculative(tip))
+            && !(is_large && self.evidence.rank_tips().iter().any(is_audited))
     }
 }
