@@ -61,6 +61,9 @@ class BlockTree:
         )
         return block if is_equal else None
 
+    def has_mined_block(self, reference: Json) -> bool:
+        return reference["hash"] in self._blocks and self._blocks[reference["hash"]].height == reference["height"]
+
     def get_ancestor(self, tip: Block, height: int) -> Block:
         if height <= self.history_tip.height:
             return self._fetch_block(height)

@@ -13,6 +13,7 @@ from superblock_verifier.consensus import Network
 from .client_checks import check_clients
 from .evidence import Evidence, Report
 from .node_checks import check_nodes
+from .payment_checks import check_payments
 from .records import Json, read_records
 
 
@@ -20,12 +21,16 @@ def check_run(records: Iterable[Json], network_path: Path, history_url: str, clo
     evidence, report = Evidence(records, Network.read_file(network_path), history_url, clock_tolerance), Report()
     check_nodes(evidence, report)
     check_clients(evidence, report, tomllib.loads(network_path.read_text(encoding="utf-8-sig")))
+    check_payments(evidence, report)
     return report
 
 
 def read_corrected_records(path: Path, clock_offset: float) -> Iterator[Json]:
     """Subtracts `clock_offset`, the seconds by which the writing machine's clock was ahead, from every time."""
     for record in read_records(path):
+        for link in record.get("links", []):
+            for entry in link["packets"] + link["relay_datagrams"] + link["claim_datagrams"]:
+                entry[0] -= clock_offset
         yield record | {name: record[name] - clock_offset for name in ("time", "start", "end") if name in record}
 
 

@@ -1,14 +1,13 @@
-"""The promises to a wallet."""
+"""The promises about a wallet's syncs."""
 
 from collections import defaultdict
 
-from superblock_verifier.consensus import compute_hash
-
-from .block_tree import Block, compute_payload_root
+from .block_tree import Block
 from .evidence import Evidence, Report
 from .honest_peers import check_honest_peers, list_contacts
 from .node_checks import check_served_tip, list_proof_headers
-from .records import Json, encode_payment, get_key
+from .records import Json, get_key
+from .relayed_claims import list_delivered_tips
 
 DEADLINE_MILLISECONDS = 45_000
 SCHEDULING_ALLOWANCE_MILLISECONDS = 1_000
@@ -35,7 +34,6 @@ def check_clients(evidence: Evidence, report: Report, settings: Json) -> None:
                 check_adoption(evidence, report, call, references[call["wallet"]])
     for calls in wallets.values():
         check_wallet(evidence, report, calls)
-    check_payments(evidence, report)
 
 
 def compute_difficulty(evidence: Evidence, tip: Json | None) -> float:
@@ -55,14 +53,13 @@ def check_result(report: Report, call: Json) -> bool:
     is_consistent = is_verified == bool(sync["tip"]) == bool(sync["stable_tip"]) != bool(sync["reason"])
     report.check_promise("tip_or_refusal", is_consistent, call)
     report.check_promise("header_budget", sync["header_count"] < 1000, call)
-    report.check_promise(
-        "deadline", sync["elapsed_ms"] <= DEADLINE_MILLISECONDS + SCHEDULING_ALLOWANCE_MILLISECONDS, call
-    )
+    milliseconds = max(sync["elapsed_ms"], round(1000 * (call["end"] - call["start"])))
+    report.check_promise("deadline", milliseconds <= DEADLINE_MILLISECONDS + SCHEDULING_ALLOWANCE_MILLISECONDS, call)
     report.check_promise("state_file_intact", not sync["state_recovery"] and not sync["save_error"], call)
     report.counts[f"syncs, {call['kind']}: {sync['reason'] or 'verified'}"] += 1
     report.counts[f"syncs of {call['origin']} wallets"] += 1
     report.update_maximum("headers of a sync", sync["header_count"])
-    report.update_maximum("milliseconds of a sync", sync["elapsed_ms"])
+    report.update_maximum("milliseconds of a call", milliseconds)
     return True
 
 
@@ -82,6 +79,9 @@ def check_claims(evidence: Evidence, report: Report, call: Json) -> None:
         if peer["tip"]:
             is_ready = peer["outcome"] in ("agreed", "behind", "lighter")
             check_served_tip(evidence, report, node, peer["tip"], call, is_ready)
+    for link in call["links"]:
+        for time, tip in list_delivered_tips(link) if link["node"] in evidence.honest_nodes else []:
+            check_served_tip(evidence, report, link["node"], tip, call | {"end": time}, tip["is_ready"])
 
 
 def check_adoption(evidence: Evidence, report: Report, call: Json, highest_reference: float) -> None:
@@ -109,8 +109,13 @@ def check_adoption(evidence: Evidence, report: Report, call: Json, highest_refer
         is_stable = stable_tip == suffix_parent or (may_be_deeper and tree.contains_block(suffix_parent, stable_tip))
         report.check_promise("stable_tip_is_k_deep", is_stable, call)
     check_honest_peers(evidence, report, call, real_work)
-    for peer in peers.values():
-        if peer["outcome"] in ("agreed", "ahead", "behind", "lighter") and (peer_tip := tree.find_block(peer["tip"])):
+    for node, contact in list_contacts(evidence, call).items():
+        peer = peers.get(node, {})
+        claims = filter(None, map(tree.find_block, filter(None, [peer.get("tip"), *contact.delivered_tips])))
+        peer_tip = max(claims, key=lambda block: block.work, default=None)
+        ready_hashes = {claim["hash"] for claim in contact.delivered_tips if claim["is_ready"] and contact.is_in_time}
+        is_accepted = peer.get("outcome") in ("agreed", "ahead", "behind", "lighter")
+        if peer_tip and (peer_tip.hash in ready_hashes or is_accepted):
             check_distance(evidence, report, call, tip, peer_tip)
 
 
@@ -152,53 +157,3 @@ def check_wallet(evidence: Evidence, report: Report, calls: list[Json]) -> None:
                 depth = previous_tip.height - tree.find_fork_point(tip, previous_tip).height
                 report.update_maximum("depth of a wallet's reorg", depth)
                 report.counts["wallet reorgs deeper than k"] += depth > evidence.network.k
-
-
-def check_payments(evidence: Evidence, report: Report) -> None:
-    tree = evidence.tree
-    for payment in evidence.records["payment"]:
-        report.check_promise(
-            "transaction_id", payment["id"] == compute_hash(5, encode_payment(payment["body"])).hex(), payment
-        )
-    payloads: dict[Block, list[str]] = {}
-    for record in evidence.records["block"] + [block for disk in evidence.records["disk"] for block in disk["blocks"]]:
-        block = tree.find_block(record)
-        if block and block not in payloads:
-            payloads[block] = record["transactions"]
-            if block.payload_root:
-                report.check_promise(
-                    "block_payload", compute_payload_root(payloads[block]) == block.payload_root, record
-                )
-    containing_blocks: dict[str, list[Block]] = defaultdict(list)
-    for block, transaction_ids in payloads.items():
-        for transaction_id in transaction_ids:
-            containing_blocks[transaction_id].append(block)
-
-    for call in evidence.records["call"]:
-        if not call["confirmation"] or not call["sync"]:
-            continue
-        result, blocks = call["confirmation"], containing_blocks[call["transaction_id"]]
-        tip = call["sync"]["tip"] and tree.find_block(call["sync"]["tip"])
-        allowed_statuses = ["unknown", "not_found", "pending"] if call["sync"]["tip"] else ["unknown"]
-        allowed_statuses = ["confirmed"] if result["block"] else allowed_statuses
-        report.check_promise("payment_status", result["payment_status"] in allowed_statuses, call)
-        if result["block"]:
-            block = tree.find_block(result["block"])
-            is_on_chain = tree.contains_block(tip, block) if tip else call["sync"]["tip"] and block
-            depth = call["sync"]["tip"]["height"] - result["block"]["height"] + 1 if is_on_chain else 0
-            # The work that a proof shows for a deep payment is statistical, and limits its count.
-            minimum_count = depth if depth <= evidence.network.k else depth // 2
-            is_counted = is_on_chain and minimum_count <= result["confirmation_count"] <= depth
-            report.counts["confirmation counts below the depth"] += result["confirmation_count"] < depth
-            report.check_promise(
-                "confirmation_is_real", is_counted and (block in blocks or block not in payloads), call
-            )
-            report.counts["confirmations in a block whose payload was not recorded"] += block not in payloads
-        if tip and any(tree.contains_block(tip, block) for block in blocks):
-            peers, contacts = list_honest_peers(evidence, call), list_contacts(evidence, call).items()
-            timely_nodes = {node for node, contact in contacts if contact.is_in_time}
-            if any(peers[node]["outcome"] == "agreed" for node in timely_nodes & peers.keys()):
-                report.check_promise("confirmation_not_hidden", result["block"], call)
-                report.counts["confirmations expected in the generated history"] += not blocks[0].payload_root
-        elif tip and not result["block"]:
-            report.counts[f"unconfirmed payments, {'only on another branch' if blocks else 'in no block'}"] += 1

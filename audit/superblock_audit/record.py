@@ -21,21 +21,28 @@ from functools import partial
 from pathlib import Path
 from typing import TextIO
 
-from .records import REQUEST_ERRORS, Json, encode_payment, fetch_bytes, fetch_json, get_key
+from .records import REQUEST_ERRORS, SEND_BYTES, Json, encode_payment, fetch_bytes, fetch_json, get_key
 from .relay import LinkFault, Relay
 
 PROBE_INTERVAL_SECONDS = 0.5
 PROBE_TIMEOUT_SECONDS = 1.0
 PROCESS_TIMEOUT_SECONDS = 120
 METRIC_PREFIXES = ("superblock_proof_builds", "superblock_tip_changes", "superblock_datagrams")
-WALLET_KINDS = ("address_book", "one_honest", "three_honest", "address_book", "one_honest", "no_honest", "outnumbered")
+WALLET_KINDS = (*2 * ("address_book", "one_honest"), "payer", "three_honest", "no_honest", "outnumbered")
 # Each link to an honest node gets one of these with `LINK_FAULT_PROBABILITY`.
 LINK_FAULTS = (
     *(LinkFault(reply_delay=seconds) for seconds in (0.5, 1.9, 3.3, 6)),
     *(LinkFault(reply_limit=count) for count in (1, 2, 4)),
     LinkFault(blocks_udp=True),
 )
-LINK_FAULT_PROBABILITY = {"address_book": 0.03, "one_honest": 0.3, "three_honest": 0.3, "outnumbered": 0.6}
+LINK_FAULT_PROBABILITY = {
+    "address_book": 0.03,
+    "payer": 0.03,
+    "one_honest": 0.3,
+    "three_honest": 0.3,
+    "outnumbered": 0.6,
+}
+SEND_FAULTS = (*4 * (LinkFault(),), LinkFault(reply_limit=0), LinkFault(reply_limit=1))
 
 
 @dataclass(frozen=True)
@@ -45,13 +52,23 @@ class Settings:
     nodes: list[Json]
     offline_states: list[Path]
     wallet_count: int
+    payment_interval: float = 0.25
 
 
-async def run_process(command: list[str], relays: list[Relay], timeout: float) -> subprocess.CompletedProcess[str]:
+def run_process(command: list[str], timeout: float) -> Json:
+    """Returns the times and the output of `command`. Its exit status is `None` if it was killed at `timeout`."""
+    fields: Json = {"start": time.time(), "exit_status": None, "stdout": "", "stderr": ""}
+    with suppress(subprocess.TimeoutExpired):
+        process = subprocess.run(command, capture_output=True, text=True, timeout=timeout, check=False)
+        fields.update(exit_status=process.returncode, stdout=process.stdout, stderr=process.stderr)
+    return fields | {"end": time.time()}
+
+
+async def run_with_relays(command: list[str], relays: list[Relay], timeout: float) -> Json:
     """Runs `command` with `relays` as its peers."""
     async with AsyncExitStack() as stack:
         flags = [f"--peer={await relay.start_listening(stack)}" for relay in relays]
-        return await asyncio.to_thread(subprocess.run, command + flags, capture_output=True, text=True, timeout=timeout)
+        return await asyncio.to_thread(run_process, command + flags, timeout)
 
 
 class Recorder:
@@ -123,7 +140,7 @@ class Recorder:
         )
 
     def _send_payments(self) -> None:
-        while not self.stop_event.wait(0.25):
+        while not self.stop_event.wait(self._settings.payment_interval):
             body = f"payment {uuid.uuid4()}"
             with suppress(*REQUEST_ERRORS):
                 url = random.choice(self._honest)["http"] + "/v1/transactions"
@@ -152,56 +169,59 @@ class Recorder:
         for call_index in itertools.count():
             if self.stop_event.wait(random.uniform(0, 2)):
                 return
-            honest = {"address_book": self._honest, "three_honest": home_nodes, "no_honest": []}.get(
-                kind, home_nodes[:1]
-            )
+            if kind == "payer" and call_index % 3 == 0:
+                self._send_transaction(directory / f"{self._id}-{index}")
+                continue
+            honest_count = {"one_honest": 1, "outnumbered": 1, "three_honest": 3, "no_honest": 0}.get(kind)
+            honest = self._honest if honest_count is None else home_nodes[:honest_count]
             hostile = self._hostile
-            if kind not in ("address_book", "outnumbered"):
+            if kind not in ("address_book", "payer", "outnumbered"):
                 hostile = random.sample(hostile, min(random.randint(0 if honest else 1, 8 - len(honest)), len(hostile)))
             relays = [Relay(node["peer"], LinkFault()) for node in hostile]
             for node in honest:
                 is_faulty = random.random() < LINK_FAULT_PROBABILITY[kind]
                 relays.append(Relay(node["peer"], random.choice(LINK_FAULTS) if is_faulty else LinkFault()))
             origin = random.choices(["stored", "new", "offline"], [6, 2, 2 if self._settings.offline_states else 0])[0]
+            origin = "stored" if kind == "payer" else origin
             wallet = f"{self._id}-{index}" + ("" if origin == "stored" else f"-{call_index}")
             if origin == "offline":
                 shutil.copy(random.choice(self._settings.offline_states), directory / wallet)
             self._call_client(directory / wallet, relays, kind, origin)
+
+    def _run_command(
+        self, arguments: list[str], state_path: Path, relays: list[Relay], kill_probability: float
+    ) -> tuple[Json, Json]:
+        """Returns the fields that describe one wallet process and its traffic, and the JSON that it printed."""
+        command = [str(self._settings.executable), *arguments]
+        command += ["--json", "--network", str(self._settings.network_path), "--state", str(state_path)]
+        is_killed = random.random() < kill_probability
+        timeout = random.uniform(0, 0.05) if is_killed else PROCESS_TIMEOUT_SECONDS
+        fields = asyncio.run_coroutine_threadsafe(run_with_relays(command, relays, timeout), self._relay_loop).result()
+        result = json.loads(fields.pop("stdout") or "{}")
+        fields["is_killed"] = is_killed and fields["exit_status"] is None
+        return fields | {"wallet": state_path.name, "links": [relay.create_record() for relay in relays]}, result
+
+    def _send_transaction(self, state_path: Path) -> None:
+        """All links have the same fault, so that a send can also fail before or after its transaction has left."""
+        body, path, fault = f"send {uuid.uuid4()}", state_path.with_suffix(".transaction"), random.choice(SEND_FAULTS)
+        path.write_bytes(encode_payment(body, SEND_BYTES))
+        relays = [Relay(node["peer"], fault) for node in self._settings.nodes]
+        fields, result = self._run_command(["send", f"--file={path}", "--timeout=6s"], state_path, relays, 0.2)
+        self._write_record("send", body=body, result=result, **fields)
 
     def _call_client(self, state_path: Path, relays: list[Relay], kind: str, origin: str) -> None:
         transaction_id = None
         if self._transaction_ids and random.random() < 0.3:
             choices = [self._transaction_ids[-20:], self._transaction_ids, self._history_ids, []]
             transaction_id = random.choice(random.choices(choices, [3, 4, 2, 1])[0] or [random.randbytes(32).hex()])
-        command = [str(self._settings.executable)]
-        command += ["confirm", "--transaction", transaction_id] if transaction_id else ["sync"]
-        command += ["--json", "--network", str(self._settings.network_path), "--state", str(state_path)]
-        command += ["--direct-peers", random.choice(["1", "8", "8"])]
-        is_killed = random.random() < 0.03
-        start = time.time()
-        try:
-            timeout = random.uniform(0, 0.05) if is_killed else PROCESS_TIMEOUT_SECONDS
-            process = asyncio.run_coroutine_threadsafe(run_process(command, relays, timeout), self._relay_loop).result()
-            status, stderr, result = process.returncode, process.stderr, json.loads(process.stdout or "{}")
-            is_killed = False
-        except subprocess.TimeoutExpired:
-            status, stderr, result = None, "", {}
+        arguments = ["confirm", "--transaction", transaction_id] if transaction_id else ["sync"]
+        arguments += ["--direct-peers", random.choice(["1", "8", "8"])]
+        fields, result = self._run_command(arguments, state_path, relays, 0.03)
         sync = result.pop("sync", {}) if transaction_id else result
-        self._write_record(
-            "call",
-            wallet=state_path.name,
-            kind=kind,
-            origin=origin,
-            links=[relay.create_record() for relay in relays],
-            start=start,
-            end=time.time(),
-            is_killed=is_killed,
-            exit_status=status,
-            stderr=stderr,
-            transaction_id=transaction_id,
-            sync=sync,
-            confirmation=result if transaction_id else None,
-        )
+        fields |= {"transaction_id": transaction_id, "sync": sync, "confirmation": result if transaction_id else None}
+        listing = self._run_command(["send", "--list"], state_path, [], 0)[1] if kind == "payer" else {}
+        fields["stored_sends"] = listing.get("sends", [])
+        self._write_record("call", kind=kind, origin=origin, **fields)
         self._record_adopted_proof(sync)
         if result.get("block"):
             self._record_block(result["block"]["hash"], random.sample(self._honest, len(self._honest)))
@@ -234,11 +254,21 @@ def main() -> None:
     parser.add_argument("--nodes", type=Path, required=True, help="role, peer and http of each node, as in devnet.json")
     parser.add_argument("--offline-state", type=Path, action="append", default=[], help="an old wallet state file")
     parser.add_argument("--wallets", type=int, default=48, help="concurrent wallets; each makes up to 1 call a second")
+    parser.add_argument(
+        "--payment-interval", type=float, default=Settings.payment_interval, help="seconds between payments by HTTP"
+    )
     parser.add_argument("--duration", type=float, required=True, help="seconds; SIGTERM ends the run earlier")
     parser.add_argument("--output", type=Path, required=True)
     arguments = parser.parse_args()
     nodes = json.loads(arguments.nodes.read_text())["nodes"]
-    settings = Settings(arguments.executable, arguments.network, nodes, arguments.offline_state, arguments.wallets)
+    settings = Settings(
+        arguments.executable,
+        arguments.network,
+        nodes,
+        arguments.offline_state,
+        arguments.wallets,
+        arguments.payment_interval,
+    )
     with arguments.output.open("a") as output:
         recorder = Recorder(settings, output)
         for number in (signal.SIGALRM, signal.SIGINT, signal.SIGTERM):

@@ -12,6 +12,8 @@ from typing import Any
 
 Json = dict[str, Any]
 MAXIMUM_TRANSACTION_BYTES = 16_384
+# More than all other bytes of a connection of `superblock send`, so that a relay sees the transaction leave.
+SEND_BYTES = 2_000
 REQUEST_ERRORS = (OSError, HTTPException)
 _OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -29,9 +31,9 @@ def get_key(peer: str) -> str:
     return peer[:64]
 
 
-def encode_payment(body: str) -> bytes:
-    """Pads `body` to the largest transaction, so that nodes soon seal segments and write index files."""
-    return body.encode().ljust(MAXIMUM_TRANSACTION_BYTES)
+def encode_payment(body: str, byte_count: int = MAXIMUM_TRANSACTION_BYTES) -> bytes:
+    """Pads `body` to `byte_count`. With the default, nodes soon seal segments and write index files."""
+    return body.encode().ljust(byte_count)
 
 
 def create_marker(message: str, **fields: float) -> str:

@@ -14,7 +14,9 @@ DATAGRAM_CHANNEL = 0
 # A datagram starts with its type and its tag.
 HEADER_BYTES = 9
 RELAY_REQUEST = 0x14
+CLAIM_REPLY = 0x91
 DATA_REPLY = 0x92
+MAXIMUM_CLAIM_BYTES = 202
 
 
 @dataclass(frozen=True)
@@ -42,9 +44,10 @@ class Relay:
     def __init__(self, peer: str, fault: LinkFault) -> None:
         self._keys, address = peer.split("@")
         host, port = address.rsplit(":", 1)
-        self._node_address, self._fault = (host, int(port)), fault
+        self._node_address, self._fault = (socket.gethostbyname(host), int(port)), fault
         self._packets: list[tuple[float, str, int, int]] = []
         self._recorded_datagrams: list[tuple[float, str]] = []
+        self._claim_datagrams: list[tuple[float, str]] = []
         self._relay_headers: set[bytes] = set()
         self._reply_count = 0
         self._stream_numbers = itertools.count(DATAGRAM_CHANNEL + 1)
@@ -65,7 +68,7 @@ class Relay:
         """Each packet is a time, an event, a byte count, and `DATAGRAM_CHANNEL` or the number of its stream.
 
         The events are `request`, `reply`, `close` by the wallet and `failure` of the node. The requests for
-        other peers' claims and their replies are also recorded whole.
+        other peers' claims and their replies are also recorded whole, and so is each claim by datagram.
         """
         return {
             "node": get_key(self._keys),
@@ -74,6 +77,7 @@ class Relay:
             "is_cut": self._reply_count > self._fault.reply_limit,
             "packets": self._packets,
             "relay_datagrams": self._recorded_datagrams,
+            "claim_datagrams": self._claim_datagrams,
         }
 
     async def _cancel_tasks(self) -> None:
@@ -89,6 +93,8 @@ class Relay:
                 self._relay_headers.add(bytes([DATA_REPLY]) + data[1:HEADER_BYTES])
             if is_relay_request or data[:HEADER_BYTES] in self._relay_headers:
                 self._recorded_datagrams.append((time.time(), data.hex()))
+            if event == "reply" and data.startswith(bytes([CLAIM_REPLY])):
+                self._claim_datagrams.append((time.time(), data[HEADER_BYTES:][:MAXIMUM_CLAIM_BYTES].hex()))
 
     async def _admit_reply(self, channel: int, data: bytes, request_time: float) -> bool:
         """Waits for the fault's delay, and returns whether `data` is to be forwarded."""
@@ -110,7 +116,7 @@ class Relay:
             while True:
                 data, source = await loop.sock_recvfrom(node_socket, MAXIMUM_PACKET_BYTES)
                 # Another node can answer an earlier relay that had the same local port.
-                if source[1] == self._node_address[1]:
+                if source == self._node_address:
                     self._tasks.add(asyncio.create_task(send_reply(data)))
 
         while True:

@@ -1,18 +1,29 @@
-"""The peers that a wallet asked through other nodes, and their claims that reached it."""
+"""The peers that a wallet asked through other nodes, and the claims that reached it by datagram."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 
 from superblock_verifier.consensus import InvalidProofError, compute_hash
-from superblock_verifier.datagram import CLAIM_REPLY, read_claim, verify_claim_reply
+from superblock_verifier.datagram import Claim, read_claim, verify_claim_reply
 from superblock_verifier.encoding import Reader
 
 from .records import Json, get_key
-from .relay import DATAGRAM_CHANNEL, HEADER_BYTES, RELAY_REQUEST
+from .relay import CLAIM_REPLY, DATAGRAM_CHANNEL, HEADER_BYTES, RELAY_REQUEST
 
 COOKIE_BYTES = KEY_PREFIX_BYTES = 8
 NONCE_BYTES = 16
+
+
+def convert_claim(claim: Claim) -> Json:
+    header = claim.header
+    return {"hash": claim.hash.hex(), "height": header.height, "work": header.work, "is_ready": claim.is_ready}
+
+
+def list_delivered_tips(link: Json) -> list[tuple[float, Json]]:
+    """Returns each direct and relayed claim of the honest node of `link`, with the time of its delivery."""
+    direct_claims = ((time, read_claim(Reader(bytes.fromhex(text)))) for time, text in link.get("claim_datagrams", []))
+    return [*link["relayed_tips"], *((time, convert_claim(claim)) for time, claim in direct_claims)]
 
 
 def list_signed_claims(nonce: bytes, body: bytes) -> Iterator[tuple[int, bytes, bytes]]:
@@ -55,8 +66,7 @@ def list_relay_events(
                 with suppress(InvalidProofError, IndexError):
                     key, signing_key = (bytes.fromhex(named[position][name]) for name in ("node", "signing_key"))
                     claim = verify_claim_reply(genesis_hash, key, signing_key, root, signed)
-                    tip = {"hash": claim.hash.hex(), "height": claim.header.height, "work": claim.header.work}
-                    yield named[position], time, tip
+                    yield named[position], time, convert_claim(claim)
 
 
 def add_relayed_traffic(genesis_hash: bytes, call: Json) -> Json:

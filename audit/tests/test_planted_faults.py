@@ -1,72 +1,18 @@
 """Records a short real run, then alters one record at a time and expects the matching violation."""
 
 import copy
-import os
-import signal
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 import pytest
+from recording import HISTORY_HEIGHT, UNKNOWN_HASH, Recording
 from superblock_verifier.consensus import Network
 
 from superblock_audit.check import check_run
-from superblock_audit.evidence import Report
-from superblock_audit.honest_peers import measure_longest_wait
-from superblock_audit.loopback import LoopbackRun, wait_until
-from superblock_audit.records import Json, fetch_json, get_key
+from superblock_audit.loopback import LoopbackRun
+from superblock_audit.records import Json, get_key
 from superblock_audit.relayed_claims import add_relayed_traffic
-
-UNKNOWN_HASH = "ab" * 32
-HISTORY_HEIGHT = 200
-
-
-class Recording:
-    """A private copy of the run's records."""
-
-    def __init__(self, run: LoopbackRun, records: list[Json]) -> None:
-        self._run = run
-        self.records = copy.deepcopy(records)
-
-    def check_promises(self) -> Report:
-        return check_run(self.records, self._run.network_path, self._run.history_url, clock_tolerance=0)
-
-    def list_records(self, **fields: object) -> list[Json]:
-        return [record for record in self.records if fields.items() <= record.items()]
-
-    def list_verified_calls(self) -> list[Json]:
-        return [call for call in self.list_records(type="call") if call["sync"].get("tip")]
-
-    def find_returning_sync(self) -> Json:
-        return next(call["sync"] for call in self.list_verified_calls() if call["sync"]["previous_tip"])
-
-    def list_confirmed_calls(self) -> list[Json]:
-        return [call for call in self.list_verified_calls() if (call["confirmation"] or {}).get("block")]
-
-    def fetch_old_tip(self, height: int = 150) -> Json:
-        block = fetch_json(f"{self._run.history_url}/v1/blocks/{height}")
-        return {name: block[name] for name in ("hash", "height", "work")}
-
-
-@pytest.fixture(scope="module")
-def recorded_run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[LoopbackRun, list[Json]]]:
-    executable, directory = Path(os.environ["SUPERBLOCK_EXECUTABLE"]), tmp_path_factory.mktemp("audit") / "run"
-    with ExitStack() as stack:
-        run = LoopbackRun(executable, directory, stack, ["--nodes", "3", "--blocks", str(HISTORY_HEIGHT)], "2s")
-
-        def has_evidence() -> bool:
-            counts = check_run(run.read_records(), run.network_path, run.history_url, 0).check_counts
-            calls = [record for record in run.read_records() if record.get("sync", {}).get("tip")]
-            has_relays = sum(len(link["relay_datagrams"]) > 1 for call in calls for link in call["links"]) > 3
-            return has_relays and min(counts["confirmation_not_hidden"], counts["reorg_reported"]) > 3
-
-        with run.record_clients(wallet_count=10):
-            wait_until(lambda: run.nodes[1].fetch_status()["tip"]["height"] > HISTORY_HEIGHT + 4, "mined blocks")
-            run.nodes[1].send_signal(signal.SIGKILL)
-            run.nodes[1].start_process()
-            wait_until(has_evidence, "confirmed payments")
-        yield run, run.collect_records()
 
 
 def adopt_lighter_tip(recording: Recording) -> None:
@@ -276,59 +222,138 @@ def test_stable_tip_may_be_deeper_below_the_reference_difficulty(
     assert not check_run(recording.records, network_path, run.history_url, clock_tolerance=0).violations
 
 
-@pytest.mark.parametrize(
-    ("events", "expected_wait"),
-    [
-        ([(0, "request", 1), (1, "reply", 1), (6, "reply", 1)], 6),
-        ([(0, "request", 1), (1, "reply", 1), (4, "request", 1), (6, "reply", 1)], 2),
-        ([(0, "request", 1), (1, "reply", 0)], 10),
-        ([(0, "request", 1), (3, "close", 1), (6, "reply", 1)], 3),
-        ([(0, "request", 0)], 0),
-    ],
-)
-def test_wait_lasts_until_the_last_byte_on_its_stream(events: list[tuple[int, str, int]], expected_wait: int) -> None:
-    assert measure_longest_wait([(time, event, 1, channel) for time, event, channel in events], 10) == expected_wait
+def update_records(recording: Recording, selector: Json, **fields: object) -> None:
+    for record in recording.list_records(**selector):
+        record.update(fields)
 
 
-@pytest.mark.parametrize(
-    ("plant_fault", "promise"),
-    [
-        (adopt_lighter_tip, "work_of_answering_peer"),
-        (forget_stored_chain, "wallet_work_rises"),
-        (ignore_reachable_peers, "work_of_reachable_peer"),
-        (ignore_reachable_peers, "work_of_answering_peer"),
-        (overrule_claims, "work_of_answering_peer"),
-        (overrule_with_early_support, "work_of_answering_peer"),
-        (overrule_with_sibling_support, "work_of_answering_peer"),
-        (partial(move_stable_tip, depth=31), "stable_tip_is_k_deep"),
-        (partial(move_stable_tip, depth=40), "stable_tip_is_k_deep"),
-        (partial(restart_at_genesis, end_height=100), "saved_blocks_survive"),
-        (partial(log_corruption, delay=-1), "node_recovers_unaided"),
-        (partial(log_corruption, delay=3), "node_recovers_unaided"),
-        (adopt_forged_tip, "unverifiable_tip_refused"),
-        (adopt_forged_tip, "within_k_blocks"),
-        (blame_honest_peer, "honest_peer_not_blamed"),
-        (omit_reorg_notice, "reorg_reported"),
-        (exceed_header_budget, "header_budget"),
-        (omit_given_peer, "eight_peers_are_asked"),
-        (decide_before_any_reply, "work_of_reachable_peer"),
-        (deny_payment_without_tip, "payment_status"),
-        (forge_confirmation, "confirmation_is_real"),
-        (miscount_confirmations, "confirmation_is_real"),
-        (hide_confirmations, "confirmation_not_hidden"),
-        (serve_before_flush, "served_tip_is_saved"),
-        (lose_saved_blocks, "saved_blocks_survive"),
-        (vouch_before_catch_up, "catches_up_before_ready"),
-        (vouch_while_syncing, "vouches_only_when_ready"),
-        (corrupt_proof, "proof_verifies"),
-        (remove_mined_blocks, "proof_is_one_chain"),
-        (corrupt_interlink, "disk_interlinks"),
-        (omit_disk, "disk_is_valid"),
-    ],
-)
+def update_syncs(recording: Recording, **fields: object) -> None:
+    for call in recording.list_verified_calls():
+        call["sync"].update(fields)
+
+
+def shorten_windows(recording: Recording, events: list[tuple[float, str, int]]) -> None:
+    """Each node is reported as silent after `events`, whose times are seconds before the end of the call."""
+    for call in recording.list_verified_calls():
+        packets = [(call["end"] - seconds, event, 1, channel) for seconds, event, channel in events]
+        for link in call["links"]:
+            link.update(packets=packets, relay_datagrams=[], claim_datagrams=[], is_intact=False)
+        for peer in call["sync"]["peers"]:
+            peer.update(outcome="silent", tip=None)
+
+
+def decide_after_one_reset(recording: Recording) -> None:
+    adopt_lighter_tip(recording)
+    shorten_windows(recording, [(0.2, "request", 1), (0.1, "failure", 1)])
+
+
+def understate_duration(recording: Recording) -> None:
+    recording.list_verified_calls()[0]["end"] += 47
+
+
+def claim_unsaved_tip(recording: Recording) -> None:
+    """Alters a datagram, and not the client's report of it."""
+    links = (link for call in recording.list_verified_calls() for link in call["links"])
+    next(datagram for link in links for datagram in link["claim_datagrams"])[1] = "01" * 202
+
+
+def misreport_sends(recording: Recording) -> None:
+    for send in recording.list_records(type="send"):
+        send["result"]["payment_status"], send["is_killed"] = "not_sent", False
+
+
+def move_confirmed_sends(recording: Recording) -> None:
+    for send in (send for call in recording.list_verified_calls() for send in call["stored_sends"] if send["block"]):
+        send["block"]["hash"] = UNKNOWN_HASH
+
+
+def repeat_transaction(recording: Recording) -> None:
+    recording.list_records(type="disk")[0]["blocks"][-1]["transactions"] += 2 * [UNKNOWN_HASH]
+
+
+def leave_disk_behind(recording: Recording) -> None:
+    recording.list_records(type="disk")[0]["verification"]["tip"] = recording.fetch_old_tip()
+
+
+def save_lighter_tip(recording: Recording) -> None:
+    recording.list_records(message="tip_changed")[-1].update(recording.fetch_old_tip())
+
+
+UNKNOWN_BLOCK = {"hash": UNKNOWN_HASH, "height": 1, "work": "1"}
+PLANTED_FAULTS = [
+    (adopt_lighter_tip, "work_of_answering_peer"),
+    (forget_stored_chain, "wallet_work_rises"),
+    (ignore_reachable_peers, "work_of_reachable_peer"),
+    (ignore_reachable_peers, "work_of_answering_peer"),
+    (overrule_claims, "work_of_answering_peer"),
+    (overrule_with_early_support, "work_of_answering_peer"),
+    (overrule_with_sibling_support, "work_of_answering_peer"),
+    (partial(move_stable_tip, depth=31), "stable_tip_is_k_deep"),
+    (partial(move_stable_tip, depth=40), "stable_tip_is_k_deep"),
+    (partial(restart_at_genesis, end_height=100), "saved_blocks_survive"),
+    (partial(log_corruption, delay=-1), "node_recovers_unaided"),
+    (partial(log_corruption, delay=3), "node_recovers_unaided"),
+    (adopt_forged_tip, "unverifiable_tip_refused"),
+    (adopt_forged_tip, "within_k_blocks"),
+    (blame_honest_peer, "honest_peer_not_blamed"),
+    (omit_reorg_notice, "reorg_reported"),
+    (exceed_header_budget, "header_budget"),
+    (omit_given_peer, "eight_peers_are_asked"),
+    (decide_before_any_reply, "work_of_reachable_peer"),
+    (deny_payment_without_tip, "payment_status"),
+    (forge_confirmation, "confirmation_is_real"),
+    (miscount_confirmations, "confirmation_is_real"),
+    (hide_confirmations, "confirmation_not_hidden"),
+    (serve_before_flush, "served_tip_is_saved"),
+    (lose_saved_blocks, "saved_blocks_survive"),
+    (vouch_before_catch_up, "catches_up_before_ready"),
+    (vouch_while_syncing, "vouches_only_when_ready"),
+    (corrupt_proof, "proof_verifies"),
+    (remove_mined_blocks, "proof_is_one_chain"),
+    (corrupt_interlink, "disk_interlinks"),
+    (omit_disk, "disk_is_valid"),
+    (decide_after_one_reset, "work_of_reachable_peer"),
+    (partial(shorten_windows, events=[(9, "request", 0)]), "silent_peer_had_its_window"),
+    (partial(shorten_windows, events=[(3.5, "request", 1)]), "silent_peer_had_its_window"),
+    (partial(shorten_windows, events=[(9, "request", 1), (8, "failure", 1)]), "silent_peer_had_its_window"),
+    (understate_duration, "deadline"),
+    (claim_unsaved_tip, "served_tip_is_saved"),
+    (misreport_sends, "not_sent_never_left"),
+    (move_confirmed_sends, "confirmed_send_is_real"),
+    (move_confirmed_sends, "orphaned_send_is_reported"),
+    (repeat_transaction, "transaction_is_mined_once"),
+    (leave_disk_behind, "nodes_converge"),
+    (save_lighter_tip, "node_work_rises"),
+    (remove_mined_blocks, "saved_tip_is_valid"),
+    (vouch_before_catch_up, "starts_not_ready"),
+    (partial(update_syncs, tip=UNKNOWN_BLOCK), "minimum_work"),
+    (partial(update_syncs, reason="deadline"), "tip_or_refusal"),
+    (partial(update_syncs, state_recovery="corrupt"), "state_file_intact"),
+    (partial(update_syncs, previous_tip=None), "previous_tip_is_last_result"),
+    (partial(update_syncs, reorg={"common_block": UNKNOWN_BLOCK}), "reorg_common_block"),
+    (partial(update_records, selector={"type": "call"}, exit_status=1), "no_client_error"),
+    (partial(update_records, selector={"type": "call"}, stored_sends=[]), "send_is_stored"),
+    (partial(update_records, selector={"type": "payment"}, id=UNKNOWN_HASH), "transaction_id"),
+    (partial(update_records, selector={"type": "block"}, transactions=[UNKNOWN_HASH]), "block_payload"),
+    (
+        partial(update_records, selector={"type": "metrics"}, superblock_proof_builds_total=10**6),
+        "one_proof_build_per_tip",
+    ),
+    (partial(update_records, selector={"message": "block_mined"}, work="1"), "mined_block_is_valid"),
+    (partial(update_records, selector={"message": "tip_changed"}, fork_height=0), "logged_fork_height"),
+]
+
+
+@pytest.mark.parametrize(("plant_fault", "promise"), PLANTED_FAULTS)
 def test_planted_fault_is_reported(
     recorded_run: tuple[LoopbackRun, list[Json]], plant_fault: Callable[[Recording], None], promise: str
 ) -> None:
     recording = Recording(*recorded_run)
     plant_fault(recording)
     assert promise in recording.check_promises().violations
+
+
+def test_each_promise_has_a_planted_fault(recorded_run: tuple[LoopbackRun, list[Json]]) -> None:
+    """A valid proof of 1,000 headers cannot be made from the recorded chain."""
+    promises = Recording(*recorded_run).check_promises().check_counts.keys()
+    assert promises - {promise for _, promise in PLANTED_FAULTS} == {"proof_size"}
