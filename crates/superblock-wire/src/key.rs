@@ -3,7 +3,7 @@
 use std::{fmt, io, path::Path, str::FromStr, sync::Arc};
 
 use curve25519_dalek::MontgomeryPoint;
-use ed25519_dalek::{Signature, Signer, VerifyingKey};
+use ed25519_dalek::{Signature, VerifyingKey};
 use hex::FromHex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
@@ -94,6 +94,9 @@ pub fn parse_keys(text: &str) -> Result<(PublicKey, Option<SigningKey>), ParseKe
 struct Secrets {
     private_key: Zeroizing<[u8; 32]>,
     signer: ed25519_dalek::SigningKey,
+    /// Gives the same signatures in less than half the time.
+    #[cfg(feature = "aws-lc")]
+    aws_lc_signer: aws_lc_rs::signature::Ed25519KeyPair,
 }
 
 /// A node's private key with its public keys. A key file holds the private key in hexadecimal.
@@ -121,7 +124,13 @@ impl KeyPair {
         Self {
             public_key,
             imported_key: crate::transport::ImportedKey::import(*private_key),
-            secrets: Arc::new(Secrets { private_key, signer }),
+            secrets: Arc::new(Secrets {
+                #[cfg(feature = "aws-lc")]
+                aws_lc_signer: aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(signer.as_bytes())
+                    .expect("any 32 bytes are a seed"),
+                private_key,
+                signer,
+            }),
         }
     }
 
@@ -149,7 +158,11 @@ impl KeyPair {
     }
 
     pub(crate) fn sign_message(&self, message: &[u8]) -> [u8; 64] {
-        let signature = self.secrets.signer.sign(message).to_bytes();
+        #[cfg(feature = "aws-lc")]
+        let signature = self.secrets.aws_lc_signer.sign(message);
+        #[cfg(not(feature = "aws-lc"))]
+        let signature = ed25519_dalek::Signer::sign(&self.secrets.signer, message).to_bytes();
+        let signature = signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
         // With the cache, a simulated client need not verify what a simulated node has just signed.
         crate::signature_cache::verify_once(&self.signing_key().0, &signature, message, || true);
         signature
