@@ -12,15 +12,32 @@ use crate::{Proof, ProofError, ProofHeader, windows::Windows};
 
 /// Headers by hash, for reuse in the proofs of other tips.
 #[derive(Clone, Debug, Default)]
-pub struct HeaderPool(HashMap<Hash, ProofHeader>);
+pub struct HeaderPool {
+    /// It is searched linearly, which is as fast as indexing it and needs no copy.
+    initial: Option<Proof>,
+    added: HashMap<Hash, ProofHeader>,
+}
 
 impl HeaderPool {
+    /// Returns a pool with the headers of `initial`.
+    pub fn new(initial: Option<Proof>) -> Self {
+        Self { initial, added: HashMap::new() }
+    }
+
+    fn find_header(&self, hash: &Hash) -> Option<&ProofHeader> {
+        let initial = self
+            .initial
+            .as_ref()
+            .and_then(|proof| proof.headers().iter().find(|header| header.hash == *hash));
+        initial.into_iter().chain(self.added.get(hash)).min_by_key(|header| header.witness.tag)
+    }
+
     /// Adds `headers`. Of two copies, the one that shows more of its interlink is kept.
     pub fn insert_headers(&mut self, headers: &[ProofHeader]) {
-        self.0.reserve(headers.len());
+        self.added.reserve(headers.len());
         for header in headers {
-            if self.0.get(&header.hash).is_none_or(|known| header.witness.tag < known.witness.tag) {
-                self.0.insert(header.hash, header.clone());
+            if self.added.get(&header.hash).is_none_or(|known| header.witness.tag < known.witness.tag) {
+                self.added.insert(header.hash, header.clone());
             }
         }
     }
@@ -85,7 +102,7 @@ impl ProofWalk {
     /// shows that the tip's chain is invalid.
     pub fn extend_from_pool(&mut self, consensus: &Consensus, pool: &HeaderPool) -> Result<(), ProofError> {
         while let Some(hash) = self.expected_hash {
-            let result = match pool.0.get(&hash) {
+            let result = match pool.find_header(&hash) {
                 Some(header) => self.push_header(consensus, header),
                 None if hash == consensus.genesis().hash => {
                     self.push_header(consensus, &ProofHeader::from_genesis(consensus))

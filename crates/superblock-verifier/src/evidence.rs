@@ -141,8 +141,7 @@ impl Evidence {
         candidates: &[Candidate],
         stored: Option<StoredChain>,
     ) -> Self {
-        let mut pool = HeaderPool::default();
-        pool.insert_headers(stored.as_ref().map_or(&[], |stored| stored.proof.headers()));
+        let pool = HeaderPool::new(stored.as_ref().map(|stored| stored.proof.clone()));
         let create_peer = |candidate: &Candidate| Peer {
             candidate: *candidate,
             windows: vec![Window::Open; candidate.replica_count.max(1)],
