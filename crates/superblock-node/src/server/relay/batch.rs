@@ -5,11 +5,11 @@ use std::{net::IpAddr, sync::Arc};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_wire::{
     TipSource,
-    datagram::{Nonce, SignedClaim},
-    relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayRequest, RelayedClaims, shorten_key},
+    datagram::SignedClaim,
+    relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayedClaims, shorten_key},
 };
 
-use super::Recipient;
+use super::QueuedRequest;
 use crate::server::{Server, source::NodeSource};
 
 /// For each position in a request, the index of its signer in the batch.
@@ -32,6 +32,12 @@ impl Answer {
         })
     }
 
+    /// Returns whether any claim is one block above or below `height`.
+    fn has_adjacent_claim(&self, height: u64) -> bool {
+        self.list_claims()
+            .any(|(_, signed)| signed.get_unverified_claim().0.tip.header.height.abs_diff(height) == 1)
+    }
+
     pub(in crate::server) fn build_reply(&self) -> RelayedClaims {
         self.tree.build_reply(self.leaf_index, self.list_claims())
     }
@@ -39,27 +45,21 @@ impl Answer {
 
 struct OpenRequest {
     source: IpAddr,
-    recipient: Recipient,
+    queued: QueuedRequest,
     leaf_index: usize,
-    named_count: usize,
     signers: SignerIndexes,
 }
 
 impl OpenRequest {
     fn list_signers(&self) -> impl Iterator<Item = usize> {
-        self.signers.iter().take(self.named_count).flatten().map(|signer| usize::from(*signer))
+        self.signers.iter().take(self.queued.request.peers.len()).flatten().map(|signer| usize::from(*signer))
     }
 }
 
-fn sign_claim(server: &Arc<Server>, nonce: Nonce) -> Option<SignedClaim> {
-    let (claim, details) = NodeSource::load(server).get_claim();
-    SignedClaim::sign_batch(&server.genesis_hash, &server.key_pair, claim, details, &[nonce]).pop()
-}
-
 /// Asks each named peer once, and answers each request as soon as none of its peers is awaited.
-pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, (RelayRequest, Recipient))>) {
+pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, QueuedRequest)>) {
     let (relay, metrics) = (&server.relay, server.metrics.relay());
-    let nonces = Vec::from_iter(requests.iter().map(|(_, (request, _))| request.nonce));
+    let nonces = Vec::from_iter(requests.iter().map(|(_, queued)| queued.request.nonce));
     let (tree, directory) = (Arc::new(RelayBatch::new(&nonces)), relay.directory.load_full());
     let (root, peers) = (tree.root(), directory.get_peers());
     metrics.batch_count.inc();
@@ -70,9 +70,10 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, (Relay
         true => peers.len().try_into().ok(),
         false => directory.find_index(prefix)?.try_into().ok(),
     };
-    let requests = requests.into_iter().enumerate().map(|(leaf_index, (source, (request, recipient)))| {
-        let signers = std::array::from_fn(|position| request.peers.get(position).and_then(find_signer));
-        OpenRequest { source, recipient, leaf_index, named_count: request.peers.len(), signers }
+    let requests = requests.into_iter().enumerate().map(|(leaf_index, (source, queued))| {
+        let signers =
+            std::array::from_fn(|position| queued.request.peers.get(position).and_then(find_signer));
+        OpenRequest { source, queued, leaf_index, signers }
     });
     let (mut requests, mut is_named) = (Vec::from_iter(requests), vec![false; peers.len() + 1]);
     requests.iter().flat_map(OpenRequest::list_signers).for_each(|signer| is_named[signer] = true);
@@ -84,18 +85,30 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, (Relay
         fetches.push(async move { (signer, peer.fetch_claim(server, root).await) });
     }
     let mut claims = Arc::new(vec![None; is_named.len()]);
+    let (local_claim, details) = NodeSource::load(&server).get_claim();
     if is_named[peers.len()] {
-        Arc::make_mut(&mut claims)[peers.len()] = sign_claim(&server, root).map(Arc::new);
+        let mut signed =
+            SignedClaim::sign_batch(&server.genesis_hash, &server.key_pair, local_claim, details, &[root]);
+        Arc::make_mut(&mut claims)[peers.len()] = signed.pop().map(Arc::new);
     }
     loop {
         for request in
             requests.extract_if(.., |request| !request.list_signers().any(|signer| is_awaited[signer]))
         {
-            let OpenRequest { source, recipient, leaf_index, named_count, signers } = request;
+            let OpenRequest { source, queued, leaf_index, signers } = request;
             let answer = Answer { tree: tree.clone(), claims: claims.clone(), leaf_index, signers };
-            metrics.record_answer(named_count, answer.list_claims().count());
+            // While a block propagates, another batch costs less than the round trips in which the client would find a
+            // source for the new tip and ask the other peers again.
+            if queued.queued_at.elapsed() < server.limits.relay_timeout * 3 / 4
+                && answer.has_adjacent_claim(local_claim.tip.header.height)
+            {
+                relay.queue.lock().repeat_request(source, queued);
+                relay.queue_changes.notify_one();
+                continue;
+            }
+            metrics.record_answer(queued.request.peers.len(), answer.list_claims().count());
             relay.queue.lock().record_answer(source);
-            recipient.deliver_answer(&server.scheduler, source, answer);
+            queued.recipient.deliver_answer(&server.scheduler, source, answer);
         }
         // A silent peer keeps the batch until its timeout, but must not keep the memory of answered requests.
         requests.shrink_to(2 * requests.len());

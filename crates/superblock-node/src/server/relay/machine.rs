@@ -12,6 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use superblock_wire::{
+    Claim, ClaimDetails,
     datagram::{Cookie, DatagramReply, MAXIMUM_DATAGRAM_SIZE, Nonce, PeerAuthenticator, SignedClaim, Tag},
     dial,
 };
@@ -40,6 +41,8 @@ struct MachineState {
     /// The timeouts since the last answer.
     timeout_count: u8,
     is_unready: bool,
+    /// The content of the last answer, whose signature has been verified at least once.
+    last_claim: Option<(Claim, ClaimDetails)>,
     /// The smoothed round trip and its variation, as in RFC 6298.
     round_trip: Option<(Duration, Duration)>,
 }
@@ -108,7 +111,8 @@ impl Machine {
         state.timeout_count = MAXIMUM_TIMEOUT_COUNT.min(state.timeout_count + 1);
     }
 
-    /// Sends one datagram. If it is lost, or its reply fails `verify_claim`, this never completes.
+    /// Sends one datagram. If it is lost, or its reply fails `verify_claim`, this never completes. A reply that repeats
+    /// the last claim is not verified: each client does that, and the relay only has to avoid a misconfigured machine.
     pub(super) async fn request_claim(
         &self,
         authenticator: &PeerAuthenticator,
@@ -122,7 +126,11 @@ impl Machine {
         self.state.lock().request_time = Some(start_time);
         let request = authenticator.create_request(tag, nonce, self.state.lock().cookie);
         self.socket.send(&request.encode()).await.ok();
-        let Some((signed, cookie)) = receiver.await.ok().filter(|(signed, _)| verify_claim(signed)) else {
+        let is_accepted = |(signed, _): &(SignedClaim, Cookie)| {
+            let is_repeated = self.state.lock().last_claim == Some(signed.get_unverified_claim());
+            is_repeated || verify_claim(signed)
+        };
+        let Some((signed, cookie)) = receiver.await.ok().filter(is_accepted) else {
             return std::future::pending().await;
         };
         let (state, sample) = (&mut *self.state.lock(), start_time.elapsed());
@@ -130,6 +138,7 @@ impl Machine {
             ((7 * mean + sample) / 8, (3 * variation + mean.abs_diff(sample)) / 4)
         });
         let is_unready = !signed.get_unverified_claim().0.is_ready;
+        state.last_claim = Some(signed.get_unverified_claim());
         *state =
             MachineState { cookie, timeout_count: 0, is_unready, round_trip: Some(round_trip), ..*state };
         signed

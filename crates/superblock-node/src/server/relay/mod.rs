@@ -46,13 +46,20 @@ enum Recipient {
     Connection(oneshot::Sender<Answer>),
 }
 
+/// A request that waits for a batch.
+struct QueuedRequest {
+    request: RelayRequest,
+    recipient: Recipient,
+    queued_at: Instant,
+}
+
 pub(super) struct Relay {
     /// The local address of the sockets that ask peers.
     source_ip: Option<IpAddr>,
     /// One for each such socket.
     socket_permits: Arc<Semaphore>,
     directory: ArcSwap<Directory>,
-    queue: Mutex<RequestQueue<(RelayRequest, Recipient)>>,
+    queue: Mutex<RequestQueue<QueuedRequest>>,
     /// Notified when `queue` gets its first request, and when it has a full batch.
     queue_changes: Notify,
 }
@@ -87,7 +94,8 @@ impl Relay {
     }
 
     fn queue_request(&self, source: IpAddr, request: RelayRequest, recipient: Recipient) -> bool {
-        let length = self.queue.lock().push_request(source, (request, recipient));
+        let queued = QueuedRequest { request, recipient, queued_at: Instant::now() };
+        let length = self.queue.lock().push_request(source, queued);
         if matches!(length, Some(1 | MAXIMUM_RELAY_BATCH_LENGTH)) {
             self.queue_changes.notify_one();
         }

@@ -40,6 +40,11 @@ impl<T> RequestQueue<T> {
         Some(self.waiting.len())
     }
 
+    /// Puts an unanswered request of an earlier batch into the next one.
+    pub(super) fn repeat_request(&mut self, source: IpAddr, request: T) {
+        self.waiting.push((source, request));
+    }
+
     pub(super) fn count_waiting(&self) -> usize {
         self.waiting.len()
     }

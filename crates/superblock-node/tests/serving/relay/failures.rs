@@ -54,3 +54,28 @@ async fn a_replica_replaces_a_silent_or_unready_machine_without_an_omission() {
         assert_eq!(fetch_readiness().await, Some(false));
     }
 }
+
+#[tokio::test]
+async fn only_a_claim_of_an_adjacent_block_is_requested_again_and_not_for_ever() {
+    let relay = Fixture::start(ServerLimits { relay_timeout: TIMEOUT / 2, ..create_limits() });
+    let machine = MockMachine::start(&relay, 1).await;
+    set_peers(&relay, &[&machine.address]).await;
+    let fetch_height = async || fetch_claims(&relay, &[&machine.address]).await[0].unwrap().tip.header.height;
+    let tip_height = fetch_height().await;
+    for (depth, expected_depth) in [(1, 0), (2, 2)] {
+        machine.set_reaction(Reaction::ClaimAncestor(depth));
+        let nonce_count = machine.list_distinct_nonces().len();
+        let catch_up = async {
+            wait_until(async || machine.list_distinct_nonces().len() > nonce_count + 1).await;
+            machine.set_reaction(Reaction::Answer);
+            std::future::pending().await
+        };
+        let height = tokio::select! { height = fetch_height() => height, never = catch_up => never };
+        assert_eq!(tip_height - height, expected_depth);
+    }
+    let relay = Fixture::start(ServerLimits { relay_timeout: Duration::from_secs(2), ..create_limits() });
+    let machine = MockMachine::start(&relay, 1).await;
+    set_peers(&relay, &[&machine.address]).await;
+    machine.set_reaction(Reaction::ClaimAncestor(1));
+    assert_eq!(fetch_presence(&relay, &[&machine.address]).await, [true]);
+}

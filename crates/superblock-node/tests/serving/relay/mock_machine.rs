@@ -21,6 +21,8 @@ pub enum Reaction {
     Answer,
     AnswerAfter(Duration),
     AnswerUnready,
+    /// Claims the block at this depth.
+    ClaimAncestor(usize),
     SignOtherNonce,
     Ignore,
 }
@@ -45,8 +47,8 @@ impl MockMachine {
         let (socket, key_pair) =
             (UdpSocket::bind(FREE_ADDRESS).await.unwrap(), KeyPair::from_private_key([key_byte; 32]));
         let address = PeerAddress::from_key_pair(&key_pair, socket.local_addr().unwrap());
-        let (genesis, (claim, details)) =
-            (fixture.consensus.genesis().hash, Arc::new(fixture.build_ancestor_prover(0)).get_claim());
+        let genesis = fixture.consensus.genesis().hash;
+        let claims = [0, 1, 2].map(|depth| Arc::new(fixture.build_ancestor_prover(depth)).get_claim());
         let state = Arc::<Mutex<MachineState>>::default();
         let task_state = state.clone();
         let task = JoinSet::from_iter([async move {
@@ -69,6 +71,8 @@ impl MockMachine {
                     _ => {}
                 }
                 let nonce = if reaction == Reaction::SignOtherNonce { [0; 16] } else { nonce };
+                let (claim, details) =
+                    if let Reaction::ClaimAncestor(depth) = reaction { claims[depth] } else { claims[0] };
                 let claim = Claim { is_ready: reaction != Reaction::AnswerUnready, ..claim };
                 let signed = SignedClaim::sign_batch(&genesis, &key_pair, claim, details, &[nonce]).remove(0);
                 let reply = DatagramReply::Claim { tag, signed, cookie: Cookie::default(), stripe: None };
