@@ -83,12 +83,17 @@ pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, lis
                 PacketKind::Syn => {}
                 _ => jobs.extend(convert_invalid_counts(packet_counts, duration)),
             }
-            IntervalCounts { duration, jobs, accepts, waiting_source_count }
+            IntervalCounts { duration, jobs, accepts, waiting_source_count, is_udp_overloaded: false }
         };
         let udp_counts =
             [take_counts(Class::Claim, PacketKind::Claim), take_counts(Class::Admitted, PacketKind::Data)];
         update_socket(&datagram_socket, &mut udp_filters, &udp_counts);
-        update_socket(&listener, &mut tcp_filters, &[take_counts(Class::Handshake, PacketKind::Syn)]);
+        let (queued_count, served_count) = (udp_counts[0].jobs.iter())
+            .fold((0, 0), |sums, (_, jobs)| (sums.0 + jobs.queued_count, sums.1 + jobs.served_count));
+        let is_udp_overloaded = queued_count > 2 * served_count || udp_filters[0].is_active();
+        let tcp_counts =
+            IntervalCounts { is_udp_overloaded, ..take_counts(Class::Handshake, PacketKind::Syn) };
+        update_socket(&listener, &mut tcp_filters, &[tcp_counts]);
     }
 }
 

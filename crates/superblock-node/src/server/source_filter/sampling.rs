@@ -9,6 +9,8 @@ pub(super) const FILTER_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) const SOURCE_LIMIT: usize = 256;
 /// The connections per second that a starved node accepts from all busy sources, and at least from all others.
 const STARVED_ACCEPT_RATE: f64 = 100.0;
+/// The same while it also drops most claim requests. A sync by datagram costs it far less than one on a connection.
+const OVERLOADED_ACCEPT_RATE: f64 = 10.0;
 /// A source with more connections in one interval is busy. One phone opens fewer.
 const BUSY_ACCEPT_COUNT: u64 = 4;
 /// The invalid datagrams per second that count as served.
@@ -72,6 +74,8 @@ pub(super) struct IntervalCounts {
     pub accepts: HashMap<IpAddr, u64>,
     /// The sources with a waiting job, without those that can be forged.
     pub waiting_source_count: usize,
+    /// Whether most claim requests were not served.
+    pub is_udp_overloaded: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -109,7 +113,8 @@ impl SourceFilter {
             }
         }
 
-        let accept_limit = STARVED_ACCEPT_RATE * counts.duration.as_secs_f64();
+        let accept_rate = if counts.is_udp_overloaded { OVERLOADED_ACCEPT_RATE } else { STARVED_ACCEPT_RATE };
+        let accept_limit = accept_rate * counts.duration.as_secs_f64();
         let (busy_sources, other_sources): (Vec<_>, Vec<_>) =
             (counts.accepts.iter()).partition(|(source, count)| {
                 **count > BUSY_ACCEPT_COUNT || self.probabilities.contains_key(source)

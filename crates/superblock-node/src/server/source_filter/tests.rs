@@ -6,6 +6,7 @@ use crate::server::scheduler::JobCounts;
 fn create_counts() -> IntervalCounts {
     IntervalCounts {
         duration: FILTER_INTERVAL,
+        is_udp_overloaded: false,
         jobs: Vec::new(),
         accepts: HashMap::new(),
         waiting_source_count: 0,
