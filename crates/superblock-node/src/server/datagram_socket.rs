@@ -1,8 +1,7 @@
-//! The UDP socket, with batched reads and segmented writes.
+//! The UDP socket, with batched reads and writes.
 
 use std::{
     cell::RefCell,
-    collections::VecDeque,
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr},
     sync::Once,
@@ -10,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cpu_time::ThreadTime;
 use parking_lot::Mutex;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -24,6 +24,10 @@ const SOCKET_RECEIVE_BYTES: usize = 4 << 20;
 const SOCKET_SEND_BYTES: usize = 128 << 10;
 /// A socket that accepts nothing for this long is not limited by its link, and no longer holds up the workers.
 const CONGESTION_TIMEOUT: Duration = Duration::from_millis(250);
+/// The datagrams that are gathered for one system call. Whatever forwards them then wakes once for all.
+const SEND_BATCH_LENGTH: usize = 256;
+/// The cost of a write besides its datagrams, as a number of datagrams.
+const WRITE_WEIGHT: usize = 4;
 /// The kernel can deliver up to 64 KiB of one sender's datagrams as one. The excess keeps the starts
 /// of the buffers in different cache sets.
 const RECEIVE_BUFFER_BYTES: usize = (64 << 10) + 448;
@@ -46,11 +50,15 @@ pub(super) struct DatagramSocket {
     offload_warning: Once,
 }
 
-/// What the send buffer had no room for: at most the replies of one job per thread.
+/// The next batch, and what the send buffer had no room for.
 #[derive(Default)]
 struct UnsentReplies {
-    replies: VecDeque<(Vec<u8>, ReplyPath)>,
+    replies: Vec<(Vec<u8>, ReplyPath)>,
+    /// The datagrams that have been added since the last write.
+    new_datagram_count: usize,
     blocked_since: Option<Instant>,
+    /// The moving average of the CPU time per unit of [`compute_weight`].
+    unit_cost: Duration,
 }
 
 /// The two ends of a request. A client accepts a reply only from the address that it sent to, which
@@ -59,6 +67,11 @@ struct UnsentReplies {
 pub(super) struct ReplyPath {
     pub client: SocketAddr,
     pub local_ip: Option<IpAddr>,
+}
+
+/// Returns the relative cost of one write of `contents`.
+fn compute_weight(contents: &[u8]) -> u32 {
+    (WRITE_WEIGHT + contents.len().div_ceil(MAXIMUM_DATAGRAM_SIZE)) as u32
 }
 
 impl BoundSocket {
@@ -140,34 +153,56 @@ impl DatagramSocket {
         })
     }
 
-    /// Sends the concatenated `datagrams`, of which all but the last have [`MAXIMUM_DATAGRAM_SIZE`]
-    /// bytes. If the send buffer is full, they wait for [`Self::flush_datagrams`].
-    pub(super) fn send_datagrams(&self, datagrams: &[u8], path: ReplyPath) {
-        for contents in datagrams.chunks(self.segment_limit * MAXIMUM_DATAGRAM_SIZE) {
-            match self.send_segments(contents, path) {
-                Poll::Ready(()) => self.unsent.lock().blocked_since = None,
-                Poll::Pending => self.unsent.lock().replies.push_back((contents.to_vec(), path)),
-            }
-        }
+    /// Queues the concatenated `datagrams` for [`Self::flush_datagrams`]. All but the last have
+    /// [`MAXIMUM_DATAGRAM_SIZE`] bytes. Returns the expected CPU time of sending them.
+    pub(super) fn queue_datagrams(&self, datagrams: &[u8], path: ReplyPath) -> Duration {
+        let mut unsent = self.unsent.lock();
+        let replies = datagrams.chunks(self.segment_limit * MAXIMUM_DATAGRAM_SIZE);
+        unsent.replies.extend(replies.map(|contents| (contents.to_vec(), path)));
+        unsent.new_datagram_count += datagrams.len().div_ceil(MAXIMUM_DATAGRAM_SIZE);
+        unsent.unit_cost * compute_weight(datagrams)
     }
 
-    /// Sends the waiting replies. While this is pending, no further reply should be built.
+    /// Like [`Self::flush_datagrams`], but lets an incomplete batch wait.
+    pub(super) fn flush_full_batch(&self) -> Poll<()> {
+        let unsent = self.unsent.lock();
+        let is_due = unsent.new_datagram_count >= SEND_BATCH_LENGTH || unsent.blocked_since.is_some();
+        drop(unsent);
+        if is_due { self.flush_datagrams() } else { Poll::Ready(()) }
+    }
+
+    /// Sends the queued replies. It is pending while the send buffer is full.
     pub(super) fn flush_datagrams(&self) -> Poll<()> {
-        let unsent = &mut *self.unsent.lock();
-        while unsent
-            .replies
-            .pop_front_if(|(contents, path)| self.send_segments(contents, *path).is_ready())
-            .is_some()
-        {
-            unsent.blocked_since = None;
+        let mut replies = {
+            let mut unsent = self.unsent.lock();
+            unsent.new_datagram_count = 0;
+            std::mem::take(&mut unsent.replies)
+        };
+        if replies.is_empty() {
+            return Poll::Ready(());
         }
-        if !unsent.replies.is_empty()
-            && unsent.blocked_since.get_or_insert_with(Instant::now).elapsed() < CONGESTION_TIMEOUT
-        {
-            return Poll::Pending;
+        let sum_weights =
+            |replies: &[(Vec<u8>, _)]| replies.iter().map(|reply| compute_weight(&reply.0)).sum::<u32>();
+        let (weight, start_time) = (sum_weights(&replies), ThreadTime::now());
+        #[cfg(target_os = "linux")]
+        if self.segment_limit > 1 {
+            super::send_ring::send_replies(std::os::fd::AsFd::as_fd(&self.socket), &mut replies);
         }
-        unsent.replies.clear();
-        Poll::Ready(())
+        let sent_replies =
+            replies.iter().take_while(|(contents, path)| self.send_segments(contents, *path).is_ready());
+        replies.drain(..sent_replies.count());
+        let (unit_cost, mut unsent) =
+            (start_time.elapsed().checked_div(weight - sum_weights(&replies)), self.unsent.lock());
+        if let Some(unit_cost) = unit_cost {
+            (unsent.unit_cost, unsent.blocked_since) = ((7 * unsent.unit_cost + unit_cost) / 8, None);
+        }
+        if replies.is_empty()
+            || unsent.blocked_since.get_or_insert_with(Instant::now).elapsed() >= CONGESTION_TIMEOUT
+        {
+            return Poll::Ready(());
+        }
+        unsent.replies.splice(..0, replies);
+        Poll::Pending
     }
 
     /// After any other error than a full buffer, `contents` are lost like any other datagram.
@@ -205,9 +240,10 @@ mod tests {
         let (sender, BoundSocket(receiver, state)) =
             (bind_socket().register(ServerMetrics::default()).unwrap(), bind_socket());
         let (client, reply) = (receiver.local_addr().unwrap(), [7; 3 * MAXIMUM_DATAGRAM_SIZE]);
-        sender.send_datagrams(&reply, ReplyPath { client: ([127, 0, 0, 1], 0).into(), local_ip: None });
-        sender.send_datagrams(&reply, ReplyPath { client, local_ip: Some([255; 4].into()) });
-        sender.send_datagrams(&reply, ReplyPath { client, local_ip: None });
+        sender.queue_datagrams(&reply, ReplyPath { client: ([127, 0, 0, 1], 0).into(), local_ip: None });
+        sender.queue_datagrams(&reply, ReplyPath { client, local_ip: Some([255; 4].into()) });
+        sender.queue_datagrams(&reply, ReplyPath { client, local_ip: None });
+        assert!(sender.flush_datagrams().is_ready());
         // With receive offload, loopback delivers one segmented write as one read.
         let segment_count = state.max_gso_segments().min(state.gro_segments()).min(3);
         receiver.set_nonblocking(false).unwrap();

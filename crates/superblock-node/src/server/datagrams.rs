@@ -1,6 +1,10 @@
 //! Queues and answers the requests on the UDP socket.
 
-use std::{cell::Cell, sync::Arc, time::Instant};
+use std::{
+    cell::Cell,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use superblock_wire::{
     Request,
@@ -87,22 +91,23 @@ impl DatagramService {
         has_unread
     }
 
-    pub(super) fn run_job(&self, job: DatagramJob) {
+    /// Returns the expected CPU time of sending its replies.
+    pub(super) fn run_job(&self, job: DatagramJob) -> Duration {
         match job {
             DatagramJob::Requests(class, datagrams) => self.answer_datagrams(class, datagrams),
             DatagramJob::Reply(reply) => self.send_deferred_reply(reply),
         }
     }
 
-    fn send_deferred_reply(&self, DeferredReply { tag, path, build_body }: DeferredReply) {
+    fn send_deferred_reply(&self, DeferredReply { tag, path, build_body }: DeferredReply) -> Duration {
         let body = build_body();
         let datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH)
             .fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
         self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
-        self.socket.send_datagrams(&datagrams, path);
+        self.socket.queue_datagrams(&datagrams, path)
     }
 
-    fn answer_datagrams(&self, class: Class, mut datagrams: Vec<Datagram>) {
+    fn answer_datagrams(&self, class: Class, mut datagrams: Vec<Datagram>) -> Duration {
         // An admitted job is one datagram with a valid cookie.
         let is_relayed = |(request, _): &mut Datagram| {
             class == Class::Admitted && matches!(request, DatagramRequest::Relay { .. })
@@ -113,9 +118,10 @@ impl DatagramService {
         let is_queued = self.server.relay.queue_datagram(get_source(path.client), request, tag, path);
         let outcome = if is_queued { DatagramOutcome::Relay } else { DatagramOutcome::Dropped };
         self.server.metrics.record_datagrams(outcome, 1);
+        Duration::ZERO
     }
 
-    fn send_replies(&self, class: Class, datagrams: Vec<Datagram>) {
+    fn send_replies(&self, class: Class, datagrams: Vec<Datagram>) -> Duration {
         let (source, metrics) = (NodeSource::load(&self.server), &self.server.metrics);
         // With a backlog, no update is built for a stripe: its client can ask for that with its cookie.
         let builds_stripes = class == Class::Claim && !self.server.scheduler.has_job(&[Class::Claim]);
@@ -139,9 +145,10 @@ impl DatagramService {
         metrics.record_events(Event::Signature, has_claim.into());
         // The replies to one request leave in one write.
         let (mut bytes, mut current_index) = (REPLY_BUFFER.take(), None);
-        let send_replies = |bytes: &mut Vec<u8>, index: Option<usize>| {
+        let mut cost = Duration::ZERO;
+        let mut send_replies = |bytes: &mut Vec<u8>, index: Option<usize>| {
             metrics.record_events(Event::DatagramBytes, bytes.len());
-            index.inspect(|index| self.socket.send_datagrams(bytes, paths[*index]));
+            cost += index.map_or(Duration::ZERO, |index| self.socket.queue_datagrams(bytes, paths[index]));
             bytes.clear();
         };
         self.responder.respond(&source, self.start_time.elapsed(), &requests, |index, reply| {
@@ -169,5 +176,6 @@ impl DatagramService {
         });
         send_replies(&mut bytes, current_index);
         REPLY_BUFFER.set(bytes);
+        cost
     }
 }

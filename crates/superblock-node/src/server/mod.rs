@@ -19,6 +19,8 @@ mod metrics;
 mod monitor;
 mod relay;
 mod scheduler;
+#[cfg(target_os = "linux")]
+mod send_ring;
 mod source;
 mod source_filter;
 mod starvation;

@@ -96,7 +96,7 @@ impl Workers {
         let (service, start_time, start_cpu_time) = (&self.service, Instant::now(), ThreadTime::now());
         while monitor.continue_turn(start_time, Instant::now(), || start_cpu_time.elapsed()) {
             // On a full link the backlog must form in the scheduler too, where it is fair.
-            if service.socket.flush_datagrams().is_pending() {
+            if service.socket.flush_full_batch().is_pending() {
                 return false;
             }
             if !service.server.scheduler.run_next(classes, |job| service.run_job(job)) {
@@ -121,12 +121,13 @@ impl Workers {
                     // A wait for the disk is no starvation of the server.
                     let monitor = StarvationMonitor::default();
                     while workers.run_jobs(&[Class::Admitted], &monitor)
+                        && workers.service.socket.flush_datagrams().is_ready()
                         && workers.disk.lock().is_cold(Instant::now())
                     {}
                     drop(permit);
                     let scheduler = &workers.service.server.scheduler;
-                    if scheduler.has_job(&[Class::Admitted])
-                        || workers.service.socket.flush_datagrams().is_pending()
+                    if workers.service.socket.flush_datagrams().is_pending()
+                        || scheduler.has_job(&[Class::Admitted])
                     {
                         scheduler.wake_worker();
                     }
@@ -160,6 +161,8 @@ impl Workers {
                 }
                 if has_backlog || has_unread {
                     server.scheduler.wake_worker();
+                    // The first yield polls the sockets, but resumes this task before those that the poll has woken.
+                    yield_now().await;
                     yield_now().await;
                     continue;
                 }

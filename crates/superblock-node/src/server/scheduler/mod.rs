@@ -29,6 +29,9 @@ use super::{ServerLimits, ServerMetrics, datagram_socket::ReplyPath, metrics::Da
 /// The charge for putting a relay request into a batch. Measuring it would cost as much again.
 const RELAY_REQUEST_COST: Duration = Duration::from_micros(2);
 
+/// A datagram with a cookie may wait this much longer than a claim request. Dropping it wastes the earlier answers.
+const ADMITTED_TIMEOUT_FACTOR: u32 = 2;
+
 /// A request with the path of its replies.
 pub(super) type Datagram = (DatagramRequest, ReplyPath);
 
@@ -87,7 +90,8 @@ impl Scheduler {
     pub(super) fn queue_datagrams(&self, datagrams: Vec<(Class, IpAddr, Datagram)>, now: Instant) {
         let (mut state, mut dropped_count) = (self.state.lock(), 0);
         for (class, source, datagram) in datagrams {
-            let timeout = self.limits.datagram_queue_timeout;
+            let factor = if class == Class::Admitted { ADMITTED_TIMEOUT_FACTOR } else { 1 };
+            let timeout = self.limits.datagram_queue_timeout.saturating_mul(factor);
             let job = Job { work: Work::Datagram(datagram), source, queued_at: now, timeout };
             dropped_count += drop_jobs(state.queues.push_item(class, source, job));
         }
@@ -124,7 +128,12 @@ impl Scheduler {
     }
 
     /// Runs the next job among `classes`, or a batch of claims. Returns false if none waits.
-    pub(super) fn run_next(&self, classes: &[Class], mut run_datagram_job: impl FnMut(DatagramJob)) -> bool {
+    /// `run_datagram_job` returns the cost of the writes that it has deferred, which is charged now.
+    pub(super) fn run_next(
+        &self,
+        classes: &[Class],
+        mut run_datagram_job: impl FnMut(DatagramJob) -> Duration,
+    ) -> bool {
         let Some((class, mut jobs)) = self.state.lock().queues.pop_items(classes) else { return false };
         let now = Instant::now();
         let dropped_count = drop_jobs(jobs.extract_if(.., |job| job.is_expired(now)));
@@ -136,18 +145,18 @@ impl Scheduler {
             && matches!(jobs[0].work, Work::Datagram((DatagramRequest::Relay { .. }, _)));
         let start_time = (!is_relayed).then(ThreadTime::now);
         let sources = Vec::from_iter(jobs.iter().map(|job| job.source));
-        let mut datagrams = Vec::with_capacity(jobs.len());
+        let (mut datagrams, mut cost) = (Vec::with_capacity(jobs.len()), Duration::ZERO);
         for job in jobs {
             match job.work {
                 Work::Datagram(datagram) => datagrams.push(datagram),
-                Work::Reply(reply) => run_datagram_job(DatagramJob::Reply(reply)),
+                Work::Reply(reply) => cost += run_datagram_job(DatagramJob::Reply(reply)),
                 Work::Connection(task) => task.poll_future(),
             }
         }
         if !datagrams.is_empty() {
-            run_datagram_job(DatagramJob::Requests(class, datagrams));
+            cost += run_datagram_job(DatagramJob::Requests(class, datagrams));
         }
-        let cost = start_time.map_or(RELAY_REQUEST_COST, |time| time.elapsed());
+        cost += start_time.map_or(RELAY_REQUEST_COST, |time| time.elapsed());
         self.metrics.record_cost(class, cost);
         let queues = &mut self.state.lock().queues;
         sources.iter().for_each(|source| queues.charge_source(class, *source, cost / sources.len() as u32));

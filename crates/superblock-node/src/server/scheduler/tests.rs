@@ -58,7 +58,10 @@ fn a_backlog_of_deferred_replies_delays_only_the_requests_of_its_own_source() {
         let reply = DeferredReply { tag: Tag::default(), path, build_body: Box::new(Vec::new) };
         scheduler.queue_reply(path.client.ip(), reply);
     }
-    while scheduler.run_next(&Class::ALL, |job| jobs.push(describe_job(job))) {}
+    while scheduler.run_next(&Class::ALL, |job| {
+        jobs.push(describe_job(job));
+        Duration::ZERO
+    }) {}
     assert_eq!(jobs[..3], [("reply", 1), ("request", 2), ("reply", 3)]);
     assert_eq!(jobs[3..], [&[("reply", 1); 999][..], &[("request", 1)]].concat());
 }
@@ -68,15 +71,18 @@ fn the_connections_of_one_address_share_its_time_with_its_datagrams_and_delay_no
     let (scheduler, flood_count, other_count) =
         (create_scheduler(Duration::MAX), Arc::default(), Arc::default());
     let _flood = Vec::from_iter((0..1000).map(|_| start_connection(&scheduler, 1, &flood_count)));
-    while scheduler.run_next(&[Class::Handshake], drop) {}
+    while scheduler.run_next(&[Class::Handshake], |_| Duration::ZERO) {}
     while flood_count.load(Relaxed) < 2000 {
-        scheduler.run_next(&Class::ALL, drop);
+        scheduler.run_next(&Class::ALL, |_| Duration::ZERO);
     }
     scheduler.queue_datagrams([1, 2].map(create_datagram).into(), Instant::now());
     let (_other, mut answered_sources) = (start_connection(&scheduler, 3, &other_count), Vec::new());
-    scheduler.run_next(&[Class::Handshake], drop);
+    scheduler.run_next(&[Class::Handshake], |_| Duration::ZERO);
     for _ in 0..2 {
-        scheduler.run_next(&Class::ALL, |job| answered_sources.push(describe_job(job).1));
+        scheduler.run_next(&Class::ALL, |job| {
+            answered_sources.push(describe_job(job).1);
+            Duration::ZERO
+        });
     }
     assert_eq!(answered_sources, [2]);
     assert_eq!((other_count.load(Relaxed), flood_count.load(Relaxed)), (1, 2000));
