@@ -87,6 +87,7 @@ pub struct Client {
     /// Used only without a state file.
     unsaved_sends: std::sync::Mutex<Sends>,
     network_change: Notify,
+    network_hint: std::sync::Mutex<sync_run::NetworkHint>,
 }
 
 /// What one call asks for besides the tip.
@@ -157,6 +158,7 @@ impl Client {
             state_cache: Mutex::new(state_cache),
             unsaved_sends: std::sync::Mutex::default(),
             network_change: Notify::new(),
+            network_hint: Default::default(),
         })
     }
 
@@ -180,6 +182,7 @@ impl Client {
     /// Restarts a running call on new connections and wakes a waiting follower. Call it when the
     /// device changes its network; otherwise the old connections fail only by timeout.
     pub fn notify_network_change(&self) {
+        self.replace_network_hint(sync_run::NetworkHint::Changed);
         self.network_change.notify_waiters();
     }
 

@@ -24,6 +24,8 @@ use crate::{
 
 /// The peers that get a datagram while UDP is believed to be blocked.
 const UDP_PROBE_COUNT: usize = 2;
+/// A sync that starts at most this long after the `retry_after` of a refusal is its retry.
+const RETRY_TOLERANCE: Duration = Duration::from_secs(5);
 
 /// A reply to these shows that the phone has left the network that blocked UDP.
 fn send_udp_probes(session: &mut Session, peer_count: usize) {
@@ -34,7 +36,22 @@ fn send_udp_probes(session: &mut Session, peer_count: usize) {
     }
 }
 
+/// What the next sync should assume about the network.
+#[derive(Default)]
+pub(super) enum NetworkHint {
+    #[default]
+    None,
+    /// The phone has moved to one that may block UDP.
+    Changed,
+    /// A sync that starts before the clock reading `end_time` is the retry of one that met an overload.
+    Overloaded { end_time: Duration },
+}
+
 impl Client {
+    pub(super) fn replace_network_hint(&self, hint: NetworkHint) -> NetworkHint {
+        std::mem::replace(&mut self.network_hint.lock().expect("no holder of the lock can panic"), hint)
+    }
+
     /// Syncs with the peers of `list` until the clock reading `deadline`, and updates all of `state` but
     /// its chain. The session serves the queries that follow.
     pub(super) async fn run_sync(
@@ -53,6 +70,13 @@ impl Client {
         state.peer_memory.annotate_candidates(&mut candidates, unix_time);
         let mut options = self.build_sync_options(deadline);
         options.has_used_datagrams |= state.chain.is_some() && !state.is_udp_blocked;
+        match self.replace_network_hint(NetworkHint::None) {
+            NetworkHint::None => {}
+            NetworkHint::Changed => options.has_used_datagrams = false,
+            NetworkHint::Overloaded { end_time } => {
+                options.follows_overload |= environment.clock.get_elapsed_time() < end_time
+            }
+        }
         if state.is_udp_blocked && environment.select_transport(options.transport) == Transport::Datagrams {
             (options.transport, options.direct_peer_count) = (Transport::Streams, 1);
             send_udp_probes(&mut session, candidates.len());
@@ -90,6 +114,10 @@ impl Client {
             outcome = session.run_machine(machine, on_input) => outcome,
         };
 
+        if let Some(delay) = outcome.retry_after.filter(|_| outcome.suggests_overload) {
+            let end_time = environment.clock.get_elapsed_time() + delay + RETRY_TOLERANCE;
+            self.replace_network_hint(NetworkHint::Overloaded { end_time });
+        }
         if has_reply || (session.has_sent_datagram() && outcome.result.is_ok()) {
             state.is_udp_blocked = !has_reply;
         }

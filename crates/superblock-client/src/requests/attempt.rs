@@ -20,7 +20,10 @@ impl RequestTable {
         // The clock learns that the link was busy only when a packet is complete.
         let packet_time = timeouts.clock().compute_transfer_time(MAXIMUM_DATAGRAM_SIZE)
             * u32::from(entry.is_data_request());
+        let has_ended =
+            || entry.flight_count == 1 && entry.bodies.values().all(|(_, body)| body.has_last_chunk());
         match entry.progress_at {
+            Some(time) if has_ended() => time + timeout / 16,
             // The chunks of a reply arrive together.
             Some(time) => time + timeout / 8 + 2 * packet_time,
             None => entry.flight_at + timeout + packet_time,

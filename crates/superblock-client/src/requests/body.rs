@@ -30,6 +30,10 @@ impl Body {
         }
     }
 
+    pub(super) fn has_last_chunk(&self) -> bool {
+        self.find_missing_range().end < self.bytes.len() as u32
+    }
+
     pub(super) fn insert_chunk(&mut self, Chunk { body_length, offset, bytes }: &Chunk) -> Insertion {
         let is_probe = bytes.is_empty() && *offset == 0 && *body_length > 0;
         let is_aligned = offset.is_multiple_of(CHUNK_LENGTH)

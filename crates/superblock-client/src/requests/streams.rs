@@ -10,6 +10,7 @@ use super::{Action, ConnectionId, Entry, Protocol, RequestTable};
 #[derive(Debug)]
 pub(super) struct Connection {
     pub(super) id: ConnectionId,
+    is_connected: bool,
     /// The run time of its connect, until its first message.
     opened_at: Option<Duration>,
     /// The number of round trips that its next message completes.
@@ -40,6 +41,7 @@ impl RequestTable {
         self.actions.extend(messages.into_iter().map(|request| Action::Send { connection, request }));
         entry.connection = Some(Connection {
             id: connection,
+            is_connected: idle.is_some(),
             opened_at: idle.is_none().then(|| protocol.timeouts_mut().clock().run_time()),
             round_trip_count: self.round_trip_count + 1 + usize::from(idle.is_none()),
             unconfirmed_byte_count: 0,
@@ -79,9 +81,22 @@ impl RequestTable {
     }
 
     pub(super) fn record_connect(&mut self, timeouts: &mut Timeouts, connection: ConnectionId) {
-        if let Some((id, _)) = self.find_entry(connection) {
+        if let Some((id, connection)) = self.find_connection(connection) {
+            connection.is_connected = true;
             timeouts.record_connect(id);
         }
+    }
+
+    /// Closes the connection of `id` and stops its timer. Returns false if it has no pending connect.
+    pub(crate) fn abandon_connect(&mut self, timeouts: &mut Timeouts, id: RequestId) -> bool {
+        let Some(entry) = self.entries.get_mut(&id) else { return false };
+        let Some(connection) = entry.connection.take_if(|connection| !connection.is_connected) else {
+            return false;
+        };
+        entry.first_attempt_at = None;
+        self.actions.push_back(Action::Close { connection: connection.id });
+        timeouts.record_failure(id, ConnectionFailure::Reset, 0);
+        true
     }
 
     pub(super) fn receive_message(

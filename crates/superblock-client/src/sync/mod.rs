@@ -144,7 +144,8 @@ impl SyncMachine {
 
     fn finish(&mut self, result: Result<VerifiedChain, UndecidedReason>) {
         self.is_finished = true;
-        self.outcome = Some(report::build_outcome(&mut self.state, result));
+        let suggests_overload = result.is_err() && self.retry_policy.suggests_overload(&self.state);
+        self.outcome = Some(report::build_outcome(&mut self.state, result, suggests_overload));
         self.state.cancel_requests(|_, _, _| true);
     }
 }
@@ -156,9 +157,18 @@ impl StateMachine for SyncMachine {
         if self.is_finished {
             return;
         }
+        let is_timeout = input == Input::Timeout;
         let has_news = self.state.handle_input(now, input);
         if self.state.clock().is_suspended() {
             return self.finish(Err(UndecidedReason::Suspended));
+        }
+        // Most wake-ups during a backoff only read the clock.
+        if is_timeout
+            && self.state.evidence().claims().is_empty()
+            && self.state.now() < self.wake_time
+            && now < self.state.options.deadline
+        {
+            return self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time);
         }
         self.advance(has_news || self.state.now() >= self.wake_time);
     }

@@ -59,6 +59,9 @@ pub struct SyncOptions {
     /// Whether a datagram has been answered on the phone's network before. If not, a connection is tried as
     /// soon as the first datagrams seem lost.
     pub has_used_datagrams: bool,
+    /// Whether this sync repeats one whose refusal [suggests an overload](super::SyncOutcome::suggests_overload). It
+    /// then continues that sync's backoff: it asks one peer at first, and waits longer between requests.
+    pub follows_overload: bool,
 }
 
 impl Default for SyncOptions {
@@ -80,6 +83,7 @@ impl Default for SyncOptions {
             clock_tolerance: Duration::from_secs(policy.clock_tolerance_seconds),
             transport: Transport::default(),
             has_used_datagrams: false,
+            follows_overload: false,
         }
     }
 }

@@ -110,11 +110,15 @@ pub struct SyncOutcome {
     pub has_datagram_answer: bool,
     /// After a refusal that a later sync can overcome, the randomized time to wait before that sync.
     pub retry_after: Option<Duration>,
+    /// Whether a refusal has followed many unanswered requests. The next sync should then have
+    /// [`SyncOptions::follows_overload`](super::SyncOptions::follows_overload).
+    pub suggests_overload: bool,
 }
 
 pub(super) fn build_outcome(
     state: &mut SyncState,
     result: Result<VerifiedChain, UndecidedReason>,
+    suggests_overload: bool,
 ) -> SyncOutcome {
     let asked = state.evidence().list_drawn_peers().filter(|(_, peer)| peer.is_asked);
     SyncOutcome {
@@ -123,6 +127,7 @@ pub(super) fn build_outcome(
             .as_ref()
             .is_err_and(UndecidedReason::can_retry)
             .then(|| state.generator.random_range(RETRY_DELAYS)),
+        suggests_overload,
         result,
         header_count: state.evidence().count_headers(),
         round_trip_count: state.table.round_trip_count(),

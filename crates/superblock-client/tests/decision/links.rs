@@ -1,6 +1,9 @@
 //! Links that filter, duplicate or delay datagrams.
 
-use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncSetup};
+use std::time::Duration;
+
+use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncRecord, SyncSetup};
+use superblock_wire::datagram::DatagramRequest;
 
 use crate::{
     datagrams::setup::{run_both_clients, set_up_both_clients},
@@ -38,4 +41,51 @@ fn a_link_that_passes_only_some_replies_falls_back_to_tcp() {
             assert_ends_within(&record, 10_000);
         }
     }
+}
+
+fn list_request_times(record: &SyncRecord, is_selected: fn(&DatagramRequest) -> bool) -> Vec<Duration> {
+    let datagrams = record.peers.iter().flat_map(|peer| &peer.datagrams);
+    datagrams.filter(|(_, request)| is_selected(request)).map(|(time, _)| *time).collect()
+}
+
+#[test]
+fn the_update_is_requested_together_with_the_missing_claims() {
+    let mut peers = [list_silent_peers(1), list_peers(&HONEST, 19)].concat();
+    peers[7].round_trip = to_duration(180);
+    for record in run_both_clients(peers) {
+        assert_adopts_honest_tip(&record);
+        let relay_times =
+            list_request_times(&record, |request| matches!(request, DatagramRequest::Relay { .. }));
+        let data_times =
+            list_request_times(&record, |request| matches!(request, DatagramRequest::Data { .. }));
+        assert_eq!(data_times, [relay_times.into_iter().min().unwrap()]);
+    }
+}
+
+#[test]
+fn a_sync_ends_as_soon_as_a_second_source_has_sent_the_update() {
+    let withholding = SimulatedPeer::from_prover(&HONEST).withhold_datagram_data();
+    let fastest = SimulatedPeer { round_trip: to_duration(99), ..withholding };
+    for record in run_both_clients([vec![fastest], list_peers(&HONEST, 19)].concat()) {
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 550);
+    }
+}
+
+#[test]
+fn the_retry_after_an_overload_sends_few_requests_and_still_verifies() {
+    let run_sync = |peers, follows_overload| {
+        let [_, mut setup] = set_up_both_clients(peers);
+        (setup.options.has_used_datagrams, setup.options.follows_overload) = (true, follows_overload);
+        setup.run_sync()
+    };
+    for (follows_overload, expected_counts) in [(false, 13..20), (true, 5..10)] {
+        let record = run_sync(list_silent_peers(20), follows_overload);
+        let datagram_count = list_request_times(&record, |_| true).len();
+        assert!(expected_counts.contains(&datagram_count), "datagram_count is {datagram_count}");
+        assert!(record.outcome.suggests_overload);
+    }
+    let record = run_sync(list_peers(&HONEST, 20), true);
+    assert_adopts_honest_tip(&record);
+    assert!(!record.outcome.suggests_overload);
 }

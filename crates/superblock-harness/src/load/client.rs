@@ -71,11 +71,11 @@ impl GroupContext {
         }
         let is_fresh = random.random_bool(self.settings.fresh_share);
         let mut stored = if is_fresh { None } else { self.stored_chains.draw_chain(&mut random) };
-        let (link, options) = self.draw_client_settings(stored.is_some(), &mut random);
+        let (link, mut options) = self.draw_client_settings(stored.is_some(), &mut random);
         for attempt in 0..=self.settings.retry_count {
             let is_last = attempt == self.settings.retry_count;
             let stored = if is_last { stored.take() } else { stored.clone() };
-            let (mut record, retry_after) =
+            let (mut record, retry_after, suggests_overload) =
                 self.run_attempt(scheduled_us, stored, (link, options.clone()), &mut random).await;
             let delay =
                 if self.settings.obeys_retry_after { retry_after } else { Some(self.settings.retry_delay) };
@@ -83,6 +83,7 @@ impl GroupContext {
             (record.attempt, record.is_retried) = (attempt, delay.is_some());
             self.load.recorder.write_record(&Record::Sync(record));
             let Some(delay) = delay else { return };
+            options.follows_overload = suggests_overload;
             tokio::time::sleep(delay).await;
         }
     }
@@ -137,14 +138,14 @@ impl GroupContext {
         }
     }
 
-    /// Returns the record, and the `retry_after` of a refusal.
+    /// Returns the record, and the `retry_after` and `suggests_overload` of a refusal.
     async fn run_attempt(
         &self,
         scheduled_us: u64,
         stored: Option<StoredChain>,
         (link, options): (LinkProfile, SyncOptions),
         random: &mut Pcg64Mcg,
-    ) -> (SyncRecord, Option<Duration>) {
+    ) -> (SyncRecord, Option<Duration>, bool) {
         let LoadContext { network, address_book, observer, .. } = &*self.load;
         let mut record = self.create_skipped_record(scheduled_us);
         record.stored_tip = stored.as_ref().map(|stored| {
@@ -187,7 +188,7 @@ impl GroupContext {
             }
             Err(reason) => SyncResult::Undecided { reason: reason.get_code().to_owned() },
         };
-        (record, outcome.retry_after)
+        (record, outcome.retry_after, outcome.suggests_overload)
     }
 
     /// Returns an environment whose traffic shares one new link, unless nothing is shaped.

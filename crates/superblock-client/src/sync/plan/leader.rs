@@ -8,7 +8,7 @@ use super::{
     audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT},
     wait_until,
 };
-use crate::sync::{machines::Service, state::Purpose};
+use crate::sync::{machines::Service, retry::compute_relay_lead, state::Purpose};
 
 impl<'a> Planner<'a> {
     /// Once the first claims are in, fetches the heaviest prompt tip's update if a third of them are near it, and waits
@@ -29,13 +29,16 @@ impl<'a> Planner<'a> {
                 .find(|tip| self.state.get_service(*tip) == Service::Prompt)
                 .filter(|tip| self.is_worth_prefetching(*tip)),
         };
+        // A hedge may have brought the proof.
+        let tip = tip.filter(|tip| self.evidence.get_tip(*tip).proof().is_none());
         tip.inspect(|tip| self.get_query(*tip).extent = Some(ProofExtent::Prefetch));
         wait_until(tip.is_none())
     }
 
     fn is_worth_prefetching(&self, tip: TipIndex) -> bool {
         let (state, evidence) = (self.state, self.evidence);
-        let is_imminent = state.now() < state.table.get_retransmission_timeout() && self.is_claim_expected();
+        let is_imminent = state.now() + compute_relay_lead(state) < state.table.get_retransmission_timeout()
+            && self.is_claim_expected();
         let count_near_claims =
             || evidence.list_valid_claims().filter(|claim| evidence.is_near(tip, claim)).count();
         !is_imminent

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use superblock_verifier::{RequestId, WIDE_SAMPLE_SIZE};
 
-use super::{compute_loss_time, is_udp_blocked, relays::Relays, send_once};
+use super::{compute_loss_time, has_quorum, is_udp_blocked, relays::Relays, send_once};
 use crate::{
     requests::Carrier,
     sync::state::{Purpose, SyncState},
@@ -14,10 +14,11 @@ use crate::{
 const FIRST_LIMIT: Duration = Duration::from_millis(500);
 const GROWTH_FACTOR: u32 = 3;
 const LONGEST_LIMIT: Duration = Duration::from_secs(16);
-/// After this many backoffs, one connection is tried too.
-const CONNECTION_BACKOFF_COUNT: u32 = 3;
-/// After this many, one more is, because the first may have gone to a dead machine.
-const SECOND_CONNECTION_BACKOFF_COUNT: u32 = 5;
+/// Without any claim, a backoff is at most this much shorter than its limit. The mean of the longest ones decides whether the requests of
+/// millions of waiting phones leave the nodes any time to answer.
+const LONGEST_SPREAD: Duration = Duration::from_secs(6);
+/// A sync that follows an overload omits this many of the first backoffs.
+const INHERITED_BACKOFF_COUNT: u32 = 2;
 /// The backoffs over which a sync without any answer spreads its search for a live peer.
 const SEARCH_BACKOFF_COUNT: usize = 3;
 
@@ -28,9 +29,17 @@ pub(super) struct Backoff {
     /// The requests that have been sent without a backoff.
     immediate_round_count: usize,
     has_tried_replica: bool,
+    /// The pending connects, each with the time at which it is abandoned.
+    connect_deadlines: Vec<(RequestId, Duration)>,
+    abandoned_ids: Vec<RequestId>,
 }
 
 impl Backoff {
+    /// Includes those that count from the sync before.
+    pub(super) fn count_backoffs(&self, state: &SyncState) -> u32 {
+        self.backoff_count + INHERITED_BACKOFF_COUNT * u32::from(state.options.follows_overload)
+    }
+
     /// Returns whether a first request for data may go to a machine that is no source, without a backoff. A relay
     /// that answers shows that the network is at work.
     pub(super) fn take_allowance(&mut self, relays: &Relays) -> bool {
@@ -63,14 +72,20 @@ impl Backoff {
         let tries_replica =
             ids.iter().any(has_untried_replica) && !std::mem::replace(&mut self.has_tried_replica, true);
         if !tries_replica {
-            let (now, limit) =
-                (state.now(), FIRST_LIMIT.saturating_mul(GROWTH_FACTOR.saturating_pow(self.backoff_count)));
+            let (now, limit) = (
+                state.now(),
+                FIRST_LIMIT.saturating_mul(GROWTH_FACTOR.saturating_pow(self.count_backoffs(state))),
+            );
             let is_starting = self.end_time.is_none();
-            // The connection that a new phone opens with its first backoff gets the time for its handshake.
-            let is_connecting = self.backoff_count == 0 && is_udp_untested(state);
+            // The connection that opens with the first backoff gets the time for its handshake.
+            let is_connecting =
+                self.count_backoffs(state) == 0 && get_connection_schedule(state, relays)[0].0 == 0;
             let start_time = now + state.table.get_retransmission_timeout() * u32::from(is_connecting);
             let end_time = *self.end_time.get_or_insert_with(|| {
-                start_time + limit.min(LONGEST_LIMIT).mul_f64(state.generator.random())
+                let limit = limit.min(LONGEST_LIMIT);
+                let spread =
+                    if state.evidence().claims().is_empty() { limit.min(LONGEST_SPREAD) } else { limit };
+                start_time + limit - spread.mul_f64(1.0 - state.generator.random::<f64>())
             });
             if is_starting && self.backoff_count > 1 && draw_further_peers(state) {
                 return now;
@@ -90,37 +105,57 @@ impl Backoff {
         compute_loss_time(state, id)
     }
 
-    /// A phone that may lack UDP starts sooner. A connection to an unreachable machine costs a node nothing, and is replaced.
-    fn open_connections(&self, state: &mut SyncState, ids: &[RequestId], relays: &Relays) {
-        let backoff_counts: &[u32] = match is_udp_untested(state) {
-            true => &[0, 2, SECOND_CONNECTION_BACKOFF_COUNT],
-            false if relays.has_only_failures() => {
-                &[CONNECTION_BACKOFF_COUNT - 1, SECOND_CONNECTION_BACKOFF_COUNT]
-            }
-            false => &[CONNECTION_BACKOFF_COUNT, SECOND_CONNECTION_BACKOFF_COUNT],
-        };
-        let limit = backoff_counts.iter().filter(|count| **count <= self.backoff_count).count();
+    /// A connection to an unreachable machine costs a node nothing, and is replaced.
+    fn open_connections(&mut self, state: &mut SyncState, ids: &[RequestId], relays: &Relays) {
+        let schedule = get_connection_schedule(state, relays);
+        let limit = schedule.partition_point(|(count, _)| *count <= self.count_backoffs(state));
         let (entries, has_ended) = (state.table.entries(), self.end_time <= Some(state.now()));
-        let used = ids.iter().map(|id| &entries[id]).filter(|entry| {
-            entry.has_connection() || (entry.failed_attempt_count > 0 && !entry.is_unreachable && !has_ended)
-        });
-        let count = limit.saturating_sub(used.count());
-        let mut idle_ids = ids.to_vec();
-        idle_ids.retain(|id| {
+        let is_used = |id: &RequestId| entries[id].has_connection() || self.abandoned_ids.contains(id);
+        let is_reset = |id: &RequestId| entries[id].failed_attempt_count > 0 && !entries[id].is_unreachable;
+        let used_count = ids.iter().filter(|id| is_used(id) || (is_reset(id) && !has_ended)).count();
+        let idle_ids = ids.iter().filter(|id| {
             entries[id].uses_datagrams
                 && !entries[id].has_connection()
-                && (has_ended || entries[id].failed_attempt_count == 0)
+                && (has_ended || (entries[id].failed_attempt_count == 0 && !is_used(id)))
         });
-        idle_ids.sort_by_key(|id| entries[id].failed_attempt_count);
-        idle_ids
-            .into_iter()
-            .take(count.min(1))
-            .for_each(|id| state.table.send(&mut state.verifier, id, Carrier::Stream));
+        if used_count < limit
+            && let Some(&id) = idle_ids.min_by_key(|id| (is_used(id), entries[id].failed_attempt_count))
+        {
+            let timeout =
+                Duration::from_millis(schedule[limit - 1].1).max(state.table.get_retransmission_timeout());
+            state.table.send(&mut state.verifier, id, Carrier::Stream);
+            self.connect_deadlines.push((id, state.now() + timeout));
+        }
+    }
+
+    pub(super) fn find_connect_deadline(&self) -> Duration {
+        self.connect_deadlines.iter().map(|(_, time)| *time).min().unwrap_or(Duration::MAX)
+    }
+
+    /// Ends each connect at its deadline, unless a quorum has made it part of a full attempt.
+    pub(super) fn abandon_connects(&mut self, state: &mut SyncState) {
+        let now = state.now();
+        for (id, _) in self.connect_deadlines.extract_if(.., |(_, time)| *time <= now) {
+            if !has_quorum(state) && state.table.abandon_connect(state.verifier.timeouts_mut(), id) {
+                self.abandoned_ids.push(id);
+            }
+        }
     }
 }
 
-fn is_udp_untested(state: &SyncState) -> bool {
-    !state.options.has_used_datagrams && !state.has_datagram_answer()
+/// Returns the backoff counts at which one connection is tried too, each with its connect timeout in milliseconds. A
+/// phone that may lack UDP starts sooner. The kernel repeats an unanswered SYN every second, so each
+/// timeout ends just before a repetition.
+fn get_connection_schedule(state: &SyncState, relays: &Relays) -> &'static [(u32, u64)] {
+    if state.options.follows_overload {
+        &[(5, 2900)]
+    } else if relays.has_only_failures() {
+        &[(2, 950), (5, 2900)]
+    } else if state.has_datagram_answer() || state.options.has_used_datagrams {
+        &[(3, 950), (5, 2900)]
+    } else {
+        &[(0, 1900), (2, 950), (5, 2900)]
+    }
 }
 
 /// Sends those of `ids` that have only been relayed so far, for as long as more machines have answered directly than

@@ -17,7 +17,7 @@ mod relays;
 
 use std::time::Duration;
 
-use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, PeerIndex, RequestId, TipIndex};
+use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, PeerIndex, RequestId, TipIndex, UndecidedReason};
 
 use self::{backoff::Backoff, probes::Probes, relays::Relays};
 use super::{
@@ -31,8 +31,12 @@ use crate::requests::{Carrier, Entry};
 const FAILED_REQUEST_COUNT: usize = 3;
 /// By this time, each peer has had one direct request. No relay brings the claim of one that is slower than its timeout.
 const DIRECT_REQUEST_TIME: Duration = Duration::from_secs(20);
+/// From this many backoffs on, a refusal suggests an overload.
+const OVERLOAD_BACKOFF_COUNT: u32 = 4;
 /// A node drops a datagram that has waited for this long.
 const NODE_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The most that slow peers add to the wait for a direct claim, before a source is asked for it.
+const CLAIM_SPREAD_ALLOWANCE: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub(super) struct RetryPolicy {
@@ -57,6 +61,7 @@ impl RetryPolicy {
     /// Sends what is due of the requests that `plan` needs. Returns the time at which more is due.
     pub(super) fn send_requests(&mut self, state: &mut SyncState, plan: &Plan) -> Duration {
         self.probes.send_probe(state);
+        self.backoff.abandon_connects(state);
         let needed = state.list_requests().filter_map(|(id, _, purpose)| match purpose {
             Purpose::Claim(_) => is_awaiting_claim(state, plan, id).then_some((id, None)),
             Purpose::Round { tip, .. } => plan.queries.contains_key(&tip).then_some((id, Some(tip))),
@@ -104,21 +109,32 @@ impl RetryPolicy {
                 deferred_ids.push(id);
             }
         }
-        match claim_ids.iter().find(|id| state.evidence().claims().is_empty() && is_in_flight(state, **id)) {
+        let wake_time = match claim_ids
+            .iter()
+            .find(|id| state.evidence().claims().is_empty() && is_in_flight(state, **id))
+        {
             Some(id) => wake_time.min(compute_loss_time(state, *id)),
             None => wake_time.min(self.backoff.send_request(state, &deferred_ids, &self.relays)),
-        }
+        };
+        wake_time.min(self.backoff.find_connect_deadline())
+    }
+
+    /// Returns whether the sync has backed off as often as only an overload or an outage causes.
+    pub(super) fn suggests_overload(&self, state: &SyncState) -> bool {
+        self.backoff.count_backoffs(state) >= OVERLOAD_BACKOFF_COUNT
     }
 
     /// Sends those of the unsent `claim_ids` that go directly to their peers, and not through a relay.
     fn send_first_requests(&mut self, state: &mut SyncState, claim_ids: &[RequestId]) {
-        let asks_all = state.options.direct_peer_count >= state.options.peer_count;
+        let direct_peer_count =
+            if state.options.follows_overload { 1 } else { state.options.direct_peer_count.max(1) };
+        let asks_all = direct_peer_count >= state.options.peer_count;
         // Until something is lost, further peers are asked like the first, so that no hostile source delays them.
         let is_healthy = asks_all && !self.has_loss && state.has_datagram_answer();
         let is_old =
             state.clock().run_time() >= DIRECT_REQUEST_TIME && self.relays.count_answering_sources() > 0;
         let count = match std::mem::replace(&mut self.has_started, true) {
-            false if !asks_all => state.options.direct_peer_count.max(1),
+            false if !asks_all => direct_peer_count,
             true if !is_healthy && !is_old => 0,
             _ => usize::MAX,
         };
@@ -154,13 +170,36 @@ fn classify_claim(state: &SyncState, plan: &Plan, entry: &Entry, is_omitted: boo
     // No relay can ask one particular machine.
     let is_further_machine = plan.awaited_machines.contains(&entry.endpoint)
         && (peer.has_answered() || entry.endpoint.replica > 0);
-    if needs_stream || ((has_attempt || is_omitted) && has_quorum(state)) {
+    if needs_stream || is_overload_unlikely(state) || ((has_attempt || is_omitted) && has_quorum(state)) {
         SendMode::FullAttempt
     } else if is_further_machine && !entry.is_sent() && has_quorum(state) {
         SendMode::Once
     } else {
         SendMode::Deferred
     }
+}
+
+/// Returns whether all claims are within one block of each other.
+fn is_undisputed(state: &SyncState) -> bool {
+    let evidence = state.evidence();
+    evidence.claims().windows(2).all(|pair| {
+        let [first, second] = [0, 1].map(|index| evidence.get_tip(pair[index].tip).block().height);
+        pair[0].tip == pair[1].tip || first.abs_diff(second) == 1
+    })
+}
+
+/// Returns how long before its retransmission timeout a missing claim is relayed, and the data requested. A busy node
+/// serves the newest request first, so a late claim has probably been dropped.
+pub(super) fn compute_relay_lead(state: &SyncState) -> Duration {
+    state.table.get_spread_allowance().saturating_sub(CLAIM_SPREAD_ALLOWANCE)
+        * u32::from(is_undisputed(state))
+}
+
+/// Returns whether an old sync lacks a quorum although over two fifths of the asked peers have answered directly.
+fn is_overload_unlikely(state: &SyncState) -> bool {
+    state.clock().run_time() >= DIRECT_REQUEST_TIME
+        && matches!(state.evidence().check_quorum(), Err(UndecidedReason::TooFewPeers { tried_count, .. })
+            if 5 * state.table.list_answering_machines().count() > 2 * tried_count)
 }
 
 fn has_quorum(state: &SyncState) -> bool {

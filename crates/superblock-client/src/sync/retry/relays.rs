@@ -6,15 +6,13 @@ use rand::seq::IteratorRandom;
 use superblock_verifier::{Endpoint, PeerIndex, RequestId};
 use superblock_wire::relay::MAXIMUM_RELAYED_PEERS;
 
-use super::{NODE_QUEUE_TIMEOUT, compute_loss_time};
+use super::{NODE_QUEUE_TIMEOUT, compute_loss_time, compute_relay_lead, is_undisputed};
 use crate::{requests::Carrier, sync::state::SyncState};
 
 /// The longest time for which a relay gathers requests.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest time for which it then waits for the claims.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(400);
-/// The most that slow peers add to the wait for a direct claim, before a source is asked for it.
-const CLAIM_SPREAD_ALLOWANCE: Duration = Duration::from_millis(50);
 /// The sources that are asked for a claim before its peer is asked directly.
 const OMISSION_LIMIT: usize = 2;
 /// With at most this many missing claims, the first omission suffices.
@@ -138,19 +136,15 @@ impl Relays {
         let entry = &state.table.entries()[&id];
         let pending = self.0.iter().filter(|relay| relay.state == RelayState::Pending && relay.contains(id));
         // While all claims agree, a delay is more probably due to load than to a hostile peer.
-        let is_undisputed = state.evidence().claims().windows(2).all(|pair| pair[0].tip == pair[1].tip);
-        let queue_delay = NODE_QUEUE_TIMEOUT * u32::from(is_undisputed && self.0.len() == 1);
+        let queue_delay = NODE_QUEUE_TIMEOUT.min(state.table.get_spread_allowance())
+            * u32::from(self.0.len() == 1 && is_undisputed(state));
         let hedge_times = pending.clone().map(|relay| {
             relay.sent_at + state.table.get_retransmission_timeout() + BATCH_INTERVAL + queue_delay
         });
         let is_relayable = state.evidence().peers()[entry.endpoint.peer].candidate.signing_key.is_some()
             && self.count_omissions(id) + pending.count() < OMISSION_LIMIT;
-        // A busy node serves the newest request first, so a late claim has probably been dropped.
-        let loss_time = match is_undisputed && entry.flight_count > 0 {
-            false => compute_loss_time(state, id),
-            true => compute_loss_time(state, id)
-                .saturating_sub(state.table.get_spread_allowance().saturating_sub(CLAIM_SPREAD_ALLOWANCE)),
-        };
+        let loss_time = compute_loss_time(state, id)
+            .saturating_sub(compute_relay_lead(state) * u32::from(entry.flight_count > 0));
         hedge_times.chain([loss_time]).max().filter(|_| is_relayable)
     }
 
