@@ -121,8 +121,8 @@ impl Backoff {
         if used_count < limit
             && let Some(&id) = idle_ids.min_by_key(|id| (is_used(id), entries[id].failed_attempt_count))
         {
-            let timeout =
-                Duration::from_millis(schedule[limit - 1].1).max(state.table.get_retransmission_timeout());
+            let timeout = Duration::from_millis(schedule[limit - 1].1)
+                .max(2 * state.verifier.timeouts().round_trip().unwrap_or_default());
             state.table.send(&mut state.verifier, id, Carrier::Stream);
             self.connect_deadlines.push((id, state.now() + timeout));
         }
@@ -143,18 +143,19 @@ impl Backoff {
     }
 }
 
-/// Returns the backoff counts at which one connection is tried too, each with its connect timeout in milliseconds. A
-/// phone that may lack UDP starts sooner. The kernel repeats an unanswered SYN every second, so each
-/// timeout ends just before a repetition.
+/// Returns the backoff counts at which one connection is tried too, each with its connect timeout in milliseconds. An
+/// unanswered connect repeats its SYN after 0.3, 1, 1.3 and 2 s, which soon outweighs all datagrams of a waiting phone.
 fn get_connection_schedule(state: &SyncState, relays: &Relays) -> &'static [(u32, u64)] {
     if state.options.follows_overload {
-        &[(5, 2900)]
+        &[(4, 250), (6, 1950)]
     } else if relays.has_only_failures() {
-        &[(2, 950), (5, 2900)]
-    } else if state.has_datagram_answer() || state.options.has_used_datagrams {
-        &[(3, 950), (5, 2900)]
+        &[(2, 950), (5, 950)]
+    } else if state.has_datagram_answer() {
+        &[(3, 950), (5, 950)]
+    } else if state.options.has_used_datagrams {
+        &[(3, 950), (6, 950)]
     } else {
-        &[(0, 1900), (2, 950), (5, 2900)]
+        &[(0, 1950), (2, 950), (5, 2950)]
     }
 }
 

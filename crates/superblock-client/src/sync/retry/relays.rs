@@ -46,6 +46,11 @@ impl Relay {
     }
 }
 
+fn has_most_direct_answers(state: &SyncState) -> bool {
+    state.table.list_datagram_sources().count() + FEW_CLAIMS_COUNT
+        >= state.options.peer_count.min(state.evidence().peers().len())
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Relays(Vec<Relay>);
 
@@ -86,8 +91,7 @@ impl Relays {
             self.0.iter().filter(|relay| relay.state == RelayState::Failed && relay.contains(id)).count();
         let lacks_relays = failure_count >= OMISSION_LIMIT
             && missing_count <= FEW_CLAIMS_COUNT
-            && state.table.list_datagram_sources().count() + FEW_CLAIMS_COUNT
-                >= state.options.peer_count.min(state.evidence().peers().len());
+            && has_most_direct_answers(state);
         lacks_relays
             || omission_count >= OMISSION_LIMIT
             || (omission_count > 0 && (missing_count <= FEW_CLAIMS_COUNT || !self.is_pending(state, peer)))
@@ -136,8 +140,10 @@ impl Relays {
         let entry = &state.table.entries()[&id];
         let pending = self.0.iter().filter(|relay| relay.state == RelayState::Pending && relay.contains(id));
         // While all claims agree, a delay is more probably due to load than to a hostile peer.
-        let queue_delay = NODE_QUEUE_TIMEOUT.min(state.table.get_spread_allowance())
-            * u32::from(self.0.len() == 1 && is_undisputed(state));
+        let queue_delay =
+            if has_most_direct_answers(state) { state.table.get_spread_allowance() } else { Duration::MAX };
+        let queue_delay =
+            queue_delay.min(NODE_QUEUE_TIMEOUT) * u32::from(self.0.len() == 1 && is_undisputed(state));
         let hedge_times = pending.clone().map(|relay| {
             relay.sent_at + state.table.get_retransmission_timeout() + BATCH_INTERVAL + queue_delay
         });
