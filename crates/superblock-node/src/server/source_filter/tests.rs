@@ -93,6 +93,16 @@ fn a_starved_node_limits_all_accepts_while_more_sources_wait_than_its_filter_hol
     assert_eq!(count_accepts(&[1; 1000], SOURCE_LIMIT + 1).iter().sum::<u64>(), 20);
 }
 
+#[test]
+fn a_starved_node_accepts_a_tenth_as_much_while_claim_requests_overload_it() {
+    let source = IpAddr::from([10, 0, 0, 1]);
+    let probabilities = [false, true].map(|is_udp_overloaded| {
+        let counts = IntervalCounts { accepts: [(source, 64)].into(), is_udp_overloaded, ..create_counts() };
+        SourceFilter::new(PacketKind::Syn).compute_next(&counts).get_probability(source)
+    });
+    assert_eq!(probabilities, [20.0 / 64.0, 2.0 / 64.0]);
+}
+
 #[cfg(target_os = "linux")]
 mod kernel {
     use std::{

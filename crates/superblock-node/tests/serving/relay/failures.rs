@@ -64,9 +64,9 @@ async fn only_a_claim_of_an_adjacent_block_is_requested_again_and_not_for_ever()
     let tip_height = fetch_height().await;
     for (depth, expected_depth) in [(1, 0), (2, 2)] {
         machine.set_reaction(Reaction::ClaimAncestor(depth));
-        let nonce_count = machine.list_distinct_nonces().len();
+        let nonce_count = machine.state.lock().received_nonces.len();
         let catch_up = async {
-            wait_until(async || machine.list_distinct_nonces().len() > nonce_count + 1).await;
+            wait_until(async || machine.state.lock().received_nonces.len() > nonce_count + 1).await;
             machine.set_reaction(Reaction::Answer);
             std::future::pending().await
         };
