@@ -153,7 +153,7 @@ fn get_connection_schedule(state: &SyncState, relays: &Relays) -> &'static [(u32
     } else if state.has_datagram_answer() {
         &[(3, 950), (5, 950)]
     } else if state.options.has_used_datagrams {
-        &[(3, 950), (6, 950)]
+        &[(3, 950), (4, 950)]
     } else {
         &[(0, 1950), (2, 950), (5, 2950)]
     }
