@@ -37,9 +37,23 @@ Blocks until 60 payments of 2 KB were mined, on 24 nodes that one address floode
 - **Only two blocks are announced, and again after each block.** That bounds a flood's traffic and repeats what a full peer refused.
 - **The pool file keeps its format** and is written by rank, so it holds no address.
 
+## Floods from many prefixes
+
+A miner gives each peer the share of one source: about 9 transactions of a block, beside 100 flooding prefixes. The first transactions of those prefixes filled the
+best class of each peer's queue, so mostly the payments that were sent to the miner itself were quick. A node now announces a source's transactions with a
+class that grows with its backlog, up to 8 transactions. Blocks until 100 payments were mined, one run each:
+
+| flood | before | after |
+|---|---|---|
+| wallets in 100 prefixes | 42, 29, 15, 7, 4, 2, 1 | 98, 2 |
+| unlisted nodes in 32 prefixes | 49, 29, 15, 5, 1, 1 | 94, 6 |
+
+We rejected two options on paper. The same rule for a miner's own sources could starve a busy NAT. A larger share for peers still leaves 2,400 first transactions
+for 1,024 positions. A flood that keeps only one transaction per address and node avoids the rule, and cannot be told from phones. It was not measured.
+
 ## Limits
 
-On 24 nodes, one run each:
+On 24 nodes, one run each, before the rule above:
 
 | flood | payments | blocks 1, 2, ... |
 |---|---|---|

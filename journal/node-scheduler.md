@@ -61,13 +61,33 @@ A paused node used to answer the requests in its socket as ready. A lease alone 
 node has read its peers' announcements. An expired lease is therefore a fault for one second. A node that runs, but does not get the
 blocks that its seeds announce, is still ended by `behind_peers` after 5 s, and a silent partition by the peer timeout of 10 s.
 
-## Paced accepts undo the fairness
+## Floods on a shared core
 
-The floods were measured before a starved node began to [pace its accepts](relay-load.md) at 100 a second. Repeated afterwards, at the default priority with a load average of 100 on 32 cores,
-133 figures missed their limits, and `confirm` or `send` failed under dozens of floods. Most of those rows held few connections, so the likely cause is the pacing: the kernel's backlog is one queue, and a flood fills it.
-Floods of relay requests by UDP made syncs fail too. Pacing has to be per source. Before that pacing and the longer turns, 20 one-core provers collapsed at 18,000 syncs a second, so a change needs both measurements.
+**Problem.** At the default priority, with a load average of 100 on 32 cores, 133 figures missed their limits. Even at a raised priority, one address that
+flooded relay requests by UDP made other phones' syncs fail, though only in a whole run.
 
-## An open fault: floods of relay requests
+**Wrong guesses.** We blamed the kernel filter's threshold, and then state left by earlier floods. On an idle core the same sequence of floods passed. The
+fault needs a backlog of relayed answers, which either a shared core or a slow listed peer causes. The benchmark now has both: a peer that pauses for 350 ms,
+and `--busy-threads`. It also counts failed calls and wrong tips separately, which showed that **phones had adopted the fork**.
 
-In a whole run, one address that floods relay requests by UDP makes other phones' syncs fail, even at a raised priority. With `--kinds udp-relay` alone, their p99 is 0.74 s, so the state that earlier
-floods leave probably matters. The first guess was the kernel filter's threshold, which was removed after a run of that one kind without a control. Both results are the same with and without it, so it was restored.
+Each row is one run with 3 busy threads on the node's core, and includes the rows above it. A cell has the failed calls and wrong tips among 300, or else
+the p99 of `confirm` in seconds. The number of addresses follows each kind.
+
+| change | `udp-relay`, 1 | `udp-opening`, 100 | `handshake`, 100 | `argument`, 100, on 18,000 connections |
+|---|---|---|---|---|
+| none (`c176e69`) | 62, 19 | 105, 13 | 41, 0 | 175, 0 |
+| Relayed answers are jobs of their source. The filter samples SYNs, and at most doubles a probability per interval. Accepts pause only for over 256 sources. | 1.29 | 2.59 | 2.17 | 4, 0 |
+| The filter counts queued instead of expired datagrams, and adapts early when the socket fills. A turn drains the listen backlog. (`35aadff`) | 1.29 | 2.24 | 3.69 | 3.85 |
+| Busy sources share 100 accepts a second through the filter. Accepts never pause, and the backlog is 1,024. (`e98f675`) | 1.38 | 2.54 | 1.32 | 1.32 |
+
+The changes of one row were not measured separately. With only the slow peer, `udp-relay` put `confirm` at 2.33 s before them, and 1.17 s after.
+
+- **A short backlog is not fair.** It is one queue, so one address fills it whenever accepts are limited. Without any limit, separate provers verified 68% of
+  22,000 syncs/s instead of all, because most of a connection's cost is the kernel's. The limit therefore moved into the filter, where it has a source.
+- **A flood grows by addresses.** A trace showed that each new address overflowed the socket for the 500 ms until its datagrams expired, for 4 s in all.
+- **Claims need their own probability.** In `starved-request-flood`, all phones share one address, whose audits exceed its share. With one probability per
+  source, the kernel dropped its claim requests too, and 844 of 1,463 phones adopted the fork. With two (`2593959`), none did, and 545 refused.
+- Two more were found by reading: invalid datagrams were never sampled, and a flood of joins displaced another node's connection before its `Hello` arrived.
+
+**Cost.** 500 phones a second overload a quarter of a core even without a flood. Of 5,000 behind one address, 599 failed before and 1,400 to 1,900 now, because the
+accept limit holds more strictly. From 5,000 addresses, 433 failed before, and 340 to 1,800 now.
