@@ -43,6 +43,7 @@ tests:
       - { series: 'superblock_refused_connections_total{instance="tcp",reason="overload"}', values: 0+600x40 }
       - { series: 'superblock_kernel_dropped_datagrams_total{instance="kernel"}', values: 0+600x40 }
       - { series: 'superblock_problem_reports_total{instance="paused",code="chain_stalled"}', values: 0x30 1x10 }
+      - { series: 'superblock_kernel_dropped_connections_total{instance="backlog"}', values: 0+600x40 }
       - { series: 'superblock_disk_waits_total{instance="disk"}', values: 0+600x40 }
       - { series: 'superblock_unsegmented_replies_total{instance="route"}', values: 0+9000x40 }
       - { series: 'superblock_pool_shared_bytes{instance="pool"}', values: 95x40 }
@@ -83,3 +84,4 @@ tests:
           - { labels: '{alertname="SuperblockOldPeerList",instance="old"}', value: 1 }
           - { labels: '{alertname="SuperblockBansPeers",instance="bans"}', value: 1 }
           - { labels: '{alertname="SuperblockDeepReorg",instance="reorg"}', value: 1 }
+          - { labels: '{alertname="SuperblockOverloaded",instance="backlog"}', value: 1 }

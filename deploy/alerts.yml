@@ -64,6 +64,7 @@ groups:
         expr: >
           sum without (outcome) (rate(superblock_datagrams_total{outcome="dropped"}[5m])) > 1
           or rate(superblock_kernel_dropped_datagrams_total[5m]) > 1
+          or rate(superblock_kernel_dropped_connections_total[5m]) > 1
           or sum without (reason) (rate(superblock_refused_connections_total{reason=~"overload|evicted"}[5m])) > 1
         for: 10m
         labels: { severity: warning }

@@ -59,11 +59,12 @@ pub(super) enum Event {
     UnknownTip,
     UnsegmentedReply,
     DiskWait,
-    KernelDrop,
+    DroppedDatagram,
+    DroppedSyn,
 }
 
 /// The name and help of each counter, in the order of the variants of [`Event`].
-const EVENT_DESCRIPTIONS: [(&str, &str); 9] = [
+const EVENT_DESCRIPTIONS: [(&str, &str); 10] = [
     ("datagram_reply_bytes", "Bytes of sent datagrams"),
     ("claim_signatures", "Signed batches of claims"),
     ("missing_stripes", "Claims that were sent without the requested stripe"),
@@ -73,6 +74,7 @@ const EVENT_DESCRIPTIONS: [(&str, &str); 9] = [
     ("unsegmented_replies", "Replies that the kernel accepted only without segmentation offload"),
     ("disk_waits", "Long turns of the scheduler with a major page fault"),
     ("kernel_dropped_datagrams", "Datagrams that the full receive buffer or the flood filter dropped"),
+    ("kernel_dropped_connections", "Connection attempts that the full backlog or the flood filter dropped"),
 ];
 
 fn get_request_label(request: &Request) -> &'static str {
@@ -252,7 +254,8 @@ impl ServerMetrics {
         let count_datagrams = |outcome: DatagramOutcome| self.0.datagram_counters[outcome as usize].get();
         RequestCounts {
             client_count: self.0.clients.client_count.get(),
-            kernel_drop_count: self.0.event_counters[Event::KernelDrop as usize].get(),
+            kernel_drop_count: self.0.event_counters[Event::DroppedDatagram as usize].get()
+                + self.0.event_counters[Event::DroppedSyn as usize].get(),
             claim_count: count_datagrams(DatagramOutcome::Claim),
             relay_count: count_datagrams(DatagramOutcome::Relay),
             data_count: count_datagrams(DatagramOutcome::Data)

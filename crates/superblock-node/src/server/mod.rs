@@ -147,8 +147,12 @@ fn spawn_tasks(
     core_count: usize,
 ) -> std::io::Result<JoinSet<()>> {
     let directory_task = relay::maintain_directory(server.clone());
-    let monitor_task = monitor::monitor_server(server.clone(), sockets.datagram_socket.clone_descriptor()?);
     let listener_descriptor = sockets.listener.as_fd().try_clone_to_owned()?;
+    let monitor_task = monitor::monitor_server(
+        server.clone(),
+        sockets.datagram_socket.clone_descriptor()?,
+        listener_descriptor.try_clone()?,
+    );
     let filter_task = source_filter::shed_load(
         server.clone(),
         sockets.datagram_socket.clone_descriptor()?,

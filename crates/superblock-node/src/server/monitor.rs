@@ -28,7 +28,7 @@ impl ListStatus {
     }
 }
 
-/// Returns the wrapping count of datagrams that a full receive buffer or the filter of `socket` dropped.
+/// Returns the wrapping count of packets that the full buffer, the full backlog or the filter of `socket` dropped.
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "SO_MEMINFO has no safe wrapper")]
 fn read_drop_count(socket: &OwnedFd) -> Option<u32> {
@@ -50,16 +50,52 @@ fn read_drop_count(_: &OwnedFd) -> Option<u32> {
     None
 }
 
-/// Runs on the server's threads. `socket` is the clients' UDP socket.
-pub(super) async fn monitor_server(server: Arc<Server>, socket: OwnedFd) {
-    let (operation, mut drop_count) = (server.node.progress().proof_server.begin_operation(), 0);
+struct DropCounter {
+    socket: OwnedFd,
+    total_count: u32,
+}
+
+impl DropCounter {
+    /// Returns the drops since the last call.
+    fn take_count(&mut self) -> usize {
+        let total_count = read_drop_count(&self.socket).unwrap_or(self.total_count);
+        total_count.wrapping_sub(std::mem::replace(&mut self.total_count, total_count)) as usize
+    }
+}
+
+/// Runs on the server's threads.
+pub(super) async fn monitor_server(server: Arc<Server>, datagram_socket: OwnedFd, listener: OwnedFd) {
+    let operation = server.node.progress().proof_server.begin_operation();
+    let [mut datagram_drops, mut listener_drops] =
+        [datagram_socket, listener].map(|socket| DropCounter { socket, total_count: 0 });
     loop {
         tokio::time::sleep(MONITOR_INTERVAL).await;
         operation.record_progress();
-        let previous_count = drop_count;
-        drop_count = read_drop_count(&socket).unwrap_or(drop_count);
-        server.metrics.record_events(Event::KernelDrop, drop_count.wrapping_sub(previous_count) as usize);
+        server.metrics.record_events(Event::DroppedDatagram, datagram_drops.take_count());
+        // A listener also counts stray resets, which every wallet sends.
+        let is_limited = server.socket_load.take_listener_limit();
+        server
+            .metrics
+            .record_events(Event::DroppedSyn, listener_drops.take_count() * usize::from(is_limited));
         server.metrics.clients().remove_expired(Instant::now());
         server.metrics.record_list_status(server.relay.get_list_status(server.key_pair.public_key()));
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn a_connection_attempt_beyond_the_backlog_is_counted_once() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        socket2::SockRef::from(&listener).listen(1).unwrap();
+        let (address, mut drops) =
+            (listener.local_addr().unwrap(), DropCounter { socket: listener.into(), total_count: 0 });
+        assert!((0..10).any(|_| TcpStream::connect_timeout(&address, Duration::from_millis(200)).is_err()));
+        assert!(drops.take_count() > 0);
+        assert_eq!(drops.take_count(), 0);
     }
 }

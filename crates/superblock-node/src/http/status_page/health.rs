@@ -99,7 +99,7 @@ impl Health {
         );
         if kernel_count > 0 {
             message += &format!(
-                " The kernel dropped {} of those: the UDP receive buffer was full, or a flood was filtered.",
+                " The kernel dropped {} of those: a socket's queue was full, or a flood was filtered.",
                 format_count(kernel_count)
             );
         }

@@ -13,7 +13,10 @@ use std::{
     io,
     net::IpAddr,
     os::fd::OwnedFd,
-    sync::{Arc, Once},
+    sync::{
+        Arc, Once,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -34,6 +37,7 @@ pub(super) struct SocketLoad {
     full_reads: Notify,
     /// By [`PacketKind`], the invalid datagrams and the accepted connections.
     packet_counts: [Mutex<HashMap<IpAddr, u64>>; 3],
+    was_listener_limited: AtomicBool,
 }
 
 impl SocketLoad {
@@ -54,6 +58,11 @@ impl SocketLoad {
 
     fn record_packet(&self, kind: PacketKind, source: IpAddr) {
         *self.packet_counts[kind as usize].lock().entry(source).or_default() += 1;
+    }
+
+    /// Returns whether the listener has had a filter, or the server was starved, since the last call.
+    pub(super) fn take_listener_limit(&self) -> bool {
+        self.was_listener_limited.swap(false, Relaxed)
     }
 
     async fn wait_for_full_reads(&self) {
@@ -94,6 +103,8 @@ pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, lis
         let tcp_counts =
             IntervalCounts { is_udp_overloaded, ..take_counts(Class::Handshake, PacketKind::Syn) };
         update_socket(&listener, &mut tcp_filters, &[tcp_counts]);
+        let is_limited = tcp_filters[0].is_active() || starvation.is_starved(now);
+        socket_load.was_listener_limited.fetch_or(is_limited, Relaxed);
     }
 }
 
