@@ -64,12 +64,6 @@ impl Node {
         let (directory, consensus) = (config.data_directory.clone(), config.network.consensus.clone());
         let store =
             run_blocking(move || Store::open(directory, &consensus)).await.map_err(NodeError::Open)?;
-        let mut sockets = ServerSockets::bind(config.listen_address)
-            .map_err(|cause| NodeError::Listen { address: config.listen_address, cause })?;
-        sockets.source_ip = config.peers.source_ip;
-        let listen_address = sockets.address();
-        let (http_listener, http_address) = config.http_address.map(bind_socket).transpose()?.unzip();
-
         let key = config.key_pair.public_key();
         let tip = store.view().read_tip().unwrap_or(*config.network.consensus.genesis()).to_reference();
         NodeEvent::Started { key, state: TipState { tip, is_ready: false } }.log();
@@ -82,6 +76,13 @@ impl Node {
         let pool_file = PoolFile::new(&config.data_directory);
         pool_file.restore_pool(chain.handle.pool());
         chain.remove_confirmed_transactions();
+
+        // A completed connect restarts a client's timer, so the node listens only once it can answer.
+        let mut sockets = ServerSockets::bind(config.listen_address)
+            .map_err(|cause| NodeError::Listen { address: config.listen_address, cause })?;
+        sockets.source_ip = config.peers.source_ip;
+        let listen_address = sockets.address();
+        let (http_listener, http_address) = config.http_address.map(bind_socket).transpose()?.unzip();
         let context = Arc::new(SyncContext::new(chain.clone(), &config));
         let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
         tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));
