@@ -35,6 +35,8 @@ The same review confirmed six more faults, each with a failing test. The first f
 | The time of an earlier flood was refunded into a restarted timer. | A restart discards it. |
 
 The random policy also named a peer to a relay whose signing key was unknown, so its claim arrived and could not be verified. The verifier now omits such peers.
+In two more syncs it sent one relay request by both carriers, and only the second answer, which the client drops, had the honest claim. The table now sends a relay
+request once. The real policy made neither mistake, but nothing trusted had prevented them.
 
 ## Delays
 

@@ -252,6 +252,10 @@ impl RequestTable {
     /// Transmits what is unanswered of `id`, unless it has a connection already or cannot use `carrier`.
     pub(crate) fn send(&mut self, protocol: &mut impl Protocol, id: RequestId, carrier: Carrier) {
         match (self.entries.get(&id), carrier) {
+            // A second answer could hold other claims, and would arrive after the request has ended.
+            (Some(entry), _)
+                if entry.is_sent()
+                    && entry.bodies.values().any(|(part, _)| matches!(part, Part::Relay(_))) => {}
             (Some(entry), Carrier::Datagram) if entry.uses_datagrams => {
                 self.send_flight(protocol.timeouts_mut(), id);
                 protocol.timeouts_mut().record_datagram(id);

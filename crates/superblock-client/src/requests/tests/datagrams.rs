@@ -210,3 +210,17 @@ fn a_send_error_moves_only_the_sent_requests_of_its_machine_to_noise() {
     assert_eq!(ids.map(|id| driver.get_entry(id).uses_datagrams), [false, true, true]);
     assert_moved_to_noise(&mut driver, ids[0]);
 }
+
+#[test]
+fn a_relay_request_is_sent_only_once() {
+    for first_carrier in [Carrier::Datagram, Carrier::Stream] {
+        let mut driver = Driver::new();
+        let id = driver
+            .open_data_request(MACHINE, &[Part::Relay(RelayRequest { nonce: NONCE, peers: Vec::new() })]);
+        let are_sent = [first_carrier, Carrier::Datagram, Carrier::Stream].map(|carrier| {
+            driver.table.send(&mut driver.protocol, id, carrier);
+            !driver.drain_actions().is_empty()
+        });
+        assert_eq!(are_sent, [true, false, false], "{first_carrier:?}");
+    }
+}
