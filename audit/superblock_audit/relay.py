@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import socket
+import struct
 import time
 from contextlib import AsyncExitStack, closing, suppress
 from dataclasses import dataclass
@@ -17,6 +18,8 @@ RELAY_REQUEST = 0x14
 CLAIM_REPLY = 0x91
 DATA_REPLY = 0x92
 MAXIMUM_CLAIM_BYTES = 202
+# The field `tcpi_last_data_sent` of Linux's `struct tcp_info`, in milliseconds.
+LAST_DATA_SENT = struct.Struct("44xI")
 
 
 @dataclass(frozen=True)
@@ -38,6 +41,12 @@ def bind_sockets() -> tuple[socket.socket, socket.socket]:
             return listener, datagram_socket
         listener.close()
         datagram_socket.close()
+
+
+def read_connect_time(writer: asyncio.StreamWriter) -> float:
+    """Returns when the kernel accepted a stream on which nothing was written. A busy relay learns of it later."""
+    information = writer.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, LAST_DATA_SENT.size)
+    return time.time() - float(LAST_DATA_SENT.unpack(information)[0]) / 1000
 
 
 class Relay:
@@ -133,7 +142,7 @@ class Relay:
 
     async def _forward_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         request_time, is_closed_by_wallet, channel = time.time(), False, next(self._stream_numbers)
-        self._record_packet("request", channel)
+        self._packets.append((read_connect_time(writer), "request", 0, channel))
 
         async def forward_requests(node_writer: asyncio.StreamWriter) -> None:
             nonlocal request_time, is_closed_by_wallet
