@@ -136,7 +136,7 @@ impl AdoptionCheck {
 impl Adoption<'_> {
     /// Compares the adopted tip with every honest peer, and counts its support where it needs any.
     pub fn check_promises(&self) -> AdoptionCheck {
-        let mut verdict = AdoptionCheck::default();
+        let mut adoption_check = AdoptionCheck::default();
         let (mut overruled_tips, mut stall_time) = (Vec::new(), None);
         for (peer_index, peer) in self.peers.iter().enumerate().filter(|(_, peer)| peer.is_honest) {
             // One machine answers for the others only if its chain contains the adopted tip. That tip could be
@@ -151,7 +151,7 @@ impl Adoption<'_> {
             for (tip, has_arrived) in tips.chain(unheard_tips.map(|tip| (*tip, false))) {
                 match self.has_work_of(&tip) {
                     Some(true) => {}
-                    None => verdict.has_unknown_ancestry = true,
+                    None => adoption_check.has_unknown_ancestry = true,
                     Some(false) => heavier_tips.push(HeavierTip {
                         peer_index,
                         tip,
@@ -168,12 +168,12 @@ impl Adoption<'_> {
             }
             let heaviest =
                 heavier_tips.into_iter().max_by_key(|heavier| (heavier.has_arrived, heavier.tip.work));
-            verdict.heavier_tips.extend(heaviest);
+            adoption_check.heavier_tips.extend(heaviest);
         }
-        verdict.overruling_support = stall_time.map(|time| self.count_support(&overruled_tips, time));
-        verdict.skipping_support =
+        adoption_check.overruling_support = stall_time.map(|time| self.count_support(&overruled_tips, time));
+        adoption_check.skipping_support =
             (self.skipped_peer_count > 0).then(|| self.count_support(&[], Duration::ZERO));
-        verdict
+        adoption_check
     }
 
     /// Returns whether the adopted tip has the work of `honest_tip`, or is its ancestor at most k deep.

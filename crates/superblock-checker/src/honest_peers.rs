@@ -71,15 +71,15 @@ impl SyncChecker<'_> {
             minimum_stall_delay: ROUND_TIMEOUT - TIMER_TOLERANCE,
             is_ancestor: &|block, tip| self.tree.is_on_chain((block.height, block.hash), tip),
         };
-        let verdict = adoption.check_promises();
+        let adoption_check = adoption.check_promises();
         let describe_tip =
             |heavier: &HeavierTip| recorded.describe_heavier_tip(indexes[heavier.peer_index], heavier);
         let has_traffic = !sync.contacts.is_empty();
         self.results.record_check(
             Promise::NoLighterTip,
-            verdict.keeps_first_promise().filter(|_| has_traffic),
+            adoption_check.keeps_first_promise().filter(|_| has_traffic),
             || {
-                verdict
+                adoption_check
                     .heavier_tips
                     .iter()
                     .find(|heavier| heavier.is_timely)
@@ -87,13 +87,18 @@ impl SyncChecker<'_> {
                     .unwrap_or_default()
             },
         );
-        let arrived_tips = || verdict.heavier_tips.iter().filter(|heavier| heavier.has_arrived);
-        self.results.record_check(Promise::LighterForkNeedsSupport, verdict.keeps_second_promise(), || {
-            let Support { supporter_count, sample_size, .. } = verdict.overruling_support.unwrap_or_default();
-            let adoption = arrived_tips().next().map(describe_tip).unwrap_or_default();
-            format!("{adoption}; only {supporter_count} of {sample_size} peers gave fresh support")
-        });
-        sync_check.lighter_adoption = verdict.overruling_support.map(|support| LighterAdoption {
+        let arrived_tips = || adoption_check.heavier_tips.iter().filter(|heavier| heavier.has_arrived);
+        self.results.record_check(
+            Promise::LighterForkNeedsSupport,
+            adoption_check.keeps_second_promise(),
+            || {
+                let Support { supporter_count, sample_size, .. } =
+                    adoption_check.overruling_support.unwrap_or_default();
+                let adoption = arrived_tips().next().map(describe_tip).unwrap_or_default();
+                format!("{adoption}; only {supporter_count} of {sample_size} peers gave fresh support")
+            },
+        );
+        sync_check.lighter_adoption = adoption_check.overruling_support.map(|support| LighterAdoption {
             group: sync.group.clone(),
             start_us: sync.start_us,
             tip: *tip,
@@ -132,7 +137,7 @@ impl SyncChecker<'_> {
         let contact = sync.contacts.iter().find(|contact| contact.peer == index);
         let (mut claims, outcome) = (recorded.list_claims(index), recorded.get_outcome(index));
         if !self.evidence.nodes.contains_key(node) {
-            // Without a node's log, only the client's own judgement says that a claim was sound.
+            // Without a node's log, only the client's own report says that a claim was sound.
             let is_accepted = matches!(
                 outcome,
                 Some(PeerOutcome::Agreed | PeerOutcome::Ahead | PeerOutcome::Behind | PeerOutcome::Lighter)

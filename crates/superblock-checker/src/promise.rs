@@ -45,7 +45,7 @@ pub enum Promise {
 /// The checks of one promise.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct PromiseResult {
-    /// The checks that reached a verdict.
+    /// The checks that reached a result.
     pub check_count: u64,
     /// The checks for which the history lacks evidence.
     pub unchecked_count: u64,

@@ -8,7 +8,7 @@ use superblock_testkit::table::format_plain_table;
 
 use super::{CallSummary, NodeSummary, PromiseResults, SyncSummary};
 
-/// The verdict and the figures of a run.
+/// The result and the figures of a run.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     /// The violations of all promises.

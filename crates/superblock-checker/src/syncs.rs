@@ -102,9 +102,9 @@ impl<'a> SyncChecker<'a> {
         };
         let mut is_confirmed = Some(false);
         if claims().any(|reply| reply.tip == *tip) {
-            for verdict in claims().filter(|reply| reply.is_ready).map(confirm_tip) {
-                if verdict != Some(false) && is_confirmed != Some(true) {
-                    is_confirmed = verdict;
+            for adoption_check in claims().filter(|reply| reply.is_ready).map(confirm_tip) {
+                if adoption_check != Some(false) && is_confirmed != Some(true) {
+                    is_confirmed = adoption_check;
                 }
             }
         }

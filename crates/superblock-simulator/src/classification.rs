@@ -134,23 +134,23 @@ impl SyncPlan {
         let awaited = self.list_awaited_peers(record);
         let is_heavier = |tip: &BlockReference| adoption.has_work_of(tip) != Some(true);
         let peers = Vec::from_iter(awaited.iter().map(|peer| self.describe_peer(record, *peer, is_heavier)));
-        let verdict = Adoption { peers: &peers, ..adoption }.check_promises();
+        let adoption_check = Adoption { peers: &peers, ..adoption }.check_promises();
         let stored_work = self.setup.stored.as_ref().map_or(0, |stored| stored.shown_work);
-        let is_any_answering = verdict.heavier_tips.iter().any(|heavier| {
+        let is_any_answering = adoption_check.heavier_tips.iter().any(|heavier| {
             record.peers[awaited[heavier.peer_index]].measure_longest_wait(RETRY_INTERVAL) + RETRY_INTERVAL
                 < ROUND_TIMEOUT
         });
         let mut honest_machines =
             self.roles.iter().filter(|role| role.is_honest()).flat_map(PeerRole::list_machines);
-        if verdict.keeps_first_promise() != Some(true) || adopted.facts.real_work < stored_work {
+        if adoption_check.keeps_first_promise() != Some(true) || adopted.facts.real_work < stored_work {
             Classification::WrongTip
-        } else if verdict.keeps_second_promise() != Some(true) {
+        } else if adoption_check.keeps_second_promise() != Some(true) {
             Classification::UnsupportedTip
         } else if is_any_answering {
             Classification::EarlyOverruling
-        } else if verdict.keeps_skipping_rule() != Some(true) {
+        } else if adoption_check.keeps_skipping_rule() != Some(true) {
             Classification::UnsupportedSkip
-        } else if !verdict.heavier_tips.is_empty() {
+        } else if !adoption_check.heavier_tips.is_empty() {
             Classification::OverruledClaim
         } else if peers.iter().any(|peer| peer.is_honest && peer.is_timely) {
             Classification::LaggingReplica

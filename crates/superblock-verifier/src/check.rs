@@ -32,7 +32,7 @@ pub enum Missing {
     Quorum(UndecidedReason),
 }
 
-fn require(is_met: bool, missing: Missing) -> Result<(), Missing> {
+fn require_condition(is_met: bool, missing: Missing) -> Result<(), Missing> {
     is_met.then_some(()).ok_or(missing)
 }
 
@@ -43,14 +43,14 @@ impl Evidence {
     /// probability `2^-security_bits`, unless it is a recent ancestor of that claim or the claim was overruled.
     pub fn check_adoption(&self, winner: TipIndex, unix_time: u64) -> Result<VerifiedChain, Missing> {
         let tip = self.get_tip(winner);
-        require(!self.is_over_budget, Missing::Eligibility(UndecidedReason::HeaderBudget))?;
+        require_condition(!self.is_over_budget, Missing::Eligibility(UndecidedReason::HeaderBudget))?;
         self.check_floor(winner).map_err(Missing::Eligibility)?;
         let is_claimed = self.list_claims(winner).next().is_some();
         let proof =
             tip.proof().filter(|_| is_claimed && !self.lacks_ancestry(winner)).ok_or(Missing::Proof)?;
         let mut requirements =
             self.find_stored_requirement(winner).into_iter().chain(self.find_sparse_requirement(proof));
-        require(
+        require_condition(
             tip.unanswered_points.is_empty()
                 && requirements.all(|requirement| self.meets_requirement(winner, &requirement)),
             Missing::Audit,
@@ -78,7 +78,7 @@ impl Evidence {
         if needs_support && !self.count_support(winner, &unserved, fresh_from).is_quorum(&self.policy) {
             return Err(Missing::Support { unserved, fresh_from });
         }
-        require(
+        require_condition(
             self.list_awaited_machines(Some(winner)).next().is_none()
                 && self.count_missing_peers(|_| true) == 0,
             Missing::Claims,
@@ -183,12 +183,12 @@ impl Evidence {
             (winner.find_common_header(proof).to_reference(), compute_recent_difficulty(consensus, winner));
         let points = Vec::from_iter(tip.samples.list_points_after(fork_point.work));
         let unanswered_count = tip.unanswered_points.iter().filter(|point| points.contains(point)).count();
-        let is_credible = proof.compute_fork_level(fork_point.height) == 0
+        let is_score_supported = proof.compute_fork_level(fork_point.height) == 0
             || points.len() >= FORK_SAMPLE_COUNT + unanswered_count;
         let headers = proof.get_headers_after(fork_point.height);
         let score =
             compute_limited_score(consensus, headers, tip.block.work - fork_point.work, 2 * difficulty);
-        is_credible
+        is_score_supported
             && fork_point.work + score.get_capped_weight()
                 > winner.tip().header.work + difficulty * Work::from(consensus.suffix_length()) / 2
     }

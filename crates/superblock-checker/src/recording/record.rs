@@ -128,7 +128,7 @@ pub enum SyncResult {
 pub struct PeerRecord {
     /// The index in [`LoadRecord::peers`].
     pub peer: usize,
-    /// The client's judgement.
+    /// The client's classification.
     pub outcome: PeerOutcome,
     /// What was wrong with a wrong reply.
     #[serde(default, skip_serializing_if = "Option::is_none")]

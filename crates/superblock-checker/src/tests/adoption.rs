@@ -62,10 +62,13 @@ fn heavier_claim_is_reported_and_violates_the_first_promise_only_if_its_peer_is_
     let mut peers = list_peers(&[create_peer(false, &[create_claim(FORK, 103, FRESH_SECONDS)])]);
     for is_timely in [false, true] {
         peers[0].is_timely = is_timely;
-        let (verdict, tip) = (check_fork_adoption(&peers, 0), create_block(HONEST, 105));
-        assert_eq!(verdict.heavier_tips, [HeavierTip { peer_index: 0, tip, has_arrived: true, is_timely }]);
-        assert_eq!(verdict.keeps_first_promise(), Some(!is_timely));
-        assert_eq!(verdict.keeps_second_promise(), Some(true));
+        let (adoption_check, tip) = (check_fork_adoption(&peers, 0), create_block(HONEST, 105));
+        assert_eq!(
+            adoption_check.heavier_tips,
+            [HeavierTip { peer_index: 0, tip, has_arrived: true, is_timely }]
+        );
+        assert_eq!(adoption_check.keeps_first_promise(), Some(!is_timely));
+        assert_eq!(adoption_check.keeps_second_promise(), Some(true));
     }
 }
 
@@ -75,8 +78,11 @@ fn ancestor_at_most_k_deep_is_not_lighter() {
         [(FORK, 109, Some(true)), (FORK, 110, Some(false)), (UNKNOWN, 109, None)]
     {
         let peer = AskedPeer { is_timely: true, ..create_peer(true, &[create_claim(branch, height, 0)]) };
-        let verdict = check_fork_adoption(&[peer], 0);
-        assert_eq!([verdict.keeps_first_promise(), verdict.keeps_second_promise()], [expected; 2]);
+        let adoption_check = check_fork_adoption(&[peer], 0);
+        assert_eq!(
+            [adoption_check.keeps_first_promise(), adoption_check.keeps_second_promise()],
+            [expected; 2]
+        );
     }
 }
 
@@ -95,8 +101,8 @@ fn supporter_is_ready_fresh_on_the_adopted_chain_and_no_claimant_of_the_overrule
         (vec![ReceivedClaim { request_time: Duration::from_secs(4), ..fresh_claim }], Some(false)),
         (vec![create_claim(HONEST, 105, 0), fresh_claim], Some(false)),
     ] {
-        let verdict = check_fork_adoption(&list_peers(&[create_peer(false, &claims)]), 0);
-        assert_eq!(verdict.keeps_second_promise(), expected, "{claims:?}");
+        let adoption_check = check_fork_adoption(&list_peers(&[create_peer(false, &claims)]), 0);
+        assert_eq!(adoption_check.keeps_second_promise(), expected, "{claims:?}");
     }
 }
 
@@ -138,11 +144,14 @@ fn unheard_machine_counts_unless_another_one_is_ready_and_has_the_adopted_tip() 
         (vec![create_claim(FORK, 104, 0)], true),
     ] {
         let unheard_tips = vec![create_block(HONEST, 105)];
-        let verdict = check_fork_adoption(
+        let adoption_check = check_fork_adoption(
             &[AskedPeer { is_timely: true, unheard_tips, ..create_peer(true, &claims) }],
             0,
         );
-        assert_eq!((verdict.keeps_first_promise(), verdict.overruling_support), (Some(expected), None));
+        assert_eq!(
+            (adoption_check.keeps_first_promise(), adoption_check.overruling_support),
+            (Some(expected), None)
+        );
     }
 }
 

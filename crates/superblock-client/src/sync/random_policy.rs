@@ -1,4 +1,4 @@
-//! A plan and a retry policy that act at random. They test the split between judgement and policy: the
+//! A plan and a retry policy that act at random. They test the split between verifier and policy: the
 //! verifier must then refuse more often, but never adopt a wrong tip.
 
 use std::time::Duration;

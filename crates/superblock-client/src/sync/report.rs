@@ -195,7 +195,10 @@ fn build_peer_report(state: &SyncState, index: PeerIndex, adopted: Option<&Verif
         (_, None) if peer.windows.contains(&Window::Open) => {
             describe_silence("it had not answered when the sync ended")
         }
-        (_, None) => describe_silence("it did not answer within its window"),
+        (_, None) => describe_silence(&format!(
+            "it did not answer within its window (claim_timeout {:?})",
+            state.options.claim_timeout
+        )),
         (_, Some((claim, _))) if claim.ready_request.is_none() => (PeerOutcome::Syncing, None),
         (_, Some((claim, block))) => match adopted.map(VerifiedChain::tip) {
             None if !evidence.has_expired(claim) => (PeerOutcome::Undecided, None),
@@ -207,7 +210,10 @@ fn build_peer_report(state: &SyncState, index: PeerIndex, adopted: Option<&Verif
                 (PeerOutcome::Lighter, None)
             }
             Some(_) if !is_overruled => (PeerOutcome::Ahead, None),
-            _ => describe_silence("it did not serve its claim in time"),
+            _ => describe_silence(&format!(
+                "it did not serve the data of its tip at height {} in time",
+                block.height
+            )),
         },
     };
     PeerReport {

@@ -232,11 +232,11 @@ fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Qu
             continue;
         }
         let is_trial = has_wrong_reply && answered_rounds.is_empty();
-        let is_crowded = answered_rounds.is_empty()
+        let is_at_round_limit = answered_rounds.is_empty()
             && state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip)).count()
                 >= FULL_ROUND_LIMIT;
         let extent = extent.map(|extent| {
-            if is_crowded || (is_trial && extent >= ProofExtent::Prefetch) {
+            if is_at_round_limit || (is_trial && extent >= ProofExtent::Prefetch) {
                 ProofExtent::Trial
             } else {
                 extent

@@ -10,6 +10,7 @@ mod dispute_costs;
 mod extreme_options;
 mod fixture;
 mod header_budget;
+mod hostile_minority;
 mod inherited_audit;
 mod late_claims;
 mod late_first_claim;
@@ -25,7 +26,6 @@ mod timely_peers;
 mod transport;
 mod unauthenticated;
 mod uplink;
-mod vetoes;
 mod wrong_tips;
 
 macro_rules! declare_tests {

@@ -118,7 +118,7 @@ fn the_score_of_a_silent_claim_prevents_a_decision_against_any_number_of_support
 }
 
 #[test]
-fn a_private_lead_buys_a_veto_only_with_more_than_half_of_k_blocks() {
+fn a_private_lead_blocks_adoption_only_with_more_than_half_of_k_blocks() {
     let run_sync = |lead: u64| {
         // The proof arrives, and what would relate it to the stored chain does not.
         let miner = SimulatedPeer::from_prover(&build_fork(2, 2 + lead)).withhold_datagram_data();
@@ -137,7 +137,7 @@ fn a_private_lead_buys_a_veto_only_with_more_than_half_of_k_blocks() {
 }
 
 #[test]
-fn neither_cheap_blocks_nor_one_lucky_block_buy_a_veto() {
+fn neither_cheap_blocks_nor_one_lucky_block_prevent_adoption() {
     let start_forgery = || ForgedChain::new(HONEST.view().clone(), HONEST_HEIGHT, false).unwrap();
     let mut cheap = start_forgery();
     cheap.append_padding(132, 600, None);

@@ -225,7 +225,9 @@ impl Event {
             Action::Partition { sides } => {
                 let mut nodes = sides.concat();
                 nodes.sort_unstable();
-                ensure!(nodes.array_windows().all(|[left, right]| left != right), "a node is on two sides");
+                for [left, right] in nodes.array_windows() {
+                    ensure!(left != right, "node {left} is on two sides");
+                }
                 nodes.iter().try_for_each(check_honest)
             }
             Action::FloodPool(flood) => {

@@ -89,7 +89,7 @@ impl Network {
                         .peers
                         .iter()
                         .position(|listed| listed == peer)
-                        .context("unknown peer")?;
+                        .with_context(|| format!("peer {peer} is not in the devnet"))?;
                     if let Entry::Vacant(entry) = proxied_peers.entry(target) {
                         let link =
                             Link::new(scenario.nodes.link, scenario.seed.wrapping_add(proxies.len() as u64));

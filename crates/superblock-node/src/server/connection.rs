@@ -14,10 +14,7 @@ use superblock_wire::{
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
     transport::{ByteCounter, Connection, EncryptedRequest, MAXIMUM_MESSAGE_LENGTH, TransportError},
 };
-use tokio::{
-    net::TcpStream,
-    time::{error::Elapsed, timeout},
-};
+use tokio::{net::TcpStream, time::timeout};
 
 use super::{
     Server,
@@ -47,10 +44,14 @@ enum CloseReason {
     Decode(#[from] DecodeError),
     #[error(transparent)]
     Respond(#[from] RespondError),
-    #[error("the client was idle, read too slowly or reached the connection lifetime")]
-    Timeout(#[from] Elapsed),
-    #[error("the connection reached its limit of requests or response bytes")]
-    Quota,
+    #[error("the client sent no whole message within idle_timeout, {0:?}")]
+    ReadTimeout(Duration),
+    #[error("the client did not read a response within write_timeout, {0:?}")]
+    WriteTimeout(Duration),
+    #[error(
+        "the connection reached a limit with {request_count} requests and {response_byte_count} response bytes in {age:?}"
+    )]
+    Quota { request_count: usize, response_byte_count: usize, age: Duration },
     #[error("a relay request names {0} peers, expected at most {MAXIMUM_RELAYED_PEERS}")]
     RelayedPeerCount(usize),
     #[error("the relay has reached its limit of unanswered requests")]
@@ -69,8 +70,8 @@ impl CloseReason {
                 Refusal::Invalid
             }
             Self::RelayFull => Refusal::Overload,
-            Self::Timeout(_) => Refusal::Timeout,
-            Self::Quota => Refusal::Quota,
+            Self::ReadTimeout(_) | Self::WriteTimeout(_) => Refusal::Timeout,
+            Self::Quota { .. } => Refusal::Quota,
         })
     }
 }
@@ -111,13 +112,17 @@ async fn serve_connection(
     detach_filter((&stream).into());
     let limits = &server.limits;
     let reception = EncryptedRequest::receive(stream, MAXIMUM_REQUEST_BYTES, ByteCounter::default());
-    let encrypted_request = timeout(limits.idle_timeout, reception).await??;
+    let encrypted_request = timeout(limits.idle_timeout, reception)
+        .await
+        .map_err(|_| CloseReason::ReadTimeout(limits.idle_timeout))??;
     let start_time = Instant::now();
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair)?;
     admission.admit_connection().await;
     let request = decode(&{ message })?;
     if request == Request::JoinPeerNetwork {
-        let connection = timeout(limits.write_timeout, incoming.respond(&[[]])).await??;
+        let connection = timeout(limits.write_timeout, incoming.respond(&[[]]))
+            .await
+            .map_err(|_| CloseReason::WriteTimeout(limits.write_timeout))??;
         let _context = server.node_runtime.enter();
         let connection = connection.move_to_current_runtime().map_err(TransportError::from)?;
         server.node.accept_peer(connection, slot.remote_address());
@@ -143,14 +148,20 @@ async fn serve_connection(
         response_byte_count += frames.len();
         server.metrics.record_response_bytes(frames.len());
         slot.record_activity(frames.len());
-        timeout(limits.write_timeout, connection.writer.write_frames(&frames)).await??;
+        timeout(limits.write_timeout, connection.writer.write_frames(&frames))
+            .await
+            .map_err(|_| CloseReason::WriteTimeout(limits.write_timeout))??;
         drop(frames);
         slot.record_activity(0);
         if session.request_count >= limits.request_count
             || response_byte_count >= limits.response_byte_count
             || start_time.elapsed() >= limits.connection_lifetime
         {
-            return Err(CloseReason::Quota);
+            return Err(CloseReason::Quota {
+                request_count: session.request_count,
+                response_byte_count,
+                age: start_time.elapsed(),
+            });
         }
         let responses = session.answer_next(&mut connection, slot).await?;
         frames = connection.writer.encrypt_messages(&responses)?;
@@ -182,13 +193,15 @@ impl Session<'_> {
         let idle_timeout = self.server.limits.idle_timeout;
         let message =
             start_job_after(timeout(idle_timeout, connection.reader.read_message(MAXIMUM_REQUEST_BYTES)))
-                .await??;
+                .await
+                .map_err(|_| CloseReason::ReadTimeout(idle_timeout))??;
         let mut request = decode(&message)?;
         if request == Request::OfferPeerList {
             // The table bounds these buffers together with the unsent responses.
             slot.record_activity(MAXIMUM_PEER_LIST_BYTES);
-            let bytes =
-                timeout(idle_timeout, connection.reader.read_message(MAXIMUM_PEER_LIST_BYTES)).await??;
+            let bytes = timeout(idle_timeout, connection.reader.read_message(MAXIMUM_PEER_LIST_BYTES))
+                .await
+                .map_err(|_| CloseReason::ReadTimeout(idle_timeout))??;
             if let Err(error) = self.adopt_peer_list(bytes).await {
                 tracing::debug!(address = %slot.remote_address(), %error, "refused a peer list");
             }
@@ -198,8 +211,9 @@ impl Session<'_> {
         if request == Request::OfferTransaction {
             // Any length is read, so that a transaction that is too long gets its refusal.
             slot.record_activity(MAXIMUM_MESSAGE_LENGTH);
-            let bytes =
-                timeout(idle_timeout, connection.reader.read_message(MAXIMUM_MESSAGE_LENGTH)).await??;
+            let bytes = timeout(idle_timeout, connection.reader.read_message(MAXIMUM_MESSAGE_LENGTH))
+                .await
+                .map_err(|_| CloseReason::ReadTimeout(idle_timeout))??;
             let receipt = self.queue_transaction(Transaction(bytes), slot.remote_address().ip())?;
             self.server.metrics.record_request(&request, self.received_at.elapsed());
             self.request_count += 1;

@@ -186,8 +186,8 @@ async fn false_claims_of_most_seeds_only_cause_a_warning() {
     let honest = TestNode::start(&chain, &[]).await;
     let hostile_peer =
         ScriptedPeer::new(&extend_chain(&chain, 50)).inflate_claim().filter_responses(|_, _| None);
-    let liars = join_all((0..6).map(|_| hostile_peer.clone().start_listener())).await;
-    let setup = NodeSetup::new(&chain, &Vec::from_iter(liars.iter().chain([honest.address()])));
+    let hostile_addresses = join_all((0..6).map(|_| hostile_peer.clone().start_listener())).await;
+    let setup = NodeSetup::new(&chain, &Vec::from_iter(hostile_addresses.iter().chain([honest.address()])));
     let node = setup.change_config(|config| config.peers.timeout = 2 * TIMEOUT).start().await;
     node.wait_for_chain(&chain).await;
     wait_until("the node has surveyed its seeds", || {

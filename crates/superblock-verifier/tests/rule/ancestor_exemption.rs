@@ -48,8 +48,8 @@ fn the_exemption_needs_every_claimant_to_name_the_winner() {
     let winner = build_honest(TIP_HEIGHT);
     let claimant = Peer::without_data(&build_fork(1900, 150));
     let heavier = Peer::without_data(&build_fork(1990, 11));
-    let liar = heavier.clone().replace_parent(read_short_hash(&winner, TIP_HEIGHT));
-    assert!(is_exempt(&winner, std::slice::from_ref(&liar)));
-    assert!(!is_exempt(&winner, &[liar.clone(), heavier]));
-    assert!(!is_exempt(&winner, &[liar, claimant]));
+    let forger = heavier.clone().replace_parent(read_short_hash(&winner, TIP_HEIGHT));
+    assert!(is_exempt(&winner, std::slice::from_ref(&forger)));
+    assert!(!is_exempt(&winner, &[forger.clone(), heavier]));
+    assert!(!is_exempt(&winner, &[forger, claimant]));
 }

@@ -146,9 +146,9 @@ fn a_wrong_reply_removes_all_claims_of_its_peer_and_the_first_reason_is_kept() {
 #[test]
 fn a_false_ancestor_refutes_only_the_peer_that_named_it() {
     let honest = build_honest(TIP_HEIGHT);
-    let mut liar = Peer::new(&honest);
-    liar.claim.ancestors[0][19] ^= 1;
-    let mut driver = Driver::new([Peer::new(&honest), liar]);
+    let mut forger = Peer::new(&honest);
+    forger.claim.ancestors[0][19] ^= 1;
+    let mut driver = Driver::new([Peer::new(&honest), forger]);
     driver.send_answers(1, &honest, &[WHOLE_PROOF]);
     driver.expect_adoption(&honest);
     let expected = WrongReply::FalseAncestor { height: TIP_HEIGHT - 10 };

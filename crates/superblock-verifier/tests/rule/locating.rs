@@ -58,9 +58,9 @@ fn the_root_that_covers_a_tip_locates_it_as_an_ancestor() {
 #[test]
 fn a_fork_one_block_deep_is_located_although_its_claimant_names_no_true_ancestor() {
     let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(TIP_HEIGHT - 1, 1)];
-    let mut liar = Peer::new(&rival);
-    (liar.claim.ancestors, liar.details.parents) = Default::default();
-    let mut driver = Driver::new([Peer::new(&honest), liar]);
+    let mut forger = Peer::new(&rival);
+    (forger.claim.ancestors, forger.details.parents) = Default::default();
+    let mut driver = Driver::new([Peer::new(&honest), forger]);
     driver.expect_adoption(&honest);
     assert_eq!(get_fork(&driver, &honest, &rival).common_height, TIP_HEIGHT - 1);
 }

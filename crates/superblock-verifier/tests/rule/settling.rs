@@ -42,9 +42,9 @@ fn genesis_is_settled() {
 fn a_false_ancestor_does_not_settle_the_claim_of_another_peer() {
     let rival = build_fork(1900, 75);
     let named = read_short_hash(&build_honest(TIP_HEIGHT), 1974);
-    let liar = Peer::new(&rival).replace_parent(named);
-    assert!(is_settled_by_proof(std::slice::from_ref(&liar)));
-    assert!(!is_settled_by_proof(&[liar, Peer::new(&rival)]));
+    let forger = Peer::new(&rival).replace_parent(named);
+    assert!(is_settled_by_proof(std::slice::from_ref(&forger)));
+    assert!(!is_settled_by_proof(&[forger, Peer::new(&rival)]));
 }
 
 #[test]
@@ -77,8 +77,8 @@ fn a_claim_that_names_a_tip_is_near_it_before_any_header_arrives() {
 #[test]
 fn a_false_ancestor_settles_nothing_if_another_peer_serves_the_proof() {
     let [honest, fork] = [build_honest(TIP_HEIGHT), build_fork(1800, 201)];
-    let liar = Peer::without_data(&fork).replace_parent(read_short_hash(&honest, TIP_HEIGHT));
-    let mut driver = Driver::new([liar, Peer::new(&honest), Peer::without_claim(PeerState::Silent)]);
+    let forger = Peer::without_data(&fork).replace_parent(read_short_hash(&honest, TIP_HEIGHT));
+    let mut driver = Driver::new([forger, Peer::new(&honest), Peer::without_claim(PeerState::Silent)]);
     driver.send_answers(2, &fork, &[WHOLE_PROOF]);
     driver.expect_missing_comparison(&fork, &[&honest]);
 }

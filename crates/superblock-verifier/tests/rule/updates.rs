@@ -86,9 +86,9 @@ fn an_update_that_would_refute_a_tip_or_a_claimant_is_discarded() {
     );
 
     let honest = build_honest(TIP_HEIGHT);
-    let liar = Peer::new(&honest).replace_parent([0; 20]);
+    let forger = Peer::new(&honest).replace_parent([0; 20]);
     check_discarded(
-        Driver::new([liar, Peer::new(&honest)]),
+        Driver::new([forger, Peer::new(&honest)]),
         &honest,
         Update::build(&honest, 0).unwrap(),
         Missing::Proof,

@@ -126,7 +126,7 @@ struct Planner<'a> {
     /// Whether any peer has been refuted, or any claimant slow.
     has_misbehaviour: bool,
     /// The tip that is expected to win.
-    favourite: Option<TipIndex>,
+    expected_winner: Option<TipIndex>,
     asks_skipped_peers: bool,
 }
 
@@ -145,7 +145,7 @@ impl<'a> Planner<'a> {
             evidence,
             plan: Plan::default(),
             has_misbehaviour,
-            favourite: None,
+            expected_winner: None,
             asks_skipped_peers: false,
         }
     }
@@ -157,7 +157,7 @@ impl<'a> Planner<'a> {
             && !matches!(reason, UndecidedReason::CloseRace { .. } | UndecidedReason::HeaderBudget)
         {
             self.widen_sample();
-            (self.favourite, self.asks_skipped_peers) = (None, true);
+            (self.expected_winner, self.asks_skipped_peers) = (None, true);
         }
         self.list_awaited_machines();
         let has_heard_all = self.plan.draw_count == 0 && self.plan.awaited_machines.is_empty();
@@ -176,7 +176,7 @@ impl<'a> Planner<'a> {
     /// Examines the tips from the heaviest down, for as long as all heavier ones are slow.
     fn select_winner(&mut self) -> Step<VerifiedChain> {
         let (evidence, mut ranking) = (self.evidence, self.evidence.rank_tips());
-        self.favourite = ranking.first().copied();
+        self.expected_winner = ranking.first().copied();
         wait_until(evidence.list_drawn_peers().next().is_some() || evidence.peers().is_empty())?;
         self.prefetch_proof(&ranking)?;
         wait_until(!self.is_claim_expected() || (self.has_misbehaviour && !ranking.is_empty()))?;
@@ -194,7 +194,7 @@ impl<'a> Planner<'a> {
             let is_prompt = self.state.get_service(tip) == Service::Prompt;
             let result = self.examine_tip(tip, &lighter);
             if result.is_ok() || is_prompt {
-                self.favourite = Some(tip);
+                self.expected_winner = Some(tip);
             }
             if matches!(result, Err(Halt::Pending)) && !self.is_queried(tip) && self.is_outranked(tip) {
                 self.record_blockers(tip, &heavier);

@@ -25,7 +25,7 @@ impl Planner<'_> {
     }
 
     /// Returns whether each asked peer has answered or had its window. Further replicas do not count: which of
-    /// them are asked depends on the favourite.
+    /// them are asked depends on the expected winner.
     pub(super) fn has_heard_each_peer(&self) -> bool {
         self.evidence
             .list_awaited_machines(None)
@@ -197,11 +197,11 @@ impl Planner<'_> {
         wait_until(is_complete)
     }
 
-    /// Until the favourite's headers arrive, a ready peer that is near it is assumed to support it.
+    /// Until the expected winner's headers arrive, a ready peer that is near it is assumed to support it.
     pub(super) fn list_awaited_machines(&mut self) {
         let evidence = self.evidence;
-        let unproven = self.favourite.filter(|tip| evidence.get_tip(*tip).proof().is_none());
-        let machines = evidence.list_awaited_machines(self.favourite).filter(|endpoint| {
+        let unproven = self.expected_winner.filter(|tip| evidence.get_tip(*tip).proof().is_none());
+        let machines = evidence.list_awaited_machines(self.expected_winner).filter(|endpoint| {
             let mut claims = evidence.list_peer_claims(PeerIndex(endpoint.peer));
             !unproven.is_some_and(|tip| {
                 claims.any(|claim| claim.ready_request.is_some() && evidence.is_near(tip, claim))

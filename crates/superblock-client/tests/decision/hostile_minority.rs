@@ -14,7 +14,7 @@ use crate::{cheap_chains::build_forged_prover, fixture::*};
 
 /// Asserts the honest tip within `limit_milliseconds`, in random draws from a list of 20 that has `hostile`.
 #[track_caller]
-fn assert_no_veto(hostile: &[SimulatedPeer], limit_milliseconds: u64) {
+fn assert_no_refusal(hostile: &[SimulatedPeer], limit_milliseconds: u64) {
     let stored = build_stored_chain(&build_fork(4320, 0));
     for seed in 0..40 {
         let mut peers = [hostile, &list_peers(&HONEST, 20 - hostile.len())].concat();
@@ -33,7 +33,7 @@ fn a_flood_of_25_kilobytes_per_second_causes_no_refusal() {
         steps.into_iter().cycle().take(if context.index == 0 { 24_000 } else { 0 }).collect()
     });
     for flooder_count in [1, 7] {
-        assert_no_veto(&vec![flooder.clone(); flooder_count], 10_000);
+        assert_no_refusal(&vec![flooder.clone(); flooder_count], 10_000);
     }
 }
 
@@ -59,7 +59,7 @@ fn false_claims_at_the_ends_of_two_windows_cause_no_refusal() {
         for hostile_count in [2, 7] {
             let mut hostile = vec![stall_from(to_duration(4000), delays[1], 2000); hostile_count];
             hostile[0] = stall_from(Duration::ZERO, delays[0], 1000);
-            assert_no_veto(&hostile, 22_000);
+            assert_no_refusal(&hostile, 22_000);
         }
     }
 }
@@ -68,10 +68,10 @@ fn false_claims_at_the_ends_of_two_windows_cause_no_refusal() {
 fn peers_that_take_turns_with_one_late_claim_each_cause_no_refusal() {
     let changing = (0..7).map(|index| stall_from(to_duration(5000 * index), Duration::ZERO, 1000 + index));
     // Each of these peers has answered in time so far, so its new claim gets the whole timeout.
-    assert_no_veto(&Vec::from_iter(changing), 40_000);
+    assert_no_refusal(&Vec::from_iter(changing), 40_000);
     let delayed =
         (0..7).map(|index| stall_from(Duration::ZERO, to_duration(3500 + 4500 * index), 1000 + index));
-    assert_no_veto(&Vec::from_iter(delayed), 20_000);
+    assert_no_refusal(&Vec::from_iter(delayed), 20_000);
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn a_close_race_between_two_forged_tips_causes_no_refusal() {
     });
     for round_trip in [20, 100].map(to_duration) {
         let hostile = (0..7).map(|index| SimulatedPeer { round_trip, ..sides[index % 2].clone() });
-        assert_no_veto(&Vec::from_iter(hostile), 3000);
+        assert_no_refusal(&Vec::from_iter(hostile), 3000);
     }
 }
 
