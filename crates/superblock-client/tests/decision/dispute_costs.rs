@@ -134,15 +134,14 @@ fn a_long_list_is_drawn_to_32_only_if_more_than_four_peers_are_slow() {
 
 #[test]
 fn an_orphaned_tip_between_an_audited_tip_and_its_extension_blocks_neither() {
-    let orphan = start_late(&build_fork(12, 7), to_duration(600));
-    let peers = [
-        list_peers(&build_fork(10, 0), 4),
-        list_peers(&LIGHTER, 2),
-        vec![orphan, start_late(&HONEST, to_duration(3000))],
-    ];
+    // The unserved claim widens the sample once the screen of the oldest tip has begun.
+    let staller = stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0));
+    let first_peers = [vec![staller], list_peers(&build_fork(10, 0), 5), list_peers(&LIGHTER, 2)].concat();
+    let peers =
+        [first_peers, vec![delay_rounds(&build_fork(12, 7), to_duration(600))], list_peers(&HONEST, 15)];
     let record = SyncSetup::new(&HONEST, peers.concat()).run_sync();
     assert_adopts_honest_tip(&record);
-    assert_ends_within(&record, 6000);
+    assert_ends_within(&record, 10_000);
 }
 
 #[test]
