@@ -17,6 +17,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [decision-rule](decision-rule.md) | The rule of 0.3, and its scheduler | [trusted-core](trusted-core.md) |
 | [devnet-and-verify](devnet-and-verify.md) | The devnet's processes, and what `verify` may claim | |
 | [disk-bounds](disk-bounds.md) | Staged forks, a full disk and a lost tip | |
+| [dispute-costs](dispute-costs.md) | What a dispute costs | |
 | [ergo-comparison](ergo-comparison.md) | Comparing with ergo-nipopow | |
 | [fair-pool](fair-pool.md) | A fair transaction pool | |
 | [figures-before-0.4](figures-before-0.4.md) | Figures from the development of 0.4 | |
