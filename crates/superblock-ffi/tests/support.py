@@ -17,6 +17,7 @@ from typing import Any
 EXECUTABLE = os.environ["SUPERBLOCK_EXECUTABLE"]
 CRATE_DIRECTORY = Path(__file__).parent.parent
 TIMEOUT_SECONDS = 120
+HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 PORT_CANDIDATES = iter(random.sample(range(10000, 32768), 10000))
 
 
@@ -26,8 +27,7 @@ class Devnet:
     http_url: str
 
     def request_json(self, path: str, body: bytes | None = None) -> dict[str, Any]:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(self.http_url + path, body, TIMEOUT_SECONDS) as response:
+        with HTTP_OPENER.open(self.http_url + path, body, TIMEOUT_SECONDS) as response:
             return dict(json.load(response))
 
 
