@@ -58,3 +58,18 @@ Two guesses were wrong:
 - A fixed second per round made honest peers late: a test of 3,000 ids sent 4,940 requests. Each answer now extends the round.
 - A remembered peer was skipped once any 12 others had denied a payment. The audit then found 5 wrong `not_found` in 95 calls,
   with 14 of 24 nodes on a lighter fork. Only peers on the verified tip count now, and only slowness about payments is a reason to skip.
+
+## Rotating keys under load
+
+Commit 25d94eb, 4 million blocks and 24 nodes on loopback, on a machine with a load average of about 200. During 70 s of `load` at 300
+syncs a second, two node keys and the publisher's key were replaced. Its phones never take a new list, so they kept asking the
+retired keys. Nine wallet commands, one of 0.3.0, also synced in a loop.
+
+| the second new key | failed syncs of `load` | p99 | failed syncs of the commands |
+|---|---|---|---|
+| on another port | 0 of 21,064 | 12.5 s | 0 of 3,255 |
+| on the same port, two runs | 5,918 of 20,862; 2,050 of 20,659 | timeout | 0 of 9,340 |
+
+A node with another key closes each connection at once. The client cannot tell that from a reset of an honest peer, and connects
+40 times in 4 s. The generator probably ran out of CPU time: the commands beside it did not fail, and neither did an earlier run
+at 60 syncs a second. A growing delay between those connections was not tried.
