@@ -101,3 +101,12 @@ Three exceptions of 0.3.0 were wrong. They called the steps of the reference dif
 The last pass is new. The removals missed an operand in the middle of a condition that spans lines; all three crates now have that substitution. Statements
 are disabled only in the verifier. In the chain and proof crates one run left 7 of 93: five caches or preloads, one early exit, and
 `VerifiedOpening::tip_interlink`, which only the client's explanation reads.
+
+## The table of requests and the draw
+
+Both are trusted, and only whole syncs tested them. Those tests take a minute per mutant, so the table got unit tests with a recording protocol, which take 0.01 s.
+The client's dev-dependencies depend on the client, and would be rebuilt for each mutant. The script removes them in its copy of the tree.
+
+The first run left 4 of 318 mutants that compiled. One got an assertion, two are defaults that are never called, and one changes only an allocation.
+
+The whole run was most of CI's 40 minutes, and moved to `scripts/check-release`.
