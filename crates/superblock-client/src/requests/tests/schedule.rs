@@ -103,6 +103,21 @@ fn a_reply_beside_a_connection_postpones_the_next_flight() {
 }
 
 #[test]
+fn a_gap_in_the_reply_to_the_first_flight_is_lost_soon_after_the_last_chunk_of_every_part() {
+    let mut driver = Driver::new();
+    driver.obtain_cookie(MACHINE, 400);
+    let id = driver.open_data_request(MACHINE, &[QUERY, UPDATE]);
+    let (requests, body) = (driver.send_flight(id), vec![1; 3 * CHUNK_LENGTH as usize]);
+    for (part_index, chunk_index, expected) in [(0, 2, false), (1, 0, false), (1, 2, true)] {
+        driver.receive_reply(
+            &split_body(requests[part_index].get_tag(), &body, 0, u32::MAX).nth(chunk_index).unwrap(),
+        );
+        let delay = driver.table.compute_loss_time(driver.timeouts(), id) - driver.now();
+        assert_eq!(delay == to_duration(50), expected, "{delay:?}");
+    }
+}
+
+#[test]
 fn the_retransmission_timeout_is_twice_the_lowest_sample_and_a_bounded_allowance_for_the_spread() {
     for (samples, expected_timeout, expected_allowance) in [
         (&[][..], 300, 0),

@@ -95,6 +95,26 @@ fn a_window_starts_after_the_lookup_of_its_machine() {
 }
 
 #[test]
+fn only_a_pending_connect_can_be_abandoned_and_that_stops_its_timer() {
+    let abandon_connect =
+        |driver: &mut Driver, id| driver.table.abandon_connect(&mut driver.protocol.timeouts, id);
+    let mut driver = Driver::new();
+    let id = driver.open_request(MACHINE, None);
+    let connection = driver.send_attempt(id);
+    assert!(abandon_connect(&mut driver, id));
+    assert_eq!(driver.drain_actions(), [Action::Close { connection }]);
+    assert_eq!((driver.get_entry(id).is_sent(), driver.timeouts().find_next_expiry()), (false, None));
+
+    let connection = driver.send_attempt(id);
+    driver.handle_input(Input::Connected(connection));
+    assert!(!abandon_connect(&mut driver, id));
+    driver.answer_attempt(connection, b"last");
+    let next_id = driver.open_request(MACHINE, None);
+    assert_eq!(driver.send_attempt(next_id), connection);
+    assert!(!abandon_connect(&mut driver, id) && !abandon_connect(&mut driver, next_id));
+}
+
+#[test]
 fn a_failed_or_unanswered_attempt_is_counted_and_only_a_reset_leaves_its_machine_reachable() {
     use ConnectionFailure::*;
     let mut driver = Driver::new();
