@@ -159,9 +159,10 @@ fn the_compression_is_online_up_to_exactly_the_uncompressed_depth() {
 fn the_pool_keeps_the_copy_that_shows_more_of_its_interlink() {
     let chain = extend_chain(create_chain(2, 3), 200, 0);
     let (older, newer) = (build_proof(&chain), build_proof(&extend_chain(chain.clone(), 30, 1)));
-    for proofs in [[&older, &newer], [&newer, &older]] {
-        let mut pool = HeaderPool::default();
-        proofs.iter().for_each(|proof| pool.insert_headers(proof.headers()));
+    let orders = [[&older, &newer], [&newer, &older]];
+    for (proofs, initial_count) in orders.into_iter().flat_map(|proofs| [(proofs, 0), (proofs, 1)]) {
+        let mut pool = HeaderPool::new((initial_count == 1).then(|| proofs[0].clone()));
+        proofs[initial_count..].iter().for_each(|proof| pool.insert_headers(proof.headers()));
         let mut walk = ProofWalk::new(chain.consensus(), older.tip().hash);
         walk.extend_from_pool(chain.consensus(), &pool).unwrap();
         assert_eq!(walk.to_proof().as_ref(), Ok(&older));

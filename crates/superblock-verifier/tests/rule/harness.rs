@@ -8,7 +8,7 @@ use superblock_verifier::{
     CLOCK_POLL_INTERVAL, Candidate, ClaimKind, Endpoint, Evidence, Missing, PeerIndex, Policy, RequestId,
     StoredChain, Timeouts, Tip, TipIndex, VerifiedChain, Verifier, WrongReply,
 };
-use superblock_wire::{Response, encode};
+use superblock_wire::{Response, build_unknown_tip, encode};
 
 use crate::chains::Chain;
 pub use crate::peers::*;
@@ -175,6 +175,13 @@ impl Driver {
     pub fn time_out_round(&mut self, endpoint: Endpoint, chain: &Chain) {
         let id = self.open_any_round(endpoint, chain);
         self.time_out_requests(&[id]);
+    }
+
+    /// Makes the first machine answer a round about `lost` with "unknown tip", and claim `current`.
+    pub fn lose_tip(&mut self, lost: &Chain, current: &Chain) {
+        let id = self.open_any_round(to_endpoint(0), lost);
+        send_full_attempt(self.verifier.timeouts_mut(), id);
+        self.send_responses(id, &[build_unknown_tip(current)]);
     }
 
     /// Returns why `chain` cannot be adopted on the present evidence.

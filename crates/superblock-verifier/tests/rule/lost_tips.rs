@@ -1,20 +1,12 @@
 //! Promise 1 for a machine that answers every request at once, some of them with "unknown tip".
 
 use superblock_verifier::{ClaimKind, Endpoint, Missing};
-use superblock_wire::build_unknown_tip;
 
 use crate::{chains::*, harness::*};
 
 /// Returns a sync of `honest` and 12 peers of `fork`.
 fn start_sync(honest: Peer, fork: &Chain) -> Driver {
     Driver::new(repeat_peers([(1, honest), (12, Peer::new(fork))]))
-}
-
-/// Makes the first machine answer a round about `lost` with "unknown tip", and claim `current`.
-fn lose_tip(driver: &mut Driver, lost: &Chain, current: &Chain) {
-    let id = driver.open_any_round(to_endpoint(0), lost);
-    send_full_attempt(driver.verifier.timeouts_mut(), id);
-    driver.send_responses(id, &[build_unknown_tip(current)]);
 }
 
 /// Asserts that fresh support in an old sync does not overrule `current`, about which no round was sent.
@@ -41,11 +33,11 @@ fn a_delayed_claim_from_before_the_restart_is_no_second_loss() {
         if !is_delayed {
             driver.answer_claim_request(id, &Peer::new(&second));
         }
-        lose_tip(&mut driver, &first, &current);
+        driver.lose_tip(&first, &current);
         if is_delayed {
             driver.answer_claim_request(id, &Peer::new(&second));
         }
-        lose_tip(&mut driver, &second, &current);
+        driver.lose_tip(&second, &current);
         assert_claim_stands(driver, &current, &fork);
     }
 }
@@ -59,7 +51,7 @@ fn the_unserved_claims_of_a_lagging_replica_take_no_timeout_from_a_timely_machin
         for lagging in lagging_heights.iter().map(|height| build_honest(*height)) {
             driver.send_claim(replica, ClaimKind::First, &Peer::new(&lagging).mark_unready());
             // A node serves only its last 2k blocks.
-            lose_tip(&mut driver, &lagging, &first);
+            driver.lose_tip(&lagging, &first);
             driver.time_out_round(replica, &lagging);
         }
         driver.send_claim(to_endpoint(0), ClaimKind::Refresh, &Peer::new(&current));

@@ -1,9 +1,9 @@
 //! Claims by datagram and through a relay.
 
 use superblock_chain::Hash;
-use superblock_verifier::{ClaimKind, Missing, PeerIndex, Policy, RequestId, Window};
+use superblock_verifier::{ClaimKind, Endpoint, Missing, PeerIndex, Policy, RequestId, Window};
 use superblock_wire::{
-    Request as WireRequest, Response,
+    Request as WireRequest, Response, build_unknown_tip,
     datagram::{Nonce, SignedClaim},
     relay::{MAXIMUM_RELAYED_CLAIMS_BYTES, RelayBatch, RelayRequest, RelayedClaims, shorten_key},
 };
@@ -188,5 +188,66 @@ fn a_replayed_misattributed_unrequested_or_repeated_entry_is_an_omission() {
     for entries in [&[(0, 2), (0, 1), (2, 3), (1, 2)][..], &[(0, 1)]] {
         driver.verifier.add_relayed_claims(id, &build_relayed(&driver, id, entries));
         assert_eq!(list_claimants(&driver), [2]);
+    }
+}
+
+#[test]
+fn a_relay_request_names_no_peer_whose_claim_cannot_be_verified() {
+    let peer = Peer::new(&build_honest(100));
+    let mut driver = draw_peers(vec![peer.clone(), Peer { has_signing_key: false, ..peer }]);
+    let id = open_relay_request(&mut driver, 0..2);
+    let request = RelayRequest {
+        nonce: driver.verifier.get_nonce(id),
+        peers: vec![shorten_key(&KEY_PAIRS[0].public_key())],
+    };
+    assert!(driver.verifier.list_questions(id).eq([&WireRequest::Relay(request)]));
+}
+
+/// Makes the only peer claim `chain`, through a relay or from its first machine.
+fn deliver_claim(driver: &mut Driver, chain: &Chain, is_relayed: bool) {
+    driver.peers[0] = Peer::new(chain);
+    if is_relayed { relay_all_claims(driver) } else { driver.refresh_claims([0]) }
+}
+
+fn has_last_claimant_failed(driver: &Driver) -> bool {
+    driver.evidence().has_failed_claimant(driver.evidence().claims().last().unwrap())
+}
+
+#[test]
+fn the_claimant_of_a_relayed_claim_has_failed_only_if_every_machine_has() {
+    let [first, late] = [100, 101].map(build_honest);
+    for (is_relayed, is_replica_silent, expected) in
+        [(false, false, true), (true, false, false), (true, true, true)]
+    {
+        let mut driver = Driver::new([Peer { replica_count: 2, ..Peer::new(&first) }]);
+        let ids = [0, 1].map(|replica| driver.open_any_round(Endpoint { peer: 0, replica }, &first));
+        if !is_replica_silent {
+            driver.send_responses(ids[1], &[build_unknown_tip(&build_honest(10))]);
+        }
+        driver.time_out_requests(&ids);
+        deliver_claim(&mut driver, &late, is_relayed);
+        assert_eq!(
+            has_last_claimant_failed(&driver),
+            expected,
+            "is_relayed {is_relayed}, is_replica_silent {is_replica_silent}"
+        );
+    }
+}
+
+#[test]
+fn a_lost_tip_counts_against_a_machine_only_if_no_other_can_have_claimed_it() {
+    let chains = [100, 101, 102].map(build_honest);
+    for (replica_count, is_relayed, expected) in [(1, true, true), (2, false, true), (2, true, false)] {
+        let mut driver = draw_peers(vec![Peer { replica_count, ..Peer::new(&chains[0]) }]);
+        deliver_claim(&mut driver, &chains[0], is_relayed);
+        chains.windows(2).for_each(|pair| driver.lose_tip(&pair[0], &pair[1]));
+        (1..replica_count)
+            .for_each(|replica| driver.time_out_round(Endpoint { peer: 0, replica }, &chains[0]));
+        driver.advance_time(5000);
+        assert_eq!(
+            has_last_claimant_failed(&driver),
+            expected,
+            "replica_count {replica_count}, is_relayed {is_relayed}"
+        );
     }
 }

@@ -29,18 +29,12 @@ fn start_round(driver: &mut Driver, chain: &Chain) -> RequestId {
     id
 }
 
-/// Makes the first peer answer a round about `lost` with "unknown tip", and claim `current`.
-fn lose_tip(driver: &mut Driver, lost: &Chain, current: &Chain) {
-    let id = start_round(driver, lost);
-    driver.send_responses(id, &[build_unknown_tip(current)]);
-}
-
 #[test]
 fn a_peer_that_loses_its_first_and_a_late_tip_in_one_restart_keeps_its_timeouts() {
     let (mut driver, first) = start_sync(1);
     let (late, current) = (add_late_claim(&mut driver, 0), build_honest(110));
     for lost in [&late, &first] {
-        lose_tip(&mut driver, lost, &current);
+        driver.lose_tip(lost, &current);
         driver.advance_time(10_000);
     }
     assert_eq!(list_stalls(&driver), [true, false, false, true, false]);
@@ -143,8 +137,8 @@ fn from_15_s_on_a_late_claim_stalls_if_its_own_peer_has_failed() {
         |driver, _| {
             let [late, second, third] = [110, 111, 112].map(build_honest);
             driver.send_claim(to_endpoint(0), ClaimKind::Refresh, &Peer::new(&late));
-            lose_tip(driver, &late, &second);
-            lose_tip(driver, &second, &third);
+            driver.lose_tip(&late, &second);
+            driver.lose_tip(&second, &third);
             driver.advance_time(5000);
         },
     ];
@@ -206,4 +200,23 @@ fn an_unknown_tip_stalls_and_the_new_claim_keeps_its_timeouts() {
         driver.advance_time(15_000);
         assert_eq!(list_stalls(&driver), [true, false, false, false]);
     }
+}
+
+#[test]
+fn the_failure_of_a_timely_claim_does_not_stall_a_peer_that_missed_its_window() {
+    let chain = build_honest(100);
+    let mut driver = Driver::new([Peer { state: PeerState::Silent, ..Peer::new(&chain) }, Peer::new(&chain)]);
+    add_late_claim(&mut driver, 0);
+    driver.time_out_round(to_endpoint(1), &chain);
+    driver.advance_time(15_000);
+    assert_eq!(list_stalls(&driver), [true, false]);
+}
+
+#[test]
+fn a_timely_claim_keeps_its_timeouts_after_its_peer_has_failed() {
+    let (mut driver, _) = start_sync(1);
+    let late = add_late_claim(&mut driver, 0);
+    driver.time_out_round(to_endpoint(0), &late);
+    driver.advance_time(15_000);
+    assert_eq!(list_stalls(&driver), [false, false, false, true]);
 }

@@ -288,3 +288,15 @@ fn a_late_retry_restarts_the_timer_although_the_link_was_busy() {
         assert_eq!(timeouts.find_next_expiry(), Some(to_duration(expected)), "{flood_duration}");
     }
 }
+
+#[test]
+fn only_the_first_lookup_delays_a_window_and_by_at_most_6_s() {
+    let mut timeouts = create_timeouts(&[10]);
+    let id = timeouts.open_request(to_endpoint(0), CLAIM_LIMIT, false);
+    timeouts.record_attempt(id);
+    for (is_pending, expected) in [(true, 10_000), (false, 5000), (true, 5000), (false, 5000)] {
+        timeouts.record_lookup(to_endpoint(0), is_pending);
+        assert_eq!(timeouts.find_next_expiry(), Some(to_duration(expected)));
+        advance_time(&mut timeouts, 1000);
+    }
+}

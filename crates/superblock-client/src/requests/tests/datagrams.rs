@@ -160,6 +160,7 @@ fn only_the_first_empty_chunk_is_a_reply_and_it_discards_no_bytes() {
     let empty_reply = DatagramReply::Data { tag: requests[0].get_tag(), chunk }.encode();
     for (index, chunk) in list_chunks(&requests[0]).iter().enumerate() {
         assert_eq!(is_unrequested(&mut driver, &empty_reply), index > 0);
+        assert!(driver.get_entry(id).has_partial_body());
         driver.receive_reply(chunk);
     }
     assert_eq!(driver.protocol.bodies, [(id, QUERY, build_body())]);

@@ -92,11 +92,13 @@ fn a_data_flight_is_lost_a_packet_after_the_timeout_and_a_gap_in_its_reply_soone
 }
 
 #[test]
-fn a_reply_beside_a_connection_postpones_the_next_flight() {
+fn a_reply_beside_a_connection_makes_the_next_flight_due_at_its_loss_time() {
     let mut driver = Driver::new();
     driver.obtain_cookie(MACHINE, 100);
     let id = driver.open_data_request(MACHINE, &[QUERY]);
     let (requests, _) = (driver.send_flight(id), driver.send_attempt(id));
+    // On a fast link, a gap counts as lost long before the next periodic flight.
+    driver.handle_input(Input::Bytes { connection: None, byte_count: 1_000_000 });
     driver.receive_reply(&list_chunks(&requests[0])[0]);
     let expected_time = driver.table.compute_loss_time(driver.timeouts(), id);
     assert_eq!(driver.table.find_due_time(driver.timeouts(), id, Carrier::Datagram), Some(expected_time));
