@@ -94,7 +94,7 @@ pub fn parse_keys(text: &str) -> Result<(PublicKey, Option<SigningKey>), ParseKe
 struct Secrets {
     private_key: Zeroizing<[u8; 32]>,
     signer: ed25519_dalek::SigningKey,
-    /// Gives the same signatures in less than half the time.
+    /// Gives the same signatures with AWS-LC's assembly code.
     #[cfg(feature = "aws-lc")]
     aws_lc_signer: aws_lc_rs::signature::Ed25519KeyPair,
 }
