@@ -33,6 +33,8 @@ use crate::phones::Phones;
 
 /// Twice what the node's cache of payload trees holds.
 const FULL_BLOCK_COUNT: u64 = 500;
+/// A probability of 0.001 doubles to 1 within this time.
+const FILTER_RELEASE_DURATION: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 fn create_transaction(height: u64, index: usize) -> Transaction {
@@ -142,13 +144,14 @@ impl Network {
         Ok(delays.fold(0.0, f64::max))
     }
 
-    /// Waits until the target has dropped a flood's datagrams and closed its connections.
+    /// Waits until the target has closed a flood's connections, and its kernel filter has released the sources.
     pub fn wait_until_idle(&self) -> Result<()> {
+        thread::sleep(FILTER_RELEASE_DURATION);
         for _ in 0..100 {
-            thread::sleep(Duration::from_millis(400));
             if self.get_target().fetch_metric("superblock_open_connections")? == 0.0 {
                 return Ok(());
             }
+            thread::sleep(Duration::from_millis(400));
         }
         bail!("the node still has connections 40 s after a flood")
     }
