@@ -91,3 +91,8 @@ The changes of one row were not measured separately. With only the slow peer, `u
 
 **Cost.** 500 phones a second overload a quarter of a core even without a flood. Of 5,000 behind one address, 599 failed before and 1,400 to 1,900 now, because the
 accept limit holds more strictly. From 5,000 addresses, 433 failed before, and 340 to 1,800 now.
+
+**Whole runs.** The manual has those of `db3aa7a`. Two earlier ones on one core passed too, with `confirm` at 1.17 and 1.23 s, and one on a quarter of a core reached 3.97 s. In those, a flood could
+begin while the filter still sampled its address, so the benchmark now waits between floods. The miss on four cores, 2.25 s under `udp-relay`, was
+neither repeated nor diagnosed. On a quarter of a core, `udp-claim` from one address gave 1.4 to 1.6 s in short runs before `2593959`, and about 3 s as the first
+flood of both later whole runs. We did not establish whether the position or the later code causes that.
