@@ -70,6 +70,9 @@ so the largest loads used 4 or 8 per machine.
 - **An overload during a fork sustains itself.** A minute after it, 1,000 arrivals a second still sent 340,000 packets and opened 39,000 sockets a second, and 29% were
   verified. We suspect that the 7 hostile answers supply most of the quorum that permits full attempts.
   `superblock simulate population --cases fork --phases 29250:20,2000:50,2000:50 --scale 200` reproduces it, with 16% verified in the last phase.
+  The new full attempts after 20 s contribute: without them, that was 83%. Three restrictions were tried on later code, with 30 s more load, and none
+  was kept. Not starting them while data is pending gave 20% in that phase. Suspending all attempts on claims meanwhile gave 46%, and none in a dispute 37%.
+  The last two failed the test of random syncs.
 - **2 million phones.** Above about 15,000 received packets a second, a node gets a tenth of its core. The prototype's phones send 300,000 a second in all, ours 470,000.
   The prototype charges a connection as five datagrams, once.
 - **Zipf.** Nearly every phone asks the most popular node, and every relay request then waits for it.
