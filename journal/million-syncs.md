@@ -58,5 +58,9 @@ decision tests, none of the three seeds of `private-fork` could win. Even seeds 
 |---|---|---|
 | 60,000 syncs with a random policy | 1 lighter tip without the quorum | A relay was asked for a peer whose signing key the client lacked, so its claim arrived and was dropped. Only the untrusted policy had prevented that request. |
 | 350,000 syncs | 1 early overruling of a dead peer | A retry came 508 ms after a refusal and the timer ran on, because its tolerance was in link time, which stops on a busy link. |
+| 100,000 syncs with a random policy | 1 wrong tip, 1 early overruling | One relay request went by both carriers. The second answer had an honest claim that the first lacked, and was dropped. |
 
-Both were fixed in the verifier, and the classifier was not changed for either.
+The first two were fixed in the verifier, and the third in the table of requests. The classifier was not changed for any.
+
+The million ran at cfddaf1, before the third fix, in 34 minutes and 230 CPU minutes; the earlier estimate was 360. Its first 3,800 syncs give the same
+report after that fix, at 569f011, where the random policy ran again. [simulation.md](../docs/simulation.md) has the results.
