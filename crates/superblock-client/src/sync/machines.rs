@@ -75,6 +75,14 @@ impl SyncState {
             && self.evidence().peers()[endpoint.peer].wrong_reply.is_none()
     }
 
+    /// Returns the number of machines that have answered and then lost a request, as overloaded ones do.
+    pub(super) fn count_failed_sources(&self) -> usize {
+        let machines = self.table.list_answering_machines();
+        machines
+            .filter(|endpoint| self.table.get_answer_time(*endpoint) <= self.get_machine(*endpoint).failed_at)
+            .count()
+    }
+
     pub(super) fn mark_failed_source(&mut self, endpoint: Endpoint, sent_at: Duration) {
         let failed_at = &mut self.machines.entry(endpoint).or_default().failed_at;
         *failed_at = (*failed_at).max(Some(sent_at));

@@ -21,6 +21,8 @@ const LONGEST_SPREAD: Duration = Duration::from_secs(6);
 const INHERITED_BACKOFF_COUNT: u32 = 2;
 /// The backoffs over which a sync without any answer spreads its search for a live peer.
 const SEARCH_BACKOFF_COUNT: usize = 3;
+/// While the round-trip time is unknown, an abandoned connect may only have been too short for the link.
+const SLOW_LINK_CONNECT_TIMEOUT: Duration = Duration::from_millis(3950);
 
 #[derive(Debug, Default)]
 pub(super) struct Backoff {
@@ -121,8 +123,12 @@ impl Backoff {
         if used_count < limit
             && let Some(&id) = idle_ids.min_by_key(|id| (is_used(id), entries[id].failed_attempt_count))
         {
-            let timeout = Duration::from_millis(schedule[limit - 1].1)
-                .max(2 * state.verifier.timeouts().round_trip().unwrap_or_default());
+            let minimum_timeout = match state.verifier.timeouts().round_trip() {
+                Some(round_trip) => 2 * round_trip,
+                None if self.abandoned_ids.is_empty() => Duration::ZERO,
+                None => SLOW_LINK_CONNECT_TIMEOUT,
+            };
+            let timeout = Duration::from_millis(schedule[limit - 1].1).max(minimum_timeout);
             state.table.send(&mut state.verifier, id, Carrier::Stream);
             self.connect_deadlines.push((id, state.now() + timeout));
         }
@@ -173,7 +179,12 @@ fn send_covered_requests(state: &mut SyncState, ids: &[RequestId]) {
             && entry.first_attempt_at.is_none()
             && (entry.flight_count == 0 || is_blocked)
     };
-    let count = state.table.list_answering_machines().count().saturating_sub(unanswered_count);
+    // A failed source counts as unanswered instead of answered.
+    let count = state
+        .table
+        .list_answering_machines()
+        .count()
+        .saturating_sub(unanswered_count + 2 * state.count_failed_sources());
     // A peer's first address may be of a family that this network lacks, so its others need no cover.
     let (replica_ids, first_ids): (Vec<&RequestId>, Vec<_>) =
         ids.iter().filter(is_untried).partition(|id| state.table.entries()[id].endpoint.replica > 0);

@@ -195,11 +195,12 @@ pub(super) fn compute_relay_lead(state: &SyncState) -> Duration {
         * u32::from(is_undisputed(state))
 }
 
-/// Returns whether an old sync lacks a quorum although over two fifths of the asked peers have answered directly.
+/// Returns whether an old sync lacks a quorum although over two fifths of the asked peers have answered directly,
+/// and have not failed since.
 fn is_overload_unlikely(state: &SyncState) -> bool {
     state.clock().run_time() >= DIRECT_REQUEST_TIME
         && matches!(state.evidence().check_quorum(), Err(UndecidedReason::TooFewPeers { tried_count, .. })
-            if 5 * state.table.list_answering_machines().count() > 2 * tried_count)
+            if 5 * (state.table.list_answering_machines().count() - state.count_failed_sources()) > 2 * tried_count)
 }
 
 fn has_quorum(state: &SyncState) -> bool {
