@@ -54,7 +54,9 @@ It now names the race.
 
 ## What stays above the targets
 
-- A real close race with a rival that answers each round after 4 s is reported after up to 26 s, because it takes five rounds.
+- Forgiving one lost tip has a price. In `scenarios/hostile-third.toml` one forger answers each round after 4.6 s, and replaces its tip in every second round. It now fails
+  after four rounds instead of two, so p99 rose from 17.7 to 23.5 s, and the scenario misses its bound of 20 s. Asking a replacement for everything in its first round is untried.
+- A real close race with a rival that answers each round after 4 s is reported after up to 31 s, because it takes five rounds.
 - Peers that plan their turns can do better than random ones: 24 s for two with slow connects, 31 s for three, and 39 s for seven that each make one late claim.
   [trusted-core](trusted-core.md) shows why fresh support and whole timeouts rule out a bound of 20 s.
 - Fresh support could be asked as "is this your tip?", so that the answer carries no new claim. That ends the turns, and gives the adversary only a result that it could

@@ -145,9 +145,9 @@ fn equal_proofs_of_an_unready_and_a_ready_node_violate_no_promise() {
 fn load_opens_more_connections_than_its_descriptor_limit() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_server("devnet --directory net --blocks 2000 --nodes 4 --no-mine");
-    // About 100 clients each hold 4 connections for a second.
-    let script = "ulimit -n 96 && exec \"$0\" load --json --network net/network.toml --rate 1000 \
-                  --duration 100ms --block-udp --round-trip 1s --seed 1";
+    // About 200 new clients connect at once. The returning ones follow, and must outwait the slow connect.
+    let script = "ulimit -n 96 && exec \"$0\" load --json --network net/network.toml --rate 4000 \
+                  --fresh-share 0.5 --duration 100ms --block-udp --round-trip 1s --seed 1";
     let mut command = Command::new("sh");
     command.args(["-c", script, env!("CARGO_BIN_EXE_superblock")]).env("RUST_LOG", "info");
     let output =
