@@ -32,6 +32,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [known-faults](known-faults.md) | Faults that similar systems shipped | |
 | [late-claims](late-claims.md) | Lost tips, and the last seconds of a hostile delay | |
 | [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |
+| [million-syncs](million-syncs.md) | A million syncs that finish | |
 | [mutation-testing](mutation-testing.md) | Mutation testing | |
 | [node-faults](node-faults.md) | How a node learns that it is wrong about itself | |
 | [node-scheduler](node-scheduler.md) | One scheduler for all client work | |
@@ -42,24 +43,25 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [population-model](population-model.md) | Overload on a virtual clock | |
 | [prover-speed](prover-speed.md) | Prover CPU per sync | |
 | [readiness](readiness.md) | When a node vouches for its tip | |
+| [relay-capacity](relay-capacity.md) | The capacity of relayed claims | |
 | [relay-carrier](relay-carrier.md) | The carrier of relayed claims | |
-| [relay-load](relay-load.md) | Relayed claims on separate machines | |
+| [relay-load](relay-load.md) | Relayed claims on separate machines | partly: [relay-capacity](relay-capacity.md) |
 | [relayed-claims](relayed-claims.md) | Relayed claims: the phone's side | |
 | [remaining-cpu](remaining-cpu.md) | What is left in the client's and the prover's CPU time | |
 | [request-timing](request-timing.md) | When to ask for the update, and the hedge delay | [relayed-claims](relayed-claims.md) |
 | [second-verifier](second-verifier.md) | A second verifier, written from the protocol page | |
 | [security-holes](security-holes.md) | Holes found in the design and in the first implementation | |
 | [signed-lists](signed-lists.md) | Signed lists: the network's name, superseded lists and key rotation | |
-| [simulator](simulator.md) | The simulator and its oracle | |
+| [simulator](simulator.md) | The simulator and its oracle | partly: [simulator-judge](simulator-judge.md) |
 | [simulator-judge](simulator-judge.md) | A judge without exemptions | |
 | [stateless-load](stateless-load.md) | The stateless prover under load | [relay-load](relay-load.md) |
 | [stateless-server](stateless-server.md) | The stateless server | partly: [node-scheduler](node-scheduler.md) |
-| [storage](storage.md) | Segments and a log, against redb | |
 | [status-page](status-page.md) | What the status page and the alerts observe | |
+| [storage](storage.md) | Segments and a log, against redb | |
 | [storage-faults](storage-faults.md) | Damage under a running node | |
 | [suffix-length-and-close-race](suffix-length-and-close-race.md) | The default k and the close-race threshold | |
 | [transport](transport.md) | Transport: Noise NK, with AWS-LC on the node | |
-| [trusted-core](trusted-core.md) | A trusted core that judges every timeout | |
+| [trusted-core](trusted-core.md) | A trusted core that judges every timeout | partly: [late-claims](late-claims.md) |
 | [wallet-api](wallet-api.md) | The wallet API, its state and its payment proofs | |
 | [wallet-daily-work](wallet-daily-work.md) | Sending, many payments and cheap following | partly: [payments](payments.md) |
 | [wallet-networks](wallet-networks.md) | The wallet on real networks: dead machines, names, blocked UDP and slow links | partly: [trusted-core](trusted-core.md) |

@@ -73,3 +73,25 @@ retired keys. Nine wallet commands, one of 0.3.0, also synced in a loop.
 A node with another key closes each connection at once. The client cannot tell that from a reset of an honest peer, and connects
 40 times in 4 s. The generator probably ran out of CPU time: the commands beside it did not fail, and neither did an earlier run
 at 60 syncs a second. A growing delay between those connections was not tried.
+
+## Figures of 0.4.0
+
+At 25d94eb, with 4 million blocks and 100 ms links, at a raised priority on a machine with a load average of about 200.
+[wallet.md](../docs/wallet.md#cost) has the Rust library's figures.
+
+`crates/superblock-ffi/benchmarks/measure_sends.py EXPERIMENT HISTORY_DIRECTORY`, on 24 nodes:
+
+| experiment | result |
+|---|---|
+| `faults` | Of 993 sends, 603 were mined. All of those were reported as confirmed, and none as not sent. |
+| `hung-node` | 300 sends: median 0.39 s, p99 0.94 s |
+| `many-ids` | 200, 1,000 and 5,000 ids: 0.22, 1.03 and 5.1 MB, in 0.56, 0.64 and 1.6 s |
+
+`crates/superblock-ffi/scripts/measure-payments`:
+
+| call | current phone: median, in each language | new phone: Python, Kotlin, Swift |
+|---|---|---|
+| sync | 0.11 s, 3 KB | 0.23, 0.28, 0.22 s; 16 KB |
+| send | 0.34 s, 4 KB | |
+| 20 recent payments | 0.42 s, 6 KB | 0.53, 0.61, 0.54 s; 19 KB |
+| 200 across the history | 0.54 s, 208 KB | 0.66, 0.75, 0.67 s; 221 KB |
