@@ -26,6 +26,9 @@ the share verified within 10 s from 80% to 54% (26,000/s), and within 15 s from 
 is new, or has been told of a network change, connects at once. A single SYN after the second backoff verified 50% of the 2 million and 99.8% at 30,000/s.
 We dropped it for its connects, which proved no fewer without it. Moving the second connection to the sixth backoff added needless refusals.
 
+**Wrong guess: a connect of 950 ms suffices.** A returning phone without UDP, on a link of 1 s, abandoned both its connects, and 107 of 115 syncs refused.
+While no round trip is known, the second now gets 3.95 s. None refuses, and that first sync takes 18 s.
+
 ## The node
 
 The host freezes a saturated machine for about 32 ms at a time. Each write woke the tunnel, which preempted the node: its median run was 20 µs. A profile had no hot spot.
@@ -73,6 +76,18 @@ so the largest loads used 4 or 8 per machine.
   The new full attempts after 20 s contribute: without them, that was 83%. Three restrictions were tried on later code, with 30 s more load, and none
   was kept. Not starting them while data is pending gave 20% in that phase. Suspending all attempts on claims meanwhile gave 46%, and none in a dispute 37%.
   The last two failed the test of random syncs.
+
+  Later we counted a machine that answered and then lost a request as a sign of overload. Each figure is one run of that command:
+
+  | rule | verified in the last phase |
+  |---|---|
+  | Such machines do not count towards the two fifths (kept) | 67% |
+  | and they cover no direct request (kept) | 80% |
+  | the first, and they do not count towards the quorum of step 5 | 73%; 18 needless refusals in the test of random syncs |
+  | the first, and two of them suspend full attempts while data is pending | 80% |
+
+  The last phase flatters all of these, because its syncs finish after the arrivals end. With four phases of 2,000/s, the kept rules verified 24%, 15%, 54% and 90%. So the
+  collapse drains over minutes at best, and the rules were not measured on separate machines.
 - **2 million phones.** Above about 15,000 received packets a second, a node gets a tenth of its core. The prototype's phones send 300,000 a second in all, ours 470,000.
   The prototype charges a connection as five datagrams, once.
 - **Zipf.** Nearly every phone asks the most popular node, and every relay request then waits for it.
