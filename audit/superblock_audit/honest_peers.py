@@ -75,17 +75,18 @@ def measure_longest_attempt(packets: Sequence[Packet], end_time: float) -> float
 
 
 def measure_longest_failure(packets: Sequence[Packet], end_time: float) -> float:
-    """Returns the longest time from a request on a stream that then failed until the next byte on any stream."""
+    """Returns the longest time from the oldest unanswered request of a failed stream until a byte on any stream."""
     stream_packets = [packet for packet in packets if packet[3] != DATAGRAM_CHANNEL]
     request_times: dict[int, float] = {}
     longest_failure, start_time = 0.0, float("inf")
     for time, event, _, channel in [*stream_packets, (end_time, "reply", 0, 0)]:
         if event == "request":
-            request_times[channel] = time
+            request_times.setdefault(channel, time)
         elif event == "failure":
-            start_time = min(start_time, request_times[channel])
+            start_time = min(start_time, request_times.get(channel, time))
         elif event == "reply":
             longest_failure, start_time = max(longest_failure, time - start_time), float("inf")
+            request_times.pop(channel, None)
     return longest_failure
 
 

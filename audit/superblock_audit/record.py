@@ -74,6 +74,7 @@ async def run_with_relays(command: list[str], relays: list[Relay], timeout: floa
 class Recorder:
     def __init__(self, settings: Settings, output: TextIO) -> None:
         self.stop_event = threading.Event()
+        self._wallets_stopped = threading.Event()
         self._settings = settings
         self._output = output
         self._lock = threading.Lock()
@@ -95,10 +96,13 @@ class Recorder:
         with tempfile.TemporaryDirectory() as directory:
             tasks: list[Callable[[], None]] = [self._send_payments, self._sample_history]
             tasks += [partial(self._probe_node, node) for node in self._settings.nodes]
+            first_wallet_index = len(tasks)
             tasks += [partial(self._run_wallet, index, Path(directory)) for index in range(self._settings.wallet_count)]
             with closing(self._relay_loop), ThreadPoolExecutor(len(tasks) + 1) as pool:
                 pool.submit(self._relay_loop.run_forever)
                 futures = [pool.submit(task) for task in tasks]
+                wait(futures[first_wallet_index:])
+                self._wallets_stopped.set()
                 wait(futures)
                 self._relay_loop.call_soon_threadsafe(self._relay_loop.stop)
             for future in futures:
@@ -111,7 +115,7 @@ class Recorder:
     def _probe_node(self, node: Json) -> None:
         """Records the node's status twice a second, and an honest one's proof, metrics and block for each tip."""
         key, url, proven_tip = get_key(node["peer"]), node["http"], None
-        while not self.stop_event.wait(PROBE_INTERVAL_SECONDS):
+        while not self._wallets_stopped.wait(PROBE_INTERVAL_SECONDS):
             start = time.time()
             try:
                 status = fetch_json(url + "/v1/status", timeout=PROBE_TIMEOUT_SECONDS)
