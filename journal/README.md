@@ -22,6 +22,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [fair-pool](fair-pool.md) | A fair transaction pool | |
 | [figures-before-0.4](figures-before-0.4.md) | Figures from the development of 0.4 | |
 | [final-check](final-check.md) | The final check | |
+| [final-check-0.4](final-check-0.4.md) | The final check of 0.4.0 | |
 | [fuzzing](fuzzing.md) | Fuzzing behind puzzles and checksums | |
 | [generator-limits](generator-limits.md) | The load generator's descriptors and CPU time | |
 | [generator-speed](generator-speed.md) | Generating histories quickly | |
