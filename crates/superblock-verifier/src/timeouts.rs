@@ -72,7 +72,7 @@ struct Timer {
 
     /// The time until which a connection attempt counts: `Duration::MAX` while one is pending.
     attempt_end: Duration,
-    /// The run time of that end, had the link stayed idle since the failure.
+    /// The run time at which the retry after a failure is due, however busy the link is.
     retry_run_time: Option<Duration>,
     /// The time that has counted, up to `updated_at`.
     counted_duration: Duration,
@@ -246,7 +246,7 @@ impl Timeouts {
 
     /// Records that the connection of `id` has failed, after `wasted_byte_count` bytes that formed no message.
     pub fn record_failure(&mut self, id: RequestId, failure: ConnectionFailure, wasted_byte_count: u32) {
-        let busy_duration = self.clock.run_time() - self.clock.now();
+        let run_time = self.clock.run_time();
         self.update_timer(id, |timer, machine| {
             machine.wasted_byte_count = machine.wasted_byte_count.saturating_add(wasted_byte_count);
             let excess_count = machine.wasted_byte_count.saturating_sub(WASTED_BYTE_ALLOWANCE);
@@ -256,7 +256,8 @@ impl Timeouts {
                 ConnectionFailure::Corrupt => Duration::MAX,
             };
             timer.attempt_end = timer.attempt_end.min(timer.updated_at + delay.min(timer.limit.window / 2));
-            timer.retry_run_time = (delay <= REFUSAL_RETRY_DELAY).then(|| timer.attempt_end + busy_duration);
+            timer.retry_run_time =
+                (delay <= REFUSAL_RETRY_DELAY).then(|| timer.retry_run_time.unwrap_or(run_time + delay));
         });
     }
 

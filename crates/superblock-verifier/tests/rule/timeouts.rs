@@ -300,3 +300,12 @@ fn only_the_first_lookup_delays_a_window_and_by_at_most_6_s() {
         advance_time(&mut timeouts, 1000);
     }
 }
+
+#[test]
+fn a_retry_is_due_on_time_although_a_read_has_set_the_link_time_back() {
+    let mut timeouts = create_timeouts(&[100]);
+    let id = run_request(&mut timeouts, &[Wait(1000), FullAttempt]);
+    timeouts.clock_mut().record_read(25_000);
+    apply_events(&mut timeouts, id, &[Failure(Reset, 0)]);
+    assert_eq!(timeouts.get_retry_time(id), timeouts.clock().now() + to_duration(100));
+}
