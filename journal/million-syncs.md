@@ -64,3 +64,9 @@ The first two were fixed in the verifier, and the third in the table of requests
 
 The million ran at cfddaf1, before the third fix, in 34 minutes and 230 CPU minutes; the earlier estimate was 360. Its first 3,800 syncs give the same
 report after that fix, at 569f011, where the random policy ran again. [simulation.md](../docs/simulation.md) has the results.
+
+## Two further runs
+
+A change of the retry policy looked too small to need another million. That run (3ed336e) had one early overruling: trial 4114, sync 17. A read had set the
+link time back, the retry of a refused connection was scheduled from the older, higher time, and came after 680 ms while the timer ran on. The peer had really crashed.
+Retries are now scheduled from the run time of the failure. The run at 4867e41 has no violation, and 4,155 needless refusals instead of 3,900.
