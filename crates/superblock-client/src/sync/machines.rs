@@ -71,16 +71,20 @@ impl SyncState {
     /// Returns whether `endpoint` has answered directly, can be asked again at once, and has not failed since.
     pub(super) fn is_source(&self, endpoint: Endpoint) -> bool {
         (self.table.has_cookie(endpoint) || self.table.has_idle_connection(endpoint))
-            && self.table.get_answer_time(endpoint) > self.get_machine(endpoint).failed_at
+            && self.has_answered_since_failure(endpoint)
             && self.evidence().peers()[endpoint.peer].wrong_reply.is_none()
     }
 
     /// Returns the number of machines that have answered and then lost a request, as overloaded ones do.
     pub(super) fn count_failed_sources(&self) -> usize {
-        let machines = self.table.list_answering_machines();
-        machines
-            .filter(|endpoint| self.table.get_answer_time(*endpoint) <= self.get_machine(*endpoint).failed_at)
+        self.table
+            .list_answering_machines()
+            .filter(|endpoint| !self.has_answered_since_failure(*endpoint))
             .count()
+    }
+
+    fn has_answered_since_failure(&self, endpoint: Endpoint) -> bool {
+        self.table.get_answer_time(endpoint) > self.get_machine(endpoint).failed_at
     }
 
     pub(super) fn mark_failed_source(&mut self, endpoint: Endpoint, sent_at: Duration) {
