@@ -37,6 +37,8 @@ pub enum ConnectionFailure {
     Reset,
     /// A frame was too long, or failed authentication. No fault of an honest machine or of a link causes that.
     Corrupt,
+    /// The client lacked a resource, its proxy or any network, so the machine had no chance to answer.
+    Local,
 }
 
 /// One machine of one peer.
@@ -111,6 +113,14 @@ struct MachineRecord {
     lookup_end: Option<Duration>,
 }
 
+/// Received data that waits in the driver's sockets.
+#[derive(Clone, Copy, Debug)]
+struct Backlog {
+    /// Nothing that arrived before this time is unread.
+    read_until: Duration,
+    pass_started_at: Duration,
+}
+
 /// The timers of the open requests. All times are link times. An event for a closed request has no effect.
 #[derive(Debug, Default)]
 pub struct Timeouts {
@@ -120,6 +130,7 @@ pub struct Timeouts {
     next_id: RequestId,
     /// The lowest that any peer has shown, so that slow peers cannot lengthen their own timeouts.
     round_trip: Option<Duration>,
+    backlog: Option<Backlog>,
 }
 
 impl Timeouts {
@@ -209,6 +220,29 @@ impl Timeouts {
         });
     }
 
+    /// Records that the client lacked a resource for a datagram to `endpoint`. Its full attempts need one more.
+    pub fn record_unsent_datagram(&mut self, endpoint: Endpoint) {
+        for timer in self.timers.values_mut().filter(|timer| timer.endpoint == endpoint) {
+            timer.missing_datagram_count = (timer.missing_datagram_count + 1).min(ATTEMPT_DATAGRAM_COUNT);
+            timer.counted_duration = Duration::ZERO;
+        }
+    }
+
+    /// Records that the driver starts a pass over its sockets, which reads all that is queued now. With a backlog,
+    /// only the requests whose time was up before the start of the last complete pass can expire.
+    pub fn record_read_pass(&mut self, has_backlog: bool) {
+        let now = self.clock.now();
+        self.backlog = has_backlog.then(|| Backlog {
+            read_until: self.backlog.map_or(now, |backlog| backlog.pass_started_at),
+            pass_started_at: now,
+        });
+    }
+
+    /// Returns the time up to which all received data has been read.
+    pub(crate) fn get_read_time(&self) -> Duration {
+        self.backlog.map_or(Duration::MAX, |backlog| backlog.read_until).min(self.clock.now())
+    }
+
     /// Records that UDP does not apply to `id`: its datagram could not be sent, or the reply was unusable.
     pub fn record_datagram_failure(&mut self, id: RequestId) {
         self.update_timer(id, |timer, _| timer.missing_datagram_count = 0);
@@ -251,13 +285,16 @@ impl Timeouts {
             machine.wasted_byte_count = machine.wasted_byte_count.saturating_add(wasted_byte_count);
             let excess_count = machine.wasted_byte_count.saturating_sub(WASTED_BYTE_ALLOWANCE);
             let delay = match failure {
-                ConnectionFailure::Unreachable => REFUSAL_RETRY_DELAY,
+                ConnectionFailure::Unreachable | ConnectionFailure::Local => REFUSAL_RETRY_DELAY,
                 ConnectionFailure::Reset => RESET_RETRY_DELAY + WASTED_BYTE_RETRY_DELAY * excess_count,
                 ConnectionFailure::Corrupt => Duration::MAX,
             };
             timer.attempt_end = timer.attempt_end.min(timer.updated_at + delay.min(timer.limit.window / 2));
             timer.retry_run_time =
                 (delay <= REFUSAL_RETRY_DELAY).then(|| timer.retry_run_time.unwrap_or(run_time + delay));
+            if failure == ConnectionFailure::Local {
+                (timer.counted_duration, timer.updated_at) = (Duration::ZERO, timer.attempt_end);
+            }
         });
     }
 
@@ -311,7 +348,7 @@ impl Timeouts {
 
     /// Returns the requests that have timed out since the last call.
     pub fn expire_requests(&mut self) -> Vec<RequestId> {
-        let (scale, now) = (self.compute_scale(), self.clock.now());
+        let (scale, now) = (self.compute_scale(), self.get_read_time());
         let mut expired_ids = Vec::new();
         for (id, timer) in &mut self.timers {
             if timer.find_expiry_time(scale, &self.machines).is_some_and(|time| time <= now) {

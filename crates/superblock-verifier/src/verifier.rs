@@ -380,7 +380,8 @@ impl Verifier {
         let now = self.timeouts.clock().now();
         self.expired_requests
             .extend(self.timeouts.expire_requests().into_iter().map(|id| (now + READ_DELAY, id)));
-        for (_, id) in self.expired_requests.extract_if(.., |(time, _)| *time <= now) {
+        let read_time = self.timeouts.get_read_time();
+        for (_, id) in self.expired_requests.extract_if(.., |(time, _)| *time <= read_time) {
             let Some(request) = self.requests.get(&id).filter(|_| self.timeouts.is_open(id)) else {
                 continue;
             };

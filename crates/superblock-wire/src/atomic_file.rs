@@ -19,8 +19,8 @@ pub enum FileAccess {
 }
 
 /// Replaces the file at `path` with `contents` and flushes it. A reader, even after a crash, sees
-/// either the old contents or the new ones. An existing file keeps its mode, and a symbolic link
-/// keeps pointing to it.
+/// either the old contents or the new ones. An existing file keeps its mode, and its owner and group
+/// as far as the process may set them. A symbolic link keeps pointing to it. Only a regular file is replaced.
 pub fn write_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
     let path = &follow_links(path)?;
     write_temporary_file(path, contents, access)?.persist(path)?;
@@ -46,11 +46,21 @@ fn write_temporary_file(
     }));
     let mut file = builder.tempfile_in(get_directory(path))?;
     if let Ok(metadata) = fs::metadata(path) {
+        #[cfg(unix)]
+        copy_ownership(&metadata, file.as_file());
         file.as_file().set_permissions(metadata.permissions())?;
     }
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     Ok(file)
+}
+
+/// Only a member may set the group, and only root the owner. Any other process keeps its own.
+#[cfg(unix)]
+fn copy_ownership(metadata: &fs::Metadata, file: &fs::File) {
+    use std::os::unix::fs::{MetadataExt, fchown};
+    let _ = fchown(file, None, Some(metadata.gid()));
+    let _ = fchown(file, Some(metadata.uid()), None);
 }
 
 fn get_directory(path: &Path) -> &Path {
@@ -62,7 +72,12 @@ fn flush_directory(directory: &Path) -> io::Result<()> {
 }
 
 /// Returns the file that `path` names through any symbolic links, even if it does not exist yet.
+/// Fails for a device, a pipe or a socket, which must not be renamed or replaced.
 pub fn follow_links(path: &Path) -> io::Result<PathBuf> {
+    if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file() && !metadata.is_dir()) {
+        let message = "it is a device, a pipe or a socket, expected a regular file";
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
     let mut path = std::path::absolute(path)?;
     for _ in 0..MAXIMUM_LINK_DEPTH {
         let Ok(target) = fs::read_link(&path) else { return Ok(path) };

@@ -22,6 +22,7 @@ mod signature_cache;
 mod stream_responder;
 mod text_file;
 mod tip_source;
+mod toml_text;
 pub mod transport;
 
 pub use atomic_file::{FileAccess, follow_links, write_atomically};

@@ -8,7 +8,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use superblock_chain::Hash;
 
-use crate::{KeyPair, PeerAddress, SigningKey, encode, text_file::find_line_number};
+use crate::{
+    KeyPair, PeerAddress, SigningKey, encode,
+    text_file::find_line_number,
+    toml_text::{TomlError, parse_toml},
+};
 
 /// The size limit of a signed list: about 300 peers.
 pub const MAXIMUM_PEER_LIST_BYTES: usize = 50_000;
@@ -142,10 +146,10 @@ impl SignedPeerList {
         if bytes.len() > MAXIMUM_PEER_LIST_BYTES {
             return Err(PeerListError::TooLarge(bytes.len()));
         }
-        let list: Self = toml::from_slice(bytes).map_err(|cause| {
-            let offset = cause.span().map(|span| span.start).filter(|offset| *offset > 0);
-            let line = offset.map(|offset| format!("line {}: ", find_line_number(bytes, offset)));
-            PeerListError::Malformed(line.unwrap_or_default() + cause.message())
+        let text = str::from_utf8(bytes).map_err(|cause| PeerListError::Malformed(cause.to_string()))?;
+        let list: Self = parse_toml(text).map_err(|TomlError { offset, message }| {
+            let line = (offset > 0).then(|| format!("line {}: ", find_line_number(bytes, offset)));
+            PeerListError::Malformed(line.unwrap_or_default() + &message)
         })?;
         list.check_values().map(|()| list)
     }

@@ -11,6 +11,8 @@ use std::{
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
+use crate::toml_text::parse_toml;
+
 /// A file could not be read, parsed or written.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -75,8 +77,7 @@ impl TextFile {
 
     /// Deserializes the contents as TOML.
     pub fn parse_toml<T: DeserializeOwned>(&self) -> Result<T, FileError> {
-        toml::from_str(&self.text)
-            .map_err(|error| self.create_error(error.span().unwrap_or_default(), error.message()))
+        parse_toml(&self.text).map_err(|error| self.create_error(error.offset..error.offset, error.message))
     }
 
     /// Returns an error about the value at the byte offsets `span`, as [`toml::Spanned`] gives them.

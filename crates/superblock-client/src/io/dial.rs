@@ -6,7 +6,7 @@ use futures_util::future::BoxFuture;
 use rand::Rng;
 use superblock_wire::{
     Host, PeerAddress,
-    dial::{connect_first, resolve_host},
+    dial::{connect_first, get_error_kind, resolve_host},
 };
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_socks::{TargetAddr, tcp::Socks5Stream};
@@ -50,9 +50,9 @@ async fn connect_to_peer(
     proxy_password: u128,
 ) -> io::Result<TcpStream> {
     match environment.socks5_proxy {
-        Some(proxy) => Box::pin(connect_through_proxy(proxy, peer, proxy_password))
-            .await
-            .map_err(|cause| io::Error::new(cause.kind(), format!("SOCKS5 proxy {proxy}: {cause}"))),
+        Some(proxy) => Box::pin(connect_through_proxy(proxy, peer, proxy_password)).await.map_err(|cause| {
+            io::Error::new(get_error_kind(&cause), format!("SOCKS5 proxy {proxy}: {cause}"))
+        }),
         None => {
             let addresses = resolve_host(&environment.resolver, &peer.host, peer.port).await?;
             connect_first(&addresses, configure_socket).await

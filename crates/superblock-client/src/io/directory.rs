@@ -8,7 +8,10 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
-use superblock_wire::{Host, PeerAddress, dial::resolve_host};
+use superblock_wire::{
+    Host, PeerAddress,
+    dial::{has_route, resolve_host},
+};
 
 use crate::{
     Resolver,
@@ -84,6 +87,14 @@ impl Directory {
     pub(super) fn get_target(&self, endpoint: Endpoint) -> &PeerAddress {
         let replica = &self.peers[endpoint.peer][endpoint.replica];
         replica.resolved.as_ref().unwrap_or(&replica.listed)
+    }
+
+    /// Returns whether addresses have been resolved, and the device has a route to none of them.
+    pub(super) fn is_offline(&self) -> bool {
+        let replicas = self.peers.iter().flatten();
+        let mut addresses =
+            replicas.filter_map(|replica| replica.resolved.as_ref()?.to_socket_address()).peekable();
+        addresses.peek().is_some() && !addresses.any(|address| has_route(address.ip(), address.port()))
     }
 
     /// Keeps `action` if its endpoint is not resolved yet, and otherwise returns it.

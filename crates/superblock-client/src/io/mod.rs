@@ -9,15 +9,9 @@ mod diagnosis;
 mod dial;
 mod directory;
 mod portal_probe;
+mod read_pass;
 
-use std::{
-    collections::VecDeque,
-    future::poll_fn,
-    io,
-    pin::pin,
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::{collections::VecDeque, io, time::Duration};
 
 pub use datagram::{DatagramSocket, UdpSockets};
 pub use diagnosis::NetworkFailure;
@@ -26,6 +20,7 @@ pub use dial::dial_tcp;
 use superblock_chain::Consensus;
 use superblock_wire::{
     PeerAddress,
+    dial::is_resource_exhaustion,
     transport::{ByteCounter, TransportError},
 };
 use tokio::sync::watch;
@@ -34,6 +29,7 @@ use self::{
     connection::PeerConnection,
     diagnosis::{Contact, ContactLog},
     directory::{Directory, LookupResult},
+    read_pass::ReadPass,
 };
 use crate::{
     Environment,
@@ -60,6 +56,8 @@ pub struct Session {
     datagram_socket: Option<Box<dyn DatagramSocket>>,
     connections: Vec<(ConnectionId, PeerConnection)>,
     events: VecDeque<Event>,
+    read_pass: ReadPass,
+    has_received_datagram: bool,
     stream_counter: ByteCounter,
     /// The bytes of `stream_counter` that an [`Input::Bytes`] has reported.
     reported_byte_count: u64,
@@ -80,6 +78,8 @@ impl Session {
             datagram_socket: None,
             connections: Vec::new(),
             events: VecDeque::new(),
+            read_pass: ReadPass::default(),
+            has_received_datagram: false,
             stream_counter: ByteCounter::default(),
             reported_byte_count: 0,
             datagram_byte_count: 0,
@@ -160,21 +160,12 @@ impl Session {
             if let Some(outcome) = machine.poll_outcome() {
                 self.connections.clear();
                 self.events.clear();
+                self.read_pass = ReadPass::default();
                 self.directory.cancel_lookups();
                 return outcome;
             }
-            let mut timer = pin!(tokio::time::sleep(machine.poll_timeout().saturating_sub(now)));
-            // A due timeout comes first, so that a flood of datagrams cannot postpone it.
-            let is_due = now >= machine.poll_timeout();
-            let get_read_limit = |connection| machine.get_read_limit(connection);
-            let event = poll_fn(|context| {
-                let event = if is_due { None } else { self.poll_event(context, get_read_limit) };
-                match event {
-                    None if !is_due && timer.as_mut().poll(context).is_pending() => Poll::Pending,
-                    event => Poll::Ready(event.unwrap_or(Event::Other(Input::Timeout))),
-                }
-            })
-            .await;
+            let timeout = machine.poll_timeout().saturating_sub(now);
+            let event = self.read_event(timeout, |connection| machine.get_read_limit(connection)).await;
             let bytes;
             let input = match event {
                 Event::Datagram(datagram) => {
@@ -204,7 +195,8 @@ impl Session {
                 let target = self.directory.get_target(endpoint);
                 match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
                     Some(Ok(())) => self.datagram_byte_count += datagram.len() as u64,
-                    _ => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
+                    Some(Err(error)) => self.fail_datagram(endpoint, &error),
+                    None => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
                 }
             }
             Some(Action::Connect { connection }) => {
@@ -226,66 +218,29 @@ impl Session {
         }
     }
 
-    /// Reads at most one message, because handling it can change the read limits.
-    fn poll_event(
-        &mut self,
-        context: &mut Context<'_>,
-        get_read_limit: impl Fn(ConnectionId) -> usize,
-    ) -> Option<Event> {
-        while let Poll::Ready(result) = self.directory.poll_lookups(context) {
-            self.finish_lookup(result);
-        }
-        let pending = self.directory.take_pending_lookups();
-        self.events
-            .extend(pending.map(|endpoint| Event::Other(Input::Lookup { endpoint, is_pending: true })));
-        if self.events.is_empty() {
-            self.poll_connections(context, get_read_limit);
-        }
-        self.events.pop_front().or_else(|| {
-            let Poll::Ready((_, datagram)) = self.datagram_socket.as_mut()?.poll_datagram(context) else {
-                return None;
-            };
-            self.datagram_byte_count += datagram.len() as u64;
-            Some(Event::Datagram(datagram))
-        })
-    }
-
-    fn poll_connections(
-        &mut self,
-        context: &mut Context<'_>,
-        get_read_limit: impl Fn(ConnectionId) -> usize,
-    ) {
-        let mut report_bytes = |connection| {
-            let total_count = self.stream_counter.received_byte_count();
-            let byte_count =
-                (total_count - std::mem::replace(&mut self.reported_byte_count, total_count)) as usize;
-            self.events
-                .extend((byte_count > 0).then_some(Event::Other(Input::Bytes { connection, byte_count })));
+    /// After an answer, a lost network or proxy must not silence the remaining peers. Before one, it silences all alike.
+    fn classify_failure(&self, error: &TransportError) -> ConnectionFailure {
+        let failure = classify_error(error);
+        let TransportError::Io(error) = error else { return failure };
+        let is_disconnected = || match self.has_proxy() {
+            true => error.kind() == io::ErrorKind::ConnectionRefused,
+            false => self.directory.is_offline(),
         };
-        report_bytes(None);
-        let message = self.connections.iter_mut().find_map(|(id, connection)| {
-            let poll = connection.poll_message(context, get_read_limit(*id));
-            report_bytes(Some(*id));
-            let Poll::Ready(result) = poll else { return None };
-            Some((*id, result))
-        });
-        match message {
-            Some((id, Ok(None))) => self.events.push_back(Event::Other(Input::Connected(id))),
-            Some((id, Ok(Some(message)))) => {
-                self.contact_log.send_if_modified(|log| !std::mem::replace(&mut log.has_answer, true));
-                self.events.push_back(Event::Message(id, message));
-            }
-            Some((id, Err(error))) => {
-                self.contact_log.send_modify(|log| log.record_error(id.endpoint.peer, &error));
-                self.fail_connection(id, classify_error(&error), error.to_string());
-            }
-            None => {}
-        }
+        let has_answer = self.has_received_datagram || self.contact_log.borrow().has_answer;
+        if has_answer && is_disconnected() { ConnectionFailure::Local } else { failure }
     }
 
-    fn fail_connection(&mut self, connection: ConnectionId, failure: ConnectionFailure, cause: String) {
+    fn fail_connection(&mut self, connection: ConnectionId, error: &TransportError, cause: String) {
+        let failure = self.classify_failure(error);
         self.connections.retain(|(id, _)| *id != connection);
         self.events.push_back(Event::Other(Input::Disconnect { connection, failure, cause }));
+    }
+
+    fn fail_datagram(&mut self, endpoint: Endpoint, error: &io::Error) {
+        self.events.push_back(Event::Other(match is_resource_exhaustion(error) {
+            true => Input::UnsentDatagram(endpoint),
+            false => Input::DatagramError(endpoint),
+        }));
     }
 
     fn finish_lookup(&mut self, result: LookupResult) {
@@ -298,12 +253,14 @@ impl Session {
         for action in actions {
             match (&added_replica_count, action) {
                 (Ok(_), action) => self.perform_action(action),
-                (Err(_), Action::SendDatagram { endpoint, .. }) => {
-                    self.events.push_back(Event::Other(Input::DatagramError(endpoint)));
-                }
+                (Err(error), Action::SendDatagram { endpoint, .. }) => self.fail_datagram(endpoint, error),
                 (Err(error), Action::Connect { connection }) => {
                     self.contact_log.send_modify(|log| log.record_contact(peer, Contact::Unreachable));
-                    self.fail_connection(connection, ConnectionFailure::Unreachable, error.to_string());
+                    self.fail_connection(
+                        connection,
+                        &io::Error::from(error.kind()).into(),
+                        error.to_string(),
+                    );
                 }
                 (Err(_), _) => {}
             }
@@ -313,6 +270,7 @@ impl Session {
 
 fn classify_error(error: &TransportError) -> ConnectionFailure {
     match error {
+        TransportError::Io(error) if is_resource_exhaustion(error) => ConnectionFailure::Local,
         TransportError::Io(error) if is_unreachable(error) => ConnectionFailure::Unreachable,
         TransportError::MessageTooLong { .. } | TransportError::Authentication => ConnectionFailure::Corrupt,
         _ => ConnectionFailure::Reset,

@@ -36,6 +36,11 @@ pub enum Input<'a> {
     Datagram(&'a [u8]),
     /// A datagram could not be sent, or its port is closed.
     DatagramError(Endpoint),
+    /// The client lacked a descriptor, a buffer or memory for a datagram.
+    UnsentDatagram(Endpoint),
+    /// The driver starts to read all that its sockets hold now, which is nothing unless `has_backlog`. A driver that
+    /// passes on each input when it arrives need not report this.
+    ReadPass { has_backlog: bool },
     /// The TCP or proxy connect has completed. Nothing has been authenticated yet.
     Connected(ConnectionId),
     /// A message that Noise has authenticated.

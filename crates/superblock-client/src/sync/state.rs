@@ -146,7 +146,7 @@ impl SyncState {
         }
 
         match input {
-            Input::Datagram(_) | Input::Bytes { .. } | Input::Connected(_) => {
+            Input::Datagram(_) | Input::Bytes { .. } | Input::Connected(_) | Input::ReadPass { .. } => {
                 return summarize(self) != summary;
             }
             Input::ReplicaCount { peer, count } => self.verifier.add_replicas(PeerIndex(peer), count),

@@ -8,8 +8,8 @@ use superblock_wire::{Request, Response, datagram::DatagramRequest};
 use crate::support::*;
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
-const HONEST_HEIGHT: u64 = TIP_HEIGHT + 400;
-const FORK_HEIGHT: u64 = TIP_HEIGHT + 150;
+pub const HONEST_HEIGHT: u64 = TIP_HEIGHT + 400;
+pub const FORK_HEIGHT: u64 = TIP_HEIGHT + 150;
 
 fn create_network(peer_count: u8) -> TestNetwork {
     let network = TestNetwork::new(peer_count);
@@ -18,7 +18,7 @@ fn create_network(peer_count: u8) -> TestNetwork {
 }
 
 /// Lets the peers at `honest_indexes` serve the heavier chain with `round_trip`, and the others a lighter fork.
-fn split_network(network: &TestNetwork, honest_indexes: Range<usize>, round_trip: Duration) {
+pub fn split_network(network: &TestNetwork, honest_indexes: Range<usize>, round_trip: Duration) {
     network.set_behavior(|_| Reaction::Answer);
     network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, FORK_HEIGHT)));
     let honest_prover = build_main_prover(HONEST_HEIGHT);

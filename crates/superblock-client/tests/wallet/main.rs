@@ -4,6 +4,7 @@ mod blocks;
 mod datagrams;
 mod follow;
 mod hostile_peers;
+mod local_failures;
 mod many_payments;
 mod mock_peer;
 mod network_failure;

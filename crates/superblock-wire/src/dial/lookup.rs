@@ -10,6 +10,8 @@ use std::{
 
 use tokio::sync::watch;
 
+use super::is_resource_exhaustion;
+
 /// Resolves a host name. It may block: it runs on a thread of its own, which no caller waits for.
 pub type Resolver = Arc<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>;
 
@@ -20,7 +22,13 @@ type RunningLookups = BTreeMap<LookupKey, watch::Receiver<Option<io::Result<Vec<
 /// Returns the operating system's resolver.
 pub fn get_system_resolver() -> Resolver {
     static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| {
-        Arc::new(|name| Ok((name, 0).to_socket_addrs()?.map(|address| address.ip()).collect()))
+        Arc::new(|name| {
+            let addresses = (name, 0).to_socket_addrs().map_err(|error| {
+                // `getaddrinfo` can report a missing name when it could open no file or socket. Only `errno` shows that.
+                Some(io::Error::last_os_error()).filter(is_resource_exhaustion).unwrap_or(error)
+            })?;
+            Ok(addresses.map(|address| address.ip()).collect())
+        })
     });
     RESOLVER.clone()
 }
@@ -34,25 +42,33 @@ fn lock_running_lookups() -> MutexGuard<'static, RunningLookups> {
 /// one thread in the whole process, until the resolver's own timeout.
 pub(super) async fn resolve_name(resolver: &Resolver, name: &str) -> io::Result<Vec<IpAddr>> {
     let key = (std::process::id(), Arc::as_ptr(resolver).addr(), name.to_owned());
+    let create_error =
+        |kind, cause: &dyn std::fmt::Display| io::Error::new(kind, format!("cannot resolve {name}: {cause}"));
     let mut receiver = {
         let mut lookups = lock_running_lookups();
         if !lookups.contains_key(&key) {
             let (sender, receiver) = watch::channel(None);
             let (resolver, thread_key) = (resolver.clone(), key.clone());
             // A runtime waits for its own blocking threads when it shuts down, so this one is detached.
-            std::thread::Builder::new().name("superblock-dns".to_owned()).spawn(move || {
-                let result = catch_unwind(AssertUnwindSafe(|| resolver(&thread_key.2)));
-                lock_running_lookups().remove(&thread_key);
-                sender.send(Some(result.unwrap_or_else(|_| Err(io::Error::other("the resolver panicked")))))
-            })?;
+            std::thread::Builder::new()
+                .name("superblock-dns".to_owned())
+                .spawn(move || {
+                    let result = catch_unwind(AssertUnwindSafe(|| resolver(&thread_key.2)));
+                    lock_running_lookups().remove(&thread_key);
+                    sender
+                        .send(Some(result.unwrap_or_else(|_| Err(io::Error::other("the resolver panicked")))))
+                })
+                .map_err(|cause| create_error(io::ErrorKind::QuotaExceeded, &cause))?;
             lookups.insert(key.clone(), receiver);
         }
         lookups[&key].clone()
     };
-    let cause = match &*receiver.wait_for(Option::is_some).await.map_err(io::Error::other)? {
-        Some(Ok(addresses)) if !addresses.is_empty() => return Ok(addresses.clone()),
-        Some(Err(cause)) => cause.to_string(),
-        _ => "it has no address".to_owned(),
-    };
-    Err(io::Error::new(io::ErrorKind::NotFound, format!("cannot resolve {name}: {cause}")))
+    match &*receiver.wait_for(Option::is_some).await.map_err(io::Error::other)? {
+        Some(Ok(addresses)) if !addresses.is_empty() => Ok(addresses.clone()),
+        Some(Err(cause)) if is_resource_exhaustion(cause) => {
+            Err(create_error(io::ErrorKind::QuotaExceeded, cause))
+        }
+        Some(Err(cause)) => Err(create_error(io::ErrorKind::NotFound, cause)),
+        _ => Err(create_error(io::ErrorKind::NotFound, &"it has no address")),
+    }
 }

@@ -1,5 +1,6 @@
 //! How wallets and nodes turn a peer's host into socket addresses, and those into a TCP stream.
 
+mod exhaustion;
 mod lookup;
 mod nat64;
 
@@ -10,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+pub use exhaustion::{get_error_kind, is_resource_exhaustion};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 pub use lookup::{Resolver, get_system_resolver};
 use tokio::{
@@ -54,10 +56,10 @@ pub fn bind_udp_socket(target: IpAddr) -> io::Result<UdpSocket> {
     UdpSocket::bind((local, 0))
 }
 
-/// Connecting a UDP socket consults the routing table and sends nothing.
-fn has_route(address: IpAddr, port: u16) -> bool {
-    address.is_loopback()
-        || bind_udp_socket(address).and_then(|socket| socket.connect((address, port))).is_ok()
+/// Returns false if the routing table is known to lack `address`. Connecting a UDP socket sends nothing.
+pub fn has_route(address: IpAddr, port: u16) -> bool {
+    let connect = || bind_udp_socket(address)?.connect((address, port));
+    address.is_loopback() || connect().err().is_none_or(|error| is_resource_exhaustion(&error))
 }
 
 /// Alternates the address families, beginning with the resolver's first, as in RFC 8305. Each family

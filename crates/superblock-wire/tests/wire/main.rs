@@ -1,5 +1,7 @@
 //! Tests of the crate's public API.
 
+#[cfg(unix)]
+mod atomic_file;
 mod datagram;
 mod files;
 mod fixture;

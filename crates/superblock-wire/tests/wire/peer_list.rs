@@ -119,3 +119,17 @@ fn a_malformed_list_names_the_line_and_the_cause() {
     let message = SignedPeerList::parse(text.as_bytes()).unwrap_err().to_string();
     assert!(message.contains("line 2: peer has the invalid port"), "{message}");
 }
+
+#[test]
+fn nested_lists_are_refused_on_a_small_stack() {
+    for depth in [8, 9, 80] {
+        let format_key = |part_count| vec!["a"; part_count].join(".");
+        let headers: String = (1..=depth).map(|count| format!("[[{}]]\n", format_key(count))).collect();
+        let key = format_key(depth);
+        let text = format!("{headers}{}{key}=1{}", format!("{key}={{").repeat(depth), "}".repeat(depth));
+        let thread = std::thread::Builder::new().stack_size(256 << 10);
+        let result = thread.spawn(move || SignedPeerList::parse(text.as_bytes())).unwrap().join().unwrap();
+        let message = result.unwrap_err().to_string();
+        assert_eq!(message.contains("nesting limit of 8"), depth > 8, "{message}");
+    }
+}

@@ -1,0 +1,139 @@
+//! Reads the sockets of a [`Session`] in bounded passes, so that no socket starves another or a timer.
+
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    mem,
+    pin::pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use tokio::task::{coop::unconstrained, yield_now};
+
+use super::{Event, Session};
+use crate::sync::{ConnectionId, Input};
+
+/// The most datagrams in one pass. It exceeds what the default receive buffers of both sockets hold.
+const DATAGRAM_LIMIT: usize = 4096;
+
+/// The sockets that the current pass has not emptied yet.
+#[derive(Default)]
+pub(super) struct ReadPass {
+    remaining_datagram_count: usize,
+    connections: VecDeque<ConnectionId>,
+    /// The value of the last [`Input::ReadPass`].
+    has_backlog: bool,
+    /// Whether a due timeout precedes the next pass.
+    allows_timeout: bool,
+}
+
+impl Session {
+    /// Returns the next event, which is [`Input::Timeout`] if none occurs within `timeout`.
+    pub(super) async fn read_event(
+        &mut self,
+        timeout: Duration,
+        get_read_limit: impl Fn(ConnectionId) -> usize,
+    ) -> Event {
+        let mut timer = pin!(tokio::time::sleep(timeout));
+        // Without `unconstrained`, a socket looks empty once the task has used its budget.
+        let read = poll_fn(|context| Poll::Ready(self.continue_pass(context, &get_read_limit)));
+        if let Some(event) = unconstrained(read).await {
+            return event;
+        }
+        if timeout.is_zero() && mem::take(&mut self.read_pass.allows_timeout) {
+            return Event::Other(Input::Timeout);
+        }
+        // The runtime learns only between tasks that a socket has become readable.
+        yield_now().await;
+        unconstrained(poll_fn(|context| match self.start_pass(context, &get_read_limit) {
+            None if !timeout.is_zero() && timer.as_mut().poll(context).is_pending() => Poll::Pending,
+            input => Poll::Ready(Event::Other(input.unwrap_or(Input::Timeout))),
+        }))
+        .await
+    }
+
+    /// Returns the [`Input::ReadPass`], unless this pass and the previous one are both empty.
+    fn start_pass(
+        &mut self,
+        context: &mut Context<'_>,
+        get_read_limit: impl Fn(ConnectionId) -> usize,
+    ) -> Option<Input<'static>> {
+        self.read_pass.remaining_datagram_count = DATAGRAM_LIMIT;
+        self.read_pass.connections = self.connections.iter().map(|(id, _)| *id).collect();
+        let event = self.continue_pass(context, get_read_limit);
+        let has_backlog = event.is_some();
+        if let Some(event) = event {
+            self.events.push_front(event);
+        }
+        self.read_pass.allows_timeout = has_backlog;
+        let had_backlog = mem::replace(&mut self.read_pass.has_backlog, has_backlog);
+        (has_backlog || had_backlog).then_some(Input::ReadPass { has_backlog })
+    }
+
+    /// Reads at most one message, because handling it can change the read limits. Returns `None` at the end of the pass.
+    fn continue_pass(
+        &mut self,
+        context: &mut Context<'_>,
+        get_read_limit: impl Fn(ConnectionId) -> usize,
+    ) -> Option<Event> {
+        while let Poll::Ready(result) = self.directory.poll_lookups(context) {
+            self.finish_lookup(result);
+        }
+        let pending = self.directory.take_pending_lookups();
+        self.events
+            .extend(pending.map(|endpoint| Event::Other(Input::Lookup { endpoint, is_pending: true })));
+        if self.events.is_empty() && self.read_pass.remaining_datagram_count > 0 {
+            self.read_datagram(context);
+        }
+        while self.events.is_empty()
+            && let Some(&id) = self.read_pass.connections.front()
+        {
+            if !self.read_connection(context, id, get_read_limit(id)) {
+                self.read_pass.connections.pop_front();
+            }
+        }
+        self.report_bytes(None);
+        self.events.pop_front()
+    }
+
+    fn read_datagram(&mut self, context: &mut Context<'_>) {
+        let poll = self.datagram_socket.as_mut().map(|socket| socket.poll_datagram(context));
+        let Some(Poll::Ready((_, datagram))) = poll else {
+            return self.read_pass.remaining_datagram_count = 0;
+        };
+        self.read_pass.remaining_datagram_count -= 1;
+        self.datagram_byte_count += datagram.len() as u64;
+        self.has_received_datagram = true;
+        self.events.push_back(Event::Datagram(datagram));
+    }
+
+    fn report_bytes(&mut self, connection: Option<ConnectionId>) {
+        let total_count = self.stream_counter.received_byte_count();
+        let byte_count = (total_count - mem::replace(&mut self.reported_byte_count, total_count)) as usize;
+        self.events.extend((byte_count > 0).then_some(Event::Other(Input::Bytes { connection, byte_count })));
+    }
+
+    /// Returns false if the connection `id` is closed or has no complete event.
+    fn read_connection(&mut self, context: &mut Context<'_>, id: ConnectionId, read_limit: usize) -> bool {
+        self.report_bytes(None);
+        let Some((_, connection)) = self.connections.iter_mut().find(|(other, _)| *other == id) else {
+            return false;
+        };
+        let poll = connection.poll_message(context, read_limit);
+        self.report_bytes(Some(id));
+        match poll {
+            Poll::Ready(Ok(None)) => self.events.push_back(Event::Other(Input::Connected(id))),
+            Poll::Ready(Ok(Some(message))) => {
+                self.contact_log.send_if_modified(|log| !mem::replace(&mut log.has_answer, true));
+                self.events.push_back(Event::Message(id, message));
+            }
+            Poll::Ready(Err(error)) => {
+                self.contact_log.send_modify(|log| log.record_error(id.endpoint.peer, &error));
+                self.fail_connection(id, &error, error.to_string());
+            }
+            Poll::Pending => return false,
+        }
+        true
+    }
+}

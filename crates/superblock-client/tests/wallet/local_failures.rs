@@ -1,0 +1,89 @@
+//! Failures and delays of the phone, which must not count against a peer.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use superblock_client::{ClientOptions, Clock};
+
+use crate::{
+    hostile_peers::{FORK_HEIGHT, HONEST_HEIGHT, split_network},
+    support::*,
+};
+
+const EMFILE: i32 = 24;
+
+/// Adds computing time to a clock.
+struct BusyClock(Arc<TestClock>, Mutex<Duration>);
+
+impl Clock for BusyClock {
+    fn get_elapsed_time(&self) -> Duration {
+        self.0.get_elapsed_time() + *self.1.lock().unwrap()
+    }
+
+    fn get_unix_time(&self) -> u64 {
+        self.0.get_unix_time()
+    }
+}
+
+/// Returns 8 peers, of which only the first serves the heavier chain.
+fn create_split_network() -> TestNetwork {
+    let network = TestNetwork::new(8);
+    split_network(&network, 0..1, Duration::ZERO);
+    network.disable_relays();
+    network
+}
+
+fn fail_connects(
+    options: &mut ClientOptions,
+    ports: Vec<u16>,
+    create_error: impl Fn() -> io::Error + Send + Sync + 'static,
+) {
+    let dialer = options.environment.dialer.take().unwrap();
+    options.environment.dialer = Some(Arc::new(move |peer| match ports.contains(&peer.port) {
+        true => Box::pin(std::future::ready(Err(create_error()))),
+        false => dialer(peer),
+    }));
+}
+
+async fn find_adopted_height(network: &TestNetwork, options: ClientOptions) -> Option<u64> {
+    let report = network.open_with_options(options).sync(TIMEOUT).await.unwrap();
+    report.result.ok().map(|verified| verified.tip.height)
+}
+
+async fn sync_without_honest_connection(create_error: fn() -> io::Error) -> Option<u64> {
+    let network = create_split_network();
+    let mut options = network.build_tcp_options();
+    fail_connects(&mut options, vec![network.network_file.peers[0].port], create_error);
+    find_adopted_height(&network, options).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_without_a_descriptor_does_not_time_out() {
+    assert_eq!(sync_without_honest_connection(|| io::Error::from_raw_os_error(EMFILE)).await, None);
+}
+
+/// T16: an honest peer from which nothing arrives looks like a dead one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lighter fork was adopted")]
+async fn an_unreachable_honest_peer_prevents_a_lighter_fork() {
+    let height = sync_without_honest_connection(|| io::ErrorKind::HostUnreachable.into()).await;
+    assert_ne!(height, Some(FORK_HEIGHT), "the lighter fork was adopted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn closing_connections_hide_no_queued_claim() {
+    let mut network = create_split_network();
+    network.network_file.peers[1..].iter_mut().for_each(|peer| peer.signing_key = None);
+    let clock = Arc::new(BusyClock(network.clock.clone(), Mutex::default()));
+    let mut options = network.build_options();
+    options.environment.clock = clock.clone();
+    let ports = [0, 6, 7].map(|index| network.network_file.peers[index].port).into();
+    fail_connects(&mut options, ports, move || {
+        *clock.1.lock().unwrap() += Duration::from_millis(100);
+        io::ErrorKind::ConnectionReset.into()
+    });
+    assert_eq!(find_adopted_height(&network, options).await, Some(HONEST_HEIGHT));
+}
