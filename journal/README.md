@@ -66,3 +66,14 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [wallet-api](wallet-api.md) | The wallet API, its state and its payment proofs | |
 | [wallet-daily-work](wallet-daily-work.md) | Sending, many payments and cheap following | partly: [payments](payments.md) |
 | [wallet-networks](wallet-networks.md) | The wallet on real networks: dead machines, names, blocked UDP and slow links | partly: [trusted-core](trusted-core.md) |
+
+## Bugs
+
+| entry | bug |
+|---|---|
+| [t2-unread-claims](t2-unread-claims.md) | T2: unread claims timed out |
+| [t3-local-failures](t3-local-failures.md) | T3: exhausted descriptors timed a peer out |
+| [t9-nested-toml](t9-nested-toml.md) | T9: nested TOML overflowed the stack |
+| [t16-unheard-honest-peer](t16-unheard-honest-peer.md) | T16: an unheard honest peer (open) |
+| [o4-replaced-device](o4-replaced-device.md) | O4: a device was replaced |
+| [o10-lost-group](o10-lost-group.md) | O10: a replaced file lost its group |

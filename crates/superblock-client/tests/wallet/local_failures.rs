@@ -2,11 +2,13 @@
 
 use std::{
     io,
+    net::SocketAddr,
     sync::{Arc, Mutex},
+    task::{Context, Poll},
     time::Duration,
 };
 
-use superblock_client::{ClientOptions, Clock};
+use superblock_client::{ClientOptions, Clock, DatagramSocket, PeerAddress};
 
 use crate::{
     hostile_peers::{FORK_HEIGHT, HONEST_HEIGHT, split_network},
@@ -28,9 +30,23 @@ impl Clock for BusyClock {
     }
 }
 
-/// Returns 8 peers, of which only the first serves the heavier chain.
-fn create_split_network() -> TestNetwork {
-    let network = TestNetwork::new(8);
+/// Has no datagram until the phone has computed for a second.
+struct DelayedSocket(Box<dyn DatagramSocket>, Arc<BusyClock>);
+
+impl DatagramSocket for DelayedSocket {
+    fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
+        self.0.send_datagram(peer, datagram)
+    }
+
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        let has_arrived = *self.1.1.lock().unwrap() >= Duration::from_secs(1);
+        if has_arrived { self.0.poll_datagram(context) } else { Poll::Pending }
+    }
+}
+
+/// Returns peers of which only the first serves the heavier chain.
+fn create_split_network(peer_count: u8) -> TestNetwork {
+    let network = TestNetwork::new(peer_count);
     split_network(&network, 0..1, Duration::ZERO);
     network.disable_relays();
     network
@@ -42,8 +58,12 @@ fn fail_connects(
     create_error: impl Fn() -> io::Error + Send + Sync + 'static,
 ) {
     let dialer = options.environment.dialer.take().unwrap();
+    let create_error = Arc::new(create_error);
     options.environment.dialer = Some(Arc::new(move |peer| match ports.contains(&peer.port) {
-        true => Box::pin(std::future::ready(Err(create_error()))),
+        true => {
+            let create_error = create_error.clone();
+            Box::pin(async move { Err(create_error()) })
+        }
         false => dialer(peer),
     }));
 }
@@ -54,7 +74,7 @@ async fn find_adopted_height(network: &TestNetwork, options: ClientOptions) -> O
 }
 
 async fn sync_without_honest_connection(create_error: fn() -> io::Error) -> Option<u64> {
-    let network = create_split_network();
+    let network = create_split_network(8);
     let mut options = network.build_tcp_options();
     fail_connects(&mut options, vec![network.network_file.peers[0].port], create_error);
     find_adopted_height(&network, options).await
@@ -75,14 +95,19 @@ async fn an_unreachable_honest_peer_prevents_a_lighter_fork() {
 
 #[tokio::test(start_paused = true)]
 async fn closing_connections_hide_no_queued_claim() {
-    let mut network = create_split_network();
+    let mut network = create_split_network(20);
     network.network_file.peers[1..].iter_mut().for_each(|peer| peer.signing_key = None);
     let clock = Arc::new(BusyClock(network.clock.clone(), Mutex::default()));
     let mut options = network.build_options();
     options.environment.clock = clock.clone();
-    let ports = [0, 6, 7].map(|index| network.network_file.peers[index].port).into();
+    let (open_socket, socket_clock) = (options.environment.datagram_socket.take().unwrap(), clock.clone());
+    options.environment.datagram_socket =
+        Some(Arc::new(move || Box::new(DelayedSocket(open_socket(), socket_clock.clone()))));
+    options.sync.peer_count = 20;
+    let ports =
+        [0, 12, 13, 14, 15, 16, 17, 18, 19].map(|index| network.network_file.peers[index].port).into();
     fail_connects(&mut options, ports, move || {
-        *clock.1.lock().unwrap() += Duration::from_millis(100);
+        *clock.1.lock().unwrap() += Duration::from_millis(60);
         io::ErrorKind::ConnectionReset.into()
     });
     assert_eq!(find_adopted_height(&network, options).await, Some(HONEST_HEIGHT));
