@@ -44,6 +44,8 @@ pub(crate) trait Directory: Send + Sync {
     fn rename_file(&self, name: &str, new_name: &str) -> Result<(), StoreError>;
     fn remove_file(&self, name: &str) -> Result<(), StoreError>;
     fn flush(&self) -> Result<(), StoreError>;
+    /// Makes the content of `name` durable, whichever process wrote it. Ignores all but regular files.
+    fn flush_file(&self, name: &str) -> Result<(), StoreError>;
 
     /// Removes a file that the chain does not use. After a failure the next open removes it.
     fn remove_unused_file(&self, name: &str) {

@@ -1,12 +1,12 @@
 //! Loads a [`StoreView`] from a data directory.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::HashMap, path::Path, sync::Arc};
 
 use superblock_chain::Consensus;
 
 use crate::{
     StoreError,
-    chain_index::{ChainIndex, IndexFile},
+    chain_index::{ChainIndex, IndexFile, is_index_file},
     directory::Directory,
     format::LOG_FILE_NAME,
     log::replay_log,
@@ -23,7 +23,8 @@ impl StoreView {
     /// the view may then include a commit whose flush is still in progress.
     pub fn open(directory: impl AsRef<Path>) -> Result<Arc<Self>, StoreError> {
         let directory = SystemDirectory::open_unlocked(directory.as_ref());
-        let load_view = || Self::read_log(&directory)?.map_files(&directory, &directory.list_files()?);
+        let load_view =
+            || Self::read_log(&directory)?.map_files(&directory, &directory.list_files()?, HashMap::new());
         let mut view = load_view()?;
         for _ in 1..MAXIMUM_LOAD_ATTEMPT_COUNT {
             if view.segments.iter().any(Segment::is_missing) {
@@ -64,16 +65,57 @@ impl StoreView {
         )
     }
 
-    /// Returns this chain with its segments and the index files among `file_names` mapped.
+    /// Returns this chain with its segments and the index files among `file_names` mapped. A file that
+    /// cannot be mapped, or is in `flush_errors`, counts as lost, unless the process is the cause.
     pub(crate) fn map_files(
         &self,
         directory: &dyn Directory,
         file_names: &[String],
+        mut flush_errors: HashMap<String, StoreError>,
     ) -> Result<Self, StoreError> {
-        let segments = self.segments.iter().map(|segment| Segment::open(directory, segment.descriptor));
-        let segments = Arc::new(segments.collect::<Result<Vec<_>, _>>()?);
-        let files = file_names.iter().filter_map(|name| IndexFile::open(directory, name).transpose());
-        let index = Arc::new(ChainIndex::new(files.collect::<Result<_, _>>()?, &segments));
-        Ok(Self { segments, index, ..self.clone() })
+        let mut check_flush = |name: &str| flush_errors.remove(name).map_or(Ok(()), Err);
+        let open_segment = |&Segment { descriptor, .. }: &Segment| {
+            let result = check_flush(&descriptor.format_file_name());
+            result.and_then(|()| Segment::open(directory, descriptor)).or_else(|error| {
+                let segment = Segment::without_file(descriptor);
+                segment.record_damage(describe_damage(error)?);
+                Ok(segment)
+            })
+        };
+        let segments = self.segments.iter().map(open_segment).collect::<Result<Vec<_>, StoreError>>()?;
+        let mut files = Vec::new();
+        for name in file_names.iter().filter(|name| is_index_file(name)) {
+            match check_flush(name).and_then(|()| IndexFile::open(directory, name)) {
+                Ok(file) => files.extend(file),
+                Err(error) => {
+                    let cause = describe_damage(error)?;
+                    tracing::warn!(cause, "skipped an unreadable index file");
+                }
+            }
+        }
+        let index = Arc::new(ChainIndex::new(files, &segments));
+        Ok(Self { segments: Arc::new(segments), index, ..self.clone() })
+    }
+}
+
+/// Flushes `file_names` except the log, which each open writes again. Returns the errors by file name.
+pub(crate) fn flush_files(directory: &dyn Directory, file_names: &[String]) -> HashMap<String, StoreError> {
+    let names = file_names.iter().filter(|name| *name != LOG_FILE_NAME);
+    let errors = names.filter_map(|name| Some((name.clone(), directory.flush_file(name).err()?)));
+    errors
+        .inspect(|(_, error)| tracing::warn!(%error, "a file of the data directory is not durable"))
+        .collect()
+}
+
+/// Describes `error` as damage to a file, or returns it if the process lacks a permission or a resource.
+fn describe_damage(error: StoreError) -> Result<String, StoreError> {
+    use libc::{EACCES, EMFILE, ENFILE, ENODEV, ENOMEM, EPERM};
+    match &error {
+        StoreError::Io { cause, .. }
+            if !matches!(cause.raw_os_error(), Some(EACCES | EPERM | EMFILE | ENFILE | ENOMEM | ENODEV)) =>
+        {
+            Ok(error.to_string())
+        }
+        _ => Err(error),
     }
 }

@@ -188,6 +188,15 @@ impl SimulatedDirectory {
         self.lock_disk().operations.clone()
     }
 
+    /// Returns a separate directory with the same files, none of them flushed, as `cp -r` leaves it.
+    pub fn copy_without_flush(&self) -> Self {
+        let Disk { inodes, entries, .. } = self.lock_disk().clone();
+        let inodes =
+            inodes.into_iter().map(|inode| Inode { bytes: inode.bytes, ..Inode::default() }).collect();
+        let unflushed_changes = entries.clone().into_iter().map(|entry| (None, Some(entry))).collect();
+        Self(Arc::new(Mutex::new(Disk { inodes, entries, unflushed_changes, ..Disk::default() })))
+    }
+
     /// Returns a separate directory with what this one would hold after `power_loss`.
     pub fn copy_after_power_loss(&self, power_loss: PowerLoss) -> Self {
         let mut random = match power_loss {
@@ -285,6 +294,12 @@ impl Directory for SimulatedDirectory {
 
     fn remove_file(&self, name: &str) -> Result<(), StoreError> {
         self.modify_disk(name, |disk| disk.change_entries(Operation::Remove, (Some(name.to_owned()), None)))
+    }
+
+    fn flush_file(&self, name: &str) -> Result<(), StoreError> {
+        self.modify_disk(name, |disk| {
+            disk.entries.get(name).copied().map_or(Ok(()), |index| disk.flush_file(index))
+        })
     }
 
     fn flush(&self) -> Result<(), StoreError> {

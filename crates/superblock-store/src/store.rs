@@ -18,6 +18,7 @@ use crate::{
     context::{Context, Limits},
     directory::Directory,
     format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
+    load::flush_files,
     log::Log,
     sealer::Sealer,
     segment::is_segment_file,
@@ -36,7 +37,8 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens and locks `directory`, or creates it with the genesis block. Reads only the log.
+    /// Opens and locks `directory`, or creates it with the genesis block. Reads only the log, and
+    /// flushes every file, because another program may have just copied them.
     ///
     /// # Errors
     /// [`StoreError::InUse`], [`StoreError::OtherNetwork`], [`StoreError::NewerFormat`] and
@@ -74,13 +76,14 @@ impl Store {
             result => result?,
         };
         view.check_network(directory.path(), consensus)?;
+        let flush_errors = flush_files(&*directory, &file_names);
 
         // The log that was read may exist only in the page cache, even if a flush now succeeds.
         // Writing a new one makes it durable, drops a torn frame and restores damaged frame copies.
         directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
         // Mapping takes time for each segment, so it runs while the log waits for its flushes.
         let (log, view) = thread::scope(|scope| {
-            let mapper = scope.spawn(|| view.map_files(&*directory, &file_names));
+            let mapper = scope.spawn(|| view.map_files(&*directory, &file_names, flush_errors));
             (Log::create(&*directory, &view), mapper.join().unwrap_or_else(|panic| resume_unwind(panic)))
         });
         let (log, view) = (log?, view?);
@@ -88,7 +91,7 @@ impl Store {
         file_names
             .iter()
             .filter(|name| !used_names.contains(*name) && (is_segment_file(name) || is_index_file(name)))
-            .try_for_each(|name| directory.remove_file(name))?;
+            .for_each(|name| directory.remove_unused_file(name));
         let context = Arc::new(Context::new(directory, limits));
         Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)) })
     }

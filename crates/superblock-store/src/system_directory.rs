@@ -56,8 +56,8 @@ impl SystemDirectory {
         Self { path: path.to_owned(), lock_file: None }
     }
 
-    /// Creates `path` if it is missing, and locks it until the result is dropped. A directory
-    /// without a log is new, so the entries that lead to it are made durable.
+    /// Creates `path` if it is missing, and locks it until the result is dropped. The directory may
+    /// have just been created, copied or renamed, so the entries that lead to it are made durable.
     pub(crate) fn open_exclusive(path: &Path) -> Result<Self, StoreError> {
         Self::open_with_flush(path, flush_path)
     }
@@ -67,9 +67,7 @@ impl SystemDirectory {
         flush: impl FnMut(&Path) -> Result<(), StoreError>,
     ) -> Result<Self, StoreError> {
         fs::create_dir_all(path).map_err(add_context("create directory", path))?;
-        if !path.join(LOG_FILE_NAME).exists() {
-            flush_ancestors(path, flush)?;
-        }
+        flush_ancestors(path, flush)?;
         let lock_path = path.join(LOCK_FILE_NAME);
         let lock_file = File::create(&lock_path).map_err(add_context("create", &lock_path))?;
         match lock_file.try_lock() {
@@ -165,6 +163,14 @@ impl Directory for SystemDirectory {
     fn flush(&self) -> Result<(), StoreError> {
         flush_path(&self.path)
     }
+
+    fn flush_file(&self, name: &str) -> Result<(), StoreError> {
+        let path = self.path.join(name);
+        match ignore_not_found(fs::metadata(&path)).map_err(add_context("examine", &path))? {
+            Some(metadata) if metadata.is_file() => flush_path(&path),
+            _ => Ok(()),
+        }
+    }
 }
 
 struct SystemFile {
@@ -197,7 +203,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ancestors_of_a_new_directory_are_flushed_whoever_created_it() {
+    fn ancestors_of_a_new_or_copied_directory_are_flushed() {
         let directory = tempfile::tempdir().unwrap();
         let root = fs::canonicalize(&directory).unwrap();
         let path = root.join("parent/data");
@@ -213,6 +219,6 @@ mod tests {
         };
         assert_eq!(list_flushed_paths()[..2], [root.join("parent"), root.clone()]);
         fs::write(path.join(LOG_FILE_NAME), []).unwrap();
-        assert_eq!(list_flushed_paths(), Vec::<PathBuf>::new());
+        assert_eq!(list_flushed_paths()[..2], [root.join("parent"), root.clone()]);
     }
 }

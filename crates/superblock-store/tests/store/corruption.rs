@@ -181,3 +181,18 @@ fn verification_after_a_shared_history_still_finds_a_damaged_copy() {
     let defects = StoreView::open(&directory).unwrap().verify_chain_after(&verified).defects;
     assert_eq!(defects.iter().map(|defect| defect.first_height).collect::<Vec<_>>(), [1]);
 }
+
+#[test]
+fn segment_and_index_that_cannot_be_opened_count_as_lost() {
+    let (directory, model) = create_directory();
+    let segment_path = list_segments(&directory).remove(2);
+    fs::remove_file(&segment_path).unwrap();
+    // Opening a link to itself fails with ELOOP.
+    for path in [segment_path, directory.path().join("00000000000000ff.index")] {
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+    }
+    assert_eq!(StoreView::open(&directory).unwrap().verify_chain(|_| {}).defects[0].first_height, 17);
+    let store = open_store(&directory).unwrap();
+    assert_eq!(Vec::from_iter(store.view().list_damage().iter().map(|defect| defect.first_height)), [17]);
+    model.assert_matches(&store.repair_segment(17, model.list_peer_blocks(17)).unwrap());
+}

@@ -238,3 +238,36 @@ fn every_removed_flush_is_detected() {
         }
     }
 }
+
+#[test]
+fn copied_directory_survives_a_power_loss_once_opened_even_after_an_interrupted_open() {
+    let (source, consensus) = (SimulatedDirectory::default(), build_consensus());
+    let model = populate_store(&source.open_store(&consensus, SMALL_LIMITS).unwrap());
+    for index in 0.. {
+        let directory = source.copy_without_flush();
+        directory.set_fault(Some(Fault::CrashAt(index)));
+        let is_opened = directory.open_store(&consensus, SMALL_LIMITS).is_ok();
+        directory.set_fault(None);
+        if !is_opened {
+            directory.open_store(&consensus, SMALL_LIMITS).unwrap();
+        }
+        assert_eq!(check_power_losses(&directory, &[&model]), Ok(()), "crash at {index}");
+        if is_opened {
+            break;
+        }
+    }
+}
+
+#[test]
+fn copied_segment_whose_flush_fails_is_not_served_until_it_is_rewritten() {
+    let (source, consensus) = (SimulatedDirectory::default(), build_consensus());
+    let model = populate_store(&source.open_store(&consensus, SMALL_LIMITS).unwrap());
+    let directory = source.copy_without_flush();
+    directory.set_fault(Some(Fault::FailAt(1)));
+    let store = directory.open_store(&consensus, SMALL_LIMITS).unwrap();
+    let defects = store.view().list_damage();
+    assert_eq!(Vec::from_iter(defects.iter().map(|defect| defect.first_height)), [1]);
+    assert!(store.view().read_record(1).is_err());
+    store.rewrite_segment(1).unwrap();
+    assert_eq!(check_power_losses(&directory, &[&model]), Ok(()));
+}
