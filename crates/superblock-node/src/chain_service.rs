@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use superblock_chain::{BlockRecord, ChainView, Hash, ReadError};
+use superblock_chain::{BlockRecord, ChainState, ChainView, Hash, ReadError};
 use superblock_store::{Block, Branch, Defect, Store, StoreError, StoreView};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -15,10 +15,11 @@ use crate::{
 /// Longer than the pause between two attempts at a repair or a merge.
 const DISK_FULL_DURATION: Duration = Duration::from_secs(6);
 
-/// Returns whether `view` holds the block with `hash` at `height`. An unreadable block counts as
-/// absent, so that a heavier chain can replace a damaged branch that no peer can repair.
-pub(crate) fn contains_block(view: &dyn ChainView, height: u64, hash: Hash) -> bool {
+/// Returns whether `view` holds the block with `hash` at `height`. A block that damage prevents from being
+/// extended counts as absent, so that a heavier chain can replace a damaged branch that no peer can repair.
+pub(crate) fn contains_block(view: &StoreView, height: u64, hash: Hash) -> bool {
     view.read_record(height).is_ok_and(|record| record.hash == hash)
+        && (!view.is_in_damaged_segment(height) || ChainState::load(view, height).is_ok())
 }
 
 /// The store with its published snapshot. Methods that write block the calling thread.
@@ -104,7 +105,7 @@ fn find_fork_height(old_view: &StoreView, new_view: &StoreView, mut common_heigh
     let mut last_candidate = old_view.tip_height();
     while common_height < last_candidate {
         let height = (common_height + 1).midpoint(last_candidate);
-        match old_view.read_record(height).is_ok_and(|record| contains_block(new_view, height, record.hash)) {
+        match old_view.read_record(height).is_ok_and(|record| new_view.read_record(height) == Ok(record)) {
             true => common_height = height,
             false => last_candidate = height - 1,
         }

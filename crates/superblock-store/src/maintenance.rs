@@ -8,7 +8,10 @@ use std::sync::Arc;
 use superblock_chain::{ChainView, CompactHeader, Transaction, payload};
 
 use crate::{
-    Block, Limits, Store, StoreError, StoreView, log::Log, sealer::Sealer, segment::Segment,
+    Block, Limits, Store, StoreError, StoreView,
+    log::Log,
+    sealer::Sealer,
+    segment::{MAXIMUM_BLOCK_COUNT, Segment},
     space::SpaceReservation,
 };
 
@@ -140,7 +143,7 @@ impl Store {
 
 /// Returns the intact run that fits one segment and copies the fewest blocks per removed segment.
 /// No member holds more than two thirds of the blocks, so a block is rewritten at most a logarithmic
-/// number of times.
+/// number of times. The limits are those of [`Sealer`]: a run that it split would be selected again.
 fn select_merge<'a>(segments: &'a [Segment], limits: &Limits) -> Option<&'a [Segment]> {
     if segments.len() <= limits.segment_count {
         return None;
@@ -149,8 +152,8 @@ fn select_merge<'a>(segments: &'a [Segment], limits: &Limits) -> Option<&'a [Seg
         |run: &[Segment]| run[run.len() - 1].descriptor.end_height - run[0].descriptor.first_height;
     let is_mergeable = |run: &&[Segment]| {
         let byte_count: u64 = run.iter().map(|segment| segment.descriptor.count_transaction_bytes()).sum();
-        count_blocks(run) <= limits.segment_block_count
-            && byte_count <= limits.segment_transaction_byte_count
+        count_blocks(run) <= limits.segment_block_count.min(MAXIMUM_BLOCK_COUNT)
+            && byte_count < limits.segment_transaction_byte_count
             && run.iter().all(|segment| segment.get_damage().is_none())
             && run.chunks(1).all(|member| 3 * count_blocks(member) <= 2 * count_blocks(run))
     };

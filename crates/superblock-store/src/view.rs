@@ -104,7 +104,7 @@ impl StoreView {
     }
 
     /// Returns the state before the block at `height`; for genesis, the state after it.
-    pub(crate) fn load_parent_state(&self, height: u64) -> Result<ChainState, ReadError> {
+    pub fn load_parent_state(&self, height: u64) -> Result<ChainState, ReadError> {
         match height.checked_sub(1) {
             Some(parent_height) => ChainState::load(self, parent_height),
             None => Ok(ChainState::new((*self.consensus).clone())),
@@ -125,9 +125,19 @@ impl StoreView {
         self.segments.iter().filter_map(describe_damage).collect()
     }
 
+    /// Returns whether `height` is in a segment of [`Self::list_damage`].
+    pub fn is_in_damaged_segment(&self, height: u64) -> bool {
+        self.find_segment(height).is_some_and(|segment| segment.get_damage().is_some())
+    }
+
     /// Returns the heights of the sealed segment that holds `height`, or `None` above the last one.
     pub fn find_segment_heights(&self, height: u64) -> Option<Range<u64>> {
         self.find_segment(height).map(|segment| segment.descriptor.heights())
+    }
+
+    /// Returns the hash that the log records for the last block of the segment that holds `height`.
+    pub fn find_segment_last_hash(&self, height: u64) -> Option<Hash> {
+        self.find_segment(height).map(|segment| segment.descriptor.last_hash)
     }
 
     pub(crate) fn find_segment(&self, height: u64) -> Option<&Segment> {

@@ -288,12 +288,12 @@ impl PeerNetwork {
         self.tasks.spawn(async move {
             let (handle, start_time) = (&context.chain.handle, Instant::now());
             let respond = |request| {
-                let (context, peer, handle) = (&context, &peer, handle.clone());
+                let (context, peer, chain) = (&context, &peer, context.chain.clone());
                 async move {
                     match request == PeerRequest::TIME {
                         true => PeerResponse::Time(handle.clock().read_time().as_secs()),
                         false => {
-                            context.run_for_peer(peer, move || respond_from_node(&handle, &request)).await
+                            context.run_for_peer(peer, move || respond_from_node(&chain, &request)).await
                         }
                     }
                 }

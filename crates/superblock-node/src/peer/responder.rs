@@ -3,6 +3,7 @@
 use superblock_chain::{ChainView, Hash, ReadError, Transaction, payload::MAXIMUM_PAYLOAD_BYTES};
 
 use super::protocol::{HeaderBatch, MAXIMUM_BATCH_LENGTH, PeerRequest, PeerResponse};
+use crate::chain_service::ChainService;
 
 /// The longest encoding of a transaction's length.
 const LENGTH_PREFIX_BYTES: usize = 3;
@@ -36,14 +37,12 @@ fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResp
     })
 }
 
-/// Returns the bodies of the longest prefix of `blocks` that `view` holds and that fits a message.
+/// Returns the bodies of the longest prefix of `blocks` that `view` can read and that fits a message.
 fn read_bodies(view: &dyn ChainView, blocks: &[(u64, Hash)]) -> Result<Vec<Vec<Transaction>>, ReadError> {
     let (mut bodies, mut byte_count) = (Vec::new(), 0);
     for &(height, payload_root) in blocks {
-        if height > view.tip_height() || view.read_record(height)?.payload_root != payload_root {
-            break;
-        }
-        let body = view.read_transactions(height)?;
+        let is_held = view.read_record(height).is_ok_and(|record| record.payload_root == payload_root);
+        let Some(Ok(body)) = is_held.then(|| view.read_transactions(height)) else { break };
         byte_count += body.iter().map(|transaction| transaction.0.len() + LENGTH_PREFIX_BYTES).sum::<usize>();
         if byte_count > MAXIMUM_PAYLOAD_BYTES && !bodies.is_empty() {
             break;
@@ -53,8 +52,10 @@ fn read_bodies(view: &dyn ChainView, blocks: &[(u64, Hash)]) -> Result<Vec<Vec<T
     Ok(bodies)
 }
 
-/// Returns a node's response, and reports corrupt data for repair.
-pub(super) fn respond_from_node(handle: &crate::NodeHandle, request: &PeerRequest) -> PeerResponse {
+/// Returns a node's response, and reports corrupt data for repair. It reads the stored chain, which is
+/// longer than the published one while damage prevents a proof.
+pub(super) fn respond_from_node(chain: &ChainService, request: &PeerRequest) -> PeerResponse {
+    let handle = &chain.handle;
     match request {
         PeerRequest::TransactionIds(sequence) => {
             PeerResponse::TransactionIds(handle.pool().list_ids(*sequence, MAXIMUM_BATCH_LENGTH))
@@ -64,11 +65,11 @@ pub(super) fn respond_from_node(handle: &crate::NodeHandle, request: &PeerReques
             PeerResponse::Transactions { id_count, transactions }
         }
         _ => {
-            let snapshot = handle.load_snapshot();
+            let view = chain.store.view();
             if let PeerRequest::Headers(range) = request {
-                snapshot.view().prefetch_blocks(range.parent_height..range.last_height);
+                view.prefetch_blocks(range.parent_height..range.last_height);
             }
-            let response = respond_from_chain(&**snapshot.view(), request)
+            let response = respond_from_chain(&*view, request)
                 .inspect_err(|error| handle.report_read_error(error))
                 .unwrap_or(PeerResponse::Unavailable);
             if matches!(response, PeerResponse::Headers(_)) {

@@ -80,12 +80,13 @@ fn connect_recent_headers(
     claim: BlockReference,
 ) -> Result<Option<(BlockRecord, ValidatedBatch)>, SyncError> {
     let view = context.chain.store.view();
-    if recent.last_hash != claim.hash || !contains_block(&*view, recent.parent_height, recent.parent_hash) {
+    if recent.last_hash != claim.hash || !contains_block(&view, recent.parent_height, recent.parent_hash) {
         return Ok(None);
     }
     let mut unknown = recent.clone();
     while unknown.parent_height < view.tip_height()
-        && unknown.headers.first() == Some(&view.read_record(unknown.parent_height + 1)?.to_compact_header())
+        && let Ok(record) = view.read_record(unknown.parent_height + 1)
+        && unknown.headers.first() == Some(&record.to_compact_header())
     {
         unknown.parent_height += 1;
         unknown.headers.remove(0);
@@ -106,7 +107,7 @@ async fn download_chain(
     peer.validated_header_count.store(0, Relaxed);
     let claim = peer.announcement.borrow().tip;
     let view = context.chain.store.view();
-    let state = ChainState::load(&*view, find_fork_height(&*view, peer, claim.height).await?)?;
+    let state = ChainState::load(&*view, find_fork_height(&view, peer, claim.height).await?)?;
     drop(view);
     let fork = *state.tip();
 

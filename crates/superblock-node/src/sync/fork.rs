@@ -1,6 +1,7 @@
 //! Finds the last block that a peer's chain shares with the local one.
 
 use superblock_chain::ChainView;
+use superblock_store::StoreView;
 
 use super::SyncError;
 use crate::{
@@ -13,7 +14,7 @@ use crate::{
 
 /// Probes at doubling depths, then divides the remaining interval by 128 per round trip.
 pub(super) async fn find_fork_height(
-    view: &dyn ChainView,
+    view: &StoreView,
     peer: &Peer,
     peer_height: u64,
 ) -> Result<u64, SyncError> {

@@ -11,6 +11,7 @@ mod keyed_mutex;
 mod maintenance;
 mod repair;
 mod saturation;
+mod segment_download;
 mod staging;
 mod validate;
 

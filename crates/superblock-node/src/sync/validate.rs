@@ -46,7 +46,7 @@ pub(super) fn check_claim(claim: BlockReference, record: &BlockRecord) -> Result
 
 /// Fails if the stored chain already holds `record`.
 pub(super) fn check_unknown(context: &SyncContext, record: &BlockRecord) -> Result<(), SyncError> {
-    match contains_block(&*context.chain.store.view(), record.header.height, record.hash) {
+    match contains_block(&context.chain.store.view(), record.header.height, record.hash) {
         true => Err(SyncError::Overtaken),
         false => Ok(()),
     }

@@ -11,8 +11,8 @@ use std::{
     time::Duration,
 };
 
-use superblock_chain::MemoryChain;
-use superblock_node::{MinerConfig, Problem};
+use superblock_chain::{MemoryChain, history::count_inner_nodes};
+use superblock_node::{MinerConfig, Problem, peer::protocol::PeerRequest};
 use superblock_store::{Limits, StoreView};
 use superblock_testkit::hostile_peer::{PeerScript, ScriptPlayer};
 
@@ -26,7 +26,16 @@ fn open_file(path: &Path) -> fs::File {
 
 /// Flips a bit near the start of the file and keeps its modification time, as a fault of the disk does.
 fn flip_bit_silently(path: &Path) {
-    let (file, mut byte, offset) = (open_file(path), [0], 500);
+    flip_bit_at(path, 500);
+}
+
+/// Returns the offset of the record at `height` in the segment that starts at `first_height`.
+fn get_record_offset(first_height: u64, height: u64) -> u64 {
+    16 + (height - first_height) * 160 + (count_inner_nodes(height) - count_inner_nodes(first_height)) * 36
+}
+
+fn flip_bit_at(path: &Path, offset: u64) {
+    let (file, mut byte) = (open_file(path), [0]);
     let time = file.metadata().unwrap().modified().unwrap();
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
@@ -222,4 +231,81 @@ async fn repair_asks_an_outbound_peer_before_any_inbound_one() {
     open_file(&node.setup.find_segment_path(SECOND_SEGMENT_HEIGHT)).set_len(0).unwrap();
     wait_for_repairs(&node, &chain, 1).await;
     assert_eq!(request_count.load(Relaxed), 0);
+}
+
+/// Starts a node for each of `setups` with the others as its seeds, and waits for one repair on each.
+async fn assert_mutual_repair(chain: &MemoryChain, setups: impl IntoIterator<Item = NodeSetup>) {
+    let nodes = futures_util::future::join_all(setups.into_iter().map(NodeSetup::start)).await;
+    for node in &nodes {
+        let others = nodes.iter().map(TestNode::address).filter(|address| *address != node.address());
+        node.node.handle().replace_seeds(others.cloned().collect());
+    }
+    for node in &nodes {
+        wait_for_repairs(node, chain, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_each_lack_another_segment_repair_each_other() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 0);
+    let setups = [0, 1, 2].map(|index| {
+        let setup = NodeSetup::new(&chain, &[]);
+        fs::remove_file(setup.find_segment_path(index * SEGMENT_BLOCK_COUNT + 1)).unwrap();
+        setup
+    });
+    assert_mutual_repair(&chain, setups).await;
+}
+
+#[tokio::test]
+async fn nodes_with_different_damaged_records_and_payloads_in_one_batch_repair_each_other() {
+    let chain = create_chain(SEGMENT_BLOCK_COUNT, 0);
+    let setups =
+        [([100, 705], [51, 251]), ([101, 700], [151, 351])].map(|(record_heights, payload_heights)| {
+            let setup = NodeSetup::new(&chain, &[]);
+            let path = setup.find_segment_path(1);
+            let bytes = fs::read(&path).unwrap();
+            for payload in payload_heights.map(|height| build_transaction("trunk", height).0) {
+                let offset = bytes.windows(payload.len()).position(|window| window == payload).unwrap();
+                flip_bit_at(&path, offset as u64);
+            }
+            record_heights.into_iter().for_each(|height| flip_bit_at(&path, get_record_offset(1, height)));
+            setup
+        });
+    assert_mutual_repair(&chain, setups).await;
+}
+
+#[tokio::test]
+async fn repair_requests_no_body_of_another_chain() {
+    let chain = create_chain(2 * SEGMENT_BLOCK_COUNT, 0);
+    let setup = NodeSetup::new(&chain, &[]);
+    fs::remove_file(setup.find_segment_path(1)).unwrap();
+    let node = setup.start().await;
+    let request_counts = Arc::new([0; 2].map(AtomicUsize::new));
+    let counters = request_counts.clone();
+    let fork = mine_branch(&chain, 0, SEGMENT_BLOCK_COUNT, BLOCK_INTERVAL, "fork");
+    let source = ScriptedPeer::new(&fork).filter_responses(move |request, response| {
+        counters[0].fetch_add(matches!(request, PeerRequest::Headers(_)).into(), Relaxed);
+        counters[1].fetch_add(matches!(request, PeerRequest::Bodies(_)).into(), Relaxed);
+        Some(response)
+    });
+    node.node.handle().replace_seeds(vec![source.start_listener().await]);
+    let [header_request_count, body_request_count] = &*request_counts;
+    wait_until("a third attempt starts", || header_request_count.load(Relaxed) >= 3).await;
+    assert_eq!(body_request_count.load(Relaxed), 0);
+}
+
+#[tokio::test]
+async fn orphaned_tip_is_replaced_after_a_truncation_in_history_nodes_or_in_its_record() {
+    let chain = create_chain(SEGMENT_BLOCK_COUNT, 10);
+    let heavier = mine_branch(&chain, 999, 2, BLOCK_INTERVAL, "heavier");
+    let peer = TestNode::start(&heavier, &[]).await;
+    for length in
+        [get_record_offset(1, 512) - 1, get_record_offset(1, 998) - 1, get_record_offset(1, 1000) + 1]
+    {
+        let setup = NodeSetup::new(&chain, &[peer.address()]);
+        open_file(&setup.find_segment_path(1)).set_len(length).unwrap();
+        let node = setup.start().await;
+        node.wait_for_chain(&heavier).await;
+        assert_eq!(node.node.handle().load_snapshot().view().verify_chain(|_| {}).defects, []);
+    }
 }

@@ -14,7 +14,7 @@ const BLOCK_INDEX_BITS: u32 = 18;
 pub(crate) const MAXIMUM_BLOCK_COUNT: u64 = 1 << BLOCK_INDEX_BITS;
 const BLOCK_INDEX_MASK: u32 = (1 << BLOCK_INDEX_BITS) - 1;
 const SLOT_COUNT: usize = 15;
-const KEYS_PER_BUCKET: usize = 10;
+pub(super) const KEYS_PER_BUCKET: usize = 10;
 pub(super) const BUCKET_LENGTH: usize = SLOT_COUNT * size_of::<Slot>();
 
 type Slot = [u8; 4];

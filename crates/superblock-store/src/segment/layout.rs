@@ -6,7 +6,10 @@ use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockRecord, Hash, Header, history::count_inner_nodes};
 
-use super::index::{IndexLocation, MAXIMUM_BLOCK_COUNT};
+use super::{
+    index::{IndexLocation, KEYS_PER_BUCKET, MAXIMUM_BLOCK_COUNT},
+    writer::INDEXED_TRANSACTION_BYTES,
+};
 use crate::{FORMAT_VERSION, entry::get_stride};
 
 const FILE_EXTENSION: &str = ".segment";
@@ -48,10 +51,10 @@ impl Descriptor {
         format!("{:012}-{:016x}{FILE_EXTENSION}", self.first_height, self.id)
     }
 
-    /// Returns the size of the file's payloads and transaction index.
+    /// Returns an upper bound on [`super::SegmentWriter::count_transaction_bytes`] for the file's blocks.
     pub(crate) fn count_transaction_bytes(&self) -> u64 {
-        self.block_index.offset - self.payloads_offset + self.get_file_length()
-            - self.transaction_index.offset
+        let key_count = u64::from(self.transaction_index.bucket_count) * KEYS_PER_BUCKET as u64;
+        self.block_index.offset - self.payloads_offset + key_count * INDEXED_TRANSACTION_BYTES
     }
 
     pub(crate) fn get_file_length(&self) -> u64 {

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The memory that the writer needs to index one transaction, rounded.
-const INDEXED_TRANSACTION_BYTES: u64 = 64;
+pub(super) const INDEXED_TRANSACTION_BYTES: u64 = 64;
 
 /// An unfinished segment. Dropping it removes its file.
 pub(crate) struct SegmentWriter {

@@ -1,7 +1,7 @@
 //! Commits, reorgs and merges against the reference chain.
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use superblock_chain::{ChainView, ReadError};
+use superblock_chain::{ChainState, ChainView, ReadError, Transaction, payload};
 use superblock_store::{
     Limits, Store, StoreError,
     simulation::{Operation, PowerLoss, SimulatedDirectory},
@@ -154,7 +154,7 @@ fn segment_of_maximum_length_is_indexed_completely() {
     let directory = tempfile::tempdir().unwrap();
     let consensus = build_consensus();
     let store = Store::open(&directory, &consensus).unwrap();
-    let mut state = superblock_chain::ChainState::new(consensus);
+    let mut state = ChainState::new(consensus);
     let block_count = (1 << 18) + 5;
     let blocks = (0..block_count).map(|_| {
         (state.mine_block(state.tip().header.timestamp + 600, Default::default()), Vec::new()).into()
@@ -178,4 +178,22 @@ fn segments_of_which_eight_exceed_the_maximum_length_are_merged() {
     while store.merge_segments().unwrap() {}
     assert!(store.view().segment_count() <= 12, "{} segments", store.view().segment_count());
     model.assert_matches(&store.view());
+}
+
+#[test]
+fn every_merge_of_segments_with_small_transactions_lowers_the_segment_count() {
+    let limits = Limits { tail_byte_count: 0, ..SMALL_LIMITS };
+    let store = SimulatedDirectory::default().open_store(&build_consensus(), limits).unwrap();
+    let mut state = ChainState::new(build_consensus());
+    for block_index in 0..24 {
+        let transactions = Vec::from_iter((0..20).map(|index| Transaction(vec![block_index, index])));
+        let connected = state.mine_block(0, payload::compute_root(&transactions));
+        store.commit(block_index.into(), [(connected, transactions).into()]).unwrap();
+    }
+    let mut segment_count = store.view().segment_count();
+    while store.merge_segments().unwrap() {
+        let previous_count = std::mem::replace(&mut segment_count, store.view().segment_count());
+        assert!(segment_count < previous_count, "a merge left {segment_count} of {previous_count} segments");
+    }
+    assert!(segment_count <= 12, "{segment_count} segments");
 }
