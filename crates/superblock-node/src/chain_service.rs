@@ -7,10 +7,7 @@ use superblock_chain::{BlockRecord, ChainState, ChainView, Hash, ReadError};
 use superblock_store::{Block, Branch, Defect, Store, StoreError, StoreView};
 use tokio::{sync::mpsc, time::Instant};
 
-use crate::{
-    NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, SubmitError, TipState, pool::Origin,
-    proof_cache::ProofCache,
-};
+use crate::{NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, TipState, proof_cache::ProofCache};
 
 /// Longer than the pause between two attempts at a repair or a merge.
 const DISK_FULL_DURATION: Duration = Duration::from_secs(6);
@@ -93,8 +90,7 @@ impl StagedBranch {
             .pool()
             .remove_mined(&*view, fork_height)
             .unwrap_or_else(|error| handle.report_read_error(&error));
-        requeue_transactions(handle, &old_view, fork_height)
-            .unwrap_or_else(|error| handle.report_read_error(&error));
+        self.service.requeue_transactions(&old_view, fork_height);
         Ok(true)
     }
 }
@@ -111,27 +107,6 @@ fn find_fork_height(old_view: &StoreView, new_view: &StoreView, mut common_heigh
         }
     }
     common_height
-}
-
-/// Returns the transactions of the readable blocks of `old_view` above `fork_height` to the pool.
-fn requeue_transactions(
-    handle: &NodeHandle,
-    old_view: &StoreView,
-    fork_height: u64,
-) -> Result<(), ReadError> {
-    for height in fork_height + 1..=old_view.tip_height() {
-        for transaction in old_view.read_transactions(height).unwrap_or_default() {
-            match handle.queue_transaction(transaction, Origin::Recovered) {
-                Ok(_) | Err(SubmitError::Invalid(_)) => {}
-                Err(SubmitError::Read(error)) => return Err(error),
-                Err(SubmitError::PoolFull { byte_limit }) => {
-                    tracing::warn!(height, byte_limit, "the pool has no room for more orphaned transactions");
-                    return Ok(());
-                }
-            }
-        }
-    }
-    Ok(())
 }
 
 impl ChainService {
@@ -199,7 +174,21 @@ impl ChainService {
         }
         tracing::warn!(block_count = old_view.tip_height() - height, "removing blocks from the future");
         self.publish_view(self.store.commit(height, [])?, Some(height), false);
-        Ok(requeue_transactions(&self.handle, &old_view, height)?)
+        self.requeue_transactions(&old_view, height);
+        Ok(())
+    }
+
+    /// Returns the transactions of the readable blocks of `old_view` above `fork_height` to the pool.
+    /// It searches the stored chain, because during a repair the published one can still be `old_view`.
+    fn requeue_transactions(&self, old_view: &StoreView, fork_height: u64) {
+        let mut block_count = 0u64;
+        let transactions = (fork_height + 1..=old_view.tip_height()).flat_map(|height| {
+            old_view.read_transactions(height).inspect_err(|_| block_count += 1).unwrap_or_default()
+        });
+        self.handle.pool().recover_transactions(transactions, || self.store.view());
+        if block_count > 0 {
+            tracing::warn!(block_count, "cannot queue the transactions of unreadable replaced blocks");
+        }
     }
 
     /// Publishes the stored chain again, after its files changed.

@@ -93,7 +93,9 @@ define_metrics! {
     served_batch_count as "served_header_batches": Counter = Counter::default(),
     /// The pool space that wallets and peers share.
     pool_byte_limit as "pool_shared_limit_bytes": Gauge = Gauge::default(),
-    /// Transactions in the pool.
+    /// Accepted transactions that a limit of the pool evicted.
+    pool_eviction_count as "pool_evictions": Counter = Counter::default(),
+    /// Transactions in the pool, including its overflow files.
     pool_transaction_count as "pool_transactions": Gauge = Gauge::default(),
     /// Used part of the pool space that wallets and peers share.
     pool_byte_count as "pool_shared_bytes": Gauge = Gauge::default(),

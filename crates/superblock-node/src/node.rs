@@ -46,6 +46,8 @@ pub struct Node {
     http_address: Option<SocketAddr>,
     tasks: JoinSet<()>,
     pool_file: PoolFile,
+    /// Keeps the next process from starting before the pool is saved.
+    directory_lock: Arc<dyn Send + Sync>,
     /// Closes when the last user of the store has ended.
     failures: mpsc::Receiver<String>,
 }
@@ -64,7 +66,7 @@ impl Node {
         let (directory, consensus) = (config.data_directory.clone(), config.network.consensus.clone());
         let store =
             run_blocking(move || Store::open(directory, &consensus)).await.map_err(NodeError::Open)?;
-        let key = config.key_pair.public_key();
+        let (key, directory_lock) = (config.key_pair.public_key(), store.retain_lock());
         let tip = store.view().read_tip().unwrap_or(*config.network.consensus.genesis()).to_reference();
         NodeEvent::Started { key, state: TipState { tip, is_ready: false } }.log();
 
@@ -101,7 +103,7 @@ impl Node {
         }
         let address = PeerAddress::from_key_pair(&config.key_pair, listen_address);
         tasks.spawn(server::run(sockets, config.key_pair, handle.clone(), metrics, config.server_limits));
-        Ok(Self { handle, address, http_address, tasks, pool_file, failures })
+        Ok(Self { handle, address, http_address, tasks, pool_file, directory_lock, failures })
     }
 
     /// Returns the interface to the running node.
@@ -131,14 +133,20 @@ impl Node {
         self.tasks.shutdown().await;
         let late_failure = self.failures.recv().await;
         while self.failures.recv().await.is_some() {}
-        let (pool_file, handle) = (self.pool_file, self.handle);
-        let pool_result =
-            run_blocking(move || pool_file.save_pool(handle.pool())).await.map_err(NodeError::SavePool);
-        failure.or(late_failure).map_or(pool_result, |error| Err(NodeError::Save(error)))
+        let (pool_file, handle, directory_lock) = (self.pool_file, self.handle, self.directory_lock);
+        let save_pool = move || {
+            let _directory_lock = directory_lock;
+            pool_file.save_pool(handle.pool()).map_err(NodeError::SavePool)
+        };
+        match (failure.or(late_failure), run_blocking(save_pool).await) {
+            (None, pool_result) => pool_result,
+            (Some(error), Ok(())) => Err(NodeError::Save(error)),
+            (Some(error), Err(pool_error)) => Err(NodeError::Save(format!("{error}; {pool_error}"))),
+        }
     }
 
-    /// Closes the sockets, completes a commit in progress, unlocks the data directory and saves the
-    /// queued transactions.
+    /// Closes the sockets, completes a commit in progress, saves the queued transactions and unlocks
+    /// the data directory.
     pub async fn shut_down(self) -> Result<(), NodeError> {
         self.run_until(async {}).await
     }

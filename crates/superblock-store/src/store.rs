@@ -96,6 +96,11 @@ impl Store {
         Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)) })
     }
 
+    /// Returns a guard that keeps the directory locked, also after this store is dropped.
+    pub fn retain_lock(&self) -> Arc<dyn Send + Sync> {
+        self.context.clone()
+    }
+
     /// Returns the chain of the last completed commit. It never waits for the disk.
     pub fn view(&self) -> Arc<StoreView> {
         self.view.read().unwrap_or_else(PoisonError::into_inner).clone()

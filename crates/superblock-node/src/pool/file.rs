@@ -3,75 +3,93 @@
 use std::{
     error::Error,
     fs, io,
-    net::Ipv4Addr,
     path::{Path, PathBuf},
 };
 
 use superblock_chain::{Hash, Transaction, payload};
-use superblock_wire::{FileAccess, FileError, decode, encode, read_bounded_file, write_atomically};
+use superblock_wire::{FileError, decode, encode, read_bounded_file};
 
-use super::{Origin, RankClass, TransactionPool, ranking::rank_entries, source::TOTAL_BYTE_LIMIT};
+use super::{
+    TransactionPool, overflow::OverflowFiles, queues::count_entry_bytes, ranking::rank_entries,
+    reservation::FileReservation, source::TOTAL_BYTE_LIMIT,
+};
 
 /// The file holds the transactions' Merkle root, as a checksum, and then the transactions by ascending
 /// rank. That order keeps a flood behind other transactions, without a record of who sent them.
-pub(crate) struct PoolFile(PathBuf);
+pub(crate) struct PoolFile {
+    directory: PathBuf,
+    path: PathBuf,
+}
 
 impl PoolFile {
     pub fn new(data_directory: &Path) -> Self {
-        Self(data_directory.join("pool.transactions"))
+        Self { directory: data_directory.to_owned(), path: data_directory.join("pool.transactions") }
     }
 
-    /// Replaces the file, or removes it if the pool is empty.
+    /// Closes `pool` to new transactions. Replaces the file, or removes it if the pool is empty.
+    /// Transactions beyond [`TOTAL_BYTE_LIMIT`] go to overflow files.
     pub fn save_pool(&self, pool: &TransactionPool) -> Result<(), FileError> {
-        let state = pool.state.lock();
-        let entries = rank_entries(&state.queues, usize::MAX, state.epoch);
-        let transactions: Vec<_> = entries.iter().map(|(_, entry)| entry.transaction.clone()).collect();
+        let mut byte_count = 0;
+        let (transactions, excess): (Vec<_>, Vec<_>) = pool.change_state(|state| {
+            state.is_closed = true;
+            let entries = rank_entries(&state.queues, usize::MAX, state.epoch);
+            entries.iter().map(|(_, entry)| entry.transaction.clone()).partition(|transaction| {
+                byte_count += count_entry_bytes(transaction);
+                byte_count <= TOTAL_BYTE_LIMIT
+            })
+        });
+        pool.log_evictions();
+        let reservation = FileReservation::new(&self.directory);
         if transactions.is_empty() {
             // A file that remains holds only confirmed transactions, which the next start discards.
-            fs::remove_file(&self.0).ok();
+            fs::remove_file(&self.path).ok();
+            fs::remove_file(reservation.get_path()).ok();
             return Ok(());
         }
-        write_atomically(
-            &self.0,
-            &encode(&(payload::compute_root(&transactions), transactions)),
-            FileAccess::Private,
-        )
-        .map_err(|cause| FileError::Write { path: self.0.clone(), cause })
+        let result = reservation.replace_file(&self.path, &encode_transactions(&transactions));
+        pool.spill_transactions(excess);
+        result.map_err(|cause| FileError::Write { path: self.path.clone(), cause })
     }
 
-    /// Queues the saved transactions, without searching a chain that may be corrupt. The file remains, in
-    /// case this run crashes. A corrupt one is renamed, so that the next shutdown does not replace it.
+    /// Makes `pool` use the data directory, and queues the saved transactions without searching a chain
+    /// that may be corrupt. The file remains, in case this run crashes.
     pub fn restore_pool(&self, pool: &TransactionPool) {
-        if let Err(error) = self.queue_transactions(pool) {
-            let new_path = self.0.with_extension("corrupt");
-            let is_renamed = fs::rename(&self.0, &new_path).is_ok();
-            tracing::error!(%error, ?new_path, is_renamed, "cannot restore the queued transactions");
-        }
+        let (transactions, files) = (load_transactions(&self.path), OverflowFiles::open(&self.directory));
+        pool.change_state(|state| {
+            state.overflow_transaction_count = files.count_transactions();
+            transactions.into_iter().for_each(|transaction| state.queues.restore_transaction(transaction));
+        });
+        *pool.overflow_files.lock() = Some(files);
+        *pool.reservation.lock() = Some(FileReservation::new(&self.directory));
     }
+}
 
-    fn queue_transactions(&self, pool: &TransactionPool) -> Result<(), Box<dyn Error>> {
-        let bytes = match read_bounded_file(&self.0, TOTAL_BYTE_LIMIT) {
-            Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => return Ok(()),
-            result => result?,
-        };
-        let (expected_root, transactions): (Hash, Vec<Transaction>) = decode(&bytes)?;
-        let root = payload::compute_root(&transactions);
-        if root != expected_root {
-            return Err(format!("the transactions have the root {root}, expected {expected_root}").into());
+pub(super) fn encode_transactions(transactions: &[Transaction]) -> Vec<u8> {
+    encode(&(payload::compute_root(transactions), transactions))
+}
+
+/// Returns the transactions in `path`, if it exists. A corrupt file is renamed, so that nothing replaces it.
+pub(super) fn load_transactions(path: &Path) -> Vec<Transaction> {
+    read_transactions(path).unwrap_or_else(|error| {
+        let new_path = path.with_extension("corrupt");
+        let is_renamed = fs::rename(path, &new_path).is_ok();
+        tracing::error!(%error, ?new_path, is_renamed, "cannot restore the queued transactions");
+        Vec::new()
+    })
+}
+
+fn read_transactions(path: &Path) -> Result<Vec<Transaction>, Box<dyn Error>> {
+    let bytes = match read_bounded_file(path, TOTAL_BYTE_LIMIT) {
+        Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+            return Ok(Vec::new());
         }
-        for transaction in transactions {
-            transaction.check_size()?;
-            let insert = |origin: Origin| {
-                let (id, transaction) = (transaction.compute_id(), transaction.clone());
-                pool.change_state(|state| {
-                    state.queues.insert(id, transaction, origin.into(), RankClass::default())
-                })
-            };
-            // Only the three spaces together hold a whole pool.
-            insert(Origin::Recovered)
-                .or_else(|_| insert(Origin::Wallet(Ipv4Addr::UNSPECIFIED.into())))
-                .or_else(|_| insert(Origin::Local))?;
-        }
-        Ok(())
+        result => result?,
+    };
+    let (expected_root, transactions): (Hash, Vec<Transaction>) = decode(&bytes)?;
+    let root = payload::compute_root(&transactions);
+    if root != expected_root {
+        return Err(format!("the transactions have the root {root}, expected {expected_root}").into());
     }
+    transactions.iter().try_for_each(Transaction::check_size)?;
+    Ok(transactions)
 }

@@ -2,9 +2,11 @@
 //! shared equally between sources. `journal/fair-pool.md` compares the alternatives.
 
 mod file;
+mod overflow;
 mod queues;
 mod rank_class;
 mod ranking;
+mod reservation;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -15,7 +17,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use superblock_chain::{
     ChainView, Hash, ReadError, Transaction, ValidationError,
     payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
@@ -23,7 +25,9 @@ use superblock_chain::{
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::{file::PoolFile, rank_class::RankClass, source::Origin};
-use self::{queues::SourceQueues, ranking::rank_entries};
+use self::{
+    overflow::OverflowFiles, queues::SourceQueues, ranking::rank_entries, reservation::FileReservation,
+};
 use crate::NodeMetrics;
 
 /// Peers hear only of the transactions of so many blocks, so a flood spreads no faster than it is mined.
@@ -35,7 +39,7 @@ pub enum SubmitError {
     /// The transaction is empty or too large.
     #[error(transparent)]
     Invalid(#[from] ValidationError),
-    /// The sender has used its whole share of a full pool.
+    /// The sender has used its whole share of a full pool, or the node could not save a larger pool.
     #[error("the transaction pool has reached its limit of {byte_limit} bytes; retry after the next block")]
     PoolFull {
         /// The space for transactions of this origin.
@@ -53,10 +57,18 @@ struct State {
     announced_ids: BTreeMap<u64, Hash>,
     /// The secret seed of the ranking. Each tip change increments it.
     epoch: u64,
+    overflow_transaction_count: usize,
+    unlogged_eviction_count: usize,
+    /// Set once the pool is saved, after which a new transaction would be lost.
+    is_closed: bool,
 }
 
 pub(crate) struct TransactionPool {
     state: Mutex<State>,
+    /// This and `reservation` are set by [`PoolFile::restore_pool`], and never locked while `state` is.
+    overflow_files: Mutex<Option<OverflowFiles>>,
+    reservation: Mutex<Option<FileReservation>>,
+    eviction_counter: Counter,
     changes: Notify,
     last_sequence: watch::Sender<u64>,
     transaction_gauge: Gauge,
@@ -68,6 +80,9 @@ impl TransactionPool {
         metrics.pool_byte_limit.set(source::SHARED_BYTE_LIMIT as i64);
         Self {
             state: Mutex::new(State { epoch: seed, ..State::default() }),
+            overflow_files: Mutex::default(),
+            reservation: Mutex::default(),
+            eviction_counter: metrics.pool_eviction_count.clone(),
             changes: Notify::new(),
             last_sequence: watch::Sender::new(0),
             transaction_gauge: metrics.pool_transaction_count.clone(),
@@ -78,10 +93,31 @@ impl TransactionPool {
     fn change_state<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let output = change(&mut state);
-        self.transaction_gauge.set(state.queues.count_transactions() as i64);
+        for id in std::mem::take(&mut state.queues.evicted_ids) {
+            tracing::debug!(%id, "evicted a transaction");
+            self.eviction_counter.inc();
+            state.unlogged_eviction_count += 1;
+        }
+        self.transaction_gauge
+            .set((state.queues.count_transactions() + state.overflow_transaction_count) as i64);
         self.byte_gauge.set(state.queues.count_shared_bytes() as i64);
         self.changes.notify_one();
         output
+    }
+
+    /// Logs the evictions since the last call in one line, so that a flood cannot fill the log.
+    pub fn log_evictions(&self) {
+        let transaction_count = std::mem::take(&mut self.state.lock().unlogged_eviction_count);
+        if transaction_count > 0 {
+            tracing::warn!(transaction_count, byte_limit = source::SHARED_BYTE_LIMIT, "evicted transactions");
+        }
+    }
+
+    /// Reserves the disk space to save the pool with `added_byte_count` further bytes.
+    fn reserve_disk_space(&self, added_byte_count: usize) -> Result<(), SubmitError> {
+        let byte_count = self.state.lock().queues.count_bytes() + added_byte_count;
+        let result = self.reservation.lock().as_mut().map_or(Ok(()), |file| file.reserve_bytes(byte_count));
+        result.map_err(|byte_limit| SubmitError::PoolFull { byte_limit })
     }
 
     /// Queues `transaction` unless the chain from `load_view` holds it. `class` is what a peer stated.
@@ -99,8 +135,17 @@ impl TransactionPool {
             if self.add_offer(&id, origin, class) || load_view().find_transaction(&id)?.is_some() {
                 return Ok(id);
             }
+            // A recovered transaction is already accepted, and a full disk has no space for its overflow file.
+            if let Err(error) = self.reserve_disk_space(transaction.0.len())
+                && !matches!(origin, Origin::Recovered)
+            {
+                return Err(error);
+            }
             // The search ran without the lock, and missed any block that has arrived since.
             let result = self.change_state(|state| {
+                if state.is_closed {
+                    return Some(Err(SubmitError::PoolFull { byte_limit: 0 }));
+                }
                 (state.epoch == epoch)
                     .then(|| state.queues.insert(id, transaction.clone(), origin.into(), class))
             });

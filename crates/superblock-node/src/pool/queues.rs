@@ -10,13 +10,18 @@ use superblock_chain::{Hash, Transaction};
 use super::{
     SubmitError,
     rank_class::RankClass,
-    source::{Group, SHARED_BYTE_LIMIT, Source},
+    source::{Group, Origin, RECOVERED_BYTE_LIMIT, SHARED_BYTE_LIMIT, Source},
 };
 
 /// The memory that is charged for a transaction besides its bytes, for an offer, and for a queue.
 const ENTRY_OVERHEAD: usize = 256;
 const OFFER_OVERHEAD: usize = 96;
 const QUEUE_OVERHEAD: usize = 512;
+
+/// Returns the pool space that `transaction` uses.
+pub(super) fn count_entry_bytes(transaction: &Transaction) -> usize {
+    transaction.0.len() + ENTRY_OVERHEAD
+}
 
 /// Identifies an entry. Keys ascend in order of arrival.
 pub(super) type EntryKey = u64;
@@ -30,7 +35,7 @@ pub(super) struct Entry {
 
 impl Entry {
     fn count_bytes(&self) -> usize {
-        self.transaction.0.len() + ENTRY_OVERHEAD
+        count_entry_bytes(&self.transaction)
     }
 
     fn find_offer(&self, source: Source) -> Result<usize, usize> {
@@ -59,6 +64,8 @@ pub(super) struct SourceQueues {
     group_loads: BTreeSet<(usize, Group)>,
     /// The memory of all entries, offers and queues.
     byte_count: usize,
+    /// The accepted transactions that were evicted since the pool last took this list.
+    pub evicted_ids: Vec<Hash>,
 }
 
 impl SourceQueues {
@@ -98,20 +105,15 @@ impl SourceQueues {
     pub fn insert(
         &mut self,
         id: Hash,
-        mut transaction: Transaction,
+        transaction: Transaction,
         source: Source,
         class: RankClass,
     ) -> Result<(), SubmitError> {
         if !self.keys.contains_key(&id) {
-            transaction.0.shrink_to_fit();
-            let entry = Entry { id, transaction, offers: Vec::with_capacity(1) };
-            if let Some(byte_limit) = self.find_exceeded_reservation(source, &entry) {
+            if let Some(byte_limit) = self.find_exceeded_reservation(source, &transaction) {
                 return Err(SubmitError::PoolFull { byte_limit });
             }
-            self.next_key += 1;
-            self.byte_count += entry.count_bytes();
-            self.keys.insert(id, self.next_key);
-            self.entries.insert(self.next_key, entry);
+            self.insert_entry(id, transaction);
         }
         match self.add_offer(&id, source, class) {
             true => Ok(()),
@@ -119,11 +121,49 @@ impl SourceQueues {
         }
     }
 
+    /// Adds a transaction of the previous run as recovered, even beyond the space of that group.
+    pub fn restore_transaction(&mut self, transaction: Transaction) {
+        let id = transaction.compute_id();
+        if !self.keys.contains_key(&id) {
+            let key = self.insert_entry(id, transaction);
+            self.insert_offer(key, 0, Origin::Recovered.into(), RankClass::default());
+        }
+    }
+
+    pub fn count_free_recovered_bytes(&self) -> usize {
+        RECOVERED_BYTE_LIMIT.saturating_sub(self.count_group_bytes(Group::Recovered))
+    }
+
+    /// Returns the memory of the whole pool, which exceeds the size of its file.
+    pub fn count_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    fn insert_entry(&mut self, id: Hash, mut transaction: Transaction) -> EntryKey {
+        transaction.0.shrink_to_fit();
+        self.next_key += 1;
+        self.byte_count += count_entry_bytes(&transaction);
+        self.keys.insert(id, self.next_key);
+        self.entries.insert(self.next_key, Entry { id, transaction, offers: Vec::with_capacity(1) });
+        self.next_key
+    }
+
+    fn insert_offer(&mut self, key: EntryKey, offer_index: usize, source: Source, class: RankClass) {
+        let entry = self.entries.get_mut(&key).expect("each key has an entry");
+        entry.offers.insert(offer_index, (source, class));
+        let byte_count = entry.count_bytes();
+        self.byte_count += OFFER_OVERHEAD;
+        self.change_queue(source, |queue| {
+            queue.offers.insert((class, key));
+            queue.byte_count += byte_count;
+        });
+    }
+
     /// Puts the transaction with `id` in the queue of `source` too, and evicts what exceeds the shared
     /// space. Returns whether the transaction is present afterwards.
     pub fn add_offer(&mut self, id: &Hash, source: Source, class: RankClass) -> bool {
         let Some(&key) = self.keys.get(id) else { return false };
-        if self.find_exceeded_reservation(source, &self.entries[&key]).is_some() {
+        if self.find_exceeded_reservation(source, &self.entries[&key].transaction).is_some() {
             return true;
         }
         let entry = self.entries.get_mut(&key).expect("each key has an entry");
@@ -134,14 +174,11 @@ impl SourceQueues {
                 offers.insert((class, key));
             }
             Err(index) => {
-                entry.offers.insert(index, (source, class));
-                let byte_count = entry.count_bytes();
-                self.byte_count += OFFER_OVERHEAD;
-                self.change_queue(source, |queue| {
-                    queue.offers.insert((class, key));
-                    queue.byte_count += byte_count;
-                });
+                let is_new = entry.offers.is_empty();
+                self.insert_offer(key, index, source, class);
                 self.evict_excess(source);
+                // A new transaction that does not fit is refused, not evicted.
+                self.evicted_ids.retain(|evicted_id| !is_new || evicted_id != id);
             }
         }
         self.keys.contains_key(id)
@@ -154,9 +191,10 @@ impl SourceQueues {
         }
     }
 
-    fn find_exceeded_reservation(&self, source: Source, entry: &Entry) -> Option<usize> {
+    fn find_exceeded_reservation(&self, source: Source, transaction: &Transaction) -> Option<usize> {
         let byte_limit = source.group.get_reserved_bytes()?;
-        (self.count_group_bytes(source.group) + entry.count_bytes() > byte_limit).then_some(byte_limit)
+        (self.count_group_bytes(source.group) + count_entry_bytes(transaction) > byte_limit)
+            .then_some(byte_limit)
     }
 
     fn count_group_bytes(&self, group: Group) -> usize {
@@ -185,7 +223,10 @@ impl SourceQueues {
                 .filter_map(|source| Some((source, self.queues.get(&source)?)))
                 .max_by_key(|(source, queue)| (self.compute_load(source.group), queue.byte_count))
                 .expect("the longest queue exists");
-            self.remove_offer(queue.offers.last().expect("no queue is empty").1, source);
+            let (_, key) = *queue.offers.last().expect("no queue is empty");
+            let entry = &self.entries[&key];
+            self.evicted_ids.extend((entry.offers.len() == 1).then_some(entry.id));
+            self.remove_offer(key, source);
         }
     }
 

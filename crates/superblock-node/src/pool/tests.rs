@@ -284,3 +284,14 @@ fn a_sequence_number_states_its_class_and_that_of_an_older_release_the_first() {
     }
     assert!((1..100).all(|sequence| RankClass::from_sequence(sequence) == RankClass::default()));
 }
+
+#[test]
+fn evictions_are_counted_and_refusals_are_not() {
+    let mut fixture = Fixture::new(1);
+    let (ids, _) = fixture.send_until_refused(FLOOD, MAXIMUM_TRANSACTION_BYTES);
+    assert_eq!(fixture.pool.eviction_counter.get(), 0);
+    fixture.send_until_refused(HONEST, MAXIMUM_TRANSACTION_BYTES);
+    let evicted_count = ids.iter().filter(|id| !fixture.pool.contains(id)).count();
+    assert!(evicted_count > 200, "{evicted_count}");
+    assert_eq!(fixture.pool.eviction_counter.get(), evicted_count as u64);
+}

@@ -16,6 +16,7 @@ const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);
 /// The end of a merge also starts an update, because no index file covers the merged segment.
 const INDEX_INTERVAL: Duration = Duration::from_secs(60);
+const POOL_INTERVAL: Duration = Duration::from_secs(1);
 const PROOF_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
 /// The first pass is fast, because nothing is known about the time during which the node was stopped.
@@ -40,11 +41,22 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
             run_job(chain, index_segments).await;
         }
     };
+    let pool_loop = async {
+        let load_overflow_file = |chain: &ChainService| {
+            chain.handle.pool().log_evictions();
+            Ok(chain.handle.pool().load_overflow_file(|| chain.store.view()))
+        };
+        loop {
+            sleep(POOL_INTERVAL).await;
+            while run_job(chain, load_overflow_file).await == Some(true) {}
+        }
+    };
     tokio::join!(
         repair_segments(&context, corrupt_heights),
         scrub_store(chain),
         merge_loop,
         index_loop,
+        pool_loop,
         repeat_job(chain, FILE_CHECK_INTERVAL, |chain| {
             chain.expire_disk_problem();
             chain.store.check_files()

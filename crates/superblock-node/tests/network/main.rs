@@ -6,6 +6,7 @@ mod fixture;
 mod hostile;
 mod hostile_seeds;
 mod network;
+mod pool;
 mod readiness;
 mod scripted_peer;
 mod storage;
