@@ -61,6 +61,11 @@ async fn run_jobs(
 ) {
     loop {
         let (service, snapshot) = (chain.clone(), chain.handle.wait_for_snapshot(Snapshot::is_ready).await);
+        if !chain.handle.is_ready(&snapshot) {
+            // The lease expired, as after a pause, and the watchdog has not published that yet.
+            sleep(RETRY_INTERVAL).await;
+            continue;
+        }
         let load_state = |snapshot: &Snapshot| ChainState::load(&**snapshot.view(), snapshot.tip().height);
         match run_blocking(move || job(&service, load_state(&snapshot)?, &snapshot)).await {
             Ok(Progress::Finished) => return,

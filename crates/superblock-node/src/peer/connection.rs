@@ -12,6 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use superblock_chain::{BlockReference, Work};
 use superblock_wire::{PeerAddress, PublicKey};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
@@ -56,6 +57,10 @@ pub(crate) struct Peer {
     pub pool_sequence: watch::Sender<u64>,
     /// The headers validated in the current attempt to follow this peer.
     pub validated_header_count: AtomicU64,
+    /// The validated header with which the current attempt showed more work than the stored chain.
+    pub proven_tip: Mutex<Option<BlockReference>>,
+    /// The work of the last block, with its body, that an attempt to follow this peer staged.
+    pub staged_work: Mutex<Work>,
     /// The timestamp of the block at which the last attempt was deferred, or 0.
     pub deferred_timestamp: AtomicU64,
     /// Whether the first request for an outbound peer's time is unanswered.
@@ -93,6 +98,8 @@ impl Peer {
             announcement: watch::Sender::new(announcement),
             pool_sequence: watch::Sender::new(0),
             validated_header_count: AtomicU64::new(0),
+            proven_tip: Mutex::default(),
+            staged_work: Mutex::default(),
             deferred_timestamp: AtomicU64::new(0),
             latency: Mutex::new(latency),
             request_permits: Arc::new(Semaphore::new(MAXIMUM_PENDING_REQUESTS)),

@@ -175,6 +175,8 @@ impl ReadinessMonitor {
     ) -> Observation {
         let handle = &self.context.chain.handle;
         let observe_peer = |peer: &Arc<Peer>| {
+            let proven_work = peer.proven_tip.lock().map_or(0, |tip| tip.work);
+            let staged_work = *peer.staged_work.lock();
             let announcement = peer.announcement.borrow();
             PeerObservation {
                 key: peer.get_key(),
@@ -183,6 +185,8 @@ impl ReadinessMonitor {
                 status: announcement.status,
                 is_deferred: self.is_deferred(peer),
                 validated_header_count: peer.validated_header_count.load(Relaxed),
+                proven_work,
+                staged_work,
             }
         };
         let tip_timestamp = snapshot.prover().sealed_tip().header.timestamp;

@@ -2,7 +2,8 @@
 //!
 //! Only outbound peers, whose keys are authenticated, can show that the local tip is current. Any
 //! of them may lie in both directions, so a claim of more work delays readiness for a bounded time,
-//! and a claim of no more work suffices only if enough other evidence agrees.
+//! and a claim of no more work suffices only if enough other evidence agrees. A seed's claim lasts
+//! while new blocks of a heavier chain arrive. All other keys share one grace, since keys cost nothing.
 //!
 //! One outbound peer must claim no more work than the node has. The node is then ready:
 //!
@@ -19,7 +20,7 @@ use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
 use super::Problem;
-use crate::peer::protocol::SyncStatus;
+use crate::{config::DEFAULT_PEER_TIMEOUT, peer::protocol::SyncStatus};
 
 /// How long unfinished connection attempts delay readiness after the first one succeeded.
 const DIAL_GRACE: Duration = Duration::from_secs(3);
@@ -28,8 +29,9 @@ const CLAIM_GRACE: Duration = Duration::from_secs(5);
 /// The time that each validated header adds to [`CLAIM_GRACE`], for a deep fork.
 const GRACE_PER_HEADER: Duration = Duration::from_micros(10);
 const MAXIMUM_HEADER_GRACE: Duration = Duration::from_secs(30);
-/// The number of keys beyond which only seeds' claims delay readiness, since keys cost nothing.
-const MAXIMUM_CLAIMANT_COUNT: usize = 16;
+/// Replaces [`CLAIM_GRACE`] for a seed while validated headers show more work. It exceeds the default
+/// timeout of a response, so it does not end between two responses of a slow download.
+const DOWNLOAD_GRACE: Duration = DEFAULT_PEER_TIMEOUT.saturating_add(Duration::from_secs(2));
 /// How long a quorum of settled peers must last, so that a heavier chain can cross a few hops.
 const SETTLED_GRACE: Duration = Duration::from_millis(500);
 /// The ready seeds that confirm a tip while most others do not answer.
@@ -88,6 +90,17 @@ pub(crate) struct PeerObservation {
     pub status: SyncStatus,
     pub is_deferred: bool,
     pub validated_header_count: u64,
+    /// The work that the validated headers of the current download have shown, or 0.
+    pub proven_work: Work,
+    /// The work of the last block that was staged for this peer's chain, or 0.
+    pub staged_work: Work,
+}
+
+impl PeerObservation {
+    /// Returns the key of a seed. All other peers share `None`.
+    fn get_seed_key(&self) -> Option<PublicKey> {
+        self.key.filter(|_| self.is_seed)
+    }
 }
 
 /// The node's current state.
@@ -111,8 +124,13 @@ pub(crate) struct ReadinessTracker {
     connected_since: Option<Instant>,
     supported_since: Option<Instant>,
     quorum_since: Option<Instant>,
-    /// Never refreshed, so that reconnecting or raising a claim gains no time.
-    claim_times: HashMap<PublicKey, Instant>,
+    /// Never refreshed, so that reconnecting or raising a claim gains no time. Indexed by seed key.
+    claim_times: HashMap<Option<PublicKey>, Instant>,
+    /// The highest `staged_work` by seed key, so that repeating a download is no progress.
+    staged_works: HashMap<Option<PublicKey>, Work>,
+    last_progress_time: Option<Instant>,
+    /// The highest `proven_work` of any seed, which outlasts a failed attempt and a reconnect.
+    proven_work: Work,
 }
 
 impl ReadinessTracker {
@@ -130,6 +148,7 @@ impl ReadinessTracker {
             };
         }
         let connected_since = *self.connected_since.get_or_insert(now);
+        self.record_progress(state, now);
         let claimants =
             state.peers.iter().filter(|peer| self.get_claim_deadline(peer, state, now) > Some(now));
         let claimed_work = claimants.map(|peer| peer.claimed_work).max();
@@ -143,6 +162,25 @@ impl ReadinessTracker {
             );
         }
         if seed_count == 0 { None } else { self.check_support(rules, state, now) }
+    }
+
+    fn record_progress(&mut self, state: &Observation, now: Instant) {
+        for peer in &state.peers {
+            if peer.is_seed {
+                self.proven_work = self.proven_work.max(peer.proven_work).max(peer.staged_work);
+            }
+            let staged_work = self.staged_works.entry(peer.get_seed_key()).or_default();
+            if peer.staged_work > *staged_work {
+                *staged_work = peer.staged_work;
+                // A completed download, such as that of each new block, must not renew a stalled claim.
+                if peer.proven_work > 0
+                    && peer.staged_work < peer.claimed_work
+                    && peer.staged_work != state.tip_work
+                {
+                    self.last_progress_time = Some(now);
+                }
+            }
+        }
     }
 
     /// Returns `None` if enough outbound peers confirm the tip.
@@ -183,15 +221,16 @@ impl ReadinessTracker {
         if peer.claimed_work <= state.tip_work || peer.is_deferred {
             return None;
         }
-        let claim_time = peer.key.and_then(|key| {
-            if peer.is_seed || self.claim_times.len() < MAXIMUM_CLAIMANT_COUNT {
-                self.claim_times.entry(key).or_insert(now);
-            }
-            self.claim_times.get(&key).copied()
-        });
+        let claim_time = peer.key.map(|_| *self.claim_times.entry(peer.get_seed_key()).or_insert(now));
         let header_count = peer.validated_header_count.try_into().unwrap_or(u32::MAX);
         let header_grace = (GRACE_PER_HEADER * header_count).min(MAXIMUM_HEADER_GRACE);
-        Some(claim_time.max(state.last_partial_commit_time)? + CLAIM_GRACE + header_grace)
+        let start_time = claim_time.max(state.last_partial_commit_time);
+        let is_downloading = peer.is_seed && self.proven_work > state.tip_work;
+        let download_deadline = start_time
+            .max(self.last_progress_time)
+            .filter(|_| is_downloading)
+            .map(|time| time + DOWNLOAD_GRACE);
+        Some(start_time? + CLAIM_GRACE + header_grace).max(download_deadline)
     }
 }
 

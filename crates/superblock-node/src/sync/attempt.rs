@@ -47,6 +47,7 @@ pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Resu
         }
         match recent_batch {
             Some((fork, batch)) => {
+                *peer.proven_tip.lock() = batch.blocks.last().map(|block| block.record.to_reference());
                 let plan = ImportPlan { fork, claim, proven_tip: fork };
                 import_blocks(context, plan, &download, download.stream_blocks(stream::iter([Ok(batch)])))
                     .await
@@ -133,24 +134,42 @@ async fn download_chain(
         checkpoints.push(proven_tip.hash);
     };
 
+    *peer.proven_tip.lock() = Some(proven_tip.to_reference());
     let plan = ImportPlan { fork, claim, proven_tip };
     if checkpoints.is_empty() {
         let batches = stream::iter([Ok(last_batch)]).chain(batches);
         return import_blocks(context, plan, download, download.stream_blocks(batches)).await;
     }
     drop(batches);
-    if last_batch.deferred_timestamp.is_none() {
-        checkpoints.push(proven_tip.hash);
+    checkpoints.push(proven_tip.hash);
+    import_proven_fork(context, plan, download, state, checkpoints).await?;
+    if proven_tip.header.height >= claim.height {
+        return check_claim(claim, &proven_tip);
     }
-    let staging_guard = context.staging_locks.lock_key(proven_tip.hash).await;
-    check_unknown(context, &proven_tip)?;
-    // The blocks up to `proven_tip` can come from any peer, but later ones depend on the leader.
-    let mut staging_guard = Some(staging_guard);
-    let batches = download.stream_headers(state, claim.height, checkpoints);
-    let blocks = download.stream_blocks(batches).inspect_ok(|blocks| {
-        staging_guard.take_if(|_| blocks[0].connected.record.header.height > proven_tip.header.height);
-    });
-    import_blocks(context, plan, download, blocks).await
+    let view = context.chain.store.view();
+    if !contains_block(&*view, proven_tip.header.height, proven_tip.hash) {
+        return Err(SyncError::Overtaken);
+    }
+    let state = ChainState::load(&*view, proven_tip.header.height)?;
+    drop(view);
+    let blocks = download.stream_blocks(download.stream_headers(state, claim.height, Vec::new()));
+    import_blocks(context, ImportPlan { fork: proven_tip, ..plan }, download, blocks).await
+}
+
+/// Runs the second pass, which ends at `plan.proven_tip`. `checkpoints` identify all of its batches, and
+/// every peer that waits for the staging lock is a source of them, so the leader cannot stall it.
+async fn import_proven_fork(
+    context: &SyncContext,
+    plan: ImportPlan,
+    download: &Download<'_>,
+    state: ChainState,
+    checkpoints: Vec<Hash>,
+) -> Result<(), SyncError> {
+    let claim = plan.proven_tip.to_reference();
+    let _guard = context.staging_locks.lock_key((claim.hash, download.is_outbound())).await;
+    check_unknown(context, &plan.proven_tip)?;
+    let blocks = download.stream_blocks(download.stream_headers(state, claim.height, checkpoints));
+    import_blocks(context, ImportPlan { claim, ..plan }, download, blocks).await
 }
 
 /// Returns the work that headers must show before their blocks are stored.

@@ -2,6 +2,7 @@
 //!
 //! The *leader*, whose claim is followed, names the last hash of each batch. Any outbound peer may
 //! then serve that batch, or a body, which the header identifies. A slow request is hedged.
+//! If the leader is inbound, so may the inbound peers that have proved the same chain.
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -15,7 +16,7 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use parking_lot::Mutex;
-use superblock_chain::{ChainState, ConnectedBlock, Hash, Transaction, ValidationError, payload};
+use superblock_chain::{ChainState, ConnectedBlock, Hash, Transaction, ValidationError, Work, payload};
 use superblock_store::Block;
 use tokio::time::sleep;
 
@@ -39,8 +40,9 @@ const MAXIMUM_HEDGE_DELAY: Duration = Duration::from_secs(2);
 pub(super) struct Download<'a> {
     context: &'a SyncContext,
     leader: &'a Arc<Peer>,
-    /// The ids of the peers that turned out not to have this chain.
-    excluded_ids: Mutex<HashSet<u64>>,
+    /// The ids of the peers that turned out not to have this chain, and whether they had proved it by then.
+    /// A peer that proves the chain after its exclusion is a source again.
+    excluded_ids: Mutex<HashSet<(u64, bool)>>,
     validation_time: Mutex<Duration>,
 }
 
@@ -51,6 +53,11 @@ impl<'a> Download<'a> {
 
     pub fn is_outbound(&self) -> bool {
         self.leader.is_outbound()
+    }
+
+    /// Records that the leader's chain has arrived, with its bodies, up to the block with `work`.
+    pub fn record_staged_work(&self, work: Work) {
+        *self.leader.staged_work.lock() = work;
     }
 
     /// Returns the time spent validating headers since the last call.
@@ -145,10 +152,20 @@ impl<'a> Download<'a> {
             } else if source.id == self.leader.id {
                 return Err(SyncError::Undelivered);
             } else {
-                self.excluded_ids.lock().insert(source.id);
+                self.exclude_source(&source);
             }
             (source, batch) = self.fetch_headers(range).await?;
         }
+    }
+
+    fn exclude_source(&self, source: &Peer) {
+        self.excluded_ids.lock().insert((source.id, self.shares_proven_tip(source)));
+    }
+
+    /// Returns whether the attempts to follow `peer` and the leader have proved the same header.
+    fn shares_proven_tip(&self, peer: &Peer) -> bool {
+        let proven_tip = *self.leader.proven_tip.lock();
+        proven_tip.is_some() && proven_tip == *peer.proven_tip.lock()
     }
 
     /// Ends the attempt if `source` is the leader, and otherwise only its connection.
@@ -156,7 +173,7 @@ impl<'a> Download<'a> {
         if source.id == self.leader.id {
             return Err(SyncError::Violation(error.into()));
         }
-        self.excluded_ids.lock().insert(source.id);
+        self.exclude_source(source);
         source.close(Violation::from(error).into());
         Ok(())
     }
@@ -241,7 +258,7 @@ impl<'a> Download<'a> {
             tokio::select! {
                 biased;
                 next = responses.next() => match next.ok_or(SyncError::Undelivered)? {
-                    (PeerResponse::Unavailable, source) => drop(self.excluded_ids.lock().insert(source.id)),
+                    (PeerResponse::Unavailable, source) => self.exclude_source(&source),
                     (response, source) => return Ok((source, response)),
                 },
                 () = sleep(hedge_delay) => {}
@@ -253,8 +270,9 @@ impl<'a> Download<'a> {
     fn choose_source(&self, required_height: Option<u64>, asked_ids: &[u64]) -> Option<Arc<Peer>> {
         let (peers, excluded_ids) = (self.context.chain.handle.list_connections(), self.excluded_ids.lock());
         let other_sources = peers.iter().filter(|peer| {
-            peer.is_outbound()
-                && !excluded_ids.contains(&peer.id)
+            let shares_proven_tip = self.shares_proven_tip(peer);
+            (peer.is_outbound() || (shares_proven_tip && !self.is_outbound()))
+                && !excluded_ids.contains(&(peer.id, shares_proven_tip))
                 && required_height.is_some_and(|height| peer.announcement.borrow().tip.height >= height)
         });
         let sources =

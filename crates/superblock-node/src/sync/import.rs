@@ -45,7 +45,9 @@ pub(super) async fn import_blocks(
     while let Ok(Some(blocks)) = next_chunk {
         check_chunk(context, &plan, &blocks, download.is_outbound())?;
         budget.charge_account(&account, count_bytes(&blocks), Instant::now());
-        let is_last = blocks[blocks.len() - 1].connected.record.header.height >= plan.claim.height;
+        let last_header = blocks[blocks.len() - 1].connected.record.header;
+        download.record_staged_work(last_header.work);
+        let is_last = last_header.height >= plan.claim.height;
         let append_blocks =
             move || blocks.into_iter().try_for_each(|block| branch.append_block(block)).map(|()| branch);
         let staged = run_blocking(move || measure_duration(append_blocks));
@@ -114,15 +116,25 @@ async fn commit_if_due(
     commit_time: &mut Instant,
 ) -> Result<StagedBranch, StoreError> {
     let (tip, block_count) = (*branch.tip(), branch.count_blocks());
-    // A partial commit suspends readiness, which must cost more than k blocks of real work.
+    let view = context.chain.store.view();
+    let suffix_length = view.consensus().suffix_length();
     let is_due = block_count >= COMMIT_BLOCK_COUNT
-        || (commit_time.elapsed() >= COMMIT_INTERVAL
-            && block_count > context.chain.store.view().consensus().suffix_length());
+        || (commit_time.elapsed() >= COMMIT_INTERVAL && block_count > suffix_length);
     if !is_due {
         return Ok(branch);
     }
-    *context.last_partial_commit_time.lock() = Some(Instant::now());
-    run_blocking(move || branch.commit(true)).await?;
+    // A partial commit suspends readiness, which must cost more than k blocks of new work. `block_count`
+    // does not show that: the peer chooses the fork point, so the branch may repeat stored blocks.
+    let published_tip = context.chain.handle.load_snapshot().prover().sealed_tip().header;
+    let compute_work = |header| view.consensus().compute_block_work(header);
+    let block_work = compute_work(&tip.header).min(compute_work(&published_tip));
+    let is_partial =
+        tip.header.work.saturating_sub(view.get_tip().work) > block_work.saturating_mul(suffix_length.into());
+    drop(view);
+    if is_partial {
+        *context.last_partial_commit_time.lock() = Some(Instant::now());
+    }
+    run_blocking(move || branch.commit(is_partial)).await?;
     *commit_time = Instant::now();
     context.chain.begin_branch(tip.header.height, tip.hash)
 }

@@ -63,8 +63,8 @@ pub(crate) struct SyncContext {
     unproven_payload_limit: u64,
     /// Staggers the downloads of one tip, separately for inbound and outbound peers.
     start_locks: KeyedMutex<(Hash, bool)>,
-    /// Lets one attempt at a time stage a given deep fork on disk.
-    staging_locks: KeyedMutex<Hash>,
+    /// Lets one attempt at a time stage a given deep fork, separately for inbound and outbound peers.
+    staging_locks: KeyedMutex<(Hash, bool)>,
     inbound_staging: StagingBudget,
     /// Has no limit: these peers are few, and none may cancel the download of another.
     outbound_staging: StagingBudget,
@@ -158,12 +158,20 @@ pub(crate) async fn follow_peer(context: &SyncContext, peer: &Arc<Peer>) -> Resu
             .await
             .expect("peer holds the sender")
             .tip;
+        let initial_work = context.get_stored_work();
         let result = attempt::adopt_chain(context, peer).await;
+        *peer.proven_tip.lock() = None;
         let deferred_timestamp =
             if let Err(SyncError::Deferred { timestamp }) = result { timestamp } else { 0 };
         peer.deferred_timestamp.store(deferred_timestamp, Relaxed);
         let retry_time = Instant::now() + backoff;
         match result {
+            // No other peer was faster: this one delivered blocks that were stored before the attempt.
+            Err(SyncError::Overtaken)
+                if initial_work < claim.work && context.get_stored_work() == initial_work =>
+            {
+                failure_count += 1;
+            }
             Ok(()) | Err(SyncError::Overtaken) => failure_count = 0,
             Err(SyncError::Undelivered) => failure_count += 1,
             Err(SyncError::Violation(violation)) => return Err(violation.into()),

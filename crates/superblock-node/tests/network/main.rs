@@ -1,5 +1,6 @@
 //! Full nodes on loopback sockets, among honest and hostile peers.
 
+mod catching_up;
 mod damage;
 mod disk_bounds;
 mod fixture;

@@ -48,6 +48,12 @@ impl ScriptedPeer {
             .unwrap_err();
     }
 
+    /// Connects to `node` and answers its requests until the test ends.
+    pub async fn start_session(&self, node: &PeerAddress) {
+        let (player, link) = (self.create_player(), self.connect(node).await);
+        tokio::spawn(async move { player.run_session(link).await });
+    }
+
     /// Accepts nodes' outbound connections until the test ends.
     pub async fn start_listener(self) -> PeerAddress {
         let (address, server) = self.create_player().bind_listener().await.unwrap();

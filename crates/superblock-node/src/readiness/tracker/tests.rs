@@ -17,6 +17,8 @@ fn create_seed(index: u8, claimed_work: Work, status: SyncStatus) -> PeerObserva
         status,
         is_deferred: false,
         validated_header_count: 0,
+        proven_work: 0,
+        staged_work: 0,
     }
 }
 
@@ -135,7 +137,28 @@ fn claims_under_fresh_keys_delay_for_a_bounded_time() {
         let claimant = PeerObservation { is_seed: false, ..claimant };
         create_observation(&[create_quorum(SyncStatus::Ready), vec![claimant]].concat())
     });
-    assert_eq!(ready_time, Some(Duration::from_secs(MAXIMUM_CLAIMANT_COUNT as u64)));
+    assert_eq!(ready_time, Some(CLAIM_GRACE));
+}
+
+#[test]
+fn only_new_blocks_of_a_heavier_chain_renew_the_claim_of_a_seed() {
+    // The download stages one block every 10 s, and starts again after `block_count` blocks.
+    for (is_seed, block_count, expected) in [
+        (true, 1000, None),
+        (true, 3, Some(Duration::from_secs(20) + DOWNLOAD_GRACE)),
+        (false, 1000, Some(CLAIM_GRACE)),
+    ] {
+        let ready_time = find_ready_time(|elapsed, _| {
+            let claimant = PeerObservation {
+                is_seed,
+                proven_work: 2000,
+                staged_work: 1 + Work::from(elapsed.as_secs() / 10 % block_count),
+                ..create_seed(3, 2000, SyncStatus::Ready)
+            };
+            create_observation(&[create_quorum(SyncStatus::Ready), vec![claimant]].concat())
+        });
+        assert_eq!(ready_time, expected);
+    }
 }
 
 #[test]
