@@ -36,6 +36,10 @@ pub struct WalletOptions {
     /// takes longer. That suits a push message to many phones.
     #[uniffi(default = 8)]
     direct_peer_count: u8,
+    /// The supporters, at least 12, that may overrule a stalled claim and let the draw skip remembered peers. That
+    /// many hostile peers can then win with a lighter fork against a slow honest one. By default, never.
+    #[uniffi(default = None)]
+    supporter_count: Option<u8>,
 }
 
 fn parse_options(options: Option<WalletOptions>) -> Result<ClientOptions, WalletError> {
@@ -48,6 +52,11 @@ fn parse_options(options: Option<WalletOptions>) -> Result<ClientOptions, Wallet
         let message = format!("direct_peer_count is {direct_peer_count}, but must be from 1 to {peer_count}");
         return Err(WalletError::InvalidArgument(message));
     }
+    let (supporter_count, minimum_count) = (options.supporter_count.map_or(usize::MAX, usize::from), SyncOptions::MINIMUM_SUPPORTER_COUNT);
+    if supporter_count < minimum_count {
+        let message = format!("supporter_count is {supporter_count}, but must be at least {minimum_count}");
+        return Err(WalletError::InvalidArgument(message));
+    }
     let socks5_proxy = socks5_proxy.map(|proxy| parse_argument("socks5_proxy", &proxy)).transpose()?;
     Ok(ClientOptions {
         peers: parse_arguments("peers", &peers)?,
@@ -55,6 +64,7 @@ fn parse_options(options: Option<WalletOptions>) -> Result<ClientOptions, Wallet
         sync: SyncOptions {
             minimum_peers: minimum_peers.map(usize::from),
             direct_peer_count,
+            supporter_count,
             ..SyncOptions::default()
         },
         on_progress: progress_listener.map(|listener| -> superblock_client::ProgressListener {

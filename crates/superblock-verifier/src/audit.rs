@@ -185,9 +185,12 @@ impl Evidence {
         let (stored, leader_work) = (self.stored()?, self.get_tip(leader).block.work);
         let work = stored.shown_work.min(compute_dense_work(&self.consensus, &stored.proof));
         let mut requirement = Requirement { start, work, rival: None };
+        let support = self.count_support(leader, &[], RequestId::default());
+        // This overrules no claim, so it also applies without `supporter_count`.
+        let has_quorum = if self.policy.allows_overruling() { support.is_quorum(&self.policy) } else { support.is_minimum_quorum() };
         if self.find_close_race(leader, &requirement).is_some()
             && !self.is_affordable(leader, &requirement)
-            && self.count_support(leader, &[], RequestId::default()).is_quorum(&self.policy)
+            && has_quorum
         {
             requirement.work =
                 start.work + ((leader_work - start.work) as f64 * self.policy.close_race_ratio) as Work;

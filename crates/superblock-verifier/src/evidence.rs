@@ -27,7 +27,7 @@ pub struct Candidate {
     pub signing_key: Option<SigningKey>,
     /// The number of its machines.
     pub replica_count: usize,
-    /// Whether it was at fault in an earlier sync, so that this one may skip it.
+    /// Whether it was at fault in an earlier sync, so that one which [allows overruling](Policy::allows_overruling) may skip it.
     pub is_remembered: bool,
 }
 
@@ -143,7 +143,7 @@ impl Evidence {
     ) -> Self {
         let pool = HeaderPool::new(stored.as_ref().map(|stored| stored.proof.clone()));
         let create_peer = |candidate: &Candidate| Peer {
-            candidate: *candidate,
+            candidate: Candidate { is_remembered: candidate.is_remembered && policy.allows_overruling(), ..*candidate },
             windows: vec![Window::Open; candidate.replica_count.max(1)],
             is_asked: false,
             has_claimed: false,

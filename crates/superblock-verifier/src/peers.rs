@@ -20,7 +20,12 @@ pub struct Support {
 impl Support {
     /// Returns whether there are enough supporters, and they are three fifths of the sample.
     pub fn is_quorum(&self, policy: &Policy) -> bool {
-        self.supporter_count >= policy.supporter_count.max(Policy::MINIMUM_SUPPORTER_COUNT)
+        self.supporter_count >= policy.supporter_count && self.is_minimum_quorum()
+    }
+
+    /// Returns whether there are at least 12 supporters, and they are three fifths of the sample.
+    pub fn is_minimum_quorum(&self) -> bool {
+        self.supporter_count >= Policy::MINIMUM_SUPPORTER_COUNT
             && 5 * self.supporter_count >= 3 * self.sample_size
     }
 }

@@ -22,7 +22,8 @@ pub struct Policy {
     pub peer_count: usize,
     /// The answers that make a quorum. By default, more than half of the asked peers.
     pub minimum_peers: Option<usize>,
-    /// The supporters without which no unserved claim is overruled. Values below 12 count as 12.
+    /// The supporters that may overrule a stalled claim, and let the draw skip remembered peers. Values below 12
+    /// count as 12. The default, `usize::MAX`, means never.
     pub supporter_count: usize,
     /// No tip with less work is adopted.
     pub minimum_work: Work,
@@ -44,7 +45,13 @@ pub struct Policy {
 }
 
 impl Policy {
-    pub(crate) const MINIMUM_SUPPORTER_COUNT: usize = 12;
+    /// The lowest effective value of `supporter_count`.
+    pub const MINIMUM_SUPPORTER_COUNT: usize = 12;
+
+    /// Returns whether a sync can draw `supporter_count` peers. If not, it overrules no claim and skips no peer.
+    pub fn allows_overruling(&self) -> bool {
+        self.supporter_count <= MAXIMUM_ASKED_PEERS
+    }
 
     pub(crate) fn get_claim_limit(&self) -> TimeLimit {
         TimeLimit { window: self.claim_timeout, attempt_duration: self.claim_timeout / 20 * 17 }
@@ -65,7 +72,7 @@ impl Default for Policy {
         Self {
             peer_count: 8,
             minimum_peers: None,
-            supporter_count: Self::MINIMUM_SUPPORTER_COUNT,
+            supporter_count: usize::MAX,
             minimum_work: 0,
             reference_difficulty: None,
             security_bits: 64,

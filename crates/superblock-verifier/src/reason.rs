@@ -15,7 +15,7 @@ pub enum UndecidedReason {
     #[error("only {completed_count} of the {tried_count} peers asked have answered")]
     TooFewPeers { completed_count: usize, tried_count: usize },
     #[error(
-        "{} of the peers claimed up to work {claimed_work} and did not serve it, and too few peers support the chain with work {work}",
+        "{} of the peers claimed up to work {claimed_work} and did not serve it, so the chain with work {work} may not be the heaviest",
         peers.len()
     )]
     SilentHigherClaim { claimed_work: Work, work: Work, peers: Vec<usize> },

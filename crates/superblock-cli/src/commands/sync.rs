@@ -58,6 +58,11 @@ pub(super) struct ClientArguments {
     /// The answering peers that suffice when others are silent [default: more than half of those tried].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     minimum_peers: Option<u8>,
+    /// The supporters, at least 12, that may overrule a stalled claim and let the draw skip remembered peers. That
+    /// many hostile peers can then win with a lighter fork against a slow honest one [default: never].
+    #[arg(long, value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u8).range(SyncOptions::MINIMUM_SUPPORTER_COUNT as i64..))]
+    supporter_count: Option<u8>,
     /// The peers that a sync asks directly at first. One of them relays the claims of the others.
     #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=8))]
     direct_peers: u8,
@@ -70,6 +75,7 @@ impl ClientArguments {
             environment: Environment { socks5_proxy: self.socks5_proxy, ..Environment::default() },
             sync: SyncOptions {
                 minimum_peers: self.minimum_peers.map(usize::from),
+                supporter_count: self.supporter_count.map_or(usize::MAX, usize::from),
                 direct_peer_count: self.direct_peers.into(),
                 ..SyncOptions::default()
             },

@@ -166,7 +166,7 @@ impl Queries<'_> {
         let mut run = OfferRun {
             offer,
             group_size,
-            supporter_count: options.supporter_count,
+            supporter_count: options.get_query_quorum(),
             unreliable_peers,
             unasked_peers: peers.into(),
             start_times: BTreeMap::new(),

@@ -32,7 +32,8 @@ pub struct SyncOptions {
     pub direct_peer_count: usize,
     /// The answers that make a quorum. By default, more than half of the asked peers.
     pub minimum_peers: Option<usize>,
-    /// The supporters without which no unserved claim is overruled: at least 12, or `usize::MAX` for never.
+    /// The supporters, at least 12, that may overrule a stalled claim, and let the draw skip remembered peers. That many
+    /// hostile peers can then win with a lighter fork against a slow honest one. The default, `usize::MAX`, means never.
     pub supporter_count: usize,
     /// No tip with less work is adopted.
     pub minimum_work: Work,
@@ -89,6 +90,15 @@ impl Default for SyncOptions {
 }
 
 impl SyncOptions {
+    /// The lowest effective value of `supporter_count`.
+    pub const MINIMUM_SUPPORTER_COUNT: usize = Policy::MINIMUM_SUPPORTER_COUNT;
+
+    /// Returns the number of answers after which a send or a search for a payment stops waiting for unreliable peers.
+    pub(crate) fn get_query_quorum(&self) -> usize {
+        let configured_count = if self.to_policy().allows_overruling() { self.supporter_count } else { 0 };
+        configured_count.max(Self::MINIMUM_SUPPORTER_COUNT)
+    }
+
     pub(super) fn to_policy(&self) -> Policy {
         let factor = if self.transport == Transport::Proxy { PROXY_TIMEOUT_FACTOR } else { 1 };
         Policy {

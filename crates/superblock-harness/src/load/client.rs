@@ -107,6 +107,7 @@ impl GroupContext {
             has_used_datagrams: is_returning && uses_udp,
             transport: if uses_udp { Transport::Datagrams } else { Transport::Streams },
             direct_peer_count: if uses_udp { direct_peer_count } else { 1 },
+            supporter_count: self.settings.supporter_count,
             ..SyncOptions::default()
         };
         (link, options)

@@ -50,6 +50,8 @@ pub struct ClientGroup {
     pub obeys_retry_after: bool,
     /// The peers that a sync asks directly at first.
     pub direct_peer_count: usize,
+    /// The supporters, at least 12, that may overrule a stalled claim. By default, never.
+    pub supporter_count: usize,
     /// The fraction of clients whose link drops every datagram, unless `link` does so for all.
     pub blocked_udp_share: f64,
     /// The fraction of the clients without UDP that know so from an earlier sync.
@@ -85,6 +87,7 @@ impl Default for ClientGroup {
             retry_delay: Duration::from_secs(1),
             obeys_retry_after: false,
             direct_peer_count: SyncOptions::default().direct_peer_count,
+            supporter_count: SyncOptions::default().supporter_count,
             blocked_udp_share: 0.0,
             known_blocked_share: 0.0,
             send_share: 0.0,
@@ -127,6 +130,7 @@ impl ClientGroup {
         check_range("fresh_share", self.fresh_share, 0.0..=1.0)?;
         check_range("abandoned_share", self.abandoned_share, 0.0..=1.0)?;
         check_range("direct_peer_count", self.direct_peer_count, 1..=SyncOptions::default().peer_count)?;
+        check_range("supporter_count", self.supporter_count, SyncOptions::MINIMUM_SUPPORTER_COUNT..=usize::MAX)?;
         check_range("blocked_udp_share", self.blocked_udp_share, 0.0..=1.0)?;
         check_range("known_blocked_share", self.known_blocked_share, 0.0..=1.0)?;
         check_range("send_share", self.send_share, 0.0..=1.0)?;

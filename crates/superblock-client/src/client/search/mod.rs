@@ -94,7 +94,7 @@ impl Queries<'_> {
             queries.truncate(SAMPLE_SIZE);
         }
         let (skipped, mut queries): (Vec<_>, Vec<_>) = queries.into_iter().partition(is_unreliable);
-        let quorum = self.client.options.sync.supporter_count;
+        let quorum = self.client.options.sync.get_query_quorum();
         if !skipped.is_empty() {
             let is_unasked = |peer: &usize| self.peers.iter().all(|report| report.peer != *peer);
             let unasked = (0..self.session.list_candidates().len()).filter(is_unasked).map(|peer| {
