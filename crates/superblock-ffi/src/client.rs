@@ -52,7 +52,8 @@ fn parse_options(options: Option<WalletOptions>) -> Result<ClientOptions, Wallet
         let message = format!("direct_peer_count is {direct_peer_count}, but must be from 1 to {peer_count}");
         return Err(WalletError::InvalidArgument(message));
     }
-    let (supporter_count, minimum_count) = (options.supporter_count.map_or(usize::MAX, usize::from), SyncOptions::MINIMUM_SUPPORTER_COUNT);
+    let (supporter_count, minimum_count) =
+        (options.supporter_count.map_or(usize::MAX, usize::from), SyncOptions::MINIMUM_SUPPORTER_COUNT);
     if supporter_count < minimum_count {
         let message = format!("supporter_count is {supporter_count}, but must be at least {minimum_count}");
         return Err(WalletError::InvalidArgument(message));

@@ -70,12 +70,15 @@ pub struct SyncSetup {
 }
 
 impl SyncSetup {
-    /// Returns the sync of a new client with default options, at the time of the tip of `honest`.
+    /// Returns the sync of a new client with a `supporter_count` of 12, at the time of the tip of `honest`.
     pub fn new(honest: &Prover, peers: Vec<SimulatedPeer>) -> Self {
         Self {
             consensus: honest.view().consensus().clone(),
             peers,
-            options: SyncOptions::default(),
+            options: SyncOptions {
+                supporter_count: SyncOptions::MINIMUM_SUPPORTER_COUNT,
+                ..SyncOptions::default()
+            },
             uses_random_policy: false,
             stored: None,
             unix_time: honest.proof().tip().header.timestamp,

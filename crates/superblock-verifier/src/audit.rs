@@ -187,7 +187,11 @@ impl Evidence {
         let mut requirement = Requirement { start, work, rival: None };
         let support = self.count_support(leader, &[], RequestId::default());
         // This overrules no claim, so it also applies without `supporter_count`.
-        let has_quorum = if self.policy.allows_overruling() { support.is_quorum(&self.policy) } else { support.is_minimum_quorum() };
+        let has_quorum = if self.policy.allows_overruling() {
+            support.is_quorum(&self.policy)
+        } else {
+            support.is_minimum_quorum()
+        };
         if self.find_close_race(leader, &requirement).is_some()
             && !self.is_affordable(leader, &requirement)
             && has_quorum

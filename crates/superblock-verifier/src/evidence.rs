@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use superblock_chain::Consensus;
+use superblock_chain::{Consensus, Hash, Header};
 use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
 use superblock_wire::{Claim, ClaimDetails, PublicKey, SigningKey, message::list_named_ancestors};
 
@@ -100,6 +100,8 @@ pub struct ClaimRecord {
     pub ready_request: Option<RequestId>,
     /// False if it was a machine's answer within its window, or the peer's first claim while a window was open.
     pub is_late: bool,
+    /// Whether it arrived in an earlier sync of the same call.
+    pub is_inherited: bool,
     /// Whether it can be overruled.
     pub state: ClaimState,
     pub(crate) machines: ClaimMachines,
@@ -142,8 +144,9 @@ impl Evidence {
         stored: Option<StoredChain>,
     ) -> Self {
         let pool = HeaderPool::new(stored.as_ref().map(|stored| stored.proof.clone()));
+        let may_skip = policy.allows_overruling();
         let create_peer = |candidate: &Candidate| Peer {
-            candidate: Candidate { is_remembered: candidate.is_remembered && policy.allows_overruling(), ..*candidate },
+            candidate: Candidate { is_remembered: candidate.is_remembered && may_skip, ..*candidate },
             windows: vec![Window::Open; candidate.replica_count.max(1)],
             is_asked: false,
             has_claimed: false,
@@ -168,6 +171,40 @@ impl Evidence {
         }
     }
 
+    pub(crate) fn insert_tip(&mut self, header: Header, hash: Hash) -> Result<TipIndex, ProofError> {
+        let index = self.tips.iter().position(|tip| tip.block.hash == hash).unwrap_or(self.tips.len());
+        if index == self.tips.len() {
+            self.tips.push(Tip::new(&self.consensus, header, hash)?);
+        }
+        Ok(TipIndex(index))
+    }
+
+    /// Returns the index of the claim of `tip` by `peer`, which is added unless it exists.
+    pub(crate) fn insert_claim(
+        &mut self,
+        peer: PeerIndex,
+        tip: TipIndex,
+        ancestors: [NamedBlock; 5],
+        request: RequestId,
+    ) -> usize {
+        self.find_claim(peer, tip).unwrap_or_else(|| {
+            self.charge_headers(peer, 1);
+            self.claims.push(ClaimRecord {
+                peer,
+                replica: None,
+                tip,
+                ancestors,
+                request,
+                ready_request: None,
+                is_late: true,
+                is_inherited: false,
+                state: ClaimState::Standing,
+                machines: ClaimMachines::default(),
+            });
+            self.claims.len() - 1
+        })
+    }
+
     /// Adds the authenticated answer of `peer` to `request`. After an error, nothing has changed.
     pub(crate) fn add_claim(
         &mut self,
@@ -177,27 +214,9 @@ impl Evidence {
         claim: &Claim,
         details: &ClaimDetails,
     ) -> Result<TipIndex, ProofError> {
-        let hash = claim.tip.compute_hash();
-        let tip =
-            TipIndex(self.tips.iter().position(|tip| tip.block.hash == hash).unwrap_or(self.tips.len()));
-        if tip.0 == self.tips.len() {
-            self.tips.push(Tip::new(&self.consensus, claim.tip.header, hash)?);
-        }
-        let index = self.find_claim(peer, tip).unwrap_or_else(|| {
-            self.charge_headers(peer, 1);
-            self.claims.push(ClaimRecord {
-                peer,
-                replica: None,
-                tip,
-                ancestors: list_named_ancestors(&self.consensus, claim, details),
-                request,
-                ready_request: None,
-                is_late: true,
-                state: ClaimState::Standing,
-                machines: ClaimMachines::default(),
-            });
-            self.claims.len() - 1
-        });
+        let tip = self.insert_tip(claim.tip.header, claim.tip.compute_hash())?;
+        let index =
+            self.insert_claim(peer, tip, list_named_ancestors(&self.consensus, claim, details), request);
         let (record, peer) = (&mut self.claims[index], &mut self.peers[peer.0]);
         let is_first_claim = !std::mem::replace(&mut peer.has_claimed, true);
         record.is_late &= !(is_first_claim && peer.windows.contains(&Window::Open));

@@ -27,11 +27,13 @@ pub fn compute_work_ratio(start: &BlockReference, leader_work: Work, rival_work:
 impl Evidence {
     /// Returns what the opened prefixes show about the fork of `leader` and `rival`.
     pub fn locate_fork(&self, leader: TipIndex, rival: TipIndex) -> Fork {
+        let named_height = self.find_named_common_height(leader, rival);
         let (leader, rival) = (self.get_tip(leader), self.get_tip(rival));
         let end_size = leader.block.height.min(rival.block.height) + 1;
         // An opened block commits to all leaves before it, so the rival need not open its own prefix.
         let is_ancestor = leader.opened_blocks.get(&rival.block.height) == Some(&rival.block);
-        let (mut common_size, mut different_size) = (if is_ancestor { end_size } else { 1 }, end_size + 1);
+        let (mut common_size, mut different_size) =
+            (if is_ancestor { end_size } else { named_height + 1 }, end_size + 1);
         for (&size, root) in rival.prefix_roots.range(common_size..different_size) {
             match leader.prefix_roots.get(&size) {
                 Some(other_root) if other_root == root => common_size = size,
@@ -49,6 +51,20 @@ impl Evidence {
             uncertainty: different_size.saturating_sub(common_size),
             start: start.expect("every tip has opened genesis"),
         }
+    }
+
+    /// Returns the height up to which every claimant of an inherited `rival` has named a block that `leader` has
+    /// opened, or 0. No peer may have that tip any more. A false statement can only weaken its claimant's own claim.
+    fn find_named_common_height(&self, leader: TipIndex, rival: TipIndex) -> u64 {
+        let opened_blocks = &self.get_tip(leader).opened_blocks;
+        let find_height = |claim: &ClaimRecord| {
+            let opened = claim.ancestors.iter().filter(|(height, short_hash)| {
+                claim.is_inherited
+                    && opened_blocks.get(height).is_some_and(|block| block.hash.0.starts_with(short_hash))
+            });
+            opened.map(|(height, _)| *height).max().unwrap_or(0)
+        };
+        self.list_claims(rival).map(find_height).min().unwrap_or(0)
     }
 
     /// Returns whether the claimed tip or a named ancestor is among the last k blocks of `leader`.

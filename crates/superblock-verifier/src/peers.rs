@@ -83,8 +83,14 @@ impl Evidence {
         self.policy.peer_count.saturating_sub(useful_count).min(self.count_widening_peers())
     }
 
-    /// Returns the machines whose windows are open. One machine answers for all of its peer's only if it
-    /// supports `winner`, and is not behind it.
+    /// Returns whether one supporting claim, relayed or direct, can replace the windows of `peer`. By default, each of
+    /// several machines has its own.
+    pub fn accepts_any_machine(&self, peer: PeerIndex) -> bool {
+        self.peers[peer.0].windows.len() == 1 || self.policy.allows_overruling()
+    }
+
+    /// Returns the machines whose windows are open. A claim answers for them only if it supports `winner`, is not
+    /// behind it, and [may do so](Self::accepts_any_machine).
     pub fn list_awaited_machines(&self, winner: Option<TipIndex>) -> impl Iterator<Item = Endpoint> {
         let is_support = move |claim: &ClaimRecord| {
             // The winner could be a short fork from the tip of a machine that lags. A relay can choose such a machine
@@ -97,7 +103,7 @@ impl Evidence {
         let peers = self.list_unskipped_peers().filter(move |(index, peer)| {
             peer.wrong_reply.is_none()
                 && peer.windows.contains(&Window::Open)
-                && !self.list_peer_claims(*index).any(is_support)
+                && !(self.accepts_any_machine(*index) && self.list_peer_claims(*index).any(is_support))
         });
         peers.flat_map(|(PeerIndex(index), peer)| {
             let replicas = (0..peer.windows.len()).filter(|replica| peer.windows[*replica] == Window::Open);
@@ -136,7 +142,8 @@ impl Evidence {
             let mut unserved_claims = claims.clone().filter(|claim| unserved.contains(&claim.tip));
             let is_supporter = unserved_claims.clone().next().is_none()
                 && claims.clone().any(|claim| self.is_support(claim, winner, fresh_from));
-            let is_silent = claims.clone().all(|claim| claim.request < fresh_from);
+            let is_silent =
+                !self.peers[peer.0].has_answered() || claims.clone().all(|claim| claim.request < fresh_from);
             support.supporter_count += usize::from(is_supporter);
             support.sample_size += usize::from(
                 is_supporter || is_silent || unserved_claims.any(|claim| claim.ready_request.is_some()),

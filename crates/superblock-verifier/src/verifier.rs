@@ -17,7 +17,7 @@ use superblock_wire::{
 
 use crate::{
     Candidate, ClaimKind, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, Policy, RequestId, Round,
-    StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
+    StandingClaim, StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
     evidence::Origin,
     replies::create_unrequested_error,
     request::{Expected, Question, encode_questions, list_claim_questions},
@@ -108,6 +108,16 @@ impl Verifier {
             .filter(|index| *index < self.evidence.peers.len().min(MAXIMUM_ASKED_PEERS))?;
         self.evidence.drawn_count += 1;
         Some(PeerIndex(index))
+    }
+
+    /// Adds `claim`, and draws the candidates up to its claimant. The winner must beat it like any other claim, but it
+    /// is no answer in this sync: it ends no window and vouches for no tip.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless the claimant is among the first [`MAXIMUM_ASKED_PEERS`] candidates.
+    pub fn inherit_claim(&mut self, claim: &StandingClaim) {
+        self.evidence.inherit_claim(claim);
     }
 
     /// Records that `peer` has `replica_count` machines, if that is more than was known.

@@ -49,6 +49,7 @@ fn sync_against_each(adversaries: &[AdversaryOptions]) -> (BlockReference, Vec<S
         let consensus = devnet.network.consensus.clone();
         let timeout = Duration::from_secs(8);
         let options = SyncOptions {
+            supporter_count: 12,
             claim_timeout: timeout,
             request_timeout: timeout,
             deadline: Duration::from_secs(120),

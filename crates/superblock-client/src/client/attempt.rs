@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use superblock_proof::Proof;
 
-use super::{Call, Client, StateCache, queries::Queries, search_results::SearchResults};
+use super::{
+    Call, Client, StateCache, call_evidence::CallEvidence, queries::Queries, search_results::SearchResults,
+};
 use crate::{
     ClientError, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
     query::Suspended,
@@ -29,6 +31,7 @@ impl Client {
     pub(super) async fn run_attempt(
         &self,
         state_cache: &mut StateCache,
+        evidence: &mut CallEvidence,
         call: Call<'_>,
         deadline: Duration,
     ) -> Result<Attempt, ClientError> {
@@ -56,7 +59,7 @@ impl Client {
             });
         }
         let (mut session, outcome) =
-            self.run_sync(&list, &mut state, deadline, call.silence_limit, &mut progress).await;
+            self.run_sync(&list, &mut state, evidence, deadline, call.silence_limit, &mut progress).await;
         let decision_time = clock.get_elapsed_time();
 
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);

@@ -1,6 +1,7 @@
 //! The wallet API.
 
 mod attempt;
+mod call_evidence;
 mod explanation;
 mod follow;
 mod offer;
@@ -231,12 +232,13 @@ impl Client {
             return Ok((report, SearchResults::default()));
         };
         let (mut restart_count, mut list_restart_count, mut byte_count) = (0, 0, 0);
+        let mut evidence = call_evidence::CallEvidence::default();
         loop {
             let network_change = pin!(self.network_change.notified());
             let attempt::Attempt { mut report, search_results, proof, has_new_list } = tokio::select! {
                 biased;
                 () = network_change => continue,
-                result = self.run_attempt(&mut state_cache, call, deadline) => result?,
+                result = self.run_attempt(&mut state_cache, &mut evidence, call, deadline) => result?,
             };
             byte_count += report.byte_count;
             if report.result == Err(UndecidedReason::Suspended) && restart_count < MAXIMUM_SUSPENSION_RESTARTS

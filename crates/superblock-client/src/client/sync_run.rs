@@ -10,14 +10,13 @@ use tokio::sync::watch;
 
 use super::{
     Client,
+    call_evidence::{CallEvidence, RecordingMachine},
     progress::{ListFallback, ProgressMachine},
     queries::{QUERY_TIMEOUT, Queries},
 };
 use crate::{
     Progress,
-    environment::create_generator,
     io::Session,
-    peers::draw_peers,
     state::State,
     sync::{Action, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
 };
@@ -56,19 +55,22 @@ impl Client {
     /// its chain. The session serves the queries that follow.
     pub(super) async fn run_sync(
         &self,
-        PeerList { peers: list, version }: &PeerList,
+        peer_list @ PeerList { peers: list, version }: &PeerList,
         state: &mut State,
+        evidence: &mut CallEvidence,
         deadline: Duration,
         silence_limit: Option<Duration>,
         progress: &mut Progress,
     ) -> (Session, SyncOutcome) {
         let environment = &self.options.environment;
         let unix_time = environment.clock.get_unix_time();
-        let drawn = draw_peers(list, &mut create_generator());
+        let (drawn, additional_peer_count) = evidence.draw_peers(peer_list);
         let mut session = Session::new(&self.network.consensus, &drawn, environment.clone());
         let mut candidates = session.list_candidates();
         state.peer_memory.annotate_candidates(&mut candidates, unix_time);
         let mut options = self.build_sync_options(deadline);
+        options.peer_count = options.peer_count.saturating_add(additional_peer_count);
+        options.direct_peer_count = options.direct_peer_count.saturating_add(additional_peer_count);
         options.has_used_datagrams |= state.chain.is_some() && !state.is_udp_blocked;
         match self.replace_network_hint(NetworkHint::None) {
             NetworkHint::None => {}
@@ -89,7 +91,8 @@ impl Client {
         };
         let (list_delay, (answers, answer_receiver)) =
             (options.claim_timeout.min(options.deadline / 2), watch::channel(Vec::new()));
-        let machine = session.create_sync(options, candidates.clone(), state.chain.clone());
+        let mut machine = session.create_sync(options, candidates.clone(), state.chain.clone());
+        machine.inherit_claims(&evidence.claims);
         let mut has_reply = false;
         let on_input = |input: &Input<'_>| {
             has_reply = has_reply
@@ -106,6 +109,7 @@ impl Client {
             silence_limit,
             answers,
         };
+        let machine = RecordingMachine { inner: machine, evidence };
         let outcome = tokio::select! {
             biased;
             // This comes first, so that the sync sees its bytes in the same poll.

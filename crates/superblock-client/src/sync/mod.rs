@@ -28,11 +28,11 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 pub use report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
 use superblock_chain::Consensus;
 pub(crate) use superblock_verifier::SUSPENSION_THRESHOLD;
-use superblock_verifier::Verifier;
 pub use superblock_verifier::{
     CLOCK_POLL_INTERVAL, Candidate, ConnectionFailure, Endpoint, HEADER_BUDGET, MAXIMUM_ASKED_PEERS,
     RememberedAudit, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain,
 };
+use superblock_verifier::{Evidence, StandingClaim, Verifier};
 
 use self::{
     plan::{Plan, build_plan},
@@ -97,11 +97,23 @@ impl SyncMachine {
         }
     }
 
+    /// Adds the `claims` of an earlier sync of the same call, before the first input.
+    pub(crate) fn inherit_claims(&mut self, claims: &[StandingClaim]) {
+        claims.iter().for_each(|claim| self.state.verifier.inherit_claim(claim));
+        if !claims.is_empty() && !self.is_finished {
+            self.advance(true);
+        }
+    }
+
+    pub(crate) fn evidence(&self) -> &Evidence {
+        self.state.evidence()
+    }
+
     /// Returns each peer that has claimed so far, with the version of its signed list.
     pub fn list_answers(&self) -> impl Iterator<Item = (Endpoint, u64)> {
         let evidence = self.state.evidence();
         evidence.list_drawn_peers().filter_map(|(index, peer)| {
-            let claim = evidence.list_peer_claims(index).last()?;
+            let claim = evidence.list_peer_claims(index).last().filter(|_| peer.has_answered())?;
             Some((Endpoint { peer: index.0, replica: claim.replica.unwrap_or(0) }, peer.list_version))
         })
     }

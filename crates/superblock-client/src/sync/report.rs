@@ -176,6 +176,8 @@ fn find_fault(
 fn build_peer_report(state: &SyncState, index: PeerIndex, adopted: Option<&VerifiedChain>) -> PeerReport {
     let (evidence, peer) = (state.evidence(), &state.evidence().peers()[index.0]);
     let claim = evidence.list_peer_claims(index).max_by_key(|claim| evidence.get_tip(claim.tip).block().work);
+    // An inherited claim is no answer in this sync.
+    let claim = claim.filter(|_| peer.has_answered());
     let tip = claim.map(|claim| evidence.get_tip(claim.tip));
     let fork =
         adopted.zip(claim).and_then(|(adopted, claim)| compare_chains(evidence, adopted.proof(), claim));

@@ -39,6 +39,7 @@ macro_rules! declare_tests {
             mod audit;
             mod claim_windows;
             mod claims;
+            mod default_rule;
             mod denial;
             mod faulty_forks;
             mod honest_faults;

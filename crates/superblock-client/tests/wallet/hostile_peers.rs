@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, ops::Range, time::Duration};
 
-use superblock_client::{BlockStatus, Client, PeerOutcome};
+use superblock_client::{BlockStatus, Client, PeerOutcome, SyncReport};
 use superblock_wire::{Request, Response, datagram::DatagramRequest};
 
 use crate::support::*;
@@ -164,4 +164,49 @@ async fn fast_lagging_peer_cannot_orphan_the_tip_of_seven_slow_ones() {
         report.blocks[0].status,
         if has_adopted_parent { BlockStatus::Unknown } else { BlockStatus::OnChain }
     );
+}
+
+/// Returns the result of a sync that restarts after its first claims. `peers[0]` then answers nothing more.
+async fn restart_after_claims(
+    network: &TestNetwork,
+    is_suspension: bool,
+    on_restart: impl Fn(),
+) -> SyncReport {
+    withhold_data(&network.peers[0], |_| false);
+    let client = network.open_client();
+    let (report, ()) = tokio::join!(client.sync(TIMEOUT), async {
+        tokio::time::sleep(ROUND_TRIP * 3 / 2).await;
+        network.peers[0].set_datagram_filter(|_, _| None);
+        network.peers[0].set_behavior(|_| Reaction::Ignore);
+        on_restart();
+        if is_suspension { network.clock.suspend_for(6) } else { client.notify_network_change() }
+    });
+    report.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn heavier_claim_stands_after_a_suspension_or_a_network_change() {
+    for is_suspension in [true, false] {
+        let network = create_network(8);
+        split_network(&network, 0..1, ROUND_TRIP);
+        let report = restart_after_claims(&network, is_suspension, || {}).await;
+        let result = report.result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code());
+        assert_eq!(result, Err("silent_higher_claim"));
+        assert_eq!(report.stalled_peers, network.network_file.peers[..1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lighter_claim_from_before_a_restart_is_beaten_without_its_peer() {
+    for orphaned_count in [0, 2] {
+        let network = create_network(8);
+        let later = build_prover(build_branch("fork", TIP_HEIGHT - orphaned_count, TIP_HEIGHT + 60));
+        let report = restart_after_claims(&network, true, || network.set_prover(&later)).await;
+        assert_eq!(report.result.map(|verified| verified.tip), Ok(later.tip()));
+
+        let network = create_network(8);
+        network.peers[1..].iter().for_each(|peer| peer.set_prover(&later));
+        let report = restart_after_claims(&network, true, || {}).await;
+        assert_eq!(report.result.map(|verified| verified.tip), Ok(later.tip()));
+    }
 }

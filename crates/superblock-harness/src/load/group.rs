@@ -130,7 +130,11 @@ impl ClientGroup {
         check_range("fresh_share", self.fresh_share, 0.0..=1.0)?;
         check_range("abandoned_share", self.abandoned_share, 0.0..=1.0)?;
         check_range("direct_peer_count", self.direct_peer_count, 1..=SyncOptions::default().peer_count)?;
-        check_range("supporter_count", self.supporter_count, SyncOptions::MINIMUM_SUPPORTER_COUNT..=usize::MAX)?;
+        check_range(
+            "supporter_count",
+            self.supporter_count,
+            SyncOptions::MINIMUM_SUPPORTER_COUNT..=usize::MAX,
+        )?;
         check_range("blocked_udp_share", self.blocked_udp_share, 0.0..=1.0)?;
         check_range("known_blocked_share", self.known_blocked_share, 0.0..=1.0)?;
         check_range("send_share", self.send_share, 0.0..=1.0)?;

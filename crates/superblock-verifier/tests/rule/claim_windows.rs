@@ -22,13 +22,13 @@ fn ask_missing_peers(driver: &mut Driver) -> usize {
 
 fn start_sync(first_count: usize, state: PeerState, list_size: usize) -> (Driver, Chain) {
     let (mut driver, honest) =
-        create_sync(Policy::default(), first_count, Peer::without_claim(state), list_size);
+        create_sync(build_quorum_policy(), first_count, Peer::without_claim(state), list_size);
     ask_missing_peers(&mut driver);
     (driver, honest)
 }
 
 fn count_asked_peers(first_count: usize, first: Peer, list_size: usize) -> usize {
-    let (mut driver, honest) = create_sync(Policy::default(), first_count, first, list_size);
+    let (mut driver, honest) = create_sync(build_quorum_policy(), first_count, first, list_size);
     let asked_count = ask_missing_peers(&mut driver);
     driver.expect_adoption(&honest);
     asked_count
@@ -43,7 +43,7 @@ fn eight_peers_are_drawn_or_the_whole_of_a_shorter_list() {
 
 #[test]
 fn peer_count_sets_the_draw_also_above_the_widened_sample() {
-    let policy = Policy { peer_count: 40, ..Policy::default() };
+    let policy = Policy { peer_count: 40, ..build_quorum_policy() };
     let (mut driver, honest) = create_sync(policy, 0, Peer::without_claim(PeerState::Silent), 100);
     assert_eq!(ask_missing_peers(&mut driver), 40);
     driver.expect_adoption(&honest);
@@ -101,7 +101,8 @@ fn a_remembered_peer_that_is_asked_has_its_window_and_requires_no_supporters() {
 
 #[test]
 fn no_tip_is_adopted_before_the_last_peer_is_drawn_and_asked() {
-    let (mut driver, honest) = create_sync(Policy::default(), 0, Peer::without_claim(PeerState::Silent), 50);
+    let (mut driver, honest) =
+        create_sync(build_quorum_policy(), 0, Peer::without_claim(PeerState::Silent), 50);
     driver.ask_peers(7);
     assert_eq!(driver.expect_missing(&honest), Missing::Claims);
     assert_eq!(driver.verifier.draw_peer(), Some(PeerIndex(7)));
@@ -128,7 +129,7 @@ fn the_caller_cannot_select_the_peers_to_ask() {
 
 #[test]
 fn the_caller_selects_which_unanswered_peers_are_replaced_early() {
-    let (mut driver, _) = create_sync(Policy::default(), 3, Peer::without_claim(PeerState::Awaited), 50);
+    let (mut driver, _) = create_sync(build_quorum_policy(), 3, Peer::without_claim(PeerState::Awaited), 50);
     driver.ask_peers(8);
     let counts =
         [0, 2, 3].map(|silent_count| driver.evidence().count_missing_peers(|peer| peer.0 < silent_count));
@@ -170,7 +171,7 @@ fn more_than_half_of_the_asked_peers_must_answer() {
 fn minimum_peers_replaces_the_quorum() {
     let reason = UndecidedReason::TooFewPeers { completed_count: 2, tried_count: 8 };
     for (minimum_count, expected) in [(3, Some(Missing::Quorum(reason))), (2, None)] {
-        let policy = Policy { minimum_peers: Some(minimum_count), ..Policy::default() };
+        let policy = Policy { minimum_peers: Some(minimum_count), ..build_quorum_policy() };
         let (mut driver, honest) = create_sync(policy, 6, Peer::without_claim(PeerState::Silent), 8);
         driver.ask_peers(8);
         assert_eq!(driver.run_sync(&honest).err(), expected);
@@ -192,7 +193,7 @@ fn a_list_without_any_claim_is_refused() {
 #[test]
 fn an_empty_list_is_refused() {
     let consensus = Consensus::new(Parameters::default()).unwrap();
-    let mut verifier = Verifier::new(consensus, Policy::default(), &[], None, [0; 32]);
+    let mut verifier = Verifier::new(consensus, build_quorum_policy(), &[], None, [0; 32]);
     assert_eq!(verifier.draw_peer(), None);
     assert_eq!(
         verifier.evidence().check_quorum(),
@@ -202,7 +203,8 @@ fn an_empty_list_is_refused() {
 
 #[test]
 fn a_refuted_peer_has_answered_and_is_not_replaced() {
-    let (mut driver, honest) = create_sync(Policy::default(), 1, Peer::without_claim(PeerState::Awaited), 50);
+    let (mut driver, honest) =
+        create_sync(build_quorum_policy(), 1, Peer::without_claim(PeerState::Awaited), 50);
     driver.peers[1] = Peer::new(&honest).mark_unready();
     driver.ask_peers(8);
     (0..2).for_each(|index| driver.refute_peer(index));

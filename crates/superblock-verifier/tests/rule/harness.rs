@@ -16,6 +16,11 @@ pub use crate::peers::*;
 /// The time after which a timeout takes effect.
 pub const READ_DELAY_MS: u64 = 20;
 
+/// Returns the default policy with a `supporter_count` of 12.
+pub fn build_quorum_policy() -> Policy {
+    Policy { supporter_count: 12, ..Policy::default() }
+}
+
 pub fn to_duration(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -62,7 +67,7 @@ impl Driver {
     }
 
     pub fn with_stored(stored: impl Into<Option<StoredChain>>, peers: impl Into<Vec<Peer>>) -> Self {
-        Self::start_sync(Policy::default(), stored.into(), peers.into())
+        Self::start_sync(build_quorum_policy(), stored.into(), peers.into())
     }
 
     pub fn with_policy(policy: Policy, peers: impl Into<Vec<Peer>>) -> Self {

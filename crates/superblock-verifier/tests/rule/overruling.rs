@@ -36,7 +36,7 @@ fn supporter_count_can_be_raised_but_not_lowered() {
     let (winner, heavier) = build_chains();
     let start_sync = |supporter_count, peer_count| {
         let peers = repeat_peers([(1, Peer::new_stalled(&heavier)), (peer_count, Peer::new(&winner))]);
-        Driver::with_policy(Policy { supporter_count, ..Policy::default() }, peers)
+        Driver::with_policy(Policy { supporter_count, ..build_quorum_policy() }, peers)
     };
     for (required_count, supporter_count) in [(1, 11), (20, 19), (usize::MAX, 31)] {
         start_sync(required_count, supporter_count).expect_missing_support(&winner, &[&heavier]);
@@ -142,7 +142,7 @@ fn supporters_do_not_replace_the_winners_own_checks() {
     let (winner, heavier) = build_chains();
     let (work, minimum_work) = (winner.tip().work, winner.tip().work + 1);
     let peers = repeat_peers([(1, Peer::new_stalled(&heavier)), (20, Peer::new(&winner))]);
-    let mut driver = Driver::with_policy(Policy { minimum_work, ..Policy::default() }, peers);
+    let mut driver = Driver::with_policy(Policy { minimum_work, ..build_quorum_policy() }, peers);
     assert_eq!(
         driver.expect_missing(&winner),
         Missing::Eligibility(UndecidedReason::BelowMinimumWork { work, minimum_work })

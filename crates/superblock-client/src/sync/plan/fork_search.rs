@@ -128,6 +128,14 @@ impl Planner<'_> {
             if fork.common_height == 0 && may_contain_block(leader_tip, rival_tip.block()) {
                 self.require_block(leader, rival_tip.block().height);
             }
+            let inherited = self.evidence.list_claims(rival).find(|claim| claim.is_inherited);
+            if let Some(claim) = inherited.filter(|_| self.state.get_service(rival) > Service::Prompt) {
+                for (height, _) in
+                    claim.ancestors.into_iter().filter(|(height, _)| *height < leader_tip.block().height)
+                {
+                    self.require_block(leader, height);
+                }
+            }
         }
         if fork.start.height < fork.common_height {
             self.require_block(leader, fork.common_height);

@@ -203,9 +203,10 @@ impl Planner<'_> {
         let unproven = self.expected_winner.filter(|tip| evidence.get_tip(*tip).proof().is_none());
         let machines = evidence.list_awaited_machines(self.expected_winner).filter(|endpoint| {
             let mut claims = evidence.list_peer_claims(PeerIndex(endpoint.peer));
-            !unproven.is_some_and(|tip| {
-                claims.any(|claim| claim.ready_request.is_some() && evidence.is_near(tip, claim))
-            })
+            !evidence.accepts_any_machine(PeerIndex(endpoint.peer))
+                || !unproven.is_some_and(|tip| {
+                    claims.any(|claim| claim.ready_request.is_some() && evidence.is_near(tip, claim))
+                })
         });
         let skipped =
             evidence.list_drawn_peers().filter(|(_, peer)| self.asks_skipped_peers && peer.is_skipped());

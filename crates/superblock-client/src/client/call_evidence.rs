@@ -1,0 +1,83 @@
+//! What the syncs of one call pass on to each other, so that a restart discards no claim and no drawn peer.
+
+use std::time::Duration;
+
+use superblock_verifier::StandingClaim;
+use superblock_wire::{PeerAddress, PeerList, PublicKey};
+
+use super::progress::ProgressMachine;
+use crate::{
+    environment::create_generator,
+    peers::draw_peers,
+    sync::{Action, ConnectionId, Input, StateMachine, SyncOutcome},
+};
+
+/// The draw and the unrefuted claims of a call's latest sync.
+#[derive(Default)]
+pub(super) struct CallEvidence {
+    list_version: u64,
+    addresses: Vec<PeerAddress>,
+    drawn_keys: Vec<PublicKey>,
+    /// The claimants from an earlier list, with which `drawn_keys` begins.
+    additional_peer_count: usize,
+    pub(super) claims: Vec<StandingClaim>,
+}
+
+impl CallEvidence {
+    /// Returns the addresses for the next sync in draw order, and the number of peers that precede the uniform draw.
+    ///
+    /// With the same `list`, the draw continues. A new one is drawn afresh, after the claimants, listed or not.
+    pub(super) fn draw_peers(&mut self, list: &PeerList) -> (Vec<PeerAddress>, usize) {
+        let mut drawn = draw_peers(&list.peers, &mut create_generator());
+        let is_listed = |key: &PublicKey| list.peers.iter().any(|peer| peer.key == *key);
+        if std::mem::replace(&mut self.list_version, list.version) != list.version {
+            self.drawn_keys.retain(|key| self.claims.iter().any(|claim| claim.key() == *key));
+            self.additional_peer_count = self.drawn_keys.len();
+        }
+        let previous = self.addresses.iter().filter(|peer| self.drawn_keys.contains(&peer.key));
+        drawn.extend(previous.filter(|peer| !is_listed(&peer.key)).cloned());
+        drawn.sort_by_key(|peer| {
+            self.drawn_keys.iter().position(|key| *key == peer.key).unwrap_or(usize::MAX)
+        });
+        self.addresses.clone_from(&drawn);
+        (drawn, self.additional_peer_count)
+    }
+}
+
+/// Runs a sync, and updates `evidence` when it is dropped, which includes a cancellation by a network change.
+pub(super) struct RecordingMachine<'a> {
+    pub(super) inner: ProgressMachine<'a>,
+    pub(super) evidence: &'a mut CallEvidence,
+}
+
+impl Drop for RecordingMachine<'_> {
+    fn drop(&mut self) {
+        let evidence = self.inner.machine.evidence();
+        self.evidence.claims = evidence.list_standing_claims();
+        self.evidence.drawn_keys = evidence.list_drawn_peers().map(|(_, peer)| peer.candidate.key).collect();
+    }
+}
+
+impl StateMachine for RecordingMachine<'_> {
+    type Outcome = SyncOutcome;
+
+    fn handle_input(&mut self, now: Duration, input: Input<'_>) {
+        self.inner.handle_input(now, input)
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        self.inner.poll_action()
+    }
+
+    fn poll_timeout(&self) -> Duration {
+        self.inner.poll_timeout()
+    }
+
+    fn poll_outcome(&mut self) -> Option<SyncOutcome> {
+        self.inner.poll_outcome()
+    }
+
+    fn get_read_limit(&self, connection: ConnectionId) -> usize {
+        self.inner.get_read_limit(connection)
+    }
+}

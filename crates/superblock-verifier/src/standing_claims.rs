@@ -1,0 +1,43 @@
+//! The claims that one sync passes to the next sync of the same call.
+
+use superblock_chain::{Hash, Header};
+use superblock_wire::PublicKey;
+
+use crate::{Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, RequestId, tip::NamedBlock};
+
+/// An authentic claim that an earlier sync has not refuted.
+#[derive(Clone, Copy, Debug)]
+pub struct StandingClaim {
+    key: PublicKey,
+    header: Header,
+    hash: Hash,
+    ancestors: [NamedBlock; 5],
+}
+
+impl StandingClaim {
+    /// Returns the claimant's key.
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+}
+
+impl Evidence {
+    /// Returns the claims that are not refuted, the inherited ones included.
+    pub fn list_standing_claims(&self) -> Vec<StandingClaim> {
+        let claims = self.list_valid_claims().map(|claim| {
+            let (key, tip) = (self.peers[claim.peer.0].candidate.key, self.get_tip(claim.tip));
+            StandingClaim { key, header: *tip.header(), hash: tip.block.hash, ancestors: claim.ancestors }
+        });
+        claims.collect()
+    }
+
+    pub(crate) fn inherit_claim(&mut self, claim: &StandingClaim) {
+        let mut peers = self.peers.iter().take(MAXIMUM_ASKED_PEERS);
+        let peer = peers.position(|peer| peer.candidate.key == claim.key).expect("the claimant can be drawn");
+        self.drawn_count = self.drawn_count.max(peer + 1);
+        let tip =
+            self.insert_tip(claim.header, claim.hash).expect("an earlier sync has validated the header");
+        let index = self.insert_claim(PeerIndex(peer), tip, claim.ancestors, RequestId::default());
+        (self.claims[index].is_inherited, self.claims[index].is_late) = (true, false);
+    }
+}
