@@ -219,7 +219,7 @@ impl TransactionPool {
     /// Makes the transactions of lowest rank the ones that [`Self::list_ids`] returns. One that it
     /// did not return before gets a new sequence number, which states its [`RankClass`].
     pub fn update_announced_ids(&self) {
-        let State { queues, announced_ids, epoch } = &mut *self.state.lock();
+        let State { queues, announced_ids, epoch, .. } = &mut *self.state.lock();
         let sequences: HashMap<_, _> =
             std::mem::take(announced_ids).into_iter().map(|(sequence, id)| (id, sequence)).collect();
         let mut last_sequence = *self.last_sequence.borrow();

@@ -88,6 +88,7 @@ fn connect_recent_headers(
     while unknown.parent_height < view.tip_height()
         && let Ok(record) = view.read_record(unknown.parent_height + 1)
         && unknown.headers.first() == Some(&record.to_compact_header())
+        && contains_block(&view, record.header.height, record.hash)
     {
         unknown.parent_height += 1;
         unknown.headers.remove(0);
