@@ -101,6 +101,10 @@ impl Client {
         report.list_version = list.version;
         let has_new_list = state.peer_list != state_cache.state.peer_list;
         report.record_outcome(&outcome, &session, decision_time.saturating_sub(start));
+        if report.result.is_ok() {
+            // A delisted peer takes part only for its earlier claim, and is reported only in a refusal.
+            report.peers.retain(|reported| list.peers.iter().any(|peer| peer.key == reported.peer.key));
+        }
         report.round_trip_count += query_round_trip_count;
         drop(session);
 

@@ -104,7 +104,7 @@ async fn third_of_the_peers_gain_nothing_from_six_remembered_honest_ones() {
 
 #[tokio::test(start_paused = true)]
 async fn each_peer_that_stalls_after_its_first_round_delays_at_most_one_sync() {
-    let (network, mut slow_count) = (create_network(20), 0);
+    let (network, mut slow_count) = (create_network(20).with_quorum(), 0);
     let heavier = build_prover(build_branch("fork", TIP_HEIGHT - 1000, TIP_HEIGHT + 1000));
     for peer in &network.peers[..7] {
         peer.set_prover(&heavier);
@@ -122,7 +122,7 @@ async fn each_peer_that_stalls_after_its_first_round_delays_at_most_one_sync() {
 
 #[tokio::test(start_paused = true)]
 async fn each_peer_that_stalls_in_alternate_syncs_delays_at_most_one_sync() {
-    let (network, mut slow_count) = (create_network(20), 0);
+    let (network, mut slow_count) = (create_network(20).with_quorum(), 0);
     let provers = [
         build_main_prover(TIP_HEIGHT),
         build_prover(build_branch("fork", TIP_HEIGHT - 100, TIP_HEIGHT + 100)),
@@ -137,7 +137,7 @@ async fn each_peer_that_stalls_in_alternate_syncs_delays_at_most_one_sync() {
 
 #[tokio::test(start_paused = true)]
 async fn peer_with_a_wrong_reply_is_skipped_after_a_restart() {
-    let (network, mut outcomes) = (TestNetwork::new(13), Vec::new());
+    let (network, mut outcomes) = (TestNetwork::new(13).with_quorum(), Vec::new());
     network.peers[0].set_behavior(|_| Reaction::Replace(Response::Inclusion(None).into()));
     for _ in 0..30 {
         let report = network.open_client().sync(TIMEOUT).await.unwrap();

@@ -37,7 +37,7 @@ fn stall_heavier_claim(peer: &MockPeer) {
 
 #[tokio::test(start_paused = true)]
 async fn dead_replica_costs_one_hedge_and_a_key_counts_once() {
-    let mut network = TestNetwork::new(8);
+    let mut network = TestNetwork::new(8).with_quorum();
     (0..8).for_each(|index| network.add_replica(index));
     network.disable_relays();
     network.set_round_trip(ROUND_TRIP);
@@ -71,7 +71,7 @@ async fn payment_request_moves_to_another_replica() {
 
 #[tokio::test(start_paused = true)]
 async fn dead_peer_is_waited_for_once_and_again_when_its_fault_has_expired() {
-    let network = TestNetwork::new(13);
+    let network = TestNetwork::new(13).with_quorum();
     network.set_round_trip(ROUND_TRIP);
     network.peers[0].set_behavior(|_| Reaction::Ignore);
     network.clock.offset_seconds.store(-DAY_SECONDS / 2, Ordering::Relaxed);
@@ -82,7 +82,7 @@ async fn dead_peer_is_waited_for_once_and_again_when_its_fault_has_expired() {
 
 #[tokio::test(start_paused = true)]
 async fn stallers_are_overruled_and_then_not_waited_for() {
-    let network = TestNetwork::new(20);
+    let network = TestNetwork::new(20).with_quorum();
     network.set_round_trip(ROUND_TRIP);
     network.peers[..7].iter().for_each(|peer| stall_heavier_claim(peer));
     let reports = sync_repeatedly(&network, 20).await;

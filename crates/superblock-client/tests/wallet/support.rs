@@ -15,7 +15,7 @@ use std::{
 use superblock_chain::{ChainView, Consensus, MemoryChain, Parameters, Transaction};
 use superblock_client::{
     Client, ClientOptions, Clock, DatagramSocket, Dialer, Environment, NetworkFile, PeerAddress, Stream,
-    VerifiedTip,
+    SyncOptions, VerifiedTip,
 };
 use superblock_proof::Prover;
 use superblock_wire::{Request, datagram::DatagramRequest};
@@ -106,6 +106,7 @@ pub struct TestNetwork {
     pub network_file: NetworkFile,
     pub clock: Arc<TestClock>,
     pub directory: tempfile::TempDir,
+    sync_options: SyncOptions,
 }
 
 impl TestNetwork {
@@ -124,6 +125,7 @@ impl TestNetwork {
             peers,
             network_file: NetworkFile { peers: addresses, ..NetworkFile::new(build_consensus("test")) },
             clock: Arc::new(clock),
+            sync_options: SyncOptions::default(),
             directory: tempfile::tempdir().unwrap(),
         }
     }
@@ -173,6 +175,12 @@ impl TestNetwork {
         self.peers.iter().map(|peer| peer.open_connection_count.load(Ordering::Relaxed)).sum()
     }
 
+    /// Returns the network with a `supporter_count` of 12 for its clients.
+    pub fn with_quorum(mut self) -> Self {
+        self.sync_options.supporter_count = SyncOptions::MINIMUM_SUPPORTER_COUNT;
+        self
+    }
+
     pub fn get_state_path(&self) -> PathBuf {
         self.directory.path().join("wallet.state")
     }
@@ -201,7 +209,7 @@ impl TestNetwork {
         });
         let environment =
             Environment { clock: self.clock.clone(), dialer: Some(dialer), ..Environment::default() };
-        ClientOptions { environment, ..ClientOptions::default() }
+        ClientOptions { environment, sync: self.sync_options.clone(), ..ClientOptions::default() }
     }
 
     pub fn open_with_options(&self, options: ClientOptions) -> Client {

@@ -138,7 +138,11 @@ impl Race {
         let mut peers = vec![SimulatedPeer::from_prover(&honest); 20];
         peers[random.random_range(0..8)] = hostile_peer;
         let setup = SyncSetup {
-            options: SyncOptions { close_race_ratio: self.close_race_ratio, ..SyncOptions::default() },
+            options: SyncOptions {
+                close_race_ratio: self.close_race_ratio,
+                supporter_count: SyncOptions::MINIMUM_SUPPORTER_COUNT,
+                ..SyncOptions::default()
+            },
             stored: Some(build_stored_chain(stored)),
 
             seed: random.random(),

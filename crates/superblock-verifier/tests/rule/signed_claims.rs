@@ -1,7 +1,7 @@
 //! Claims by datagram and through a relay.
 
 use superblock_chain::Hash;
-use superblock_verifier::{ClaimKind, Endpoint, Missing, PeerIndex, Policy, RequestId, Window};
+use superblock_verifier::{ClaimKind, Endpoint, Missing, PeerIndex, RequestId, Window};
 use superblock_wire::{
     Request as WireRequest, Response, build_unknown_tip,
     datagram::{Nonce, SignedClaim},

@@ -24,6 +24,10 @@ pub fn get_system_resolver() -> Resolver {
     static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| {
         Arc::new(|name| {
             let addresses = (name, 0).to_socket_addrs().map_err(|error| {
+                // `EAI_SYSTEM`: a system call failed, and later calls may have overwritten its `errno`.
+                if error.raw_os_error().is_some() {
+                    return io::Error::new(io::ErrorKind::QuotaExceeded, error);
+                }
                 // `getaddrinfo` can report a missing name when it could open no file or socket. Only `errno` shows that.
                 Some(io::Error::last_os_error()).filter(is_resource_exhaustion).unwrap_or(error)
             })?;
