@@ -148,7 +148,7 @@ async fn download_chain(
         return check_claim(claim, &proven_tip);
     }
     let view = context.chain.store.view();
-    if !contains_block(&*view, proven_tip.header.height, proven_tip.hash) {
+    if !contains_block(&view, proven_tip.header.height, proven_tip.hash) {
         return Err(SyncError::Overtaken);
     }
     let state = ChainState::load(&*view, proven_tip.header.height)?;
