@@ -77,3 +77,18 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t16-unheard-honest-peer](t16-unheard-honest-peer.md) | T16: an unheard honest peer (open) |
 | [o4-replaced-device](o4-replaced-device.md) | O4: a device was replaced |
 | [o10-lost-group](o10-lost-group.md) | O10: a replaced file lost its group |
+| [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
+| [n10-repair-fills-disk](n10-repair-fills-disk.md) | N10: a repair source filled the disk |
+| [n15-paused-miner](n15-paused-miner.md) | N15: a paused miner used its stale tip |
+| [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
+| [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |
+| [n4-staging-lock](n4-staging-lock.md) | N4: stalled downloads held the staging lock |
+| [n5-stale-confirmation](n5-stale-confirmation.md) | N5: stale nodes confirmed each other |
+| [n6-lost-transactions](n6-lost-transactions.md) | N6, N19: accepted transactions were lost |
+| [n8-endless-merge](n8-endless-merge.md) | N8: a merge that never ended |
+| [n9-unrecovered-segments](n9-unrecovered-segments.md) | N9: truncated and unreadable segments |
+| [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignores its seed (open) |
+| [t1-forgotten-claims](t1-forgotten-claims.md) | T1: a restarted sync forgot its claims |
+| [t4-overruled-claim](t4-overruled-claim.md) | T4: an honest claim was overruled |
+| [t5-skipped-peer](t5-skipped-peer.md) | T5: an honest peer was skipped |
+| [t6-lagging-replica](t6-lagging-replica.md) | T6: a lagging replica answered for its peer |

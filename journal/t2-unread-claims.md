@@ -8,6 +8,6 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Fix.** The driver reads all sockets in bounded passes, and reports each start. With a backlog, a request expires only if its time was up before the start of the last complete pass. A socket whose buffer overflows still drops datagrams.
 
-**Test.** `closing_connections_hide_no_queued_claim`. Two drafts with only three closing peers passed without the fix.
+**Test.** `closing_connections_hide_no_queued_claim`. Without the fix its sync refuses; only the case shows the fork. Two drafts with only three closing peers passed without the fix.
 
 **Cost.** A yield to the runtime and one more input for each pass. The time is not measured.

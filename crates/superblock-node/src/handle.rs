@@ -16,7 +16,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use crate::{
     Clock, NodeMetrics, PeerListStore, Problem, ProblemSet, Snapshot, SubmitError,
     lost_peers::{LostPeers, PeerIdentity},
-    peer::{OwnAddresses, Peer, PeerError, protocol::SyncStatus},
+    peer::{Peer, PeerError, protocol::SyncStatus},
     pool::{Origin, RankClass, TransactionPool},
     readiness::{ChainProgress, SeedReports},
 };
@@ -75,7 +75,6 @@ struct SharedState {
     progress: ChainProgress,
     seeds: watch::Sender<Vec<PeerAddress>>,
     seed_reports: Mutex<SeedReports>,
-    own_addresses: Mutex<OwnAddresses>,
     lost_peers: Mutex<LostPeers>,
     survey_requests: Notify,
     inbound_peers: mpsc::Sender<(Connection, SocketAddr)>,
@@ -106,7 +105,6 @@ impl NodeHandle {
             progress: ChainProgress::default(),
             seeds: watch::Sender::default(),
             seed_reports: Mutex::default(),
-            own_addresses: Mutex::default(),
             lost_peers: Mutex::default(),
             survey_requests: Notify::new(),
             metrics,
@@ -246,17 +244,6 @@ impl NodeHandle {
 
     pub(crate) fn subscribe_seeds(&self) -> watch::Receiver<Vec<PeerAddress>> {
         self.0.seeds.subscribe()
-    }
-
-    pub(crate) fn lock_own_addresses(&self) -> MutexGuard<'_, OwnAddresses> {
-        self.0.own_addresses.lock()
-    }
-
-    /// Returns the seeds, except those that are known to be this node.
-    pub(crate) fn list_remote_seeds(&self) -> Vec<PeerAddress> {
-        let mut seeds = self.0.seeds.borrow().clone();
-        seeds.retain(|seed| !self.lock_own_addresses().contains(seed));
-        seeds
     }
 
     pub(crate) fn lock_seed_reports(&self) -> MutexGuard<'_, SeedReports> {

@@ -52,10 +52,16 @@ fn higher_claimants_that_disconnect_are_set_aside_only_after_eight_peers_complet
         "devnet --directory net --blocks 8000 --nodes 20 --hostile 7 --strategy inflated-work --fork-depth 2000 --fault reset --no-mine",
     );
     let nodes = list_nodes(&manifest);
-    assert_eq!(workspace.run_json(SYNC_COMMAND, 0)["tip"], fetch_tip(&nodes[0]).unwrap());
+    assert_eq!(
+        workspace.run_json(&format!("{SYNC_COMMAND} --supporter-count 12"), 0)["tip"],
+        fetch_tip(&nodes[0]).unwrap()
+    );
     let flags: String =
         nodes[12..].iter().map(|node| format!(" --peer {}", node["peer"].as_str().unwrap())).collect();
-    assert_eq!(workspace.run_json(&format!("{SYNC_COMMAND}{flags}"), 3)["reason"], "silent_higher_claim");
+    assert_eq!(
+        workspace.run_json(&format!("{SYNC_COMMAND} --supporter-count 12{flags}"), 3)["reason"],
+        "silent_higher_claim"
+    );
 }
 
 #[test]

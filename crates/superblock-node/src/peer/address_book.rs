@@ -59,10 +59,10 @@ impl AddressBook {
         book
     }
 
-    /// Forgets the previous seeds. A seed with this node's key is a replica on another machine.
+    /// Forgets the previous seeds. `seeds` may include this node, which is skipped.
     pub fn replace_seeds(&mut self, seeds: &[PeerAddress]) {
         self.entries.retain(|_, entry| entry.source.is_some());
-        for seed in seeds {
+        for seed in seeds.iter().filter(|seed| seed.key != self.own_key) {
             self.entries
                 .insert(seed.clone(), Entry { source: None, failure_count: 0, last_failure_time: None });
         }

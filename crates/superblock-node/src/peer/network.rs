@@ -7,7 +7,7 @@ use std::{
 };
 
 use superblock_chain::ChainView;
-use superblock_wire::{PeerAddress, PublicKey, transport::Connection};
+use superblock_wire::{PeerAddress, transport::Connection};
 use tokio::{
     sync::{mpsc, watch},
     task::{AbortHandle, JoinError, JoinSet},
@@ -63,7 +63,6 @@ enum ConnectionEvent {
 pub(crate) struct PeerNetwork {
     context: Arc<SyncContext>,
     config: PeerConfig,
-    key: PublicKey,
     advertised_address: Option<GossipAddress>,
     selector: PeerSelector,
     seeds: watch::Receiver<Vec<PeerAddress>>,
@@ -82,12 +81,8 @@ impl PeerNetwork {
         let (config, key) = (node_config.peers, node_config.key_pair.public_key());
         context.chain.handle.replace_seeds(node_config.network.peers.clone());
         let socket_address = config.advertised_address.unwrap_or(listen_address);
-        for own_address in [listen_address, socket_address] {
-            context.chain.handle.lock_own_addresses().insert(PeerAddress::new(key, own_address));
-        }
         let mut network = Self {
             config,
-            key,
             advertised_address: config.is_discovery_enabled.then_some(GossipAddress { key, socket_address }),
             selector: PeerSelector::new(config, AddressBook::new(key, &[]), Instant::now()),
             seeds: context.chain.handle.subscribe_seeds(),
@@ -140,10 +135,7 @@ impl PeerNetwork {
         let is_seed =
             |book: &AddressBook, peer: &Peer| peer.address.as_ref().is_some_and(|seed| book.is_seed(seed));
         let old_seeds = Vec::from_iter(peers.iter().filter(|peer| is_seed(book, peer)));
-        self.seeds.mark_unchanged();
-        let seeds = self.context.chain.handle.list_remote_seeds();
-        self.context.chain.handle.lock_lost_peers().retain_seeds(&seeds);
-        book.replace_seeds(&seeds);
+        book.replace_seeds(&self.seeds.borrow_and_update());
         old_seeds.iter().filter(|peer| !is_seed(book, peer)).for_each(|peer| peer.close(PeerError::Evicted));
         self.context.chain.handle.lock_seed_reports().replace_seeds(book.list_seeds().map(|seed| seed.key));
     }
@@ -166,9 +158,7 @@ impl PeerNetwork {
     fn open_outbound(&mut self, address: PeerAddress) {
         let genesis_hash = self.context.chain.store.view().consensus().genesis().hash;
         let (endpoint, source_ip) = (Endpoint::Outbound(address.clone()), self.config.source_ip);
-        let marker = (address.key == self.key)
-            .then(|| self.context.chain.handle.lock_own_addresses().get_marker(&address));
-        self.spawn_opening(endpoint, Vec::from_iter(marker), async move {
+        self.spawn_opening(endpoint, Vec::new(), async move {
             Ok(Link::connect(&address, source_ip, &genesis_hash).await?)
         });
     }
@@ -217,13 +207,6 @@ impl PeerNetwork {
             ConnectionEvent::Opened(endpoint, result) => {
                 if let Endpoint::Outbound(address) = &endpoint {
                     self.selector.dials.remove(address);
-                    if self.context.chain.handle.lock_own_addresses().contains(address) {
-                        return;
-                    }
-                } else if let Ok(opened) = &result
-                    && self.context.chain.handle.lock_own_addresses().detect_marker(&opened.hello.addresses)
-                {
-                    return self.apply_seeds();
                 }
                 match result {
                     Ok(opened) => self.start_session(endpoint, *opened),

@@ -50,8 +50,8 @@ pub(crate) async fn run_surveys(handle: NodeHandle, source_ip: Option<IpAddr>) {
         handle.survey_requests().notified().await;
         let connected_keys =
             Vec::from_iter(handle.list_connections().iter().filter_map(|peer| peer.get_key()));
-        let seeds = handle
-            .list_remote_seeds()
+        let seeds = handle.subscribe_seeds().borrow().clone();
+        let seeds = seeds
             .into_iter()
             .filter(|seed| {
                 !connected_keys.contains(&seed.key) && handle.lock_seed_reports().is_seed(&seed.key)

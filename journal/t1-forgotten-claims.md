@@ -1,0 +1,13 @@
+# T1: a restarted sync forgot its claims
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** After a suspension, wallets adopted the fork. Case: `suspension_forgets_honest_claim`.
+
+**Cause.** Each restart had a new verifier and a new draw.
+
+**Fix.** A call passes its claims and its draw to the next sync. A lighter claim is beaten through the ancestors that it names. Open: a follower's poll is not passed on.
+
+**Test.** `heavier_claim_stands_after_a_suspension_or_a_network_change`, `lighter_claim_from_before_a_restart_is_beaten_without_its_peer`.
+
+**Cost.** Not measured.
