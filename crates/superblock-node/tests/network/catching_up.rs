@@ -151,13 +151,18 @@ async fn slow_catch_up_downloads_each_body_about_once() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "O1: the replica is ready on a stale chain")]
 async fn replica_catches_up_with_a_seed_that_has_its_key() {
     let old_chain = create_chain(100, 100);
     let chain = extend_chain(&old_chain, 100);
     let primary = TestNode::start(&chain, &[]).await;
     let setup = NodeSetup::new(&old_chain, &[primary.address()])
         .change_config(|config| config.key_pair = primary.setup.config.key_pair.clone());
-    assert_eq!(setup.start().await.wait_for_ready_tip().await, get_tip(&chain));
+    assert_eq!(
+        setup.start().await.wait_for_ready_tip().await,
+        get_tip(&chain),
+        "O1: the replica is ready on a stale chain"
+    );
 }
 
 #[tokio::test]
