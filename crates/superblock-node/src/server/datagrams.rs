@@ -20,6 +20,7 @@ use super::{
     datagram_socket::DatagramSocket,
     metrics::{DatagramOutcome, Event},
     relay::InboundLinks,
+    repeat_counter::RepeatCounter,
     scheduler::{Class, Datagram, DatagramJob, DeferredReply},
     source::NodeSource,
 };
@@ -38,6 +39,7 @@ pub(super) struct DatagramService {
     responder: DatagramResponder,
     start_time: Instant,
     links: InboundLinks,
+    repeat_counter: RepeatCounter,
 }
 
 impl DatagramService {
@@ -45,7 +47,7 @@ impl DatagramService {
         let responder = DatagramResponder::new(server.genesis_hash, server.key_pair.clone(), rand::random());
         let start_time = Instant::now();
         let links = InboundLinks { server: server.clone(), responder: responder.clone(), start_time };
-        Self { server, socket, responder, start_time, links }
+        Self { server, socket, responder, start_time, links, repeat_counter: RepeatCounter::default() }
     }
 
     /// Moves requests from the socket to the scheduler. Returns whether the socket may hold more.
@@ -73,8 +75,15 @@ impl DatagramService {
                 }
                 let is_valid =
                     |cookie| self.responder.verify_cookie(cookie, path.client, now - self.start_time);
-                let class =
-                    if request.get_cookie().is_some_and(is_valid) { Class::Admitted } else { Class::Claim };
+                let class = match &request {
+                    DatagramRequest::Claim { nonce, .. }
+                        if self.repeat_counter.record_request(source, nonce) =>
+                    {
+                        Class::RepeatedClaim
+                    }
+                    _ if request.get_cookie().is_some_and(is_valid) => Class::Admitted,
+                    _ => Class::Claim,
+                };
                 if class == Class::Claim && request.get_cookie().is_some() {
                     self.server.socket_load.record_invalid(source, datagram);
                 }
@@ -124,7 +133,7 @@ impl DatagramService {
     fn send_replies(&self, class: Class, datagrams: Vec<Datagram>) -> Duration {
         let (source, metrics) = (NodeSource::load(&self.server), &self.server.metrics);
         // With a backlog, no update is built for a stripe: its client can ask for that with its cookie.
-        let builds_stripes = class == Class::Claim && !self.server.scheduler.has_job(&[Class::Claim]);
+        let builds_stripes = Class::CLAIMS.contains(&class) && !self.server.scheduler.has_job(&Class::CLAIMS);
         for (request, _) in &datagrams {
             let result = match *request {
                 DatagramRequest::Claim { stripe: Some(range), .. }

@@ -18,6 +18,7 @@ pub(crate) mod listener;
 mod metrics;
 mod monitor;
 mod relay;
+mod repeat_counter;
 mod scheduler;
 #[cfg(target_os = "linux")]
 mod send_ring;

@@ -144,7 +144,11 @@ impl Workers {
             loop {
                 let start_time = Instant::now();
                 let is_cold = self.disk.lock().is_cold(start_time);
-                let classes: &[Class] = if is_cold { &[Class::Claim, Class::Handshake] } else { &Class::ALL };
+                let classes: &[Class] = if is_cold {
+                    &[Class::Claim, Class::RepeatedClaim, Class::Handshake]
+                } else {
+                    &Class::ALL
+                };
                 let has_unread = self.service.receive_datagrams(start_time);
                 if has_unread {
                     server.socket_load.record_full_read();

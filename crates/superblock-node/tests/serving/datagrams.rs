@@ -293,6 +293,25 @@ async fn a_burst_of_claim_requests_is_served_completely_with_few_signatures() {
 }
 
 #[tokio::test]
+async fn a_repeated_claim_request_precedes_a_backlog_of_newer_ones_from_its_address() {
+    let sockets = ServerSockets::bind(FREE_ADDRESS).unwrap();
+    let socket = UdpSocket::bind(FREE_ADDRESS).await.unwrap();
+    // The server starts with this backlog. The tag of each request is its index.
+    let nonces = [[0; 16]; 3].into_iter().chain((1..=120).map(|byte| [byte; 16]));
+    for (request, nonce) in (0..).zip(nonces) {
+        let datagram =
+            DatagramRequest::Claim { tag: Tag { session: 0, request }, nonce, stripe: None }.encode();
+        socket.send_to(&datagram, sockets.address()).await.unwrap();
+    }
+    let fixture = Fixture::start_with_sockets(create_limits(), sockets);
+    let (client, mut position) = (Client { fixture: &fixture, socket }, 0);
+    while !matches!(client.receive_reply().await, DatagramReply::Claim { tag: Tag { request: 2, .. }, .. }) {
+        position += 1;
+    }
+    assert!(position <= MAXIMUM_SIGNED_BATCH_LENGTH, "{position} replies preceded that to the third request");
+}
+
+#[tokio::test]
 async fn a_request_beyond_the_queue_timeout_is_dropped() {
     let fixture = Fixture::start(ServerLimits { datagram_queue_timeout: Duration::ZERO, ..create_limits() });
     let client = Client::connect(&fixture).await;

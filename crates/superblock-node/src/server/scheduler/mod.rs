@@ -31,6 +31,8 @@ const RELAY_REQUEST_COST: Duration = Duration::from_micros(2);
 
 /// A datagram with a cookie may wait this much longer than a claim request. Dropping it wastes the earlier answers.
 const ADMITTED_TIMEOUT_FACTOR: u32 = 2;
+/// The same for a repeated claim request. Its phone sends the next one a second later.
+const REPEATED_TIMEOUT_FACTOR: u32 = 4;
 
 /// A request with the path of its replies.
 pub(super) type Datagram = (DatagramRequest, ReplyPath);
@@ -90,7 +92,11 @@ impl Scheduler {
     pub(super) fn queue_datagrams(&self, datagrams: Vec<(Class, IpAddr, Datagram)>, now: Instant) {
         let (mut state, mut dropped_count) = (self.state.lock(), 0);
         for (class, source, datagram) in datagrams {
-            let factor = if class == Class::Admitted { ADMITTED_TIMEOUT_FACTOR } else { 1 };
+            let factor = match class {
+                Class::Admitted => ADMITTED_TIMEOUT_FACTOR,
+                Class::RepeatedClaim => REPEATED_TIMEOUT_FACTOR,
+                Class::Claim | Class::Handshake => 1,
+            };
             let timeout = self.limits.datagram_queue_timeout.saturating_mul(factor);
             let job = Job { work: Work::Datagram(datagram), source, queued_at: now, timeout };
             dropped_count += drop_jobs(state.queues.push_item(class, source, job));
@@ -182,9 +188,9 @@ impl Scheduler {
         self.wake_requests.notified().await;
     }
 
-    /// Returns what became of the jobs of each source with a backlog in `class` since the last call.
-    pub(super) fn take_counts(&self, class: Class) -> Vec<(IpAddr, JobCounts)> {
-        self.state.lock().queues.take_counts(class)
+    /// Returns what became of the jobs of each source with a backlog in `classes` since the last call.
+    pub(super) fn take_counts(&self, classes: &[Class]) -> Vec<(IpAddr, JobCounts)> {
+        self.state.lock().queues.take_counts(classes)
     }
 
     /// Returns the most sources that wait in one of `classes`.

@@ -1,6 +1,6 @@
 //! Shares time between the classes of client work. This module performs no I/O and reads no clock.
 
-use std::{net::IpAddr, time::Duration};
+use std::{collections::HashMap, net::IpAddr, time::Duration};
 
 use superblock_wire::datagram::MAXIMUM_SIGNED_BATCH_LENGTH;
 
@@ -8,9 +8,11 @@ use super::fair_queue::{FairQueue, JobCounts, Order};
 
 /// The jobs of one class that may wait.
 const LENGTH_LIMIT: usize = 32_768;
-/// The weight of [`Class::Admitted`] is its number of sources, up to this. Each other class has weight 1,
-/// and so at least an eighth of the time.
+/// The weight of [`Class::Admitted`] is its number of sources, up to this.
 const MAXIMUM_ADMITTED_WEIGHT: usize = 6;
+/// The weight of [`Class::RepeatedClaim`]. Anyone can repeat a request, so it must leave the others a share. The two
+/// remaining classes have weight 1, and so at least a twelfth of the time.
+const REPEATED_CLAIM_WEIGHT: usize = 4;
 
 /// A kind of client work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,13 +23,16 @@ pub(crate) enum Class {
     Claim,
     /// Connections up to their first key exchange.
     Handshake,
+    /// The claim requests of phones whose timers run. A phone that loses all of them can adopt a lighter fork.
+    RepeatedClaim,
 }
 
 impl Class {
-    pub(crate) const ALL: [Self; 3] = [Self::Admitted, Self::Claim, Self::Handshake];
+    pub(crate) const ALL: [Self; 4] = [Self::Admitted, Self::Claim, Self::Handshake, Self::RepeatedClaim];
+    pub(crate) const CLAIMS: [Self; 2] = [Self::Claim, Self::RepeatedClaim];
 
     pub(crate) fn get_label(self) -> &'static str {
-        ["admitted", "claim", "handshake"][self as usize]
+        ["admitted", "claim", "handshake", "repeated_claim"][self as usize]
     }
 }
 
@@ -42,7 +47,9 @@ impl<T> Default for ClassQueues<T> {
         let create_queue = |class| match class {
             Class::Admitted => FairQueue::new(Order::OldestFirst, LENGTH_LIMIT),
             // The newest request is the one that its phone has not repeated or abandoned yet.
-            Class::Claim | Class::Handshake => FairQueue::new(Order::NewestFirst, LENGTH_LIMIT),
+            Class::Claim | Class::Handshake | Class::RepeatedClaim => {
+                FairQueue::new(Order::NewestFirst, LENGTH_LIMIT)
+            }
         };
         Self { queues: Class::ALL.map(create_queue), weighted_times: Default::default() }
     }
@@ -73,7 +80,7 @@ impl<T> ClassQueues<T> {
         let class = waiting_classes.min_by_key(|class| self.weighted_times[*class as usize])?;
         let least_time = self.weighted_times[class as usize];
         self.weighted_times.iter_mut().for_each(|time| *time = time.saturating_sub(least_time));
-        let count = if class == Class::Claim { MAXIMUM_SIGNED_BATCH_LENGTH } else { 1 };
+        let count = if Class::CLAIMS.contains(&class) { MAXIMUM_SIGNED_BATCH_LENGTH } else { 1 };
         Some((class, std::iter::from_fn(|| self.queues[class as usize].pop_item()).take(count).collect()))
     }
 
@@ -82,13 +89,24 @@ impl<T> ClassQueues<T> {
         queue.charge_source(source, cost);
         let weight = match class {
             Class::Admitted => queue.count_waiting_sources().clamp(1, MAXIMUM_ADMITTED_WEIGHT),
+            Class::RepeatedClaim => REPEATED_CLAIM_WEIGHT,
             Class::Claim | Class::Handshake => 1,
         };
         self.weighted_times[class as usize] += cost / weight as u32;
     }
 
-    pub(super) fn take_counts(&mut self, class: Class) -> Vec<(IpAddr, JobCounts)> {
-        self.queues[class as usize].take_counts().collect()
+    /// Returns each source's counts, summed over `classes`.
+    pub(super) fn take_counts(&mut self, classes: &[Class]) -> Vec<(IpAddr, JobCounts)> {
+        let mut totals = HashMap::<_, JobCounts>::new();
+        for class in classes {
+            for (source, counts) in self.queues[*class as usize].take_counts() {
+                let total = totals.entry(source).or_default();
+                total.queued_count += counts.queued_count;
+                total.served_count += counts.served_count;
+                total.waiting_count += counts.waiting_count;
+            }
+        }
+        totals.into_iter().collect()
     }
 
     pub(super) fn remove_expired(&mut self, is_expired: impl Fn(&T) -> bool) -> Vec<T> {
@@ -101,17 +119,17 @@ mod tests {
     use super::*;
 
     /// Returns each class's percentage of the time while it has `source_counts` sources with a backlog.
-    fn measure_shares(queues: &mut ClassQueues<IpAddr>, source_counts: [u8; 3]) -> [u64; 3] {
+    fn measure_shares<const N: usize>(queues: &mut ClassQueues<IpAddr>, source_counts: [u8; N]) -> [u64; N] {
         for (class, source_count) in Class::ALL.into_iter().zip(source_counts) {
             for source in (0..source_count).flat_map(|number| [IpAddr::from([10, 0, 0, number]); 40]) {
                 queues.push_item(class, source, source);
             }
         }
-        let mut totals = [0; 3];
+        let mut totals = [0; N];
         for _ in 0..10_000 {
             let (class, sources) = queues.pop_items(&Class::ALL).unwrap();
             for source in sources {
-                let cost = [600, 6, 60][class as usize];
+                let cost = [600, 6, 60, 6][class as usize];
                 totals[class as usize] += cost;
                 queues.charge_source(class, source, Duration::from_micros(cost));
                 queues.push_item(class, source, source);
@@ -128,6 +146,13 @@ mod tests {
             ([200, 1, 1], [75, 12, 12]),
             ([0, 200, 1], [0, 50, 50]),
         ] {
+            assert_eq!(measure_shares(&mut ClassQueues::default(), source_counts), expected);
+        }
+    }
+
+    #[test]
+    fn repeated_claim_requests_get_the_most_time_of_a_busy_source_and_starve_no_class() {
+        for (source_counts, expected) in [([1, 1, 0, 1], [16, 16, 0, 66]), ([200, 1, 1, 1], [50, 8, 8, 33])] {
             assert_eq!(measure_shares(&mut ClassQueues::default(), source_counts), expected);
         }
     }

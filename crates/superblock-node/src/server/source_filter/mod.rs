@@ -83,8 +83,8 @@ pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, lis
         let duration = now - std::mem::replace(&mut start_time, now);
         scheduler.remove_expired(now);
         let waiting_source_count = scheduler.count_waiting_sources(&[Class::Admitted, Class::Handshake]);
-        let take_counts = |class, kind: PacketKind| {
-            let mut jobs = scheduler.take_counts(class);
+        let take_counts = |classes: &[Class], kind: PacketKind| {
+            let mut jobs = scheduler.take_counts(classes);
             let packet_counts = std::mem::take(&mut *socket_load.packet_counts[kind as usize].lock());
             let mut accepts = HashMap::new();
             match kind {
@@ -94,14 +94,16 @@ pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, lis
             }
             IntervalCounts { duration, jobs, accepts, waiting_source_count, is_udp_overloaded: false }
         };
-        let udp_counts =
-            [take_counts(Class::Claim, PacketKind::Claim), take_counts(Class::Admitted, PacketKind::Data)];
+        let udp_counts = [
+            take_counts(&Class::CLAIMS, PacketKind::Claim),
+            take_counts(&[Class::Admitted], PacketKind::Data),
+        ];
         update_socket(&datagram_socket, &mut udp_filters, &udp_counts);
         let (queued_count, served_count) = (udp_counts[0].jobs.iter())
             .fold((0, 0), |sums, (_, jobs)| (sums.0 + jobs.queued_count, sums.1 + jobs.served_count));
         let is_udp_overloaded = queued_count > 2 * served_count || udp_filters[0].is_active();
         let tcp_counts =
-            IntervalCounts { is_udp_overloaded, ..take_counts(Class::Handshake, PacketKind::Syn) };
+            IntervalCounts { is_udp_overloaded, ..take_counts(&[Class::Handshake], PacketKind::Syn) };
         update_socket(&listener, &mut tcp_filters, &[tcp_counts]);
         let is_limited = tcp_filters[0].is_active() || starvation.is_starved(now);
         socket_load.was_listener_limited.fetch_or(is_limited, Relaxed);
