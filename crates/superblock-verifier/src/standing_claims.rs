@@ -1,9 +1,9 @@
 //! The claims that one sync passes to the next sync of the same call.
 
-use superblock_chain::{Hash, Header};
-use superblock_wire::PublicKey;
+use superblock_chain::{Consensus, Hash, Header};
+use superblock_wire::{Claim, ClaimDetails, PublicKey, message::list_named_ancestors};
 
-use crate::{Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, RequestId, tip::NamedBlock};
+use crate::{Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, RequestId, Tip, tip::NamedBlock};
 
 /// An authentic claim that an earlier sync has not refuted.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +15,24 @@ pub struct StandingClaim {
 }
 
 impl StandingClaim {
+    /// Returns the `claim` that the peer with `key` has authenticated before a sync, unless its header is invalid.
+    pub fn new(
+        consensus: &Consensus,
+        key: PublicKey,
+        claim: &Claim,
+        details: Option<&ClaimDetails>,
+    ) -> Option<Self> {
+        let tip = Tip::new(consensus, claim.tip.header, claim.tip.compute_hash()).ok()?;
+        let unknown = ClaimDetails::default();
+        let mut ancestors = list_named_ancestors(consensus, claim, details.unwrap_or(&unknown));
+        if details.is_none() {
+            // The aligned ancestors follow the parents, and the higher one replaces those.
+            let aligned_ancestor = ancestors[unknown.parents.len()];
+            ancestors[..unknown.parents.len()].fill(aligned_ancestor);
+        }
+        Some(Self { key, header: *tip.header(), hash: tip.block.hash, ancestors })
+    }
+
     /// Returns the claimant's key.
     pub fn key(&self) -> PublicKey {
         self.key

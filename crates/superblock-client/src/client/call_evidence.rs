@@ -5,7 +5,7 @@ use std::time::Duration;
 use superblock_verifier::StandingClaim;
 use superblock_wire::{PeerAddress, PeerList, PublicKey};
 
-use super::progress::ProgressMachine;
+use super::{poll::Announcement, progress::ProgressMachine};
 use crate::{
     environment::create_generator,
     peers::draw_peers,
@@ -15,22 +15,34 @@ use crate::{
 /// The draw and the unrefuted claims of a call's latest sync.
 #[derive(Default)]
 pub(super) struct CallEvidence {
-    list_version: u64,
+    /// `None` before the first draw.
+    list_version: Option<u64>,
     addresses: Vec<PeerAddress>,
     drawn_keys: Vec<PublicKey>,
-    /// The claimants from an earlier list, with which `drawn_keys` begins.
+    /// The polled peer or the claimants from an earlier list, with which `drawn_keys` begins.
     additional_peer_count: usize,
     pub(super) claims: Vec<StandingClaim>,
 }
 
 impl CallEvidence {
+    /// The peer of `announcement` is asked in addition to the uniform draw, and its claim stands.
+    pub(super) fn new(announcement: Option<&Announcement>) -> Self {
+        announcement.map_or_else(Self::default, |Announcement { peer, claim, .. }| Self {
+            list_version: None,
+            addresses: vec![peer.clone()],
+            drawn_keys: vec![peer.key],
+            additional_peer_count: 1,
+            claims: claim.iter().copied().collect(),
+        })
+    }
+
     /// Returns the addresses for the next sync in draw order, and the number of peers that precede the uniform draw.
     ///
     /// With the same `list`, the draw continues. A new one is drawn afresh, after the claimants, listed or not.
     pub(super) fn draw_peers(&mut self, list: &PeerList) -> (Vec<PeerAddress>, usize) {
         let mut drawn = draw_peers(&list.peers, &mut create_generator());
         let is_listed = |key: &PublicKey| list.peers.iter().any(|peer| peer.key == *key);
-        if std::mem::replace(&mut self.list_version, list.version) != list.version {
+        if self.list_version.replace(list.version).is_some_and(|version| version != list.version) {
             self.drawn_keys.retain(|key| self.claims.iter().any(|claim| claim.key() == *key));
             self.additional_peer_count = self.drawn_keys.len();
         }

@@ -1,7 +1,7 @@
 //! Repeated syncs while the wallet is open.
 //!
-//! Between two syncs the follower polls one peer per interval. A poll only decides when the next sync
-//! starts, so a false one costs time or bytes, and never gives a tip.
+//! Between two syncs the follower polls one peer per interval. A poll starts the next sync, and its
+//! claim stands in that sync. So a false one costs time, bytes or one refusal, and never gives a tip.
 
 use std::{collections::HashMap, ops::Deref, pin::pin, time::Duration};
 
@@ -9,7 +9,7 @@ use rand::{Rng, seq::IndexedRandom};
 use superblock_chain::BlockReference;
 use superblock_wire::{PeerAddress, PublicKey};
 
-use super::{Call, Client, Watchlist, search::SearchScope};
+use super::{Call, Client, Watchlist, poll::Announcement, search::SearchScope};
 use crate::{
     ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport,
     environment::create_generator, io::Session,
@@ -45,8 +45,8 @@ pub struct Follower<'a> {
     /// The peers of the last sync that may be polled.
     poll_peers: Vec<PeerAddress>,
     missed_poll_count: u32,
-    /// The peer whose poll started the next sync.
-    announcer: Option<PublicKey>,
+    /// The poll that started the next sync.
+    announcement: Option<Announcement>,
     /// The peers that are not polled, each until a clock reading.
     penalties: HashMap<PublicKey, Duration>,
     /// The sends of the last sync that it did not find stable.
@@ -77,7 +77,7 @@ impl<'a> Follower<'a> {
             failure_count: 0,
             poll_peers: Vec::new(),
             missed_poll_count: 0,
-            announcer: None,
+            announcement: None,
             penalties: HashMap::new(),
             last_sends: Vec::new(),
             byte_count: 0,
@@ -113,11 +113,17 @@ impl<'a> Follower<'a> {
                 entry.block.is_some()
                     || matches!(entry.status, Some(PaymentStatus::NotFound | PaymentStatus::Pending))
             });
+            let has_pending = entries.values().any(|entry| entry.status == Some(PaymentStatus::Pending));
             let call = Call {
                 payments: &payments,
                 blocks: &[],
                 proven_blocks: &proven_blocks,
-                scope: if is_repeated { SearchScope::Sample } else { SearchScope::Waves },
+                scope: match (is_repeated, has_pending) {
+                    (false, _) => SearchScope::Waves,
+                    (true, false) => SearchScope::Sample,
+                    (true, true) => SearchScope::ExtendedSample,
+                },
+                announcement: self.announcement.as_ref(),
                 silence_limit: (self.last_tip.is_some() && self.missed_poll_count >= MISSED_POLL_LIMIT)
                     .then_some(OUTAGE_SILENCE_LIMIT),
             };
@@ -147,8 +153,14 @@ impl<'a> Follower<'a> {
 
     fn schedule_sync(&mut self, report: &SyncReport) {
         let (tip, now) = (report.result.as_ref().ok().map(|verified| verified.tip), self.client.get_time());
-        if let Some(key) = self.announcer.take().filter(|_| tip.is_none() || tip == self.last_tip) {
-            self.penalties.insert(key, now + FALSE_POLL_PENALTY);
+        if let Some(key) = self.announcement.take().map(|announcement| announcement.peer.key) {
+            // A peer that is catching up, or that another one kept from winning, has polled truthfully.
+            let is_blameless = report.peers.iter().any(|peer| {
+                peer.peer.key == key && matches!(peer.outcome, PeerOutcome::Syncing | PeerOutcome::Undecided)
+            });
+            if tip.map_or(!is_blameless, |tip| Some(tip) == self.last_tip) {
+                self.penalties.insert(key, now + FALSE_POLL_PENALTY);
+            }
         }
         self.penalties.retain(|_, end_time| now < *end_time);
         let is_offline = tip.is_none() && !report.peers.is_empty() && report.count_answered_peers() == 0;
@@ -188,9 +200,9 @@ impl<'a> Follower<'a> {
                 let environment = client.options.environment.clone();
                 let mut session =
                     Session::new(&client.network.consensus, std::slice::from_ref(peer), environment);
-                let work = client.poll_work(&mut session).await;
+                let announcement = client.poll_peer(peer, &mut session).await;
                 self.byte_count += session.count_bytes();
-                let Some(work) = work else {
+                let Some(announcement) = announcement else {
                     self.missed_poll_count = self.missed_poll_count.saturating_add(1);
                     if self.last_tip.is_some() && self.missed_poll_count >= MISSED_POLL_LIMIT {
                         return None;
@@ -198,21 +210,23 @@ impl<'a> Follower<'a> {
                     continue;
                 };
                 self.missed_poll_count = 0;
-                if self.last_tip.is_none_or(|tip| work > tip.work) {
-                    return Some(peer.key);
+                if self.last_tip.is_none_or(|tip| announcement.work > tip.work) {
+                    return Some(announcement);
                 }
                 if client.has_due_resend() {
                     return None;
                 }
             }
         };
-        self.announcer = tokio::select! {
+        let announcement = tokio::select! {
             biased;
-            () = client.sleep_until(self.next_sync_time) => self.announcer,
+            () = client.sleep_until(self.next_sync_time) => None,
             () = network_change => None,
             () = self.watchlist.wait_for_new_payment() => None,
-            announcer = poll_peers => announcer,
+            announcement = poll_peers => announcement,
         };
+        // A cancelled call leaves the announcement for the next one.
+        self.announcement = announcement.or(self.announcement.take());
         self.next_sync_time = Duration::ZERO;
     }
 }

@@ -100,6 +100,8 @@ struct Call<'a> {
     /// The results of an earlier call, which need no new proof while their anchors are proof headers.
     proven_blocks: &'a [ProvenBlock],
     scope: SearchScope,
+    /// The poll that started the call.
+    announcement: Option<&'a poll::Announcement>,
     /// The sync ends after this time if no peer has answered.
     silence_limit: Option<Duration>,
 }
@@ -232,7 +234,7 @@ impl Client {
             return Ok((report, SearchResults::default()));
         };
         let (mut restart_count, mut list_restart_count, mut byte_count) = (0, 0, 0);
-        let mut evidence = call_evidence::CallEvidence::default();
+        let mut evidence = call_evidence::CallEvidence::new(call.announcement);
         loop {
             let network_change = pin!(self.network_change.notified());
             let attempt::Attempt { mut report, search_results, proof, has_new_list } = tokio::select! {

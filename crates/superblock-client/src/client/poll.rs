@@ -3,6 +3,11 @@
 use std::time::Duration;
 
 use superblock_chain::Work;
+use superblock_verifier::StandingClaim;
+use superblock_wire::{
+    Claim, PeerAddress,
+    datagram::{Nonce, SignedClaim},
+};
 
 use super::{
     Client,
@@ -16,10 +21,21 @@ use crate::{
 
 const ENDPOINT: Endpoint = Endpoint { peer: 0, replica: 0 };
 
+/// The answer to a poll.
+pub(super) struct Announcement {
+    pub(super) peer: PeerAddress,
+    /// Nothing proves it.
+    pub(super) work: Work,
+    /// `None` unless it is authentic and has a valid header.
+    pub(super) claim: Option<StandingClaim>,
+}
+
+#[derive(Default)]
 struct Poll {
     uses_datagrams: bool,
     is_started: bool,
-    work: Option<Work>,
+    claim: Option<Claim>,
+    signed_claim: Option<(SignedClaim, Nonce)>,
 }
 
 impl QueryHandler for Poll {
@@ -29,25 +45,40 @@ impl QueryHandler for Poll {
         match (std::mem::replace(&mut self.is_started, true), exchanges.get_state(ENDPOINT.peer)) {
             (false, _) if self.uses_datagrams => exchanges.open_by_datagram(ENDPOINT),
             (false, _) => exchanges.open(Query { endpoint: ENDPOINT, tip: None, request: None }),
-            (true, ExchangeState::Idle(claim)) => self.work = Some(claim.tip.header.work),
+            (true, ExchangeState::Idle(claim)) => {
+                (self.claim, self.signed_claim) = (Some(claim), exchanges.get_signed_claim().cloned());
+            }
             (true, _) => {}
         }
     }
 }
 
 impl Client {
-    /// Returns the work that the only peer of `session` claims, which nothing proves, or `None` if it does not answer.
-    pub(super) async fn poll_work(&self, session: &mut Session) -> Option<Work> {
+    /// Returns `None` if `peer`, the only one of `session`, does not answer.
+    pub(super) async fn poll_peer(&self, peer: &PeerAddress, session: &mut Session) -> Option<Announcement> {
         let transport = self.options.environment.select_transport(self.options.sync.transport);
         let uses_datagrams =
             transport == Transport::Datagrams && !self.state_cache.lock().await.state.is_udp_blocked;
         let deadline = if uses_datagrams { self.get_time() + SHORT_QUERY_TIMEOUT } else { Duration::MAX };
-        let mut poll = Poll { uses_datagrams, is_started: false, work: None };
+        let mut poll = Poll { uses_datagrams, ..Poll::default() };
         Queries::new(self, session, &[], deadline)
             .run_handler(SHORT_QUERY_TIMEOUT, 0, &mut poll)
             .await
             .ok()?;
-        poll.work
+        let (claim, consensus) = (poll.claim?, &self.network.consensus);
+        let authentic = match poll.signed_claim {
+            None => Some((claim, None)),
+            Some((signed, nonce)) => (peer.signing_key)
+                .and_then(|key| signed.verify(&consensus.genesis().hash, &peer.key, &key, &nonce))
+                .map(|(claim, details)| (claim, Some(details))),
+        };
+        Some(Announcement {
+            peer: peer.clone(),
+            work: claim.tip.header.work,
+            claim: authentic.and_then(|(claim, details)| {
+                StandingClaim::new(consensus, peer.key, &claim, details.as_ref())
+            }),
+        })
     }
 }
 
@@ -67,7 +98,7 @@ mod tests {
             Candidate { key: PublicKey([0; 32]), signing_key: None, replica_count: 1, is_remembered: false };
         let limits =
             QueryLimits { timeout: SHORT_QUERY_TIMEOUT, deadline: SHORT_QUERY_TIMEOUT, response_bytes: 0 };
-        let mut poll = Poll { uses_datagrams: true, is_started: false, work: None };
+        let mut poll = Poll { uses_datagrams: true, ..Poll::default() };
         let mut machine = QueryMachine::new(Exchanges::new(vec![candidate], limits), &mut poll);
         machine.handle_input(Duration::ZERO, Input::ReplicaCount { peer: 0, count: 2 });
         while machine.poll_outcome().is_none() {

@@ -14,6 +14,14 @@ pub(super) struct ProvenBlock {
     pub(super) anchor: BlockReference,
 }
 
+/// How the answers without a proof of one payment divide.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DenialCounts {
+    pub(super) verified_tip: usize,
+    /// Another tip lacks blocks of the verified chain, so these say nothing about it.
+    pub(super) other_tips: usize,
+}
+
 /// The result of a search. By default, everything is unknown.
 #[derive(Clone, Default)]
 pub(super) struct SearchResults {
@@ -21,6 +29,7 @@ pub(super) struct SearchResults {
     /// By height.
     pub(super) blocks: BTreeMap<u64, ProvenBlock>,
     pub(super) payments: BTreeMap<Hash, Payment>,
+    pub(super) denial_counts: BTreeMap<Hash, DenialCounts>,
     /// The transactions that a peer says its pool has.
     pub(super) pooled_ids: BTreeSet<Hash>,
 }
@@ -43,6 +52,13 @@ impl SearchResults {
         self.describe_payment(self.payments.get(&id).copied().unwrap_or(Payment::new_unknown(id)))
     }
 
+    /// Most asked peers must have answered, and most of those that may be on the verified tip must have denied it.
+    fn is_denied(&self, payment: &Payment) -> bool {
+        let denials = self.denial_counts.get(&payment.id).copied().unwrap_or_default();
+        2 * payment.answered_peer_count > payment.asked_peer_count
+            && 2 * denials.verified_tip > payment.asked_peer_count.saturating_sub(denials.other_tips)
+    }
+
     /// A block with too little work for one confirmation is cheap to forge, so its payment is only pending.
     fn describe_payment(&self, payment: Payment) -> Payment {
         let confirmation = payment.confirmation.filter(|found| found.confirmation_count > 0);
@@ -51,7 +67,7 @@ impl SearchResults {
             None if payment.confirmation.is_some() || self.pooled_ids.contains(&payment.id) => {
                 PaymentStatus::Pending
             }
-            None if 2 * payment.answered_peer_count > payment.asked_peer_count => PaymentStatus::NotFound,
+            None if self.is_denied(&payment) => PaymentStatus::NotFound,
             None => PaymentStatus::Unknown,
         };
         Payment { status, confirmation, ..payment }

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::Rng;
 use superblock_chain::{Hash, Transaction};
 use superblock_verifier::{Endpoint, RequestId, TimeLimit};
-use superblock_wire::{Claim, Request};
+use superblock_wire::{
+    Claim, Request,
+    datagram::{Nonce, SignedClaim},
+};
 
 use super::{
     Answer, Suspended,
@@ -121,6 +124,11 @@ impl Exchanges {
         self.start_round(endpoint, Carrier::Datagram, Round::default());
     }
 
+    /// Returns the unverified answer to [`Self::open_by_datagram`], with the nonce that it must sign.
+    pub(crate) fn get_signed_claim(&self) -> Option<&(SignedClaim, Nonce)> {
+        self.protocol.signed_claim.as_ref()
+    }
+
     /// Starts a round of `requests` to the idle `peer`.
     pub(crate) fn start_requests(&mut self, peer: usize, requests: Vec<Request>) {
         let round =
@@ -184,6 +192,7 @@ impl Exchanges {
         let limit = TimeLimit { window: timeout, attempt_duration: timeout };
         let id = self.protocol.timeouts.open_request(endpoint, limit, form.is_some());
         self.protocol.attempts.insert(id, attempt);
+        self.protocol.nonces.extend(form.as_ref().map(|form| (id, form.nonce)));
         self.table.insert(&self.protocol.timeouts, id, endpoint, form);
         self.table.send(&mut self.protocol, id, carrier);
     }

@@ -9,7 +9,7 @@ use superblock_chain::Hash;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     Claim, Request, Response,
-    datagram::SignedClaim,
+    datagram::{Nonce, SignedClaim},
     decode, encode,
     message::{MAXIMUM_MESSAGE_BYTES, encode_batch, shorten_hash},
 };
@@ -58,6 +58,9 @@ pub(super) struct RoundProtocol {
     /// By peer.
     pub(super) rounds: BTreeMap<usize, Round>,
     pub(super) attempts: BTreeMap<RequestId, Attempt>,
+    /// The nonce of each attempt by datagram, and the last answer to one with its nonce.
+    pub(super) nonces: BTreeMap<RequestId, Nonce>,
+    pub(super) signed_claim: Option<(SignedClaim, Nonce)>,
     /// The size limit of a response without one of its own.
     pub(super) response_bytes: usize,
     /// The reply in the last input.
@@ -133,8 +136,9 @@ impl Protocol for RoundProtocol {
         self.reply = Some((id, reply));
     }
 
-    /// Only a poll asks by datagram. Its claim is a hint, so the signature is not checked.
+    /// Only a poll asks by datagram. It checks the signature itself, because an unsigned claim is still a hint.
     fn accept_claim(&mut self, id: RequestId, signed: &SignedClaim) -> bool {
+        self.signed_claim = self.nonces.get(&id).map(|nonce| (signed.clone(), *nonce));
         self.reply =
             self.attempts.contains_key(&id).then(|| (id, Reply::Claim(signed.get_unverified_claim().0)));
         true

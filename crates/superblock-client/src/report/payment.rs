@@ -44,9 +44,10 @@ pub struct PaymentReport {
 pub enum PaymentStatus {
     /// A peer proved it, with at least one confirmation.
     Confirmed,
-    /// More than half of the asked peers answered, and none proved it. That is no proof of its absence.
+    /// More than half of the asked peers answered, and most of those on the verified tip denied it. That is no
+    /// proof of its absence.
     NotFound,
-    /// The sync was undecided, or too few peers answered. Keep what an earlier call found.
+    /// The sync was undecided, or too few peers on the verified tip answered. Keep what an earlier call found.
     Unknown,
     /// A peer says that its pool has it, which nothing proves. Or its block shows too little work for one
     /// confirmation.

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod datagrams;
+mod denials;
 mod follow;
 mod hostile_peers;
 mod local_failures;
@@ -12,6 +13,7 @@ mod payment;
 mod peer_list;
 mod peers;
 mod phone;
+mod polls;
 mod send;
 mod sockets;
 mod state;

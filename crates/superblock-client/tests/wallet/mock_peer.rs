@@ -4,7 +4,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc, Mutex, Weak,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -59,6 +59,7 @@ pub struct MockPeer {
     pub transactions: Mutex<Vec<Transaction>>,
     /// The machines whose claims it relays.
     pub relay_targets: Mutex<Vec<Weak<MockPeer>>>,
+    pub is_ready: AtomicBool,
     pub connection_count: AtomicU64,
     pub open_connection_count: AtomicU64,
 }
@@ -95,6 +96,10 @@ impl TipSource for MockPeer {
         batch.build_reply(0, claims.iter().map(|(position, signed)| (*position, signed)))
     }
 
+    fn is_ready(&self) -> bool {
+        self.is_ready.load(Ordering::Relaxed)
+    }
+
     fn is_pending(&self, id: &Hash) -> bool {
         self.transactions.lock().unwrap().iter().any(|transaction| transaction.compute_id() == *id)
     }
@@ -123,6 +128,7 @@ impl MockPeer {
             datagrams: Mutex::default(),
             transactions: Mutex::default(),
             relay_targets: Mutex::default(),
+            is_ready: AtomicBool::new(true),
             connection_count: AtomicU64::new(0),
             open_connection_count: AtomicU64::new(0),
         }

@@ -321,7 +321,8 @@ async fn remembered_peer_is_asked_for_a_payment_that_fewer_than_12_peers_on_the_
         options.sync.peer_count = peer_count.into();
         let client = network.open_with_options(options);
         set_inclusion_reaction(&network.peers[0], || Reaction::Ignore);
-        assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::NotFound);
+        let expected = if is_fork_served { PaymentStatus::Unknown } else { PaymentStatus::NotFound };
+        assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), expected);
         set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(4)));
         assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::Confirmed);
     }

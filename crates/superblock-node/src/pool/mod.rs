@@ -2,6 +2,7 @@
 //! shared equally between sources. `journal/fair-pool.md` compares the alternatives.
 
 mod file;
+mod mined_ids;
 mod overflow;
 mod queues;
 mod rank_class;
@@ -14,6 +15,7 @@ mod tests;
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
+    time::Instant,
 };
 
 use parking_lot::Mutex;
@@ -26,7 +28,8 @@ use tokio::sync::{Notify, watch};
 
 pub(crate) use self::{file::PoolFile, rank_class::RankClass, source::Origin};
 use self::{
-    overflow::OverflowFiles, queues::SourceQueues, ranking::rank_entries, reservation::FileReservation,
+    mined_ids::MinedIds, overflow::OverflowFiles, queues::SourceQueues, ranking::rank_entries,
+    reservation::FileReservation,
 };
 use crate::NodeMetrics;
 
@@ -53,6 +56,7 @@ pub enum SubmitError {
 #[derive(Default)]
 struct State {
     queues: SourceQueues,
+    mined_ids: MinedIds,
     /// The ids that peers can list, by sequence number.
     announced_ids: BTreeMap<u64, Hash>,
     /// The secret seed of the ranking. Each tip change increments it.
@@ -192,7 +196,15 @@ impl TransactionPool {
     }
 
     fn remove_ids(&self, ids: Vec<Hash>) {
-        self.change_state(|state| ids.iter().for_each(|id| state.queues.remove(id)));
+        let now = Instant::now();
+        self.change_state(|state| {
+            for id in ids {
+                if state.queues.find_transaction(&id).is_some() {
+                    state.queues.remove(&id);
+                    state.mined_ids.insert(id, now);
+                }
+            }
+        });
     }
 
     /// Returns the transactions of lowest rank that fit one block and that `view` does not hold.
@@ -258,6 +270,13 @@ impl TransactionPool {
         (ids.len(), transactions)
     }
 
+    /// Returns whether the pool has the transaction with `id`, or a recent block has removed it.
+    pub fn is_pending(&self, id: &Hash) -> bool {
+        let mut state = self.state.lock();
+        state.queues.find_transaction(id).is_some() || state.mined_ids.contains(id, Instant::now())
+    }
+
+    #[cfg(test)]
     pub fn contains(&self, id: &Hash) -> bool {
         self.state.lock().queues.find_transaction(id).is_some()
     }

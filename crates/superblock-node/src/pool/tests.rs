@@ -295,3 +295,13 @@ fn evictions_are_counted_and_refusals_are_not() {
     assert!(evicted_count > 200, "{evicted_count}");
     assert_eq!(fixture.pool.eviction_counter.get(), evicted_count as u64);
 }
+
+#[test]
+fn transaction_remains_pending_when_a_block_removes_it() {
+    let mut fixture = Fixture::new(0);
+    let id = fixture.send(HONEST, 256).unwrap();
+    assert!(fixture.mine_block().contains(&id));
+    assert!(!fixture.pool.contains(&id));
+    assert!(fixture.pool.is_pending(&id));
+    assert!(!fixture.pool.is_pending(&Hash::ZERO));
+}

@@ -127,7 +127,7 @@ impl TipSource for NodeSource {
     }
 
     fn is_pending(&self, id: &Hash) -> bool {
-        self.server.node.pool().contains(id)
+        self.server.node.pool().is_pending(id)
     }
 
     fn find_query_body(&self, tip: &ShortHash, request: &Request) -> Option<Vec<u8>> {

@@ -16,7 +16,7 @@ use super::{
     search_results::SearchResults,
 };
 use crate::{
-    BlockId, BlockStatus, Payment,
+    BlockId, BlockStatus, Payment, PeerOutcome,
     environment::create_generator,
     query::{Query, Suspended},
     sync::{Endpoint, VerifiedChain},
@@ -35,6 +35,14 @@ pub(super) enum SearchScope {
     /// Waves of a few random peers, for payments that every call looks for.
     #[default]
     Sample,
+    /// The same, and then the other peers if that sample has not seen a payment which was pending.
+    ExtendedSample,
+}
+
+impl SearchScope {
+    fn is_sample(self) -> bool {
+        matches!(self, Self::Sample | Self::ExtendedSample)
+    }
 }
 
 impl Queries<'_> {
@@ -62,7 +70,7 @@ impl Queries<'_> {
         };
         let payments: Vec<_> = call.payments.iter().filter(lacks_block).collect();
         let has_reorged_payment = payments.iter().any(|(_, block)| block.is_some());
-        if call.scope != SearchScope::Sample || !has_reorged_payment {
+        if !call.scope.is_sample() || !has_reorged_payment {
             proofs.scope = call.scope;
         }
         proofs.unproven = payments.iter().map(|(id, _)| Item::Payment(*id)).collect();
@@ -88,10 +96,17 @@ impl Queries<'_> {
         }
         let mut queries = self.address_answering_peers(verified, None);
         let is_unreliable = |query: &Query| self.unreliable_peers.contains(&query.endpoint.peer);
-        if proofs.scope == SearchScope::Sample {
+        let mut unsampled = Vec::new();
+        if proofs.scope.is_sample() {
+            let lacks_tip = |query: &Query| {
+                self.peers.iter().any(|report| {
+                    report.peer == query.endpoint.peer
+                        && !matches!(report.outcome, PeerOutcome::Agreed | PeerOutcome::Ahead)
+                })
+            };
             queries.shuffle(&mut create_generator());
-            queries.sort_by_key(is_unreliable);
-            queries.truncate(SAMPLE_SIZE);
+            queries.sort_by_key(|query| (lacks_tip(query), is_unreliable(query)));
+            unsampled = queries.split_off(SAMPLE_SIZE.min(queries.len()));
         }
         let (skipped, mut queries): (Vec<_>, Vec<_>) = queries.into_iter().partition(is_unreliable);
         let quorum = self.client.options.sync.get_query_quorum();
@@ -111,6 +126,10 @@ impl Queries<'_> {
         if self.run_schedule(proofs, queries).await? < quorum && proofs.lacks_proof() {
             peer_count += skipped.len();
             self.run_schedule(proofs, skipped).await?;
+        }
+        if proofs.scope == SearchScope::ExtendedSample && !proofs.list_unseen_ids().is_empty() {
+            peer_count += unsampled.len();
+            self.run_schedule(proofs, unsampled).await?;
         }
         Ok(peer_count)
     }

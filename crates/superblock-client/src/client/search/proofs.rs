@@ -86,8 +86,13 @@ impl<'a> Proofs<'a> {
         self.record_block(header.to_reference(), header.header.timestamp, header.to_reference())
     }
 
-    /// Counts one peer's answer about `id`, and keeps the most confirmations.
-    fn record_answer(&mut self, id: Hash, confirmation: Option<Confirmation>) {
+    /// Counts one peer's answer about `id` for the tip of `claim`, and keeps the most confirmations.
+    fn record_answer(&mut self, claim: &Claim, id: Hash, confirmation: Option<Confirmation>) {
+        if confirmation.is_none() {
+            let is_verified_tip = self.is_verified_tip(claim);
+            let denials = self.search_results.denial_counts.entry(id).or_default();
+            *if is_verified_tip { &mut denials.verified_tip } else { &mut denials.other_tips } += 1;
+        }
         let payment = self.search_results.payments.entry(id).or_insert(Payment::new_unknown(id));
         payment.answered_peer_count += 1;
         let Some(confirmation) = confirmation else { return };
@@ -112,18 +117,18 @@ impl<'a> Proofs<'a> {
         let Some(InclusionProof { payload_path, location: BlockLocation::Suffix { height, history_root } }) =
             inclusion
         else {
-            return self.record_answer(id, None);
+            return self.record_answer(claim, id, None);
         };
         let payload_root = compute_path_root(&id, &payload_path);
         let header = self.verified.proof().find_header(height);
         if let Some((header, content_hash)) = header.zip(header.and_then(ProofHeader::get_content_hash)) {
             let confirmation = (content_hash == compute_content_hash(&payload_root, &history_root))
                 .then(|| Confirmation { proof_byte_count: byte_count, ..self.record_proof_header(header) });
-            self.record_answer(id, confirmation);
+            self.record_answer(claim, id, confirmation);
         } else if self.can_open(claim, height) {
             self.locations.entry((peer, height)).or_default().push(Location { id, payload_root, byte_count });
         } else {
-            self.record_answer(id, None);
+            self.record_answer(claim, id, None);
         }
     }
 
@@ -181,7 +186,7 @@ impl<'a> Proofs<'a> {
             for Location { id, byte_count, .. } in locations {
                 let confirmation = block
                     .map(|found| Confirmation { proof_byte_count: byte_count + shared_byte_count, ..found });
-                self.record_answer(id, confirmation);
+                self.record_answer(claim, id, confirmation);
             }
         }
         Some(())

@@ -105,7 +105,7 @@ impl<'a, 'b> Schedule<'a, 'b> {
         let batch: Vec<_> = items.take(BATCH_LENGTH).collect();
         let (peer, number) = (&mut self.peers[position], self.batch_positions.len());
         // A sample is expected to deny, so its handshakes do not wait for each other.
-        let is_needed = !batch.is_empty() || self.proofs.scope == SearchScope::Sample;
+        let is_needed = !batch.is_empty() || self.proofs.scope.is_sample();
         if let Some(query) = peer.query.take_if(|_| is_needed) {
             exchanges.open(query);
             peer.late_time = exchanges.get_hedge_time();

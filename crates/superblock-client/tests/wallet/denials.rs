@@ -1,0 +1,58 @@
+//! Only peers on the verified tip can make a payment `not_found`.
+
+use std::time::Duration;
+
+use superblock_client::PaymentStatus;
+
+use crate::{payment::set_inclusion_reaction, support::*};
+
+const INTERVAL: Duration = Duration::from_secs(5);
+
+/// `peers[0]` has the heaviest chain, and the other seven a lighter fork.
+fn create_forked_network() -> TestNetwork {
+    let (network, fork) = (TestNetwork::new(8), build_prover(build_branch("fork", 2000, 2200)));
+    network.peers[1..].iter().for_each(|peer| peer.set_prover(&fork));
+    network
+}
+
+#[tokio::test(start_paused = true)]
+async fn denials_for_a_fork_or_an_ancestor_leave_a_payment_unknown() {
+    let lagging = TestNetwork::new(8);
+    lagging.peers[1..].iter().for_each(|peer| peer.set_prover(&build_main_prover(TIP_HEIGHT - 2)));
+    for network in [create_forked_network(), lagging] {
+        set_inclusion_reaction(&network.peers[0], || Reaction::Disconnect);
+        let id = build_transaction("main", TIP_HEIGHT).compute_id();
+        let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+        assert_eq!((report.get_status(), report.answered_peer_count), (PaymentStatus::Unknown, 7));
+        assert_eq!(report.sync.result.unwrap().tip.height, TIP_HEIGHT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_asks_the_only_peer_on_the_verified_tip() {
+    let network = create_forked_network();
+    let client = network.open_client();
+    let mut follower = client.follow(INTERVAL, TIMEOUT);
+    for height in TIP_HEIGHT + 1..TIP_HEIGHT + 20 {
+        let id = build_transaction("main", height).compute_id();
+        follower.get_watchlist().watch_payment(id, None);
+        for expected in [PaymentStatus::NotFound, PaymentStatus::Confirmed] {
+            assert_eq!(follower.wait_for_payments().await.unwrap().payments[0].status, expected);
+            network.peers[0].set_prover(&build_main_prover(height));
+        }
+        follower.get_watchlist().unwatch_payment(&id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sample_of_peers_cannot_deny_a_pending_payment() {
+    let (network, transaction) = (TestNetwork::new(8), build_transaction("pooled", 1));
+    network.peers[0].transactions.lock().unwrap().push(transaction.clone());
+    let client = network.open_client();
+    let mut follower = client.follow(INTERVAL, TIMEOUT);
+    follower.get_watchlist().watch_payment(transaction.compute_id(), None);
+    for height in TIP_HEIGHT..TIP_HEIGHT + 20 {
+        network.set_prover(&build_main_prover(height));
+        assert_eq!(follower.wait_for_payments().await.unwrap().payments[0].status, PaymentStatus::Pending);
+    }
+}

@@ -1,0 +1,57 @@
+//! What a follower's poll passes to the sync that it starts.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use tokio::time::timeout;
+
+use crate::support::*;
+
+const INTERVAL: Duration = Duration::from_secs(5);
+
+#[tokio::test(start_paused = true)]
+async fn polled_claim_stands_in_the_sync_that_it_starts() {
+    for build_options in TRANSPORTS {
+        let network = TestNetwork::new(8);
+        network.set_prover(&build_prover(build_branch("fork", 2000, 2200)));
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
+        let client = network.open_with_options(build_options(&network));
+        let mut follower = client.follow(INTERVAL, TIMEOUT);
+        assert!(follower.wait_for_update().await.unwrap().result.is_ok());
+
+        // Only `peers[0]` is polled. It answers once.
+        network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 40)));
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 100));
+        let has_answered = AtomicBool::new(false);
+        network.peers[0].set_behavior(move |_| match has_answered.swap(true, Ordering::Relaxed) {
+            true => Reaction::Ignore,
+            false => Reaction::Answer,
+        });
+        let report = follower.wait_for_update().await.unwrap();
+        let result = report.result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code());
+        assert_eq!(result, Err("silent_higher_claim"));
+        assert_eq!(report.stalled_peers, network.network_file.peers[..1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_returns_unready_is_still_polled() {
+    let network = TestNetwork::new(1);
+    let client = network.open_client();
+    let mut follower = client.follow(INTERVAL, TIMEOUT);
+    assert!(follower.wait_for_update().await.unwrap().result.is_ok());
+    network.set_behavior(|_| Reaction::Ignore);
+    assert!(follower.wait_for_update().await.unwrap().result.is_err());
+    network.peers[0].is_ready.store(false, Ordering::Relaxed);
+    network.set_behavior(|_| Reaction::Answer);
+    assert_eq!(follower.wait_for_update().await.unwrap().result.unwrap_err().get_code(), "no_ready_peer");
+    network.peers[0].is_ready.store(true, Ordering::Relaxed);
+    assert!(follower.wait_for_update().await.unwrap().result.is_ok());
+
+    network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+    let report =
+        timeout(INTERVAL, follower.wait_for_update()).await.expect("the peer is not polled").unwrap();
+    assert_eq!(report.result.unwrap().tip.height, TIP_HEIGHT + 1);
+}
