@@ -51,11 +51,19 @@ pub(crate) struct Frames<'a> {
     pub(crate) bodies: Vec<&'a [u8]>,
     /// The bytes in no intact copy: a torn write, or damage that the other copy covers.
     pub(crate) skipped_byte_count: usize,
+    copy_count: usize,
+}
+
+impl Frames<'_> {
+    /// Returns whether the file consists of two intact copies of each frame.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.copy_count > 0 && self.copy_count == 2 * self.bodies.len() && self.skipped_byte_count == 0
+    }
 }
 
 /// Decodes a log file. Fails with its sequence number if a frame before the last is lost.
 pub(crate) fn decode_frames(mut bytes: &[u8]) -> Result<Frames<'_>, usize> {
-    let mut frames = Frames { bodies: Vec::new(), skipped_byte_count: 0 };
+    let mut frames = Frames { bodies: Vec::new(), skipped_byte_count: 0, copy_count: 0 };
     let mut log_id = None;
     while !bytes.is_empty() {
         let Some((frame, length)) = Frame::decode(bytes, log_id) else {
@@ -69,6 +77,7 @@ pub(crate) fn decode_frames(mut bytes: &[u8]) -> Result<Frames<'_>, usize> {
             Some(_) => return Err(frames.bodies.len()),
         }
         log_id = Some(frame.log_id);
+        frames.copy_count += 1;
         bytes.advance(length);
     }
     Ok(frames)

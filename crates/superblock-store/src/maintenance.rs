@@ -3,7 +3,7 @@
 //! The new files are written without the writer's lock, so commits continue in the meantime.
 //! [`StoreError::NoSpace`] changes nothing, and the call can be repeated.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
 use superblock_chain::{ChainView, CompactHeader, Transaction, payload};
 
@@ -63,10 +63,11 @@ impl Store {
 
     /// Repairs the segment that holds `height` without peers, from its mapping or else from the file
     /// that now has its name. This succeeds after a removal, after damage only to its indexes, and
-    /// once an intact copy of the file is restored.
+    /// once an intact copy of the file is restored. Otherwise it takes the unreadable blocks from segment
+    /// files that the log does not name, because a merge or a repair since a backup changes the names.
     ///
     /// # Errors
-    /// [`StoreError::Read`] if neither has all blocks; nothing is written then.
+    /// [`StoreError::Read`] if no source has all blocks; nothing is written then.
     pub fn rewrite_segment(&self, height: u64) -> Result<Arc<StoreView>, StoreError> {
         let view = self.view();
         let segment = view.find_segment(height).ok_or(StoreError::NotSealed { height })?;
@@ -82,8 +83,43 @@ impl Store {
         };
         let source = verify_source(segment.clone()).or_else(|error: StoreError| {
             verify_source(Segment::open(&*self.context.directory, segment.descriptor).map_err(|_| error)?)
-        })?;
-        self.copy_segments(&source, std::slice::from_ref(segment))
+        });
+        match source {
+            Ok(source) => self.copy_segments(&source, std::slice::from_ref(segment)),
+            Err(error) => self.repair_from_unlisted_files(&view, segment).unwrap_or(Err(error)),
+        }
+    }
+
+    /// Returns `None` unless `segment` and the files that `view` does not use have all its blocks between them.
+    fn repair_from_unlisted_files(
+        &self,
+        view: &StoreView,
+        segment: &Segment,
+    ) -> Option<Result<Arc<StoreView>, StoreError>> {
+        let (directory, heights) = (&*self.context.directory, segment.descriptor.heights());
+        let used_names: HashSet<_> = view.list_file_names().collect();
+        let names = directory.list_files().ok()?.into_iter().filter(|name| !used_names.contains(name));
+        let mut sources =
+            Vec::from_iter(names.filter_map(|name| Segment::open_unlisted(directory, &name, &heights)));
+        if sources.is_empty() {
+            return None;
+        }
+        // A file that a reorg has cut keeps orphaned blocks at the heights of the next file.
+        sources.sort_by_key(|source| Reverse(source.descriptor.first_height));
+        sources.insert(0, segment.clone());
+        sources.iter().for_each(|source| source.prefetch_blocks(&heights));
+        let read_block = |height| {
+            let mut holders = sources.iter().filter(|source| source.descriptor.heights().contains(&height));
+            let Block { connected, transactions } =
+                holders.find_map(|source| source.read_block(height).ok())?;
+            Some((connected.record.to_compact_header(), transactions))
+        };
+        let blocks = (heights.start.max(1)..heights.end).map(read_block);
+        if blocks.clone().any(|block| block.is_none()) {
+            return None;
+        }
+        let result = self.repair_segment(heights.start, blocks.flatten());
+        (!matches!(result, Err(StoreError::Invalid(_) | StoreError::WrongBlocks { .. }))).then_some(result)
     }
 
     /// Merges one run of small segments if there are more than [`Limits::segment_count`], and

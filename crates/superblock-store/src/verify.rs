@@ -1,6 +1,6 @@
 //! Revalidation of a whole stored chain.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, path::Path, thread, time::Duration};
 
 use rayon::prelude::*;
 use serde::Serialize;
@@ -9,12 +9,18 @@ use superblock_chain::{ReadError, payload};
 use crate::{
     Defect, StoreError, StoreView,
     chain_index::{IndexFile, resolve_key},
+    directory::Directory,
     format::LOG_FILE_NAME,
+    frame::decode_frames,
     segment::Segment,
+    system_directory::SystemDirectory,
 };
 
 /// The number of blocks in one parallel task.
 const TASK_BLOCK_COUNT: u64 = 16_384;
+/// A running node may be appending a frame, so only a log that is incomplete in so many reads has a defect.
+const LOG_READ_COUNT: usize = 8;
+const LOG_READ_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The result of [`StoreView::verify_chain`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -45,6 +51,28 @@ impl StoreView {
             })
             .unwrap_or(self.segments.len().min(verified.segments.len()));
         self.verify_files(shared_count, |_| {})
+    }
+
+    /// Checks that the log in `directory`, from which this chain was read, has both copies of each frame and
+    /// no other bytes. A store opens such a log, but a truncated one silently gives an earlier tip.
+    pub fn verify_log(&self, directory: &Path) -> Result<Option<Defect>, StoreError> {
+        let directory = SystemDirectory::open_unlocked(directory);
+        for _ in 0..LOG_READ_COUNT {
+            let bytes = directory.read_file(LOG_FILE_NAME)?.unwrap_or_default();
+            if decode_frames(&bytes).is_ok_and(|frames| frames.is_complete()) {
+                return Ok(None);
+            }
+            thread::sleep(LOG_READ_INTERVAL);
+        }
+        let cause = "a frame is incomplete: the file is truncated or damaged, or its node stopped during a write \
+            and has not started since";
+        Ok(Some(self.create_log_defect(cause.to_owned())))
+    }
+
+    fn create_log_defect(&self, cause: String) -> Defect {
+        let last_height = self.tail.end_height() - 1;
+        let first_height = self.tail.first_height().min(last_height);
+        Defect { file_name: LOG_FILE_NAME.to_owned(), first_height, last_height, cause }
     }
 
     /// Verifies the tail and all segments but the first `skipped_count`.
@@ -117,12 +145,7 @@ impl StoreView {
         };
         match self.find_segment(height) {
             Some(segment) => Defect::from_segment(segment, error.to_string()),
-            None => Defect {
-                file_name: LOG_FILE_NAME.to_owned(),
-                first_height: self.tail.first_height(),
-                last_height: self.tail.end_height() - 1,
-                cause: error.to_string(),
-            },
+            None => self.create_log_defect(error.to_string()),
         }
     }
 

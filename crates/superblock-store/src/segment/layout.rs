@@ -85,9 +85,13 @@ impl Descriptor {
 }
 
 pub(crate) fn is_segment_file(name: &str) -> bool {
-    name.strip_suffix(FILE_EXTENSION).and_then(|stem| stem.split_once('-')).is_some_and(|(height, id)| {
-        height.parse::<u64>().is_ok() && id.len() == 16 && u64::from_str_radix(id, 16).is_ok()
-    })
+    parse_file_name(name).is_some()
+}
+
+/// Returns the first height and the id.
+pub(super) fn parse_file_name(name: &str) -> Option<(u64, u64)> {
+    let (height, id) = name.strip_suffix(FILE_EXTENSION)?.split_once('-').filter(|(_, id)| id.len() == 16)?;
+    Some((height.parse().ok()?, u64::from_str_radix(id, 16).ok()?))
 }
 
 pub(super) fn encode_file_header() -> Vec<u8> {

@@ -8,6 +8,7 @@ mod check;
 mod damage;
 mod index;
 mod layout;
+mod unlisted;
 mod writer;
 
 use std::{

@@ -231,3 +231,33 @@ fn branch_whose_staged_segment_was_removed_is_refused() {
     next_model.commit_to(&store).unwrap();
     next_model.assert_matches(&StoreView::open(&directory).unwrap());
 }
+
+#[test]
+fn the_segments_of_a_backup_repair_a_segment_that_was_merged_since() {
+    let directory = tempfile::tempdir().unwrap();
+    let limits = Limits { tail_byte_count: 0, segment_count: 1, ..Limits::default() };
+    let store = Store::open_with_limits(&directory, &build_consensus(), limits).unwrap();
+    let mut model = Model::new(build_consensus());
+    // The third commit cuts the second segment, whose file keeps the orphaned blocks.
+    for (fork_height, seed) in [(0, 1), (7, 2), (12, 3)] {
+        model = model.mine_branch(fork_height, 7, seed);
+        model.commit_to(&store).unwrap();
+    }
+    let backup =
+        Vec::from_iter(list_segments(&directory).into_iter().map(|path| (fs::read(&path).unwrap(), path)));
+    model = model.mine_blocks(12, 4);
+    model.commit_to(&store).unwrap();
+    while store.merge_segments().unwrap() {}
+    let heights = store.view().find_segment_heights(16).unwrap();
+    assert!(heights.start <= 8 && heights.end > 20, "{heights:?}");
+    // A record takes about 196 bytes, so this destroys the blocks up to about height 17, which the backup has.
+    let path =
+        list_segments(&directory).into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    (20..196 * (18 - heights.start as usize)).step_by(50).for_each(|offset| flip_bit(&path, offset));
+    assert!(matches!(store.rewrite_segment(16), Err(StoreError::Read(_))));
+    for (bytes, path) in backup.iter().filter(|(_, path)| !path.exists()) {
+        fs::write(path, bytes).unwrap();
+    }
+    assert_eq!(store.rewrite_segment(16).unwrap().list_damage(), []);
+    model.assert_matches(&StoreView::open(&directory).unwrap());
+}

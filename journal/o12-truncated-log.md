@@ -1,0 +1,14 @@
+# O12: a backup with a truncated log passed
+
+Found by a model that tested the operator's tools and wrote none of them.
+
+**Symptom.** `verify-store` called it valid, with an earlier tip. It has no case.
+
+**Cause.** It read the log as a starting node does, which discards a torn frame and tolerates one damaged copy.
+
+**Fix.** `verify_log` requires both copies of every frame and no other bytes. It reads up to 8 times, because a running node may be appending.
+A log that is cut exactly between two frames equals an earlier backup, and still passes.
+
+**Test.** `a_backup_with_a_truncated_or_damaged_log_has_a_defect`.
+
+**Cost.** The directory of a node that stopped during a write has a defect until its next start.
