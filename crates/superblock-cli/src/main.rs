@@ -3,6 +3,7 @@
 mod commands;
 mod explanation;
 mod output;
+mod output_files;
 mod payment_text;
 mod peer_addresses;
 

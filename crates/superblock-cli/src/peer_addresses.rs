@@ -1,12 +1,12 @@
 //! Checks the peers of flags and signed lists.
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashMap, fs, path::Path};
 
 use anyhow::{Context, ensure};
 use superblock_node::AdoptListError;
 use superblock_wire::{
-    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, SignedPeerList, SigningKey, count_peers,
-    read_bounded_file,
+    KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, SignedPeerList,
+    SigningKey, count_peers, read_bounded_file,
 };
 
 /// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
@@ -28,11 +28,38 @@ pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
     if address_count == peer_count { text } else { format!("{text} at {address_count} addresses") }
 }
 
+/// Refuses a private key, which has 64 digits like a public key without its signing key. The error omits it.
+///
+/// One in 32 private keys of releases up to 0.4.0 is well formed as a public key, so nearby key files are compared too.
+fn check_public_keys(peers: &[PeerAddress]) -> anyhow::Result<()> {
+    let mut private_keys = None;
+    for PeerAddress { key, host, port, .. } in peers.iter().filter(|peer| peer.signing_key.is_none()) {
+        let private_keys = private_keys.get_or_insert_with(read_nearby_keys);
+        ensure!(
+            key.is_well_formed() && !private_keys.contains(&KeyPair::from_private_key(key.0).public_key()),
+            "--peer for {host}:{port} has a private key or a mistyped one, expected the output of `superblock key show`"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the public keys of the files `*.key` and `*/*.key`.
+fn read_nearby_keys() -> Vec<PublicKey> {
+    let list_directory =
+        |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
+    let paths = list_directory(Path::new(".")).chain([".".into()]).flat_map(|path| list_directory(&path));
+    paths
+        .filter(|path| path.extension().is_some_and(|extension| extension == "key") && path.is_file())
+        .filter_map(|path| Some(KeyPair::load(&path).ok()?.public_key()))
+        .collect()
+}
+
 /// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key.
 pub fn complete_peers(
     peers: &[PeerAddress],
     known_peers: &[PeerAddress],
 ) -> anyhow::Result<Vec<PeerAddress>> {
+    check_public_keys(peers)?;
     let mut signing_keys = HashMap::new();
     for (key, signing_key) in peers.iter().filter_map(|peer| Some((peer.key, peer.signing_key?))) {
         let other_key = signing_keys.insert(key, signing_key);

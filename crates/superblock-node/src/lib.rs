@@ -34,7 +34,7 @@ pub use events::{NodeEvent, TipState};
 pub use handle::{NodeHandle, NodeInbox, PeerInfo, Reorg};
 pub use metrics::NodeMetrics;
 pub use node::{Node, NodeError};
-pub use peer_list::{AdoptListError, PeerListStore};
+pub use peer_list::{AdoptListError, PEER_LIST_FILE_NAMES, PeerListStore};
 pub use pool::SubmitError;
 pub use readiness::{Problem, ProblemSet, READINESS_LEASE};
 pub use snapshot::Snapshot;

@@ -19,6 +19,15 @@ pub struct PublicKey(pub [u8; 32]);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SigningKey(pub [u8; 32]);
 
+impl PublicKey {
+    /// Returns whether a private key can have this public key: it is the canonical form of a point of prime order.
+    /// One in 32 random values is, and no private key of [`KeyPair::generate`].
+    pub fn is_well_formed(&self) -> bool {
+        let point = MontgomeryPoint(self.0).to_edwards(0);
+        point.is_some_and(|point| point.is_torsion_free() && point.to_montgomery().0 == self.0)
+    }
+}
+
 impl SigningKey {
     /// Verifies strictly: a key or a commitment of small order and a non-canonical scalar fail.
     pub(crate) fn verify_signature(&self, message: &[u8], signature: &[u8; 64]) -> bool {
@@ -112,6 +121,8 @@ impl KeyPair {
     pub fn generate() -> Self {
         let mut private_key = Zeroizing::new([0; 32]);
         getrandom::fill(&mut *private_key).expect("the operating system provides random bytes");
+        // X25519 ignores this bit, and no public key has it, so the two cannot be confused.
+        private_key[31] |= 0x80;
         Self::from_private_key(*private_key)
     }
 

@@ -1,6 +1,6 @@
 //! `superblock node`.
 
-mod identity;
+pub(super) mod identity;
 mod log_queue;
 mod logging;
 mod settings;
@@ -73,13 +73,23 @@ async fn follow_clock_offset(path: PathBuf, node: NodeHandle) {
     }
 }
 
-/// A file that is older than the node's list is no error, because other nodes pass on newer ones.
-fn adopt_peer_list(settings: &Settings, node: &NodeHandle) -> anyhow::Result<()> {
+/// A file that is older than the node's list is no error, because other nodes pass on newer ones. One with
+/// the same version and other contents fails a reload, because it is not published, but does not prevent a start.
+fn adopt_peer_list(settings: &Settings, node: &NodeHandle, is_reload: bool) -> anyhow::Result<()> {
     let Some(path) = &settings.peer_list else { return Ok(()) };
-    let bytes = read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?;
-    let unnamed_bytes = SignedPeerList::parse(&bytes).ok().map(|list| list.to_unnamed().to_toml());
-    match node.peer_list().adopt_list(bytes) {
-        Err(AdoptListError::Stale { .. }) if unnamed_bytes == node.peer_list().get_bytes() => {}
+    let (bytes, store) = (read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?, node.peer_list());
+    let canonical_bytes = SignedPeerList::parse(&bytes).ok().map(|list| list.to_toml());
+    match store.adopt_list(bytes) {
+        Err(AdoptListError::Stale { .. })
+            if [store.get_named_bytes(), store.get_bytes()].contains(&canonical_bytes) => {}
+        Err(AdoptListError::Stale { version, current_version })
+            if is_reload && version == current_version =>
+        {
+            anyhow::bail!(
+                "--peer-list {} has the node's version {version}, but other contents",
+                path.display()
+            )
+        }
         Err(error @ AdoptListError::Stale { .. }) => tracing::warn!(path = %path.display(), "{error}"),
         result => result.with_context(|| format!("cannot use --peer-list {}", path.display()))?,
     }
@@ -104,7 +114,7 @@ fn reload_config(
     );
     let data_directory = initial.data_directory.as_ref().expect("the node started with a data directory");
     node.peer_list().set_publisher(&config.network, data_directory);
-    adopt_peer_list(&settings, node)?;
+    adopt_peer_list(&settings, node, true)?;
     logging.set_level(settings.log_level)?;
     tracing::info!(seed_count = config.network.peers.len(), "reloaded the configuration");
     node.peer_list().set_configured_peers(&config.network, &config.relayed_peers);
@@ -150,7 +160,7 @@ async fn run_node(
             .await?;
     let handle = node.handle().clone();
     identity.save(&handle)?;
-    adopt_peer_list(&settings, &handle)?;
+    adopt_peer_list(&settings, &handle, false)?;
     offset_path.map(|path| tokio::spawn(follow_clock_offset(path, handle.clone())));
     announce_node(&node, output);
     let reload_on_hangup = async {

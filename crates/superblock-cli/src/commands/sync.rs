@@ -9,6 +9,7 @@ use superblock_client::{
 use crate::{
     explanation::{SyncExplanation, SyncResultText},
     output::{ExitStatus, Output},
+    output_files::check_output_path,
     payment_text::describe_listed_payment,
 };
 
@@ -70,6 +71,7 @@ pub(super) struct ClientArguments {
 
 impl ClientArguments {
     pub(super) fn open_client(&self) -> anyhow::Result<Client> {
+        self.state.as_deref().map(|path| check_output_path("--state", path)).transpose()?;
         let options = ClientOptions {
             peers: self.peers.clone(),
             environment: Environment { socks5_proxy: self.socks5_proxy, ..Environment::default() },

@@ -2,13 +2,13 @@
 
 use std::{
     fmt,
-    fs::{self, File},
+    fs::File,
     io::Read,
     path::{Path, PathBuf},
     time::Instant,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use indicatif::HumanCount;
 use serde::Serialize;
 use superblock_chain::{BlockReference, Consensus};
@@ -17,7 +17,10 @@ use superblock_node::drawing::{ForkMarker, ProofDrawing, draw_proofs};
 use superblock_proof::{Comparison, MAXIMUM_FILE_BYTES, Proof, Score, compare_proofs};
 use superblock_wire::NetworkFile;
 
-use crate::output::{ExitStatus, Output};
+use crate::{
+    output::{ExitStatus, Output},
+    output_files::write_svg,
+};
 
 /// Verify proof files and compare them, with no network.
 ///
@@ -90,10 +93,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     });
     let report = build_report(&network, proofs.collect::<Result<_, _>>()?, arguments.security_bits);
     if let Some(path) = &arguments.svg {
-        let is_proof_file = path.is_file()
-            && fs::read(path).is_ok_and(|bytes| Proof::verify_file(&network.consensus, &bytes).is_ok());
-        ensure!(!is_proof_file, "--svg names the image to write, but {} is a proof file", path.display());
-        fs::write(path, draw_report(&report)).with_context(|| format!("cannot write {}", path.display()))?;
+        write_svg("--svg", path, &draw_report(&report))?;
     }
     output.print_result(&report, &report)?;
     Ok(if report.reason.is_none() { ExitStatus::Success } else { ExitStatus::Undecided })

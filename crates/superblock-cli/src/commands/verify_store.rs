@@ -1,5 +1,7 @@
 //! `superblock verify-store`.
 
+mod node_files;
+
 use std::{path::PathBuf, time::Instant};
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
@@ -8,9 +10,10 @@ use superblock_chain::ChainView;
 use superblock_store::{Defect, StoreView, Verification};
 use superblock_wire::NetworkFile;
 
+use self::node_files::{FileDefect, NodeFiles};
 use crate::output::{ExitStatus, Output};
 
-/// Revalidate every checksum, block and index entry of a data directory.
+/// Revalidate every checksum, block and index entry of a data directory, and its node's key and peer list.
 ///
 /// It changes nothing, and a node may be running in the directory. The exit status is 1 if a file
 /// has a defect. All cores are used; RAYON_NUM_THREADS sets another thread count.
@@ -23,6 +26,9 @@ pub struct Arguments {
     /// Also check that the directory belongs to this network file.
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
+    /// Check that this file has the node's key [default: node.key in the directory, unless the node sets key_file].
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
@@ -37,8 +43,14 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let style =
         ProgressStyle::with_template("verifying {wide_bar} {human_pos}/{human_len} blocks, {eta} left")?;
     let progress_bar = ProgressBar::new(block_count).with_style(style);
-    let Verification { defects, verified_block_count } = view.verify_chain(|count| progress_bar.inc(count));
+    let Verification { mut defects, verified_block_count } =
+        view.verify_chain(|count| progress_bar.inc(count));
     progress_bar.finish_and_clear();
+    defects.extend(view.verify_log(&arguments.data_directory)?);
+    let genesis_hash = view.consensus().genesis().hash;
+    let node_files =
+        NodeFiles::verify_directory(&arguments.data_directory, arguments.key_file.as_deref(), &genesis_hash);
+    let is_valid = defects.is_empty() && node_files.defects.is_empty();
 
     let elapsed_seconds = start.elapsed().as_secs_f64();
     let tip = defects.is_empty().then(|| view.read_tip()).transpose()?.map(|record| record.to_reference());
@@ -47,22 +59,33 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         HumanCount(verified_block_count),
         HumanCount(block_count)
     );
-    let details = match tip {
+    let format_file_defect =
+        |FileDefect { file_name, cause }: &_| format!("Defect in {file_name}: {cause}\n");
+    let details = match tip.filter(|_| is_valid) {
         Some(tip) => format!("No defects. Tip: {}, height {}, work {}", tip.hash, tip.height, tip.work),
-        None => defects.iter().map(format_defect).collect(),
+        None => defects
+            .iter()
+            .map(format_defect)
+            .chain(node_files.defects.iter().map(format_file_defect))
+            .collect(),
     };
+    let all_defects = defects
+        .iter()
+        .map(|defect| json!(defect))
+        .chain(node_files.defects.iter().map(|defect| json!(defect)));
     let report = json!({
-        "status": if defects.is_empty() { "valid" } else { "corrupt" },
+        "status": if is_valid { "valid" } else { "corrupt" },
         "tip": tip,
-        "genesis_hash": view.consensus().genesis().hash,
+        "genesis_hash": genesis_hash,
+        "key": node_files.verified_key,
         "block_count": block_count,
         "verified_block_count": verified_block_count,
         "segment_count": view.segment_count(),
-        "defects": defects,
+        "defects": Vec::from_iter(all_defects),
         "elapsed_ms": elapsed_seconds * 1e3,
     });
-    output.print_result(&report, format!("{summary}\n{details}"))?;
-    Ok(if defects.is_empty() { ExitStatus::Success } else { ExitStatus::Failure })
+    output.print_result(&report, format!("{summary}\n{}\n{details}", node_files.describe_key()))?;
+    Ok(if is_valid { ExitStatus::Success } else { ExitStatus::Failure })
 }
 
 fn format_defect(Defect { file_name, first_height, last_height, cause }: &Defect) -> String {

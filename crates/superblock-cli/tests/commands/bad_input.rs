@@ -5,7 +5,10 @@ use serde_json::Value;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
 
-use crate::support::{Process, Workspace, fetch_tip, wait_until};
+use crate::{
+    list_network::ListNetwork,
+    support::{Process, Workspace, fetch_body, fetch_tip, wait_until},
+};
 
 const NODE_COMMAND: &str = "node --network history/network.toml --data-directory history --listen";
 
@@ -74,4 +77,29 @@ fn network_file_does_not_replace_a_key_file() {
     workspace.assert_error(&format!("{command_line} node.key"), &["not a network file", "node.key"]);
     assert_eq!(workspace.run_command("key show node.key", 0).stdout, public_key);
     workspace.run_command(&format!("{command_line} history/network.toml"), 0);
+}
+
+#[test]
+fn no_output_flag_changes_a_key_a_network_file_or_a_list() {
+    let network = ListNetwork::start(1, "");
+    let (workspace, peer) = (&network.workspace, network.get_address(0));
+    network.sign_list("--key-file publisher.key", std::slice::from_ref(&peer));
+    workspace.write_file("tip.proof", fetch_body(&network.nodes[0].1, "/v1/proof").unwrap());
+    let verify_command = "verify --network network.toml tip.proof --svg";
+    for command in [
+        verify_command,
+        "node --network network.toml --data-directory data --listen 127.0.0.1:0 --peer-list missing --event-log",
+        &format!("sync --network network.toml --peer {peer} --state"),
+    ] {
+        for name in ["publisher.key", "history/network.toml", "peers.toml"] {
+            let contents = workspace.read_file(name);
+            workspace
+                .assert_error(&format!("{command} {name}"), &[name, command.rsplit(' ').next().unwrap()]);
+            assert_eq!(workspace.read_file(name), contents, "{command} {name}");
+        }
+    }
+    workspace.assert_error(&format!("{verify_command} history/chain.log"), &["not an SVG image"]);
+    for _ in 0..2 {
+        workspace.run_command(&format!("{verify_command} proof.svg"), 0);
+    }
 }

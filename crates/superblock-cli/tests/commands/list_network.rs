@@ -37,12 +37,20 @@ impl ListNetwork {
     pub fn start_node(&mut self, flags: &str) -> String {
         let directory = self.workspace.get_path(format!("data-{}", self.nodes.len()));
         copy_directory(&self.workspace.get_path("history"), &directory);
-        let command = format!(
-            "node --network network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0 --data-directory data-{} {flags}",
-            self.nodes.len()
-        );
-        self.nodes.push(self.workspace.start_server(&command));
+        self.nodes.push(self.spawn_node(self.nodes.len(), flags));
         self.get_address(self.nodes.len() - 1)
+    }
+
+    /// Stops the node at `index`, and starts it on another port with `flags`.
+    pub fn restart_node(&mut self, index: usize, flags: &str) {
+        assert!(self.nodes[index].0.stop_with_signal(Signal::TERM).success());
+        self.nodes[index] = self.spawn_node(index, flags);
+    }
+
+    fn spawn_node(&self, index: usize, flags: &str) -> (Process, Value) {
+        self.workspace.start_server(&format!(
+            "node --network network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0 --data-directory data-{index} {flags}"
+        ))
     }
 
     /// Starts a node that follows the first, and returns its address once it is ready.

@@ -1,5 +1,6 @@
 //! Runs the `superblock` executable as its users do.
 
+mod backups;
 mod bad_input;
 mod check;
 mod demo;

@@ -5,7 +5,7 @@ use std::{fs, io, os::unix::net::UnixStream, process::Stdio};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Process, Workspace, fetch_body, fetch_tip, wait_until};
+use crate::support::{Process, Workspace, fetch_body, fetch_status, fetch_tip, wait_until};
 
 const NODE_COMMAND: &str = "node --network history/network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0";
 
@@ -25,10 +25,6 @@ fn get_peer(node: &Value) -> &str {
 
 fn get_key(node: &Value) -> &str {
     &node["peer"].as_str().unwrap()[..64]
-}
-
-fn fetch_status(node: &Value) -> Value {
-    serde_json::from_slice(&fetch_body(node, "/v1/status").unwrap()).unwrap()
 }
 
 fn has_metric(node: &Value, line: &str) -> bool {
@@ -222,6 +218,7 @@ fn documented_backup_restores_the_chain_and_the_key() {
     let manual = include_str!("../../../../docs/operations.md");
     let script = manual.split("```sh\n").find(|block| block.starts_with("mkdir -m 700 backup"));
     let script = script.unwrap().split("```").next().unwrap().replace("/var/lib/superblock", "history");
+    let script = script.replace("/etc/superblock", "history");
     let script = script.replace("\nsuperblock ", concat!("\n'", env!("CARGO_BIN_EXE_superblock"), "' "));
     let output =
         std::process::Command::new("sh").args(["-ec", &script]).current_dir(workspace.get_path("")).output();

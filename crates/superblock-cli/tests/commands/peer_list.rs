@@ -1,12 +1,11 @@
 use std::fs;
 
 use rustix::process::Signal;
-use serde_json::Value;
 use superblock_wire::{KeyPair, NetworkFile, PeerList, SignedPeerList};
 
 use crate::{
-    list_network::wait_for_list_version,
-    support::{Workspace, fetch_body, wait_until},
+    list_network::{ListNetwork, wait_for_list_version},
+    support::{Workspace, fetch_status, wait_until},
 };
 
 /// Writes `network.toml`, which names `publisher.key`, and returns the public keys of `node.key`.
@@ -94,15 +93,14 @@ fn a_node_loads_its_list_at_the_start_and_on_sighup_and_keeps_it_after_a_bad_one
     wait_until("the node adopts the list", || (read_saved_list() == second_list).then_some(()));
     workspace.write_file("peers.toml", &foreign_list);
     process.send_signal(Signal::HUP);
-    let fetch_status = || String::from_utf8(fetch_body(&node, "/v1/status")?).ok();
     wait_until("the node warns", || {
-        fetch_status().filter(|status| status.contains("not signed by the publisher"))
+        fetch_status(&node).to_string().contains("not signed by the publisher").then_some(())
     });
     assert!(process.stop_with_signal(Signal::INT).success());
 
     workspace.write_file("peers.toml", first_list);
     let (_process, node) = workspace.start_server(&format!("{command} network.toml"));
-    let status: Value = serde_json::from_slice(&fetch_body(&node, "/v1/status").unwrap()).unwrap();
+    let status = fetch_status(&node);
     let version_line = format!("version = {}\n", status["peer_list_version"]);
     assert!(second_list.starts_with(version_line.as_bytes()), "{status}");
     assert_eq!(read_saved_list(), second_list);
@@ -177,7 +175,8 @@ fn a_list_is_signed_only_for_one_network_that_names_the_key() {
 fn replicas_count_as_one_peer_and_an_address_has_one_key() {
     let workspace = Workspace::new();
     create_network(&workspace);
-    let format_flag = |key: usize, port: usize| format!(" --peer {key:064x}@a.example:{port}");
+    let derive_key = |index: usize| KeyPair::from_private_key([index as u8; 32]).public_key();
+    let format_flag = |index: usize, port: usize| format!(" --peer {}@a.example:{port}", derive_key(index));
     let flags: String = (1..=27).map(|port| format_flag(port % 24, port)).collect();
     let network_command = "network-file --network network.toml --output network.toml";
     for command in ["peer-list sign --key-file publisher.key --output peers.toml", network_command] {
@@ -193,7 +192,7 @@ fn replicas_count_as_one_peer_and_an_address_has_one_key() {
     }
     let output = workspace.run_command(&format!("{network_command}{}", format_flag(99, 5)), 0);
     assert!(
-        output.stderr.contains(&format!("replaced the key {:064x} at a.example:5", 5)),
+        output.stderr.contains(&format!("replaced the key {} at a.example:5", derive_key(5))),
         "{}",
         output.stderr
     );
@@ -284,4 +283,60 @@ fn a_node_warns_about_another_list_with_its_own_version() {
         let log = fs::read_to_string(workspace.get_path("node.log")).unwrap();
         assert_eq!(log.contains("has version 9, but the node has version 9"), expects_warning, "{log}");
     }
+}
+
+#[test]
+fn a_private_key_is_not_published_as_a_peer() {
+    let workspace = Workspace::new();
+    create_network(&workspace);
+    let mut private_keys = Vec::from_iter((0..100).map(|index| {
+        let path = workspace.get_path(format!("generated-{index}"));
+        KeyPair::generate().save(&path).unwrap();
+        fs::read_to_string(path).unwrap()
+    }));
+    // One in 32 private keys of earlier releases is also a valid public key. Only its file reveals it.
+    private_keys.push(KeyPair::generate().public_key().to_string());
+    workspace.write_file("history/old.key", &private_keys[100]);
+    for command in ["network-file", "peer-list sign --key-file publisher.key"] {
+        for key in private_keys.iter().map(|key| key.trim()) {
+            let command =
+                format!("{command} --network network.toml --output public.toml --peer {key}@a.example:1");
+            let stderr = workspace.run_command(&command, 1).stderr;
+            assert!(stderr.contains("private key") && !stderr.contains(key), "{stderr}");
+        }
+    }
+    assert!(!workspace.get_path("public.toml").exists());
+}
+
+#[test]
+fn swapped_key_files_in_a_first_rotation_are_refused() {
+    let workspace = Workspace::new();
+    let command =
+        format!("peer-list sign --peer {}@a.example:1 --output peers.toml", create_network(&workspace));
+    workspace.run_command("key generate next.key", 0);
+    // The first attempt has no list in --output.
+    for _ in 0..2 {
+        workspace.assert_error(
+            &format!("{command} --key-file publisher.key --previous-key-file next.key"),
+            &["swapped"],
+        );
+        workspace.run_command(&format!("{command} --key-file publisher.key"), 0);
+    }
+    let rotation = format!("{command} --key-file next.key --previous-key-file publisher.key");
+    workspace.run_command(&rotation, 0);
+    workspace
+        .run_command("network-file --network network.toml --output network.toml --peer-list peers.toml", 0);
+    workspace.run_command(&rotation, 0);
+}
+
+#[test]
+fn a_reload_reports_a_damaged_list_with_the_version_of_the_node() {
+    let network = ListNetwork::start(1, "");
+    network.publish_list("--key-file publisher.key", &[network.get_address(0)]);
+    let text = String::from_utf8(network.workspace.read_file("peers.toml")).unwrap();
+    let (prefix, _) = text.rsplit_once("signature = ").unwrap();
+    network.workspace.write_file("peers.toml", format!("{prefix}signature = \"{}\"", "0".repeat(128)));
+    let (process, node) = &network.nodes[0];
+    process.send_signal(Signal::HUP);
+    wait_until("the node warns", || fetch_status(node).to_string().contains("reload_failed").then_some(()));
 }

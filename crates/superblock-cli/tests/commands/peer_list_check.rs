@@ -7,7 +7,7 @@ use superblock_node::peer::submit_chain;
 use superblock_proof::Prover;
 use superblock_store::StoreView;
 use superblock_testkit::{chains::build_branch, port::ReservedPort};
-use superblock_wire::PeerAddress;
+use superblock_wire::{KeyPair, PeerAddress};
 use tokio::{io::copy_bidirectional, net::TcpListener, runtime::Runtime};
 
 use crate::{
@@ -95,7 +95,10 @@ fn check_names_the_fault_of_each_machine() {
         (start_hostile_node("garbage.key", "garbage --fault random-message"), "wrong_reply"),
         (unready, "unready"),
         (start_tcp_proxy(&runtime, &first), "dead"),
-        (format!("{}{}", "1".repeat(64), &start_tcp_proxy(&runtime, &first)[128..]), "dead"),
+        (
+            format!("{}{}", KeyPair::generate().public_key(), &start_tcp_proxy(&runtime, &first)[128..]),
+            "dead",
+        ),
         (second.replace(&second[64..128], &first[64..128]), "wrong_signing_key"),
         (first, "healthy"),
     ];

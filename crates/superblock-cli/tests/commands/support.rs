@@ -162,3 +162,8 @@ pub fn fetch_tip(node: &Value) -> Option<Value> {
     let status: Value = serde_json::from_slice(&fetch_body(node, "/v1/status")?).unwrap();
     (status["ready"] == true).then(|| status["tip"].clone())
 }
+
+/// Returns `/v1/status` of the running `node`.
+pub fn fetch_status(node: &Value) -> Value {
+    serde_json::from_slice(&fetch_body(node, "/v1/status").unwrap()).unwrap()
+}

@@ -18,7 +18,9 @@ use superblock_wire::{
     SigningKey, count_peers, read_bounded_file, write_atomically,
 };
 
-const FILE_NAME: &str = "peer-list.toml";
+/// The copies of the saved list in a data directory. A backup of `node.*` has the second, so that a restored
+/// node still refuses retired keys. Releases up to 0.4.0 read and write only the first.
+pub const PEER_LIST_FILE_NAMES: [&str; 2] = ["peer-list.toml", "node.peer-list"];
 
 /// The node keeps the list that it has.
 #[derive(Debug, thiserror::Error)]
@@ -45,7 +47,7 @@ struct StoreConfig {
     genesis_hash: Hash,
     /// The network file's key. A rotation in the current list supersedes it.
     publisher: SigningKey,
-    path: PathBuf,
+    paths: [PathBuf; 2],
 }
 
 /// A verified list with its responses.
@@ -90,8 +92,9 @@ impl PeerListStore {
         if self.get_configured_publisher() == network.publisher {
             return;
         }
-        let (genesis_hash, path) = (network.genesis_hash(), data_directory.join(FILE_NAME));
-        let config = network.publisher.map(|publisher| StoreConfig { genesis_hash, publisher, path });
+        let (genesis_hash, paths) =
+            (network.genesis_hash(), PEER_LIST_FILE_NAMES.map(|name| data_directory.join(name)));
+        let config = network.publisher.map(|publisher| StoreConfig { genesis_hash, publisher, paths });
         self.current.store(config.as_ref().and_then(load_list));
         self.config.store(config.map(Arc::new));
     }
@@ -127,7 +130,7 @@ impl PeerListStore {
     }
 
     /// Returns the list if it names its network.
-    pub(crate) fn get_named_bytes(&self) -> Option<Vec<u8>> {
+    pub fn get_named_bytes(&self) -> Option<Vec<u8>> {
         self.current.load().as_ref()?.named_bytes.clone()
     }
 
@@ -136,10 +139,10 @@ impl PeerListStore {
         self.verify_successor(&SignedPeerList::parse(bytes)?).map(drop)
     }
 
-    /// Returns the peers of `list` and its path, if it may replace the current list.
-    fn verify_successor(&self, list: &SignedPeerList) -> Result<(PeerList, PathBuf), AdoptListError> {
+    /// Returns the peers of `list` and its paths, if it may replace the current list.
+    fn verify_successor(&self, list: &SignedPeerList) -> Result<(PeerList, [PathBuf; 2]), AdoptListError> {
         let config = self.config.load_full().ok_or(AdoptListError::NoPublisher)?;
-        let StoreConfig { genesis_hash, publisher, path } = &*config;
+        let StoreConfig { genesis_hash, publisher, paths } = &*config;
         let current_keys =
             self.current.load().as_ref().map_or_else(Vec::new, |served| served.list.list_publishers());
         let is_first_named = current_keys.is_empty() && list.publisher().is_some();
@@ -153,32 +156,54 @@ impl PeerListStore {
         };
         let keys = list.list_publishers();
         if let Some(&key) = current_keys.iter().find(|key| !keys.contains(key)) {
-            return Err(AdoptListError::MissingRotation { key, path: path.clone() });
+            return Err(AdoptListError::MissingRotation { key, path: paths[0].clone() });
         }
-        Ok((verified, path.clone()))
+        Ok((verified, paths.clone()))
     }
 
     /// Saves and then serves the signed list in `bytes`, if it is newer. It waits for the disk.
     pub fn adopt_list(&self, bytes: Vec<u8>) -> Result<(), AdoptListError> {
         let list = SignedPeerList::parse(&bytes)?;
         let _guard = self.write_lock.lock();
-        let (PeerList { version, peers }, path) = self.verify_successor(&list)?;
-        // The signatures do not cover comments, which a node must not pass on.
-        write_atomically(&path, &list.to_toml(), FileAccess::Public)
-            .map_err(|cause| AdoptListError::Save { path, cause })?;
+        let (PeerList { version, peers }, paths) = self.verify_successor(&list)?;
+        save_list(&list, &paths)?;
         tracing::info!(version, peer_count = count_peers(&peers), "adopted a peer list");
         self.current.store(Some(ServedList::new(list, peers)));
         Ok(())
     }
 }
 
+/// Writes each of `paths` that has other contents. The second comes first, so that it is never the older one.
+fn save_list(list: &SignedPeerList, paths: &[PathBuf; 2]) -> Result<(), AdoptListError> {
+    // The signatures do not cover comments, which a node must not pass on.
+    let bytes = list.to_toml();
+    for path in paths.iter().rev() {
+        if !read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES).is_ok_and(|saved| saved == bytes) {
+            write_atomically(path, &bytes, FileAccess::Public)
+                .map_err(|cause| AdoptListError::Save { path: path.clone(), cause })?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the later of the saved copies, and writes it over the other.
 fn load_list(config: &StoreConfig) -> Option<Arc<ServedList>> {
-    let StoreConfig { genesis_hash, publisher, path } = config;
-    SignedPeerList::parse(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES).ok()?)
-        .and_then(|list| {
-            list.verify_any_format(genesis_hash, publisher)
-                .map(|verified| ServedList::new(list, verified.peers))
-        })
-        .inspect_err(|error| tracing::warn!(path = %path.display(), %error, "ignored the saved peer list"))
-        .ok()
+    let StoreConfig { genesis_hash, publisher, paths } = config;
+    let load_copy = |path: &PathBuf| {
+        SignedPeerList::parse(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES).ok()?)
+            .and_then(|list| {
+                list.verify_any_format(genesis_hash, publisher)
+                    .map(|verified| ServedList::new(list, verified.peers))
+            })
+            .inspect_err(
+                |error| tracing::warn!(path = %path.display(), %error, "ignored the saved peer list"),
+            )
+            .ok()
+    };
+    let copies = paths.iter().filter_map(load_copy);
+    let served = copies.max_by_key(|served| (served.list.list_publishers().len(), served.list.version()))?;
+    if let Err(error) = save_list(&served.list, paths) {
+        tracing::warn!(%error, "a copy of the peer list is outdated");
+    }
+    Some(served)
 }

@@ -1,14 +1,19 @@
 //! Selects the node's key, and announces every change of it.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, bail};
 use superblock_node::{NodeHandle, Problem};
 use superblock_wire::{FileAccess, KeyPair, PublicKey, TextFile, write_atomically};
 
-const DEFAULT_KEY_FILE_NAME: &str = "node.key";
+pub const DEFAULT_KEY_FILE_NAME: &str = "node.key";
 /// Holds the public key that last used a data directory.
-const IDENTITY_FILE_NAME: &str = "node.identity";
+pub const IDENTITY_FILE_NAME: &str = "node.identity";
+/// Holds the path of that key's file, which is relative only for the default one. Releases up to 0.4.0 do not write it.
+pub const KEY_PATH_FILE_NAME: &str = "node.key-path";
 
 /// The key of this run, and what the data directory says about earlier runs.
 pub struct Identity {
@@ -16,6 +21,8 @@ pub struct Identity {
     /// Where a generated key must be saved.
     new_key_path: Option<PathBuf>,
     identity_path: PathBuf,
+    /// The contents of [`KEY_PATH_FILE_NAME`].
+    key_path_line: String,
     previous_key: Option<PublicKey>,
     has_chain: bool,
 }
@@ -27,6 +34,11 @@ impl Identity {
         let identity_path = data_directory.join(IDENTITY_FILE_NAME);
         let previous_key = identity_path.exists().then(|| read_public_key(&identity_path)).transpose()?;
         let default_path = data_directory.join(DEFAULT_KEY_FILE_NAME);
+        let external_path =
+            key_file.map(|path| fs::canonicalize(path).unwrap_or_else(|_| Path::new("/").join(path)));
+        let external_path =
+            external_path.filter(|path| fs::canonicalize(&default_path).ok().as_ref() != Some(path));
+        let key_path_line = format!("{}\n", external_path.unwrap_or(DEFAULT_KEY_FILE_NAME.into()).display());
         let (key_pair, new_key_path) = match (key_file, previous_key) {
             (Some(path), _) => (KeyPair::load(path)?, None),
             _ if default_path.symlink_metadata().is_ok() => (KeyPair::load(&default_path)?, None),
@@ -38,7 +50,7 @@ impl Identity {
             ),
         };
         let has_chain = data_directory.join(superblock_store::LOG_FILE_NAME).exists();
-        Ok(Self { key_pair, new_key_path, identity_path, previous_key, has_chain })
+        Ok(Self { key_pair, new_key_path, identity_path, key_path_line, previous_key, has_chain })
     }
 
     /// Writes the files once `node` has durably created and locked its data directory.
@@ -57,15 +69,21 @@ impl Identity {
             let message = format!("the node's key changed from {previous_key} to {key}");
             node.problems().report_problem(Problem::IdentityChanged, message);
         }
-        if self.previous_key != Some(key) {
-            write_atomically(&self.identity_path, format!("{key}\n").as_bytes(), FileAccess::Public)
-                .with_context(|| format!("cannot write {}", self.identity_path.display()))?;
+        let key_path_file = self.identity_path.with_file_name(KEY_PATH_FILE_NAME);
+        for (path, line) in
+            [(&self.identity_path, &format!("{key}\n")), (&key_path_file, &self.key_path_line)]
+        {
+            if !fs::read(path).is_ok_and(|bytes| bytes == line.as_bytes()) {
+                write_atomically(path, line.as_bytes(), FileAccess::Public)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
         }
         Ok(())
     }
 }
 
-fn read_public_key(path: &Path) -> anyhow::Result<PublicKey> {
+/// Reads the file [`IDENTITY_FILE_NAME`] at `path`.
+pub fn read_public_key(path: &Path) -> anyhow::Result<PublicKey> {
     let file = TextFile::read(path)?;
     Ok(file.get_trimmed_text().parse().map_err(|cause| file.create_error(0..0, cause))?)
 }

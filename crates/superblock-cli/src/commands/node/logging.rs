@@ -16,7 +16,10 @@ use tracing::Level;
 use tracing_subscriber::{EnvFilter, Layer, Registry, filter::Targets, prelude::*, reload};
 
 use super::log_queue::LogQueue;
-use crate::output::{Output, read_log_filter};
+use crate::{
+    output::{Output, read_log_filter},
+    output_files::check_output_path,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The duration of one write that counts as a blocked log.
@@ -101,6 +104,7 @@ impl NodeLogging {
     }
 
     pub fn open_event_log(&self, path: &Path) -> anyhow::Result<()> {
+        check_output_path("--event-log", path)?;
         let file = File::options().create(true).append(true).open(path);
         let file = file.with_context(|| format!("cannot open the event log {}", path.display()))?;
         self.event_log.file.get_or_init(|| file);

@@ -8,7 +8,6 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use superblock_chain::Hash;
 use superblock_wire::{
     FileAccess, KeyPair, KeyRotation, MAXIMUM_LIST_VERSION, NetworkFile, PeerAddress, PeerList,
     PeerListError, SignedPeerList, SigningKey, TextFile, count_peers, write_atomically,
@@ -106,7 +105,7 @@ fn select_version(
 
 /// Returns the rotations of `replaced`, and one from `previous_key_pair` unless they lead to `key` already.
 fn build_rotations(
-    genesis_hash: &Hash,
+    network: &NetworkFile,
     replaced: Option<&SignedPeerList>,
     previous_key_pair: Option<&KeyPair>,
     key: SigningKey,
@@ -119,7 +118,12 @@ fn build_rotations(
         previous_key_pair.filter(|key_pair| !retired_keys.contains(&key_pair.signing_key()));
     if let Some(key_pair) = retiring_key_pair {
         ensure!(key_pair.signing_key() != key, "--previous-key-file and --key-file hold the same key");
-        rotations.push(KeyRotation::sign(genesis_hash, key_pair, &key));
+        ensure!(
+            network.publisher != Some(key),
+            "the network file's publisher is --key-file already, so the rotation would retire --previous-key-file for \
+             ever; the two may be swapped. If they are right, give a --network that names the previous key"
+        );
+        rotations.push(KeyRotation::sign(&network.genesis_hash(), key_pair, &key));
     }
     // A rotation can be added afterwards to a list that has none.
     let is_first_key = last_key == Some(key) && retired_keys.is_empty();
@@ -149,7 +153,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let genesis_hash = network.genesis_hash();
     let version =
         select_version(arguments.version, replaced.as_ref().map_or(0, SignedPeerList::version), &network)?;
-    let rotations = build_rotations(&genesis_hash, replaced.as_ref(), previous_key_pair.as_ref(), key)?;
+    let rotations = build_rotations(&network, replaced.as_ref(), previous_key_pair.as_ref(), key)?;
     let bytes = PeerList { version, peers: complete_peers(&arguments.peers, &network.peers)? }
         .sign_with_rotations(genesis_hash, &key_pair, rotations, unnamed_key_pair)?
         .to_toml();

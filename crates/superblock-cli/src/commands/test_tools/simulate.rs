@@ -2,7 +2,6 @@
 
 use std::{
     fmt::Display,
-    fs,
     panic::resume_unwind,
     path::{Path, PathBuf},
     thread,
@@ -33,7 +32,10 @@ use superblock_simulator::{
 };
 use tracing::info;
 
-use crate::output::{ExitStatus, Output};
+use crate::{
+    output::{ExitStatus, Output},
+    output_files::write_svg,
+};
 
 /// The limit on every count, far above any run that finishes.
 const COUNT_LIMIT: u64 = 1_000_000_000;
@@ -236,7 +238,7 @@ fn parse_phase(text: &str) -> anyhow::Result<(u32, u32)> {
 
 fn write_plot(path: Option<&Path>, draw_plot: impl FnOnce() -> anyhow::Result<String>) -> anyhow::Result<()> {
     let Some(path) = path else { return Ok(()) };
-    fs::write(path, draw_plot()?).with_context(|| format!("cannot write the plot to {}", path.display()))
+    write_svg("--plot", path, &draw_plot()?)
 }
 
 fn start_progress(progress: &ProgressBar, length: u64) -> &ProgressBar {

@@ -1,0 +1,118 @@
+//! Backups that cannot be restored, and what a restored node remembers.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::{
+    list_network::ListNetwork,
+    support::{Workspace, fetch_status, fetch_tip, wait_until},
+};
+
+const VERIFY_COMMAND: &str = "verify-store --data-directory backup";
+
+/// Copies the files of `data-0` that the manuals of releases 0.3.0 and 0.4.0 name.
+fn create_backup(workspace: &Workspace) {
+    let _ = fs::remove_dir_all(workspace.get_path("backup"));
+    fs::create_dir(workspace.get_path("backup")).unwrap();
+    let entries = fs::read_dir(workspace.get_path("data-0")).unwrap();
+    for name in entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()) {
+        if name == "chain.log" || name.ends_with(".segment") || name.starts_with("node.") {
+            workspace.write_file(&format!("backup/{name}"), workspace.read_file(&format!("data-0/{name}")));
+        }
+    }
+}
+
+#[track_caller]
+fn assert_defect(workspace: &Workspace, flags: &str, expected_file_name: &str, expected_cause: &str) {
+    let report = workspace.run_json(&format!("{VERIFY_COMMAND} {flags}"), 1);
+    assert_eq!([&report["status"], &report["defects"][0]["file_name"]], ["corrupt", expected_file_name]);
+    assert!(report["defects"][0]["cause"].as_str().unwrap().contains(expected_cause), "{report}");
+}
+
+#[test]
+fn a_backup_with_a_missing_empty_or_wrong_key_has_a_defect() {
+    let network = ListNetwork::start(1, "");
+    let workspace = &network.workspace;
+    create_backup(workspace);
+    workspace.run_command(VERIFY_COMMAND, 0);
+    workspace.write_file("backup/node.key", workspace.read_file("publisher.key"));
+    assert_defect(workspace, "", "node.key", &network.get_address(0)[..64]);
+    workspace.write_file("backup/node.key", "");
+    assert_defect(workspace, "", "node.key", "64 hexadecimal digits");
+    fs::remove_file(workspace.get_path("backup/node.key")).unwrap();
+    assert_defect(workspace, "", "node.key", "cannot read");
+    workspace.run_command(&format!("{VERIFY_COMMAND} --key-file data-0/node.key"), 0);
+    create_backup(workspace);
+    workspace.write_file("backup/node.identity", "");
+    assert_defect(workspace, "", "node.identity", "64 hexadecimal digits");
+}
+
+#[test]
+fn a_key_outside_the_data_directory_is_named_or_checked() {
+    let mut network = ListNetwork::start(1, "");
+    network.workspace.run_command("key generate external.key", 0);
+    network.restart_node(0, "--key-file external.key");
+    let workspace = &network.workspace;
+    create_backup(workspace);
+    let stdout = workspace.run_command(VERIFY_COMMAND, 0).stdout;
+    assert!(stdout.contains("does not hold the node's key") && stdout.contains("external.key"), "{stdout}");
+    workspace.run_command(&format!("{VERIFY_COMMAND} --key-file external.key"), 0);
+    assert_defect(workspace, "--key-file publisher.key", "publisher.key", &network.get_address(0)[..64]);
+}
+
+#[test]
+fn a_backup_with_a_truncated_or_damaged_log_has_a_defect() {
+    let mut network = ListNetwork::start(1, "--mine --mining-interval 10ms");
+    wait_until("the node has mined", || {
+        fetch_tip(&network.nodes[0].1)?["height"].as_u64().filter(|height| *height > 4010)
+    });
+    assert!(network.nodes[0].0.stop_with_signal(Signal::TERM).success());
+    let workspace = &network.workspace;
+    create_backup(workspace);
+    workspace.run_command(VERIFY_COMMAND, 0);
+    let mut bytes = workspace.read_file("backup/chain.log");
+    let last_copy_offset = bytes.windows(4).rposition(|window| window == b"SBLG").unwrap();
+    for length in [bytes.len() - 1, last_copy_offset, last_copy_offset - 1] {
+        workspace.write_file("backup/chain.log", &bytes[..length]);
+        assert_defect(workspace, "", "chain.log", "truncated");
+    }
+    bytes[30] ^= 1;
+    workspace.write_file("backup/chain.log", bytes);
+    assert_defect(workspace, "", "chain.log", "damaged");
+}
+
+#[test]
+fn a_restored_node_keeps_the_rotation_of_the_publisher() {
+    let mut network = ListNetwork::start(1, "");
+    let peers = [network.get_address(0)];
+    network.workspace.run_command("key generate next.key", 0);
+    let version = network.publish_list("--key-file next.key --previous-key-file publisher.key", &peers);
+    // The second backup is of a directory whose list an earlier release has saved.
+    for is_upgraded in [false, true] {
+        if is_upgraded {
+            fs::rename(
+                network.workspace.get_path("peers.toml"),
+                network.workspace.get_path("data-0/peer-list.toml"),
+            )
+            .unwrap();
+            fs::remove_file(network.workspace.get_path("data-0/node.peer-list")).unwrap();
+            network.restart_node(0, "");
+        }
+        create_backup(&network.workspace);
+        network.workspace.run_command(VERIFY_COMMAND, 0);
+        let command = "node --network network.toml --data-directory backup --listen 127.0.0.1:0";
+        network.workspace.run_command(
+            &format!("peer-list sign --network network.toml --key-file publisher.key --output retired.toml --peer {}", peers[0]),
+            0,
+        );
+        let (process, node) = network.workspace.start_server(&format!("{command} --http 127.0.0.1:0"));
+        let status = fetch_status(&node);
+        assert_eq!(status["peer_list_version"], version);
+        drop(process);
+        network.workspace.assert_error(&format!("{command} --peer-list retired.toml"), &["not signed by"]);
+    }
+    let bytes = network.workspace.read_file("backup/node.peer-list");
+    network.workspace.write_file("backup/node.peer-list", &bytes[..bytes.len() / 2]);
+    assert_defect(&network.workspace, "", "node.peer-list", "peer list");
+}

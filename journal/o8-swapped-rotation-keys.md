@@ -1,0 +1,13 @@
+# O8: swapped key files retired the new key
+
+Found by a model that tested the operator's tools and wrote none of them.
+
+**Symptom.** A first rotation with `--key-file` and `--previous-key-file` swapped was signed and adopted. Case: `swapped_rotation_keys`.
+
+**Cause.** `sign` allows a rotation to be added to a list that has none, and did not see that this one led to the network file's own publisher.
+
+**Fix.** It refuses a new rotation to that key. Later lists that keep an existing rotation are signed as before.
+
+**Test.** `swapped_key_files_in_a_first_rotation_are_refused`.
+
+**Cost.** A rotation that is added late needs a network file with the previous key.
