@@ -1,13 +1,21 @@
-# O1: a replica ignores its seed (open)
+# O1: a replica ignored its seed
 
 Found by a model that tested the node and wrote none of it.
 
-**Symptom.** It is ready on a stale chain. Case: `replica_seed_ignored`.
+**Symptom.** A replica whose only seed had its key was ready on a stale chain, and 8 of 20 wallets verified that tip. Case: `replica_seed_ignored`.
 
-**Cause.** The address book skips every seed with the node's key.
+**Cause.** The address book took every seed with the node's key for the node itself, and a node without seeds is ready alone.
 
-**Fix.** None yet. One attempt dialed such seeds, and recognized the node itself by a random marker. It passed the case, but a single node that cannot reach its own listed address never became ready, which broke the released fixtures. It was undone.
+**Fix.** If all seeds have the node's key, it dials them. A seed is the node itself if no replica answers there, and it resolves to the listening socket, the
+advertised one, or one that returned the process's random marker. Such a seed is dialed again every 30 s, because a name or a load balancer can lead
+to several machines. A node that has other seeds is unchanged: it already needs a peer's confirmation.
 
-**Test.** `replica_catches_up_with_a_seed_that_has_its_key`, an expected failure.
+**Failed attempt.** The first fix dialed such seeds on every node. It was undone because a single node that could not reach its own listed address never became ready.
+Without `advertise` that is unavoidable: the node has the same files, settings and dial results as a restored backup that is cut off from its primary.
 
-**Cost.** Not measured.
+**Tests.** `replica_catches_up_with_a_seed_that_has_its_key` and `unreachable_seed_with_the_own_key_prevents_readiness_unless_it_is_advertised` failed before the fix.
+`node_whose_only_seed_is_its_own_host_name_is_ready_without_peers` and `name_of_two_machines_is_local_only_while_the_replica_does_not_answer` test the marker.
+The tests of released files move a node off its listed port, so they now pass `--advertise`.
+
+**Cost.** A single node that can neither reach its listed address nor advertises it reports `no_peers`, and logs the remedy. With `advertise`, if its packets to that address are dropped,
+it is ready after the dial's timeout of 5 s. Two replicas that have no other seed need each other, like any network of two nodes.

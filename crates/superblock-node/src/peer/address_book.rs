@@ -59,10 +59,10 @@ impl AddressBook {
         book
     }
 
-    /// Forgets the previous seeds. `seeds` may include this node, which is skipped.
+    /// Forgets the previous seeds.
     pub fn replace_seeds(&mut self, seeds: &[PeerAddress]) {
         self.entries.retain(|_, entry| entry.source.is_some());
-        for seed in seeds.iter().filter(|seed| seed.key != self.own_key) {
+        for seed in seeds {
             self.entries
                 .insert(seed.clone(), Entry { source: None, failure_count: 0, last_failure_time: None });
         }
@@ -131,6 +131,11 @@ impl AddressBook {
             })
             .choose(&mut rand::rng())
             .map(|(address, _)| address.clone())
+    }
+
+    /// Starts the backoff of `address` at `time`.
+    pub fn postpone_dial(&mut self, address: &PeerAddress, time: Instant) {
+        self.entries.entry(address.clone()).and_modify(|entry| entry.last_failure_time = Some(time));
     }
 
     /// Records the end of a connection or of an attempt. `was_stable` resets the backoff. Returns the

@@ -8,7 +8,7 @@ use std::{
 
 use superblock_chain::Hash;
 use superblock_wire::{
-    PeerAddress, Request, decode, dial, encode,
+    PeerAddress, PublicKey, Request, decode, dial, encode,
     transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
 };
 use tokio::net::TcpStream;
@@ -47,12 +47,27 @@ impl Link {
         source_ip: Option<IpAddr>,
         genesis_hash: &Hash,
     ) -> Result<(Self, SocketAddr), TransportError> {
-        let stream = connect_from(source_ip, address).await?;
+        Self::connect_sockets(
+            &resolve_targets(source_ip, address).await?,
+            &address.key,
+            source_ip,
+            genesis_hash,
+        )
+        .await
+    }
+
+    /// Connects to the node with `key` at the first of `targets` that accepts.
+    pub(super) async fn connect_sockets(
+        targets: &[SocketAddr],
+        key: &PublicKey,
+        source_ip: Option<IpAddr>,
+        genesis_hash: &Hash,
+    ) -> Result<(Self, SocketAddr), TransportError> {
+        let stream = connect_tcp(source_ip, targets).await?;
         let socket_address = stream.peer_addr()?;
         let request = encode(&Request::JoinPeerNetwork);
         let (connection, _) =
-            transport::connect(stream, genesis_hash, &address.key, &request, 0, ByteCounter::default())
-                .await?;
+            transport::connect(stream, genesis_hash, key, &request, 0, ByteCounter::default()).await?;
         Ok((connection.into(), socket_address))
     }
 
@@ -68,8 +83,20 @@ impl Link {
 
 /// Connects to an IP address of `address` that is in the family of `source_ip`.
 pub(crate) async fn connect_from(source_ip: Option<IpAddr>, address: &PeerAddress) -> io::Result<TcpStream> {
-    let Some(source_ip) = source_ip else { return address.connect_tcp().await };
+    connect_tcp(source_ip, &resolve_targets(source_ip, address).await?).await
+}
+
+async fn connect_tcp(source_ip: Option<IpAddr>, targets: &[SocketAddr]) -> io::Result<TcpStream> {
+    dial::connect_first(targets, |socket| source_ip.map_or(Ok(()), |ip| socket.bind((ip, 0).into()))).await
+}
+
+/// Returns the sockets of `address` that are in the family of `source_ip`.
+pub(super) async fn resolve_targets(
+    source_ip: Option<IpAddr>,
+    address: &PeerAddress,
+) -> io::Result<Vec<SocketAddr>> {
     let mut targets = dial::resolve_host(&dial::get_system_resolver(), &address.host, address.port).await?;
+    let Some(source_ip) = source_ip else { return Ok(targets) };
     targets.retain(|target| target.is_ipv4() == source_ip.is_ipv4());
     if targets.is_empty() {
         return Err(io::Error::other(format!(
@@ -77,7 +104,7 @@ pub(crate) async fn connect_from(source_ip: Option<IpAddr>, address: &PeerAddres
             address.host
         )));
     }
-    dial::connect_first(&targets, |socket| socket.bind((source_ip, 0).into())).await
+    Ok(targets)
 }
 
 impl LinkReader {

@@ -5,6 +5,7 @@ mod connection;
 mod error;
 pub mod link;
 mod network;
+mod own_key_seeds;
 pub mod protocol;
 mod relay;
 mod responder;

@@ -7,7 +7,10 @@ use std::{
 };
 
 use superblock_chain::ChainView;
-use superblock_wire::{PeerAddress, transport::Connection};
+use superblock_wire::{
+    PeerAddress,
+    transport::{Connection, TransportError},
+};
 use tokio::{
     sync::{mpsc, watch},
     task::{AbortHandle, JoinError, JoinSet},
@@ -17,8 +20,11 @@ use tokio::{
 use super::{
     LocalFeeds, Peer, PeerError,
     address_book::{AddressBook, select_largest_group},
-    link::Link,
-    protocol::{Announcement, GossipAddress, Hello, PeerRequest, PeerResponse, SyncStatus},
+    link::{Link, resolve_targets},
+    own_key_seeds::{LOCAL_SEED_DIAL_INTERVAL, OwnKeySeeds},
+    protocol::{
+        Announcement, GossipAddress, Hello, MAXIMUM_ADDRESS_COUNT, PeerRequest, PeerResponse, SyncStatus,
+    },
     relay::TransactionRelay,
     responder::respond_from_node,
     selection::PeerSelector,
@@ -66,6 +72,7 @@ pub(crate) struct PeerNetwork {
     advertised_address: Option<GossipAddress>,
     selector: PeerSelector,
     seeds: watch::Receiver<Vec<PeerAddress>>,
+    own_key_seeds: Arc<OwnKeySeeds>,
     monitor: ReadinessMonitor,
     relay: Arc<TransactionRelay>,
     announcement: watch::Sender<Announcement>,
@@ -86,6 +93,7 @@ impl PeerNetwork {
             advertised_address: config.is_discovery_enabled.then_some(GossipAddress { key, socket_address }),
             selector: PeerSelector::new(config, AddressBook::new(key, &[]), Instant::now()),
             seeds: context.chain.handle.subscribe_seeds(),
+            own_key_seeds: Arc::new(OwnKeySeeds::new(key, listen_address, socket_address)),
             monitor: ReadinessMonitor::new(context.clone(), config),
             announcement: watch::Sender::new(Announcement::from_genesis(&node_config.network.consensus)),
             relay: Arc::default(),
@@ -135,9 +143,15 @@ impl PeerNetwork {
         let is_seed =
             |book: &AddressBook, peer: &Peer| peer.address.as_ref().is_some_and(|seed| book.is_seed(seed));
         let old_seeds = Vec::from_iter(peers.iter().filter(|peer| is_seed(book, peer)));
-        book.replace_seeds(&self.seeds.borrow_and_update());
+        book.replace_seeds(&self.own_key_seeds.select_seeds(&self.seeds.borrow_and_update()));
         old_seeds.iter().filter(|peer| !is_seed(book, peer)).for_each(|peer| peer.close(PeerError::Evicted));
-        self.context.chain.handle.lock_seed_reports().replace_seeds(book.list_seeds().map(|seed| seed.key));
+        self.publish_seed_keys();
+    }
+
+    /// Makes the readiness depend on the seeds that may be other machines.
+    fn publish_seed_keys(&self) {
+        let seeds = self.selector.book.list_seeds().filter(|seed| !self.own_key_seeds.is_local(seed));
+        self.context.chain.handle.lock_seed_reports().replace_seeds(seeds.map(|seed| seed.key));
     }
 
     /// Decides the readiness, publishes it to clients and announces it with the tip.
@@ -158,8 +172,14 @@ impl PeerNetwork {
     fn open_outbound(&mut self, address: PeerAddress) {
         let genesis_hash = self.context.chain.store.view().consensus().genesis().hash;
         let (endpoint, source_ip) = (Endpoint::Outbound(address.clone()), self.config.source_ip);
-        self.spawn_opening(endpoint, Vec::new(), async move {
-            Ok(Link::connect(&address, source_ip, &genesis_hash).await?)
+        let own_key_seeds = (address.key == self.own_key_seeds.key).then(|| self.own_key_seeds.clone());
+        let addresses = Vec::from_iter(own_key_seeds.as_ref().map(|seeds| seeds.marker));
+        self.spawn_opening(endpoint, addresses, async move {
+            let mut targets = resolve_targets(source_ip, &address).await.map_err(TransportError::from)?;
+            if let Some(seeds) = own_key_seeds {
+                targets = seeds.select_targets(&address, targets);
+            }
+            Ok(Link::connect_sockets(&targets, &address.key, source_ip, &genesis_hash).await?)
         });
     }
 
@@ -169,10 +189,14 @@ impl PeerNetwork {
         if !self.selector.accepts_inbound(ip_address, Instant::now()) {
             return;
         }
-        let addresses = match self.config.is_discovery_enabled {
+        let mut addresses = match self.config.is_discovery_enabled {
             true => self.selector.book.sample_addresses(ip_address),
             false => Vec::new(),
         };
+        if self.selector.dials.keys().any(|address| address.key == self.own_key_seeds.key) {
+            addresses.truncate(MAXIMUM_ADDRESS_COUNT - 1);
+            addresses.push(self.own_key_seeds.marker);
+        }
         let link = async move { Ok((connection.into(), socket_address)) };
         let opening = self.spawn_opening(Endpoint::Inbound(socket_address), addresses, link);
         self.inbound_openings.retain(|(_, opening)| !opening.is_finished());
@@ -207,8 +231,21 @@ impl PeerNetwork {
             ConnectionEvent::Opened(endpoint, result) => {
                 if let Endpoint::Outbound(address) = &endpoint {
                     self.selector.dials.remove(address);
+                    if address.key == self.own_key_seeds.key {
+                        let answer =
+                            result.as_ref().ok().map(|opened| (opened.socket_address, &opened.hello));
+                        self.own_key_seeds.record_dial(address, answer);
+                        self.publish_seed_keys();
+                    }
+                    if self.own_key_seeds.is_local(address) {
+                        return self
+                            .selector
+                            .book
+                            .postpone_dial(address, Instant::now() + LOCAL_SEED_DIAL_INTERVAL);
+                    }
                 }
                 match result {
+                    Ok(opened) if self.own_key_seeds.has_marker(&opened.hello) => {}
                     Ok(opened) => self.start_session(endpoint, *opened),
                     Err(error) => self.record_failure(&endpoint, &error, Duration::ZERO),
                 }
@@ -239,7 +276,9 @@ impl PeerNetwork {
                 self.context.chain.handle.record_failed_dial(address, error);
             }
             if self.selector.book.is_seed(address) && failure_count >= 4 && failure_count.is_power_of_two() {
-                tracing::warn!(peer = name, failure_count, %error, "cannot stay connected to a seed");
+                let advice = (address.key == self.own_key_seeds.key)
+                    .then_some("it has this node's key; if it is this node, set `advertise` to its address");
+                tracing::warn!(peer = name, failure_count, %error, advice, "cannot stay connected to a seed");
             }
         }
         if let PeerError::Violation(violation) = error {

@@ -151,31 +151,6 @@ async fn slow_catch_up_downloads_each_body_about_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "O1: the replica is ready on a stale chain")]
-async fn replica_catches_up_with_a_seed_that_has_its_key() {
-    let old_chain = create_chain(100, 100);
-    let chain = extend_chain(&old_chain, 100);
-    let primary = TestNode::start(&chain, &[]).await;
-    let setup = NodeSetup::new(&old_chain, &[primary.address()])
-        .change_config(|config| config.key_pair = primary.setup.config.key_pair.clone());
-    assert_eq!(
-        setup.start().await.wait_for_ready_tip().await,
-        get_tip(&chain),
-        "O1: the replica is ready on a stale chain"
-    );
-}
-
-#[tokio::test]
-async fn node_whose_only_seed_is_its_own_host_name_is_ready_without_peers() {
-    let node = TestNode::start(&create_chain(100, 0), &[]).await;
-    let alias = node.address().to_string().replace("127.0.0.1", "localhost").parse().unwrap();
-    node.node.handle().replace_seeds(vec![alias]);
-    sleep(Duration::from_millis(500)).await;
-    wait_until("the node is ready alone", || node.is_ready() && node.node.handle().list_peers().is_empty())
-        .await;
-}
-
-#[tokio::test]
 async fn miner_does_not_mine_on_an_expired_lease() {
     let miner = Some(MinerConfig { block_interval: Some(Duration::from_millis(20)) });
     let node =

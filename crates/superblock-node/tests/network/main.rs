@@ -9,5 +9,6 @@ mod hostile_seeds;
 mod network;
 mod pool;
 mod readiness;
+mod replicas;
 mod scripted_peer;
 mod storage;
