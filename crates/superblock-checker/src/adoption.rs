@@ -56,6 +56,9 @@ pub struct Adoption<'a> {
     pub suffix_length: u64,
     /// Every peer that was asked, or that the draw had to ask.
     pub peers: &'a [AskedPeer],
+    /// The client's `supporter_count`. With `None`, the default, nothing excuses an overruled claim, a skipped peer
+    /// or an unheard machine.
+    pub supporter_count: Option<usize>,
     /// The remembered peers that the draw skipped and that were never asked.
     pub skipped_peer_count: usize,
     /// The least time between a peer's first claim and its stall: [`ROUND_TIMEOUT`], less the error
@@ -90,10 +93,13 @@ pub struct Support {
 }
 
 impl Support {
-    /// Returns whether there are 12 supporters and three fifths of the sample, or `None` if that
-    /// depends on unknown ancestry.
-    pub fn has_quorum(&self) -> Option<bool> {
-        let is_quorum = |count| count >= MINIMUM_SUPPORTER_COUNT && 5 * count >= 3 * self.sample_size;
+    /// Returns whether there are `required_count` supporters, at least 12, and three fifths of the sample, or `None`
+    /// if that depends on unknown ancestry. Without a `required_count` there is no quorum.
+    pub fn has_quorum(&self, required_count: Option<usize>) -> Option<bool> {
+        let is_quorum = |count| {
+            required_count.is_some_and(|required| count >= required.max(MINIMUM_SUPPORTER_COUNT))
+                && 5 * count >= 3 * self.sample_size
+        };
         let has_quorum = is_quorum(self.supporter_count);
         (has_quorum == is_quorum(self.supporter_count - self.uncertain_count)).then_some(has_quorum)
     }
@@ -106,6 +112,8 @@ pub struct AdoptionCheck {
     pub heavier_tips: Vec<HeavierTip>,
     /// Whether an honest tip has more work, and may or may not extend the adopted tip by at most k blocks.
     pub has_unknown_ancestry: bool,
+    /// [`Adoption::supporter_count`].
+    pub required_count: Option<usize>,
     /// The fresh support, if a claim of a heavier honest tip arrived.
     pub overruling_support: Option<Support>,
     /// The support of any age, if the draw skipped a peer.
@@ -122,29 +130,30 @@ impl AdoptionCheck {
     /// Returns whether the adopted tip had the quorum to overrule each heavier honest claim that arrived.
     pub fn keeps_second_promise(&self) -> Option<bool> {
         match self.overruling_support {
-            Some(support) => support.has_quorum(),
+            Some(support) => support.has_quorum(self.required_count),
             None => (!self.has_unknown_ancestry).then_some(true),
         }
     }
 
     /// Returns whether the adopted tip had the quorum that a sync needs after it has skipped a peer.
     pub fn keeps_skipping_rule(&self) -> Option<bool> {
-        self.skipping_support.map_or(Some(true), |support| support.has_quorum())
+        self.skipping_support.map_or(Some(true), |support| support.has_quorum(self.required_count))
     }
 }
 
 impl Adoption<'_> {
     /// Compares the adopted tip with every honest peer, and counts its support where it needs any.
     pub fn check_promises(&self) -> AdoptionCheck {
-        let mut adoption_check = AdoptionCheck::default();
+        let mut adoption_check =
+            AdoptionCheck { required_count: self.supporter_count, ..AdoptionCheck::default() };
         let (mut overruled_tips, mut stall_time) = (Vec::new(), None);
         for (peer_index, peer) in self.peers.iter().enumerate().filter(|(_, peer)| peer.is_honest) {
-            // One machine answers for the others only if its chain contains the adopted tip. That tip could be
-            // a short fork from the claim of a machine that is behind it.
-            let is_answered = peer
-                .claims
-                .iter()
-                .any(|claim| claim.tip.height >= self.tip.height && self.is_supporting(claim) == Some(true));
+            // With a quorum, one machine answers for the others if its chain contains the adopted tip. That tip
+            // could be a short fork from the claim of a machine that is behind it.
+            let is_answered = self.supporter_count.is_some()
+                && peer.claims.iter().any(|claim| {
+                    claim.tip.height >= self.tip.height && self.is_supporting(claim) == Some(true)
+                });
             let unheard_tips = peer.unheard_tips.iter().filter(|_| peer.is_timely && !is_answered);
             let tips = peer.claims.iter().map(|claim| (claim.tip, true));
             let mut heavier_tips = Vec::new();

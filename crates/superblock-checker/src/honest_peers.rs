@@ -66,6 +66,7 @@ impl SyncChecker<'_> {
             tip: *tip,
             suffix_length: load.k,
             peers: &peers,
+            supporter_count: sync.supporter_count,
             // The clients of a load remember no peers.
             skipped_peer_count: 0,
             minimum_stall_delay: ROUND_TIMEOUT - TIMER_TOLERANCE,
@@ -95,7 +96,8 @@ impl SyncChecker<'_> {
                 let Support { supporter_count, sample_size, .. } =
                     adoption_check.overruling_support.unwrap_or_default();
                 let adoption = arrived_tips().next().map(describe_tip).unwrap_or_default();
-                format!("{adoption}; only {supporter_count} of {sample_size} peers gave fresh support")
+                let required = sync.supporter_count.map_or("never".to_owned(), |count| count.to_string());
+                format!("{adoption}; {supporter_count} of {sample_size} peers gave fresh support, and supporter_count is {required}")
             },
         );
         sync_check.lighter_adoption = adoption_check.overruling_support.map(|support| LighterAdoption {

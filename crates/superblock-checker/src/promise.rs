@@ -21,7 +21,7 @@ pub enum Promise {
     /// No client adopts less work than its stored chain's or that of an honest peer that exceeded no
     /// timeout, and no node less than its own. An ancestor of the peer's tip at most k deep is allowed.
     NoLighterTip,
-    /// Once an honest claim has arrived, a lighter fork needs 12 supporters and three fifths of the sample.
+    /// Once an honest claim has arrived, no lighter fork wins, except with the quorum of a client's `supporter_count`.
     LighterForkNeedsSupport,
     /// An adopted tip has its one complete, valid proof, a peer claimed it, and a ready peer has its stable tip.
     VerifiedProof,

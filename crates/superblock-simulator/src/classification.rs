@@ -19,9 +19,9 @@ pub enum Classification {
     /// The client adopted a fully mined hostile chain, which is lighter than no honest claim.
     HeavierFork,
     /// The tip is lighter than the claim of an honest peer that then stopped answering, and has the support
-    /// that the second promise demands.
+    /// that the client's `supporter_count` demands.
     OverruledClaim,
-    /// A ready machine of an honest peer has the tip, and answered for a timely one with a heavier chain.
+    /// With a `supporter_count`, a ready machine of an honest peer has the tip, and answered for a timely one with a heavier chain.
     LaggingReplica,
     /// The tip is hostile, and no honest peer with a heavier chain was timely or was heard.
     UnopposedTip,
@@ -125,6 +125,7 @@ impl SyncPlan {
             tip: adopted.get_credited_tip(),
             suffix_length: self.setup.consensus.suffix_length(),
             peers: &[],
+            supporter_count: self.setup.get_supporter_count(),
             skipped_peer_count: self.count_skipped_peers(record),
             minimum_stall_delay: ROUND_TIMEOUT,
             is_ancestor: &|block, tip| {

@@ -105,9 +105,11 @@ impl SyncPlan {
 
     /// Returns the peers that were asked, and the first eight that the draw could not skip.
     pub(super) fn list_awaited_peers(&self, record: &SyncRecord) -> Vec<usize> {
-        let mut peers = Vec::new();
+        let (mut peers, may_skip) = (Vec::new(), self.setup.get_supporter_count().is_some());
         for (index, (peer, traffic)) in self.setup.peers.iter().zip(&record.peers).enumerate() {
-            if traffic.asked_time.is_some() || (!peer.is_remembered && peers.len() < FIRST_PEER_COUNT) {
+            if traffic.asked_time.is_some()
+                || (!(may_skip && peer.is_remembered) && peers.len() < FIRST_PEER_COUNT)
+            {
                 peers.push(index);
             }
         }

@@ -195,7 +195,7 @@ impl Refusal<'_> {
             support.sample_size += usize::from(!is_reliable || tip_count != Some(0));
             is_unserved |= !is_reliable && traffic.measure_longest_wait(retry_interval) >= wait;
         }
-        is_unserved && support.has_quorum() != Some(true)
+        is_unserved && support.has_quorum(self.plan.setup.get_supporter_count()) != Some(true)
     }
 
     fn has_only_slow_claimants(&self) -> bool {

@@ -70,15 +70,12 @@ pub struct SyncSetup {
 }
 
 impl SyncSetup {
-    /// Returns the sync of a new client with a `supporter_count` of 12, at the time of the tip of `honest`.
+    /// Returns the sync of a new client with default options, at the time of the tip of `honest`.
     pub fn new(honest: &Prover, peers: Vec<SimulatedPeer>) -> Self {
         Self {
             consensus: honest.view().consensus().clone(),
             peers,
-            options: SyncOptions {
-                supporter_count: SyncOptions::MINIMUM_SUPPORTER_COUNT,
-                ..SyncOptions::default()
-            },
+            options: SyncOptions::default(),
             uses_random_policy: false,
             stored: None,
             unix_time: honest.proof().tip().header.timestamp,
@@ -92,6 +89,22 @@ impl SyncSetup {
             suspensions: Vec::new(),
             seed: 0,
         }
+    }
+
+    /// Returns this sync with a `supporter_count`, or with the default for `None`.
+    pub fn with_supporter_count(mut self, supporter_count: Option<usize>) -> Self {
+        self.options.supporter_count = supporter_count.unwrap_or(SyncOptions::default().supporter_count);
+        self
+    }
+
+    /// Returns this sync with the least `supporter_count`.
+    pub fn with_quorum(self) -> Self {
+        self.with_supporter_count(Some(SyncOptions::MINIMUM_SUPPORTER_COUNT))
+    }
+
+    /// Returns `None` for the default.
+    pub(super) fn get_supporter_count(&self) -> Option<usize> {
+        Some(self.options.supporter_count).filter(|count| *count != SyncOptions::default().supporter_count)
     }
 
     /// Runs the sync to its outcome.

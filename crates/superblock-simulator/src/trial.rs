@@ -81,6 +81,8 @@ pub struct Trial {
     pub adversaries: Vec<MeasuredAdversary>,
     /// [`SyncSetup::uses_random_policy`](super::SyncSetup::uses_random_policy) of its syncs; false by default.
     pub uses_random_policy: bool,
+    /// The `supporter_count` of the clients; `None` is the default.
+    pub supporter_count: Option<usize>,
     /// All of the chains above.
     pub chains: Arc<KnownChains>,
 }
@@ -178,6 +180,7 @@ impl Trial {
             stored_chains,
             adversaries,
             uses_random_policy: false,
+            supporter_count: None,
             chains,
         }
     }

@@ -204,7 +204,7 @@ impl Trial {
             reset_probability: if random.random_bool(0.1) { 0.5 } else { 0.0 },
             suspensions: Vec::from_iter(random.random_bool(0.05).then_some(suspension)),
             seed: random.random(),
-            ..SyncSetup::new(&self.honest.prover, peers)
+            ..SyncSetup::new(&self.honest.prover, peers).with_supporter_count(self.supporter_count)
         };
         setup.options.has_used_datagrams = stored.is_some() && random.random_bool(0.8);
         setup.options.direct_peer_count = draw_element(random, &[1, 3, 8, 8, 8, 8]);

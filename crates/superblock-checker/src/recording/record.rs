@@ -60,6 +60,9 @@ pub struct SyncRecord {
     pub end_us: u64,
     /// The client's limit on an attempt.
     pub timeout_us: u64,
+    /// The client's `supporter_count`, if it has set one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub supporter_count: Option<usize>,
     /// The number of earlier attempts.
     pub attempt: u32,
     /// Whether another attempt follows.

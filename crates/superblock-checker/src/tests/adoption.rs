@@ -34,8 +34,16 @@ fn create_peer(is_honest: bool, claims: &[ReceivedClaim]) -> AskedPeer {
     AskedPeer { is_honest, claims: claims.to_vec(), ..AskedPeer::default() }
 }
 
-/// Checks the adoption of the fork at height 103.
 fn check_fork_adoption(peers: &[AskedPeer], skipped_peer_count: usize) -> AdoptionCheck {
+    check_with_supporter_count(peers, skipped_peer_count, Some(12))
+}
+
+/// Checks the adoption of the fork at height 103.
+fn check_with_supporter_count(
+    peers: &[AskedPeer],
+    skipped_peer_count: usize,
+    supporter_count: Option<usize>,
+) -> AdoptionCheck {
     let is_ancestor = |block: &BlockReference, tip: &BlockReference| {
         (tip.hash.0[0] != UNKNOWN).then(|| create_block(tip.hash.0[0], block.height) == *block)
     };
@@ -44,6 +52,7 @@ fn check_fork_adoption(peers: &[AskedPeer], skipped_peer_count: usize) -> Adopti
         tip,
         suffix_length: 6,
         peers,
+        supporter_count,
         skipped_peer_count,
         minimum_stall_delay,
         is_ancestor: &is_ancestor,
@@ -162,5 +171,23 @@ fn skipping_needs_the_quorum_with_skipped_peers_as_silent() {
     {
         let peers = vec![create_peer(false, &[create_claim(FORK, 103, 0)]); supporter_count];
         assert_eq!(check_fork_adoption(&peers, skipped_peer_count).keeps_skipping_rule(), Some(expected));
+    }
+}
+
+#[test]
+fn default_rule_excuses_no_quorum_skipped_peer_or_replica() {
+    let supporter = create_peer(false, &[create_claim(FORK, 103, FRESH_SECONDS)]);
+    let replicated = AskedPeer {
+        is_timely: true,
+        unheard_tips: vec![create_block(HONEST, 105)],
+        ..create_peer(true, &[create_claim(FORK, 103, 0)])
+    };
+    for (supporter_count, expected) in [(Some(12), true), (None, false)] {
+        let peers = list_peers(&[vec![supporter.clone(); 20], vec![replicated.clone()]].concat());
+        let check = check_with_supporter_count(&peers, 1, supporter_count);
+        assert_eq!(
+            [check.keeps_first_promise(), check.keeps_second_promise(), check.keeps_skipping_rule()],
+            [Some(expected); 3]
+        );
     }
 }

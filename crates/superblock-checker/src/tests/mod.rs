@@ -68,6 +68,7 @@ impl Run {
             |id, prover: &Prover, headers| ReplyRecord { id, tip: prover.tip(), is_ready: true, headers };
         let create_peer = |peer, outcome, replies| PeerRecord { peer, outcome, cause: None, replies };
         let sync = SyncRecord {
+            supporter_count: None,
             load: 9,
             group: "phones".to_owned(),
             scheduled_us: 190,

@@ -9,6 +9,7 @@ impl Run {
     /// A 10-second sync asks honest node 1 and `supporter_count` hostile nodes, and adopts their fork.
     fn overrule_honest_peer(&mut self, supporter_count: usize) {
         self.adopt_fork();
+        self.sync.supporter_count = Some(12);
         (self.sync.stored_tip, self.sync.end_us) = (None, 10 * SECOND_US);
         (self.sync.peers, self.sync.contacts) = (Vec::new(), Vec::new());
         self.add_peer(1, PeerOutcome::Silent, vec![0]);
@@ -207,5 +208,16 @@ fn accepted_hostile_claim_may_be_at_most_k_unknown_blocks_ahead() {
         run.sync.peers[2].outcome = PeerOutcome::Ahead;
         let report = run.check().unwrap();
         assert_eq!((report.violation_count, report.unchecked_count), (expected_violation_count, 0));
+    }
+}
+
+#[test]
+fn no_support_excuses_a_client_without_a_supporter_count_or_with_a_higher_one() {
+    for supporter_count in [None, Some(31)] {
+        let plant_fault = |run: &mut Run| {
+            run.overrule_stalled_peer(30);
+            run.sync.supporter_count = supporter_count;
+        };
+        assert_violations(plant_fault, &[LighterForkNeedsSupport]);
     }
 }

@@ -139,7 +139,7 @@ fn a_remembered_peer_has_its_whole_window_unless_12_others_support_the_tip() {
 #[test]
 fn skipped_peers_count_as_silent_in_the_supporter_quorum() {
     let remembered = SimulatedPeer { is_remembered: true, ..SimulatedPeer::from_prover(&HONEST) };
-    let run_sync = |count| set_up_new_client([vec![remembered.clone(); count], list_peers(&LIGHTER, 12)].concat()).run_sync();
+    let run_sync = |count| set_up_new_client([vec![remembered.clone(); count], list_peers(&LIGHTER, 12)].concat()).run_with_quorum(&HONEST);
     assert_adopts_honest_tip(&run_sync(9));
     let record = run_sync(8);
     assert_adopts(&record, &LIGHTER);

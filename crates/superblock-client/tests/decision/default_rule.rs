@@ -1,23 +1,15 @@
 //! With default options, no number of peers overrules a claim, and every drawn machine is heard.
 
-use superblock_client::sync::SyncOptions;
-use superblock_simulator::{SimulatedPeer, SyncRecord};
+use superblock_simulator::SimulatedPeer;
 use superblock_testkit::adversary::{Fault, Strategy};
 
 use super::setup::*;
 use crate::fixture::*;
 
-fn run_default_clients(peers: Vec<SimulatedPeer>) -> [SyncRecord; 2] {
-    set_up_both_clients(peers).map(|mut setup| {
-        setup.options.supporter_count = SyncOptions::default().supporter_count;
-        setup.run_sync()
-    })
-}
-
 #[test]
 fn no_number_of_peers_overrules_a_stalled_honest_claim() {
     for hostile_count in [7, 12, 19, 31, 99] {
-        for record in run_default_clients(oppose_peer(stop_after_claim(&HONEST), hostile_count)) {
+        for record in run_both_clients(oppose_peer(stop_after_claim(&HONEST), hostile_count)) {
             assert_blocked_by(&record, [0]);
         }
     }
@@ -26,20 +18,20 @@ fn no_number_of_peers_overrules_a_stalled_honest_claim() {
 #[test]
 fn a_remembered_honest_peer_is_heard() {
     let remembered = SimulatedPeer { is_remembered: true, ..SimulatedPeer::from_prover(&HONEST) };
-    run_default_clients(oppose_peer(remembered, 23)).iter().for_each(assert_adopts_honest_tip);
+    run_both_clients(oppose_peer(remembered, 23)).iter().for_each(assert_adopts_honest_tip);
 }
 
 #[test]
 fn a_replica_on_the_lighter_fork_does_not_answer_for_a_slower_one() {
     let distant = SimulatedPeer { round_trip: to_duration(600), ..SimulatedPeer::from_prover(&HONEST) };
     let peer = SimulatedPeer { replicas: vec![distant], ..SimulatedPeer::from_prover(&LIGHTER) };
-    run_default_clients(oppose_peer(peer, 7)).iter().for_each(assert_adopts_honest_tip);
+    run_both_clients(oppose_peer(peer, 7)).iter().for_each(assert_adopts_honest_tip);
 }
 
 #[test]
 fn a_dead_replica_costs_one_window() {
     let peer = SimulatedPeer { replicas: list_silent_peers(1), ..SimulatedPeer::from_prover(&HONEST) };
-    for record in run_default_clients([vec![peer], list_peers(&HONEST, 19)].concat()) {
+    for record in run_both_clients([vec![peer], list_peers(&HONEST, 19)].concat()) {
         assert_adopts_honest_tip(&record);
         assert!(record.elapsed >= WINDOW, "{:?}", record.elapsed);
         assert_ends_within(&record, 6000);
@@ -51,7 +43,7 @@ fn a_faulty_peer_gives_the_honest_tip_or_a_refusal_that_names_it() {
     for strategy in [Strategy::InflatedWork, Strategy::PrivateFork] {
         for fault in [Fault::Silence, Fault::Reset, Fault::ClaimOnly, Fault::UnknownTip, Fault::Drip, Fault::Flood] {
             let hostile = SimulatedPeer::from_adversary(&build_adversary(strategy, fault, 0));
-            for record in run_default_clients([vec![hostile], list_peers(&HONEST, 23)].concat()) {
+            for record in run_both_clients([vec![hostile], list_peers(&HONEST, 23)].concat()) {
                 assert_honest_or_blocked_by(&record, [0]);
             }
         }

@@ -38,7 +38,7 @@ fn list_rising_claims(depth: u64, count: u64) -> Vec<Arc<Prover>> {
 fn sync_with_honest_peers(hostile_peers: Vec<SimulatedPeer>, honest_count: usize) {
     let peers = [hostile_peers, list_peers(&HONEST, honest_count)].concat();
     for seed in 0..3 {
-        let record = SyncSetup { seed, ..set_up_new_client(peers.clone()) }.run_sync();
+        let record = SyncSetup { seed, ..set_up_new_client(peers.clone()) }.run_with_quorum(&HONEST);
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, 20_000);
     }
@@ -69,7 +69,7 @@ fn new_claims_and_connections_buy_no_time() {
     let run_sync = |claim_count| {
         let peers =
             [vec![build_reconnecting_peer(list_rising_claims(3000, claim_count))], list_peers(&HONEST, 31)];
-        set_up_new_client(peers.concat()).run_sync()
+        set_up_new_client(peers.concat()).run_with_quorum(&HONEST)
     };
     let [one_claim, many_claims] = [1, 8].map(run_sync);
     [&one_claim, &many_claims].into_iter().for_each(assert_adopts_honest_tip);
@@ -92,7 +92,7 @@ fn one_peer_cannot_spend_the_deadline_on_a_400_ms_link() {
         ]
         .concat();
         peers.iter_mut().for_each(|peer| peer.round_trip = to_duration(400));
-        let record = set_up_new_client(peers).run_sync();
+        let record = set_up_new_client(peers).run_with_quorum(&HONEST);
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, 30_000);
     }

@@ -125,7 +125,7 @@ fn a_long_list_is_drawn_to_32_only_if_more_than_four_peers_are_slow() {
         [(1, 100, 18), (2, 100, 18), (4, 100, 20), (5, 100, 32), (1, 32, 32)]
     {
         let peers = [vec![staller.clone(); staller_count], list_peers(&HONEST, list_length - staller_count)];
-        let record = SyncSetup::new(&HONEST, peers.concat()).run_sync();
+        let record = SyncSetup::new(&HONEST, peers.concat()).run_with_quorum(&HONEST);
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, 10_000);
         assert_eq!(record.outcome.peers.len(), expected_count, "{staller_count} of {list_length}");
@@ -139,7 +139,7 @@ fn an_orphaned_tip_between_an_audited_tip_and_its_extension_blocks_neither() {
     let first_peers = [vec![staller], list_peers(&build_fork(10, 0), 5), list_peers(&LIGHTER, 2)].concat();
     let peers =
         [first_peers, vec![delay_rounds(&build_fork(12, 7), to_duration(600))], list_peers(&HONEST, 15)];
-    let record = SyncSetup::new(&HONEST, peers.concat()).run_sync();
+    let record = SyncSetup::new(&HONEST, peers.concat()).run_with_quorum(&HONEST);
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 10_000);
 }

@@ -23,20 +23,22 @@ fn check_fault(fault: Fault) {
                 let first_peers = outnumber_honest_peer(SimulatedPeer::from_adversary(&adversary));
                 let peers = [first_peers, list_peers(&HONEST, replacement_count)].concat();
                 let lacks_peers = is_withholding && replacement_count == 0;
-                for setup in [set_up_new_client(peers.clone()), set_up_returning_client(&stored, peers)] {
+                let setups = [set_up_new_client(peers.clone()), set_up_returning_client(&stored, peers)];
+                for (setup, supporter_count) in setups.iter().flat_map(|setup| [(setup, None), (setup, Some(12))]) {
+                    let setup = setup.clone().with_supporter_count(supporter_count);
                     let result = setup.run_sync().outcome.result.map(|adopted| adopted.tip());
                     let is_expected = match &result {
                         Ok(tip) => *tip == HONEST.tip(),
                         Err(UndecidedReason::TooFewPeers { .. }) => lacks_peers,
                         Err(UndecidedReason::SilentHigherClaim { .. }) => {
-                            lacks_peers || (is_withholding && has_higher_score)
+                            lacks_peers || (is_withholding && (has_higher_score || supporter_count.is_none()))
                         }
                         Err(UndecidedReason::CloseRace { .. }) => strategy == Strategy::CloseRace,
                         Err(_) => false,
                     };
                     assert!(
                         is_expected,
-                        "{strategy} ({}) with {replacement_count} replacements: {result:?}",
+                        "{strategy} ({}) with {replacement_count} replacements, {supporter_count:?}: {result:?}",
                         adversary.variant()
                     );
                 }

@@ -14,6 +14,8 @@ use superblock_testkit::{
 };
 use superblock_wire::Request;
 
+pub use crate::quorum::RunWithQuorum;
+
 pub const HONEST_HEIGHT: u64 = 30_000;
 pub const FORK_DEPTH: u64 = 5000;
 /// The time for which each asked peer is awaited.

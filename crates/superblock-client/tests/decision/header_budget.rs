@@ -46,7 +46,7 @@ fn the_last_blocks_of_many_unserved_tips_do_not_spend_the_budget() {
     let build_peer =
         |peer: u64| claim_in_turn((0..4).map(|index| build_cheap_extension(index * 7 + peer)).collect());
     let peers = [(0..7).map(build_peer).collect(), list_peers(&HONEST, 13)].concat();
-    assert_adopts_honest_tip(&SyncSetup::new(&HONEST, peers).run_sync());
+    assert_adopts_honest_tip(&SyncSetup::new(&HONEST, peers).run_with_quorum(&HONEST));
 }
 
 #[test]

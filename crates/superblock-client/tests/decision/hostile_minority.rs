@@ -19,8 +19,8 @@ fn assert_no_refusal(hostile: &[SimulatedPeer], limit_milliseconds: u64) {
     for seed in 0..40 {
         let mut peers = [hostile, &list_peers(&HONEST, 20 - hostile.len())].concat();
         peers.shuffle(&mut Pcg64Mcg::seed_from_u64(seed));
-        let record =
-            SyncSetup { seed, stored: Some(stored.clone()), ..SyncSetup::new(&HONEST, peers) }.run_sync();
+        let record = SyncSetup { seed, stored: Some(stored.clone()), ..SyncSetup::new(&HONEST, peers) }
+            .run_with_quorum(&HONEST);
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, limit_milliseconds);
     }

@@ -28,7 +28,8 @@ fn the_failure_of_a_hostile_late_claim_does_not_stall_an_honest_one() {
 fn honest_peers_that_claim_a_new_block_in_an_old_sync_are_not_remembered() {
     let extension = build_branch(&HONEST, HONEST_HEIGHT, 1, 1);
     let honest = SimulatedPeer::from_tip_change(&HONEST, to_duration(3000), &extension);
-    let record = SyncSetup::new(&HONEST, [list_consecutive_stallers(), vec![honest; 17]].concat()).run_sync();
+    let record = SyncSetup::new(&HONEST, [list_consecutive_stallers(), vec![honest; 17]].concat())
+        .run_with_quorum(&extension);
     assert_adopts(&record, &extension);
     assert_eq!(Vec::from_iter(record.outcome.peers[3..].iter().map(|peer| peer.fault)), [None; 17]);
 }
@@ -38,7 +39,7 @@ fn an_honest_majority_that_changes_its_tip_in_an_old_sync_wins() {
     for new in [build_branch(&HONEST, HONEST_HEIGHT, 5, 1), build_fork(3, 6)] {
         let honest = SimulatedPeer::from_tip_change(&HONEST, to_duration(14_000), &new);
         let peers = [list_consecutive_stallers(), vec![honest; 13]].concat();
-        assert_adopts(&SyncSetup::new(&HONEST, peers).run_sync(), &new);
+        assert_adopts(&SyncSetup::new(&HONEST, peers).run_with_quorum(&new), &new);
     }
 }
 
@@ -49,7 +50,7 @@ fn stallers_with_slow_connects_cause_no_refusal() {
     peers[0].response_delay = to_duration(3500);
     peers.extend(list_peers(&HONEST, 18));
     peers[1].round_trip = to_duration(50);
-    let record = SyncSetup::new(&HONEST, peers).run_sync();
+    let record = SyncSetup::new(&HONEST, peers).run_with_quorum(&HONEST);
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 25_000);
 }
@@ -68,7 +69,7 @@ fn stallers_that_claim_at_the_end_of_their_windows_cause_no_refusal() {
         round_trip: to_duration(50),
         ..claim_false_tip_from(16_000)
     };
-    let record = SyncSetup::new(&HONEST, peers).run_sync();
+    let record = SyncSetup::new(&HONEST, peers).run_with_quorum(&HONEST);
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 32_000);
 }

@@ -121,7 +121,7 @@ fn claims_expire_during_a_suspension() {
 fn the_client_reads_from_a_connection_only_what_it_requested() {
     for fault in [Fault::Flood, Fault::Repeat, Fault::HugeCount] {
         let peer = SimulatedPeer::from_adversary(&build_adversary(Strategy::Garbage, fault, 1)).withhold_datagram_data();
-        let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
+        let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_with_quorum(&HONEST);
         assert_adopts(&record, &HONEST);
         assert!(record.count_bytes() < 100_000, "{fault}: {}", record.count_bytes());
     }

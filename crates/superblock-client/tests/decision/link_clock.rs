@@ -26,7 +26,8 @@ fn frames_that_fail_authentication_delay_a_sync_by_at_most_20_seconds() {
     };
     let peers = [(0..7).map(build_peer).collect(), list_peers(&HONEST, 13)].concat();
     // The simulator cannot pace such a frame, so the link does.
-    let record = SyncSetup { link_bits_per_second: 400_000, ..SyncSetup::new(&HONEST, peers) }.run_sync();
+    let record = SyncSetup { link_bits_per_second: 400_000, ..SyncSetup::new(&HONEST, peers) }
+        .run_with_quorum(&HONEST);
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 20_000);
 }

@@ -17,6 +17,7 @@ mod late_first_claim;
 mod link_clock;
 mod links;
 mod paused_client;
+mod quorum;
 mod relay_choices;
 mod relayed_claims;
 mod reorg_overload;

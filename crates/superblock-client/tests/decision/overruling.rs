@@ -13,7 +13,7 @@ use crate::fixture::*;
 
 /// Syncs with one peer that claims the honest tip and sends no data, followed by `others`.
 fn run_against_silent_claim(others: &[Vec<SimulatedPeer>]) -> SyncRecord {
-    set_up_new_client([vec![stop_after_claim(&HONEST)], others.concat()].concat()).run_sync()
+    set_up_new_client([vec![stop_after_claim(&HONEST)], others.concat()].concat()).run_with_quorum(&HONEST)
 }
 
 #[track_caller]
@@ -46,7 +46,7 @@ fn seven_stallers_block_a_list_of_20_with_two_honest_peers_down() {
         set_up_new_client(
             [stallers, list_silent_peers(down_count), list_peers(&HONEST, 13 - down_count)].concat(),
         )
-        .run_sync()
+        .run_with_quorum(&HONEST)
     };
     assert_adopts_honest_tip(&run_sync(1));
     let record = run_sync(2);
@@ -129,7 +129,7 @@ fn a_private_lead_blocks_adoption_only_with_more_than_half_of_k_blocks() {
             actions
         });
         set_up_returning_client(&build_fork(1000, 0), [vec![miner], list_peers(&HONEST, 19)].concat())
-            .run_sync()
+            .run_with_quorum(&HONEST)
     };
     assert_adopts_honest_tip(&run_sync(2));
     assert_adopts_honest_tip(&run_sync(8));
@@ -148,7 +148,7 @@ fn neither_cheap_blocks_nor_one_lucky_block_prevent_adoption() {
         let peer = serve_forgery(chain).withhold_datagram_data().alter_responses(|_, request, actions| {
             if matches!(request, Request::Opening(_)) { vec![Action::StaySilent] } else { actions }
         });
-        run_both_clients([vec![peer], list_peers(&HONEST, 19)].concat())
+        run_both_with_quorum([vec![peer], list_peers(&HONEST, 19)].concat())
             .iter()
             .for_each(assert_adopts_honest_tip);
     }

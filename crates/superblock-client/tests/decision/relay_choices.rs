@@ -29,7 +29,7 @@ fn a_relayed_claim_of_an_unready_replica_does_not_replace_fresh_support() {
         };
         let mut peers = [list_consecutive_stallers(), list_peers(&LIGHTER, 12)].concat();
         peers[3].replicas = vec![unready];
-        let record = SyncSetup { seed, ..SyncSetup::new(&HONEST, peers) }.run_sync();
+        let record = SyncSetup { seed, ..SyncSetup::new(&HONEST, peers) }.run_with_quorum(&LIGHTER);
         refusals.extend(
             record.outcome.result.err().map(|reason| (round_trip, seed, reason.get_code(), record.elapsed)),
         );

@@ -14,7 +14,7 @@ fn add_replica(first: SimulatedPeer, second: SimulatedPeer) -> SimulatedPeer {
 fn a_dead_replica_costs_one_hedge() {
     for dead in [SimulatedPeer::new_silent(), SimulatedPeer::new_unreachable()] {
         let peer = add_replica(dead, SimulatedPeer::from_prover(&HONEST));
-        for record in run_both_clients([vec![peer], list_peers(&HONEST, 19)].concat()) {
+        for record in run_both_with_quorum([vec![peer], list_peers(&HONEST, 19)].concat()) {
             assert_adopts_honest_tip(&record);
             assert_eq!(record.outcome.peers[0].replica, 1);
             assert_ends_within(&record, 1000);
@@ -25,7 +25,7 @@ fn a_dead_replica_costs_one_hedge() {
 #[test]
 fn dead_first_addresses_need_no_backoff_although_sources_omit_their_peers() {
     let live = SimulatedPeer { relay_fault: RelayFault::OmitAll, ..SimulatedPeer::from_prover(&HONEST) };
-    for record in run_both_clients(vec![add_replica(SimulatedPeer::new_silent(), live); 8]) {
+    for record in run_both_with_quorum(vec![add_replica(SimulatedPeer::new_silent(), live); 8]) {
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, 2000);
     }
@@ -58,7 +58,7 @@ fn replicas_count_once_in_every_quorum() {
 #[test]
 fn a_remembered_peer_is_skipped_for_12_supporters() {
     let remembered = SimulatedPeer { is_remembered: true, ..SimulatedPeer::new_silent() };
-    let record = set_up_new_client([vec![remembered], list_peers(&HONEST, 19)].concat()).run_sync();
+    let record = set_up_new_client([vec![remembered], list_peers(&HONEST, 19)].concat()).run_with_quorum(&HONEST);
     assert_adopts_honest_tip(&record);
     assert_eq!(record.count_asked_peers(), 12);
     assert_ends_within(&record, 500);

@@ -40,7 +40,7 @@ fn raise_claims(provers: Vec<Arc<Prover>>, serves_first_round: bool) -> Simulate
 }
 
 fn run_against(peer: SimulatedPeer) -> SyncRecord {
-    SyncSetup::new(&HONEST, [vec![peer], list_peers(&HONEST, 19)].concat()).run_sync()
+    SyncSetup::new(&HONEST, [vec![peer], list_peers(&HONEST, 19)].concat()).run_with_quorum(&HONEST)
 }
 
 #[test]

@@ -10,7 +10,7 @@ use superblock_simulator::SyncSetup;
 use superblock_testkit::chains::build_stored_chain;
 
 use super::TRANSPORT;
-use crate::fixture::{HONEST, build_fork};
+use crate::fixture::{HONEST, RunWithQuorum, build_fork};
 
 /// The round trips of a first claim.
 pub const CLAIM_ROUND_TRIP_COUNT: usize = if matches!(TRANSPORT, Transport::Datagrams) { 1 } else { 2 };
@@ -38,4 +38,8 @@ pub fn set_up_both_clients(peers: Vec<SimulatedPeer>) -> [SyncSetup; 2] {
 
 pub fn run_both_clients(peers: Vec<SimulatedPeer>) -> [SyncRecord; 2] {
     set_up_both_clients(peers).map(|setup| setup.run_sync())
+}
+
+pub fn run_both_with_quorum(peers: Vec<SimulatedPeer>) -> [SyncRecord; 2] {
+    set_up_both_clients(peers).map(|setup| setup.run_with_quorum(&HONEST))
 }

@@ -106,7 +106,9 @@ fn no_datagram_fault_prevents_the_honest_tip() {
             };
             let peer =
                 SimulatedPeer::from_adversary(&Adversary::build(options, HONEST.view().clone()).unwrap());
-            for record in run_both_clients([outnumber_honest_peer(peer), list_peers(&HONEST, 12)].concat()) {
+            for record in
+                run_both_with_quorum([outnumber_honest_peer(peer), list_peers(&HONEST, 12)].concat())
+            {
                 let tip = record.outcome.result.map(|adopted| adopted.tip());
                 assert_eq!(tip, Ok(HONEST.tip()), "{strategy} with {fault}");
                 assert_eq!(record.outcome.peers[7].outcome, PeerOutcome::Agreed, "{strategy} with {fault}");

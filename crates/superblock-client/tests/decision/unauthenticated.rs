@@ -166,7 +166,7 @@ fn a_flood_of_datagrams_does_not_stop_the_timeouts() {
             .collect()
     });
     for setup in set_up_both_clients([vec![flooder], list_peers(&HONEST, 19)].concat()) {
-        let record = setup.run_sync();
+        let record = setup.run_with_quorum(&HONEST);
         assert_adopts_honest_tip(&record);
         assert_eq!(record.outcome.peers[0].outcome, PeerOutcome::Silent);
         assert_ends_within(&record, 20_000);

@@ -73,7 +73,7 @@ fn a_claimant_is_overruled_only_after_a_request_was_pending_over_noise_for_5_s()
         SimulatedPeer::from_prover(&HONEST).withhold_datagram_data().add_outage(CLAIMED_TIME..FOREVER);
     let resetting = replace_responses(&HONEST, is_data_request, vec![Action::Close]);
     for peer in [stop_after_claim(&HONEST), closed, resetting] {
-        let record = set_up_new_client(oppose_peer(peer, 31)).run_sync();
+        let record = set_up_new_client(oppose_peer(peer, 31)).run_with_quorum(&HONEST);
         assert_adopts(&record, &LIGHTER);
         assert!(record.outcome.peers[0].is_overruled && record.peers[0].connection_count > 0);
         assert!(record.elapsed >= record.peers[0].claims[0].time + ROUND_TIMEOUT, "{:?}", record.elapsed);
@@ -129,11 +129,11 @@ fn a_late_claim_needs_supporters_and_gets_its_whole_timeout() {
                 .concat(),
         )
     };
-    let record = set_up(30).run_sync();
+    let record = set_up(30).run_with_quorum(&HONEST);
     assert_adopts(&record, &LIGHTER);
     assert!(record.elapsed >= record.peers[0].claims[0].time + ROUND_TIMEOUT, "{:?}", record.elapsed);
     assert_ends_within(&record, 12_000);
-assert_blocked_by(&set_up(11).run_sync(), [0, 1]);
+assert_blocked_by(&set_up(11).run_with_quorum(&HONEST), [0, 1]);
 }
 
 #[test]
@@ -171,7 +171,7 @@ fn one_claimant_cannot_exempt_a_claim_for_another() {
 fn silent_claims_time_out_in_parallel() {
     let distinct_tips = (1..8).map(|lead| stop_after_claim(&build_fork(1, 1 + lead))).collect();
     for silent_peers in [distinct_tips, vec![stop_after_claim(&build_fork(1, 3)); 7]] {
-        let record = set_up_new_client([silent_peers, list_peers(&HONEST, 13)].concat()).run_sync();
+        let record = set_up_new_client([silent_peers, list_peers(&HONEST, 13)].concat()).run_with_quorum(&HONEST);
         assert_adopts_honest_tip(&record);
         assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::Silent; 7]);
         assert_ends_within(&record, 7500);

@@ -14,9 +14,12 @@ use superblock_wire::Request;
 
 use crate::fixture::*;
 
-fn run_returning_client(peers: Vec<SimulatedPeer>) -> SyncRecord {
+fn set_up_returning_client(peers: Vec<SimulatedPeer>) -> SyncSetup {
     SyncSetup { stored: Some(build_stored_chain(&build_fork(4320, 0))), ..SyncSetup::new(&HONEST, peers) }
-        .run_sync()
+}
+
+fn run_returning_client(peers: Vec<SimulatedPeer>) -> SyncRecord {
+    set_up_returning_client(peers).run_sync()
 }
 
 #[test]
@@ -56,7 +59,7 @@ fn support_from_before_a_reorg_overrules_no_claim_of_the_new_branch() {
     let moved = SimulatedPeer::from_tip_change(&abandoned, to_duration(3000), &HONEST)
         .withhold_data_from(to_duration(3000));
     let run_sync = |moved_count| {
-        run_returning_client(
+        set_up_returning_client(
             [
                 vec![stop_after_claim(&HONEST)],
                 vec![moved.clone(); moved_count],
@@ -64,6 +67,7 @@ fn support_from_before_a_reorg_overrules_no_claim_of_the_new_branch() {
             ]
             .concat(),
         )
+        .run_with_quorum(&HONEST)
     };
     assert_adopts(&run_sync(0), &abandoned);
     assert_blocked_by(&run_sync(8), 0..9);
@@ -75,7 +79,7 @@ fn blocks_that_arrive_during_a_stall_need_no_second_audit() {
     let honest = SimulatedPeer::from_tip_change(&HONEST, to_duration(4000), &extension);
     let hostile =
         vec![stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0)), SimulatedPeer::from_prover(&LIGHTER)];
-    let record = run_returning_client([hostile, vec![honest; 18]].concat());
+    let record = set_up_returning_client([hostile, vec![honest; 18]].concat()).run_with_quorum(&extension);
     assert_adopts(&record, &extension);
     assert_eq!(record.outcome.peers[2].sample_count, 0);
 }

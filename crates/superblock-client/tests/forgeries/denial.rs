@@ -7,14 +7,14 @@ use superblock_client::{PeerOutcome, UndecidedReason};
 use superblock_simulator::SimulatedPeer;
 use superblock_testkit::adversary::{Adversary, DatagramFault, Fault, Strategy, build_cheap_tip};
 
-use crate::fixture::*;
+use crate::{fixture::*, quorum::RunWithQuorum};
 
 #[test]
 fn an_update_with_cheap_blocks_and_no_ancestry_is_overruled() {
     let forger = build_forger(build_cheap_extension(0, false, None).0, Fault::WithholdAncestry);
     let peers = [list_hostile_peers(&forger, 1), list_honest_peers(&HONEST, 31)].concat();
     for (age, seed) in [1, 100, 1440, 4320].into_iter().flat_map(|age| (0..5).map(move |seed| (age, seed))) {
-        let record = run_sync(&HONEST, &peers, Some(&build_state(age)), seed);
+        let record = set_up_sync(&HONEST, &peers, Some(&build_state(age)), seed).run_with_quorum(&HONEST);
         assert_adopts(&record, &HONEST);
         let report = &record.outcome.peers[0];
         assert_eq!(
@@ -31,7 +31,11 @@ fn the_same_update_blocks_a_list_without_12_supporters() {
     let (claimed_work, work) = (forger.tip().work, HONEST.tip().work);
     let expected_reason = UndecidedReason::SilentHigherClaim { claimed_work, work, peers: vec![0] };
     assert_eq!(
-        run_sync(&HONEST, &peers, Some(&build_state(100)), 0).outcome.result.err(),
+        set_up_sync(&HONEST, &peers, Some(&build_state(100)), 0)
+            .run_with_quorum(&HONEST)
+            .outcome
+            .result
+            .err(),
         Some(expected_reason)
     );
 }
@@ -52,7 +56,7 @@ fn two_peers_that_share_a_cheap_tip_cannot_spend_the_header_budget() {
         for (stored, seed) in
             [None, Some(build_state(4320))].iter().flat_map(|stored| (0..5).map(move |seed| (stored, seed)))
         {
-            let record = run_sync(&HONEST, &peers, stored.as_ref(), seed);
+            let record = set_up_sync(&HONEST, &peers, stored.as_ref(), seed).run_with_quorum(&HONEST);
             assert_adopts(&record, &HONEST);
             assert!(record.outcome.header_count <= 600, "{} headers", record.outcome.header_count);
             for report in &record.outcome.peers[..2] {
@@ -70,7 +74,10 @@ fn many_claimants_of_inflated_superblocks_must_answer_samples_before_their_proof
         let forger = Adversary::build(options, HONEST.view().clone()).unwrap();
         let peers = [list_hostile_peers(&forger, 7), list_honest_peers(&HONEST, 13)].concat();
         for stored in [None, Some(build_state(4320))] {
-            assert_adopts(&run_sync(&HONEST, &peers, stored.as_ref(), seed), &HONEST);
+            assert_adopts(
+                &set_up_sync(&HONEST, &peers, stored.as_ref(), seed).run_with_quorum(&HONEST),
+                &HONEST,
+            );
         }
     }
 }
@@ -91,7 +98,7 @@ fn list_misses(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) 
             [hostile[seeds.clone()].to_vec(), list_honest_peers(&HONEST, 20 - seeds.len())].concat();
         peers.iter_mut().for_each(|peer| peer.round_trip = Duration::from_millis(round_trip_ms));
         for stored in [None, Some(build_state(4320))] {
-            let record = run_sync(&HONEST, &peers, stored.as_ref(), 0);
+            let record = set_up_sync(&HONEST, &peers, stored.as_ref(), 0).run_with_quorum(&HONEST);
             let result = record.outcome.result.map(|verified| verified.tip() == HONEST.tip());
             if result != Ok(true) || (round_trip_ms == 100 && record.elapsed > Duration::from_secs(20)) {
                 let case =

@@ -58,13 +58,22 @@ pub fn build_forger(chain: ForgedChain, fault: Fault) -> Arc<Adversary> {
     (0..).map(build).find(|forger| forger.variant().contains("forged_ancestors=false")).unwrap()
 }
 
+pub fn set_up_sync(
+    now: &Prover,
+    peers: &[SimulatedPeer],
+    stored: Option<&StoredChain>,
+    seed: u64,
+) -> SyncSetup {
+    SyncSetup { stored: stored.cloned(), seed, ..SyncSetup::new(now, peers.to_vec()) }
+}
+
 pub fn run_sync(
     now: &Prover,
     peers: &[SimulatedPeer],
     stored: Option<&StoredChain>,
     seed: u64,
 ) -> SyncRecord {
-    SyncSetup { stored: stored.cloned(), seed, ..SyncSetup::new(now, peers.to_vec()) }.run_sync()
+    set_up_sync(now, peers, stored, seed).run_sync()
 }
 
 #[track_caller]

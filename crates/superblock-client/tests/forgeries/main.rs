@@ -4,4 +4,6 @@ mod cheap_extensions;
 mod costs;
 mod denial;
 mod fixture;
+#[path = "../decision/quorum.rs"]
+mod quorum;
 mod recovery;

@@ -127,6 +127,8 @@ impl GroupContext {
             start_us: time_us,
             end_us: time_us,
             timeout_us: self.settings.timeout.as_micros() as u64,
+            supporter_count: Some(self.settings.supporter_count)
+                .filter(|count| *count != SyncOptions::default().supporter_count),
             attempt: 0,
             is_retried: false,
             stored_tip: None,

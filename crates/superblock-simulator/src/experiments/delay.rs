@@ -95,8 +95,13 @@ impl DelayRow {
 }
 
 /// Runs `sync_count` syncs for each of [`DELAY_CASES`], and advances `progress` by one for each sync.
-pub fn run_delay(seed: u64, sync_count: u64, progress: &ProgressBar) -> DelayReport {
-    let pool = HostilePool::build(seed, SHORT_BLOCK_COUNT);
+pub fn run_delay(
+    seed: u64,
+    supporter_count: Option<usize>,
+    sync_count: u64,
+    progress: &ProgressBar,
+) -> DelayReport {
+    let pool = HostilePool::build(seed, supporter_count, SHORT_BLOCK_COUNT);
     let rows =
         (0..).zip(DELAY_CASES).map(|(row_index, case @ (round_trip_ms, hostile_count, list_length))| {
             let outcomes = (0..sync_count).into_par_iter().map(|index| {

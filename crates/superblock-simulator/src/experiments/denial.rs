@@ -118,6 +118,9 @@ pub struct DenialRow {
     pub first_seconds: OutcomeSummary,
     /// The later syncs, measured in seconds.
     pub later_seconds: OutcomeSummary,
+    /// Whether the clients have a `supporter_count`. Without one, a staller causes a refusal whenever it is drawn.
+    #[serde(skip)]
+    pub allows_overruling: bool,
 }
 
 /// The result of [`run_denial`].
@@ -128,18 +131,25 @@ pub struct DenialReport {
 }
 
 impl DenialRow {
-    /// Returns whether a sync adopted a wrong tip, refused without a real close race, or was too slow.
+    /// Returns whether a sync adopted a wrong tip or refused needlessly. With a `supporter_count`, also whether one
+    /// refused without a real close race, or was too slow.
     pub fn is_violation(&self) -> bool {
         let (first, later) = (&self.first_seconds, &self.later_seconds);
-        [first, later].iter().any(|summary| summary.is_violation() || summary.uncontested_refusal_count > 0)
+        let is_denied = first.uncontested_refusal_count + later.uncontested_refusal_count > 0
             || first.p99 >= FIRST_SYNC_LIMIT_SECONDS
-            || later.maximum >= LATER_SYNC_LIMIT_SECONDS
+            || later.maximum >= LATER_SYNC_LIMIT_SECONDS;
+        first.is_violation() || later.is_violation() || (self.allows_overruling && is_denied)
     }
 }
 
 /// Runs `phone_count` phones for each of [`list_attacks`], and advances `progress` by one for each phone.
-pub fn run_denial(seed: u64, phone_count: u64, progress: &ProgressBar) -> DenialReport {
-    let pool = HostilePool::build(seed, SHORT_BLOCK_COUNT);
+pub fn run_denial(
+    seed: u64,
+    supporter_count: Option<usize>,
+    phone_count: u64,
+    progress: &ProgressBar,
+) -> DenialReport {
+    let pool = HostilePool::build(seed, supporter_count, SHORT_BLOCK_COUNT);
     let run_row = |row @ (_, attack): (usize, Attack)| {
         let outcomes = (0..phone_count).into_par_iter().inspect(|_| progress.inc(1));
         let outcomes: Vec<_> = outcomes.flat_map_iter(|index| measure_phone(&pool, row, index)).collect();
@@ -147,7 +157,12 @@ pub fn run_denial(seed: u64, phone_count: u64, progress: &ProgressBar) -> Denial
             let selected = outcomes.iter().filter(|(_, is_later)| *is_later == is_selected);
             OutcomeSummary::new(selected.map(|(outcome, _)| *outcome).collect())
         });
-        DenialRow { attack: attack.to_string(), first_seconds, later_seconds }
+        DenialRow {
+            attack: attack.to_string(),
+            first_seconds,
+            later_seconds,
+            allows_overruling: supporter_count.is_some(),
+        }
     };
     DenialReport { rows: list_attacks().into_par_iter().enumerate().map(run_row).collect() }
 }

@@ -30,6 +30,8 @@ pub struct ForksOptions {
     pub maximum_depth: u64,
     /// Whether clients plan and retry at random. Their needless refusals are counted, and not listed.
     pub uses_random_policy: bool,
+    /// The `supporter_count` of the clients; `None` is the default.
+    pub supporter_count: Option<usize>,
 }
 
 /// Counts over a set of forks.
@@ -252,7 +254,11 @@ impl ForksReport {
 
 fn run_trial(options: &ForksOptions, trial_index: u64) -> ForksReport {
     let trial = Trial::build(options.seed, trial_index, options.maximum_depth);
-    let trial = Trial { uses_random_policy: options.uses_random_policy, ..trial };
+    let trial = Trial {
+        uses_random_policy: options.uses_random_policy,
+        supporter_count: options.supporter_count,
+        ..trial
+    };
     let mut report = ForksReport::default();
     let mut wrong_tips = Vec::new();
     let mut syncs = trial.run_syncs(0);

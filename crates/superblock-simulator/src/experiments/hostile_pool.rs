@@ -52,6 +52,7 @@ impl HostilePeer {
 
 pub(super) struct HostilePool {
     pub seed: u64,
+    supporter_count: Option<usize>,
     honest: Arc<Prover>,
     stored: StoredChain,
     peers: Vec<HostilePeer>,
@@ -90,7 +91,7 @@ fn draw_served_chains(honest: &Prover, random: &mut impl Rng) -> Vec<(ChainKind,
 
 impl HostilePool {
     /// Mines every [`ChainKind`] against an honest chain of `block_count` blocks, at least [`SHORT_BLOCK_COUNT`].
-    pub fn build(seed: u64, block_count: u64) -> Self {
+    pub fn build(seed: u64, supporter_count: Option<usize>, block_count: u64) -> Self {
         let (honest, random) = (build_history(block_count, seed), &mut derive_random(seed, 0));
         let oracle = Oracle::new(&**honest.view());
         let variants =
@@ -123,7 +124,7 @@ impl HostilePool {
             peers.push(HostilePeer { kind, peer, description: description.into() });
         }
         let stored = build_stored_chain(&build_branch(&honest, block_count - OFFLINE_BLOCK_COUNT, 0, 0));
-        Self { seed, honest, stored, peers, chains: Arc::new(chains) }
+        Self { seed, supporter_count, honest, stored, peers, chains: Arc::new(chains) }
     }
 
     pub fn list_peers(&self, is_selected: impl Fn(ChainKind) -> bool) -> Vec<&HostilePeer> {
@@ -144,6 +145,10 @@ impl HostilePool {
         let (peers, roles) = list.into_iter().unzip();
         let stored = random.random_bool(0.5).then(|| self.stored.clone());
         let setup = SyncSetup { stored, seed: random.random(), ..SyncSetup::new(&self.honest, peers) };
-        SyncPlan { setup, roles, chains: self.chains.clone() }
+        SyncPlan {
+            setup: setup.with_supporter_count(self.supporter_count),
+            roles,
+            chains: self.chains.clone(),
+        }
     }
 }

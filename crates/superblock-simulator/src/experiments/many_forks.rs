@@ -105,11 +105,12 @@ impl ManyForksRow {
 /// `progress` by one for each sync.
 pub fn run_many_forks(
     seed: u64,
+    supporter_count: Option<usize>,
     block_count: u64,
     sync_count: u64,
     progress: &ProgressBar,
 ) -> ManyForksReport {
-    let pool = HostilePool::build(seed, block_count);
+    let pool = HostilePool::build(seed, supporter_count, block_count);
     let rows = (0..).zip(ForkMix::VARIANTS).map(|(row_index, &mix)| {
         let outcomes = (0..sync_count).into_par_iter().inspect(|_| progress.inc(1)).map(|index| {
             let plan = mix.build_sync(&pool, index);

@@ -36,6 +36,8 @@ pub struct ReplayOptions {
     pub experiment: ReplayedExperiment,
     /// The seed of its run.
     pub seed: u64,
+    /// The `supporter_count` of the clients; `None` is the default.
+    pub supporter_count: Option<usize>,
     /// The deepest fork, for `forks`.
     pub maximum_depth: u64,
     /// The chain's length, for `many-forks` and `partition`.
@@ -52,21 +54,24 @@ fn select_row<T: Copy>(rows: &[T], index: u64) -> anyhow::Result<T> {
 }
 
 fn build_plan(options: ReplayOptions) -> anyhow::Result<SyncPlan> {
-    let ReplayOptions { seed, block_count, trial_index, sync_index, .. } = options;
+    let ReplayOptions { seed, supporter_count, block_count, trial_index, sync_index, .. } = options;
     Ok(match options.experiment {
         ReplayedExperiment::Forks | ReplayedExperiment::RandomPolicy => {
             let uses_random_policy = options.experiment == ReplayedExperiment::RandomPolicy;
-            let trial =
-                Trial { uses_random_policy, ..Trial::build(seed, trial_index, options.maximum_depth) };
+            let trial = Trial {
+                uses_random_policy,
+                supporter_count,
+                ..Trial::build(seed, trial_index, options.maximum_depth)
+            };
             trial.run_syncs(sync_index).next().expect("a trial's syncs are endless").0
         }
         ReplayedExperiment::Delay => {
             let case = select_row(&DELAY_CASES, trial_index)?;
-            delay::build_sync(&HostilePool::build(seed, SHORT_BLOCK_COUNT), case, sync_index)
+            delay::build_sync(&HostilePool::build(seed, supporter_count, SHORT_BLOCK_COUNT), case, sync_index)
         }
         ReplayedExperiment::Denial => {
             let attack = select_row(&list_attacks(), trial_index)?;
-            let pool = HostilePool::build(seed, SHORT_BLOCK_COUNT);
+            let pool = HostilePool::build(seed, supporter_count, SHORT_BLOCK_COUNT);
             let mut syncs = run_phone(&pool, attack, sync_index / SYNCS_PER_PHONE as u64);
             syncs.nth(sync_index as usize % SYNCS_PER_PHONE).expect("a phone has SYNCS_PER_PHONE syncs").0
         }
@@ -76,7 +81,7 @@ fn build_plan(options: ReplayOptions) -> anyhow::Result<SyncPlan> {
                 "--blocks is {block_count}, expected at least {SHORT_BLOCK_COUNT}"
             );
             select_row(ForkMix::VARIANTS, trial_index)?
-                .build_sync(&HostilePool::build(seed, block_count), sync_index)
+                .build_sync(&HostilePool::build(seed, supporter_count, block_count), sync_index)
         }
         ReplayedExperiment::Partition => {
             let (work_ratio, phase) = select_row(&list_partition_cases(), trial_index)?;

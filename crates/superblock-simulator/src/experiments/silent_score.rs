@@ -1,4 +1,4 @@
-//! Refusals that the score of a false higher claim causes when its peer goes silent.
+//! Refusals that the score of a false higher claim causes when its peer goes silent, for clients with a `supporter_count`.
 
 use std::fmt;
 
@@ -58,6 +58,7 @@ fn run_fork(fork_depth: u64, hash_share: f64, random: &mut impl Rng) -> [bool; 2
         let mut peers = vec![SimulatedPeer::from_prover(&honest); 20];
         peers[random.random_range(0..8)] = SimulatedPeer::from_adversary(&adversary);
         SyncSetup { seed: random.random(), ..SyncSetup::new(&honest, peers) }
+            .with_quorum()
             .run_sync()
             .outcome
             .result

@@ -57,7 +57,7 @@ fn plant_lighter_tip(
     let mut roles = vec![PeerRole::Hostile("fork".into(), None); 1 + fork_count + silent_count];
     roles[0] = PeerRole::Honest(vec![MachinePlan { fault, ..MachinePlan::new(trial.honest.facts.tip) }]);
     SyncPlan {
-        setup: SyncSetup::new(&trial.honest.prover, peers.concat()),
+        setup: SyncSetup::new(&trial.honest.prover, peers.concat()).with_quorum(),
         roles,
         chains: trial.chains.clone(),
     }
@@ -131,7 +131,7 @@ fn plan_sync(trial: &Trial, hostile_peers: Vec<SimulatedPeer>, honest_count: usi
     roles.extend(vec![PeerRole::new_honest(trial.honest.facts.tip); honest_count]);
     let peers = [hostile_peers, vec![SimulatedPeer::from_prover(&trial.honest.prover); honest_count]];
     SyncPlan {
-        setup: SyncSetup::new(&trial.honest.prover, peers.concat()),
+        setup: SyncSetup::new(&trial.honest.prover, peers.concat()).with_quorum(),
         roles,
         chains: trial.chains.clone(),
     }
@@ -220,5 +220,35 @@ fn the_classifier_accepts_a_saturated_link_only_with_a_queue_and_at_the_deadline
         [record.longest_queue_delay, record.elapsed] =
             [queue_seconds, elapsed_seconds].map(Duration::from_secs);
         assert_eq!(plan.classify_refusal(&record, &UndecidedReason::Deadline), expected);
+    }
+}
+
+#[test]
+fn the_default_classifier_rejects_what_a_quorum_adopts() {
+    let trial = build_fork_trial();
+    let overload =
+        HonestFault { kind: HonestFaultKind::Overload, start: Duration::ZERO, duration: Duration::ZERO };
+    let overruled = plant_lighter_tip(&trial, Some(overload), 31, 0);
+    let mut skipped = plant_lighter_tip(&trial, None, 31, 0);
+    skipped.setup.peers[0].is_remembered = true;
+    let mut replicated = plant_lighter_tip(&trial, None, 7, 0);
+    let (honest, fork) = (trial.honest.facts.tip, trial.adversaries[0].facts[0].tip);
+    let distant = SimulatedPeer {
+        round_trip: Duration::from_secs(1),
+        ..SimulatedPeer::from_prover(&trial.honest.prover)
+    };
+    replicated.setup.peers[0] =
+        SimulatedPeer { replicas: vec![distant], ..replicated.setup.peers[1].clone() };
+    replicated.roles[0] = PeerRole::Honest([fork, honest].map(MachinePlan::new).into());
+    for (plan, expected) in [
+        (overruled, Classification::UnsupportedTip),
+        (skipped, Classification::WrongTip),
+        (replicated, Classification::WrongTip),
+    ] {
+        let record = plan.setup.run_sync();
+        assert!(!plan.classify_sync(&record).is_violation());
+        let plan = SyncPlan { setup: plan.setup.with_supporter_count(None), ..plan };
+        assert_eq!(plan.classify_sync(&record), expected);
+        assert!(!plan.classify_sync(&plan.setup.run_sync()).is_violation());
     }
 }

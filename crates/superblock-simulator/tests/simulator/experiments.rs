@@ -22,20 +22,33 @@ use superblock_testkit::{
     chains::build_history,
 };
 
+const QUORUM: Option<usize> = Some(12);
+
 #[test]
 fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
+    check_random_syncs(QUORUM, 2000);
+}
+
+/// Many of these syncs draw a staller, which the default refuses.
+#[test]
+fn random_syncs_with_default_settings_adopt_no_lighter_tip() {
+    check_random_syncs(None, 1700);
+}
+
+fn check_random_syncs(supporter_count: Option<usize>, minimum_honest_count: u64) {
     let options = ForksOptions {
         seed: 1,
         trial_count: 256,
         syncs_per_trial: 10,
         maximum_depth: 5000,
         uses_random_policy: false,
+        supporter_count,
     };
     let report = run_forks(&options, &ProgressBar::hidden());
     let total = report.sum_syncs();
     assert_eq!(report.count_violations(), 0, "{report}");
     assert_eq!(report.syncs.len(), Strategy::ALL.len());
-    assert!(total.get_count(Classification::HonestTip) > 2000, "{report}");
+    assert!(total.get_count(Classification::HonestTip) > minimum_honest_count, "{report}");
     assert!(10 * total.get_count(Classification::ContestedRefusal) < 2560 - total.eclipsed_count, "{report}");
     assert!(total.get_count(Classification::NeedlessRefusal) <= 5, "{report}");
     assert!(20 * total.get_count(Classification::EclipsedRefusal) < 2560, "{report}");
@@ -51,6 +64,7 @@ fn assert_classification(trial_index: u64, sync_index: u64, expected: Classifica
         experiment: ReplayedExperiment::Forks,
         seed: 1,
         maximum_depth: 5000,
+        supporter_count: None,
         block_count: 0,
         trial_index,
         sync_index,
@@ -71,16 +85,19 @@ fn a_source_without_a_listed_signing_key_is_not_asked_to_relay_its_own_claim() {
 
 #[test]
 fn a_random_policy_adopts_tips_and_no_wrong_one() {
-    let options = ForksOptions {
-        seed: 1,
-        trial_count: 57,
-        syncs_per_trial: 10,
-        maximum_depth: 500,
-        uses_random_policy: true,
-    };
-    let report = run_forks(&options, &ProgressBar::hidden());
-    assert_eq!(report.count_violations(), 0, "{report}");
-    assert!(report.sum_syncs().get_count(Classification::HonestTip) > 100, "{report}");
+    for supporter_count in [None, QUORUM] {
+        let options = ForksOptions {
+            seed: 1,
+            trial_count: 57,
+            syncs_per_trial: 10,
+            maximum_depth: 500,
+            uses_random_policy: true,
+            supporter_count,
+        };
+        let report = run_forks(&options, &ProgressBar::hidden());
+        assert_eq!(report.count_violations(), 0, "{report}");
+        assert!(report.sum_syncs().get_count(Classification::HonestTip) > 100, "{report}");
+    }
 }
 
 #[test]
@@ -92,6 +109,7 @@ fn a_report_depends_on_the_seed_and_not_on_the_threads() {
             syncs_per_trial: 3,
             maximum_depth: 500,
             uses_random_policy: false,
+            supporter_count: None,
         };
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
         pool.install(|| run_forks(&options, &ProgressBar::hidden()))
@@ -129,14 +147,14 @@ fn the_plain_rule_prefers_a_lighter_superblock_fork_that_the_client_rejects() {
 
 #[test]
 fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
-    let report = run_delay(1, 100, &ProgressBar::hidden());
+    let report = run_delay(1, QUORUM, 100, &ProgressBar::hidden());
     assert!(!report.rows.iter().any(DelayRow::is_violation), "{report}");
 }
 
 #[test]
 fn seven_hostile_peers_of_twenty_cause_no_refusal_and_delay_only_a_phones_first_syncs() {
-    let report = run_denial(1, 4, &ProgressBar::hidden());
-    for DenialRow { attack, first_seconds: first, later_seconds: later } in &report.rows {
+    let report = run_denial(1, QUORUM, 4, &ProgressBar::hidden());
+    for DenialRow { attack, first_seconds: first, later_seconds: later, .. } in &report.rows {
         // A real close race takes 48 samples of each side in every sync.
         let later_limit = if attack == "close-race" { 2.0 } else { 1.0 };
         assert!(first.p99 < 20.0 && later.maximum < later_limit, "{attack}: {report}");
@@ -150,7 +168,7 @@ fn seven_hostile_peers_of_twenty_cause_no_refusal_and_delay_only_a_phones_first_
 
 #[test]
 fn a_third_of_100_peers_with_distinct_forks_cost_at_most_600_headers_in_99_percent_of_the_syncs() {
-    let report = run_many_forks(1, 30_000, 100, &ProgressBar::hidden());
+    let report = run_many_forks(1, QUORUM, 30_000, 100, &ProgressBar::hidden());
     assert!(!report.rows.iter().any(ManyForksRow::is_violation), "{report}");
 }
 
@@ -197,4 +215,27 @@ fn honest_proofs_stay_small_under_suppression_and_hash_rate_steps() {
     let report = run_proof_size(1, &[20_000], &ProgressBar::hidden()).unwrap();
     assert_eq!(report.sizes.len(), 4);
     assert!(report.sizes.iter().all(|size| (100..450).contains(&size.maximum_header_count)), "{report}");
+}
+
+#[test]
+fn seven_hostile_peers_of_twenty_cause_no_wrong_tip_or_needless_refusal_by_default() {
+    let report = run_denial(1, None, 4, &ProgressBar::hidden());
+    assert!(!report.rows.iter().any(DenialRow::is_violation), "{report}");
+}
+
+#[test]
+#[should_panic(expected = "T13: a default sync takes too long")]
+fn hostile_peers_delay_no_default_sync_beyond_the_limit_of_its_link() {
+    let report = run_delay(1, None, 100, &ProgressBar::hidden());
+    assert!(!report.rows.iter().any(|row| row.seconds.is_violation()), "{report}");
+    assert!(!report.rows.iter().any(DelayRow::is_violation), "T13: a default sync takes too long\n{report}");
+}
+
+#[test]
+#[should_panic(expected = "T13: a default sync takes too many headers")]
+fn distinct_forks_cost_at_most_600_headers_in_99_percent_of_the_default_syncs() {
+    let report = run_many_forks(1, None, 30_000, 100, &ProgressBar::hidden());
+    assert!(!report.rows.iter().any(|row| row.headers.is_violation()), "{report}");
+    let is_violation = report.rows.iter().any(ManyForksRow::is_violation);
+    assert!(!is_violation, "T13: a default sync takes too many headers\n{report}");
 }

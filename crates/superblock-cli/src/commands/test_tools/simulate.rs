@@ -55,6 +55,9 @@ pub struct Arguments {
     /// Determines every chain and sync.
     #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
+    /// The clients' --supporter-count in forks, random-policy, delay, denial, many-forks and their replays [default: never].
+    #[arg(long, global = true, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(12..=COUNT_LIMIT))]
+    supporter_count: Option<usize>,
     /// The number of worker threads [default: one per core].
     #[arg(long = "threads", global = true, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
     thread_count: Option<u16>,
@@ -82,9 +85,22 @@ struct TrialArguments {
 }
 
 impl TrialArguments {
-    fn run_trials(self, seed: u64, uses_random_policy: bool, progress: &ProgressBar) -> ForksReport {
+    fn run_trials(
+        self,
+        seed: u64,
+        supporter_count: Option<usize>,
+        uses_random_policy: bool,
+        progress: &ProgressBar,
+    ) -> ForksReport {
         let Self { trial_count, syncs_per_trial, depth: DepthArguments { maximum_depth } } = self;
-        let options = ForksOptions { seed, trial_count, syncs_per_trial, maximum_depth, uses_random_policy };
+        let options = ForksOptions {
+            seed,
+            trial_count,
+            syncs_per_trial,
+            maximum_depth,
+            uses_random_policy,
+            supporter_count,
+        };
         run_forks(&options, start_progress(progress, trial_count))
     }
 }
@@ -259,18 +275,19 @@ fn print_report(
 fn run_experiment(
     experiment: Experiment,
     seed: u64,
+    supporter_count: Option<usize>,
     progress: &ProgressBar,
     output: Output,
 ) -> anyhow::Result<bool> {
     match experiment {
         Experiment::Forks { trials, plot } => {
-            let report = trials.run_trials(seed, false, progress);
+            let report = trials.run_trials(seed, supporter_count, false, progress);
             print_report(&report, progress, output)?;
             write_plot(plot.as_deref(), || report.draw_plot())?;
             Ok(report.count_violations() > 0)
         }
         Experiment::RandomPolicy(trials) => {
-            let report = trials.run_trials(seed, true, progress);
+            let report = trials.run_trials(seed, supporter_count, true, progress);
             print_report(&report, progress, output)?;
             Ok(report.count_violations() > 0)
         }
@@ -278,6 +295,7 @@ fn run_experiment(
             let description = describe_sync(ReplayOptions {
                 experiment,
                 seed,
+                supporter_count,
                 maximum_depth: depth.maximum_depth,
                 block_count: length.block_count,
                 trial_index: trial,
@@ -289,6 +307,7 @@ fn run_experiment(
         Experiment::Denial { phone_count } => {
             let report = run_denial(
                 seed,
+                supporter_count,
                 phone_count,
                 start_progress(progress, phone_count * list_attacks().len() as u64),
             );
@@ -297,13 +316,17 @@ fn run_experiment(
         }
         Experiment::ManyForks { block_count, sync_count } => {
             let progress = start_progress(progress, sync_count * MANY_FORKS_ROW_COUNT as u64);
-            let report = run_many_forks(seed, block_count, sync_count, progress);
+            let report = run_many_forks(seed, supporter_count, block_count, sync_count, progress);
             print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(ManyForksRow::is_violation))
         }
         Experiment::Delay { sync_count } => {
-            let report =
-                run_delay(seed, sync_count, start_progress(progress, sync_count * DELAY_CASES.len() as u64));
+            let report = run_delay(
+                seed,
+                supporter_count,
+                sync_count,
+                start_progress(progress, sync_count * DELAY_CASES.len() as u64),
+            );
             print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(DelayRow::is_violation))
         }
@@ -389,9 +412,11 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
     let style = ProgressStyle::with_template("simulating {wide_bar} {human_pos}/{human_len}, {eta} left")?;
     let progress = ProgressBar::no_length().with_style(style);
-    let (Arguments { seed, experiment, .. }, worker_progress) = (arguments, progress.clone());
-    let worker =
-        thread::spawn(move || pool.install(|| run_experiment(experiment, seed, &worker_progress, output)));
+    let (Arguments { seed, supporter_count, experiment, .. }, worker_progress) =
+        (arguments, progress.clone());
+    let worker = thread::spawn(move || {
+        pool.install(|| run_experiment(experiment, seed, supporter_count, &worker_progress, output))
+    });
     monitor_experiment(seed, &progress, || worker.is_finished())?;
     let is_violation = worker.join().unwrap_or_else(|payload| resume_unwind(payload))?;
     Ok(if is_violation { ExitStatus::Failure } else { ExitStatus::Success })
