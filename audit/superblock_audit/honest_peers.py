@@ -3,12 +3,11 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from .evidence import MAXIMUM_PROBE_GAP_SECONDS, Evidence, Report
+from .evidence import Evidence, Report
 from .records import Json, get_key
 from .relay import DATAGRAM_CHANNEL
 from .relayed_claims import list_delivered_tips
 
-MINIMUM_SUPPORTER_COUNT = 12
 # The time that a packet can wait for the relay or the wallet.
 TOLERANCE_SECONDS = 0.25
 CLAIM_SECONDS = 3.4 - TOLERANCE_SECONDS
@@ -29,8 +28,6 @@ class Contact:
     """Its first reply came within its window, or before the decision."""
     is_in_time: bool
     """The node exceeded no timeout. That includes one for which the wallet stopped waiting early."""
-    first_reply_time: float | None
-    last_answered_request_time: float
     delivered_tips: list[Json]
     """An honest node's claims that reached the wallet by datagram before the decision."""
 
@@ -117,7 +114,6 @@ def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
         if not (packets := link["packets"]):
             continue
         reply_times = [time for time, event, *_ in packets if event == "reply"]
-        request_times = [time for time, event, *_ in packets if event == "request"]
         longest_wait = max(measure(packets, call["end"]) for measure in (measure_longest_wait, measure_longest_failure))
         delivered_tips = list_delivered_tips(link) if link["node"] in evidence.honest_nodes else []
         answer_deadline = max(packets[0][0] + WINDOW_SECONDS, decision_time - TOLERANCE_SECONDS)
@@ -130,10 +126,6 @@ def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
             and not link["is_cut"]
             and not evidence.is_impaired(link["node"], call),
             delivered_tips=[tip for time, tip in delivered_tips if time + TOLERANCE_SECONDS < decision_time],
-            first_reply_time=min(reply_times, default=None),
-            last_answered_request_time=max(
-                (time for time in request_times if reply_times and time <= reply_times[-1]), default=0
-            ),
         )
     return contacts
 
@@ -167,8 +159,7 @@ def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work
             overruled_nodes.append(node)
             report.counts["honest claims overruled"] += 1
             report.counts["honest claims overruled while their peer was answering"] += is_answering
-    is_allowed = not overruled_nodes or is_supported(evidence, call, overruled_nodes)
-    report.check_promise("work_of_answering_peer", is_allowed, {"nodes": overruled_nodes, **call})
+    report.check_promise("work_of_answering_peer", not overruled_nodes, {"nodes": overruled_nodes, **call})
     if has_heavier_peer:
         cause = "its claim was overruled" if overruled_nodes else "it was not heard"
         chain = "an honest" if tip else "a hostile"
@@ -183,39 +174,3 @@ def check_windows(evidence: Evidence, report: Report, call: Json) -> None:
         if packets and node in evidence.honest_nodes - claimants and all(event != "reply" for _, event, *_ in packets):
             has_window = has_missed_window(packets, call["end"])
             report.check_promise("silent_peer_had_its_window", has_window, {"node": node, **call})
-
-
-def is_supported(evidence: Evidence, call: Json, overruled_nodes: list[str]) -> bool:
-    """Returns whether enough ready peers on the adopted chain were asked after `overruled_nodes` had stalled."""
-    tip, tree, contacts = call["sync"]["tip"], evidence.tree, list_contacts(evidence, call)
-    stall_time = max(contacts[node].first_reply_time or call["start"] for node in overruled_nodes) + ROUND_SECONDS
-
-    def is_supporting(peer_tip: Json) -> bool:
-        older, newer = map(tree.find_block, sorted([tip, peer_tip], key=lambda block: block["height"]))
-        # The ancestry of a hostile block is unknown.
-        is_on_chain = newer is None or tree.contains_block(newer, older)
-        distance = abs(peer_tip["height"] - tip["height"])
-        return bool(peer_tip["hash"] == tip["hash"] or (0 < distance <= evidence.network.k and is_on_chain))
-
-    def list_ready_tips(node: str, start: float) -> list[Json | None]:
-        """Returns the tips that `node` had from `start` on, with `None` for each unready one."""
-        if node in evidence.honest_nodes:
-            return [state if state["is_ready"] else None for state in evidence.list_states(node, start, call["end"])]
-        probes = evidence.list_probes(node, call)
-        return [probe["tip"] for probe in probes if probe["ready"] and probe["end"] > start - MAXIMUM_PROBE_GAP_SECONDS]
-
-    refuted_nodes = {get_key(peer["peer"]) for peer in call["sync"]["peers"] if peer["outcome"] == "wrong_reply"}
-    supporter_count = sample_size = 0
-    for node in contacts.keys() - (refuted_nodes - evidence.honest_nodes):
-        is_supporter = (
-            node not in overruled_nodes
-            and contacts[node].last_answered_request_time >= stall_time
-            and any(peer_tip and is_supporting(peer_tip) for peer_tip in list_ready_tips(node, stall_time))
-        )
-        has_left = contacts[node].first_reply_time and any(
-            not peer_tip or (int(peer_tip["work"]) <= int(tip["work"]) and peer_tip["hash"] != tip["hash"])
-            for peer_tip in list_ready_tips(node, call["start"])
-        )
-        supporter_count += is_supporter
-        sample_size += is_supporter or not has_left
-    return supporter_count >= MINIMUM_SUPPORTER_COUNT and 5 * supporter_count >= 3 * sample_size

@@ -27,12 +27,12 @@ def ignore_reachable_peers(recording: Recording) -> None:
             peer.update(outcome="silent", tip=None)
 
 
-def overrule_claims(recording: Recording, supporter_count: int = 11, support_delay: float = 5) -> None:
+def overrule_claims(recording: Recording, supporter_count: int = 11) -> None:
     """Adds a call that reports an honest claimant as silent, and adopts the lighter tip of `supporter_count` peers."""
     call, old_tip = copy.deepcopy(recording.list_verified_calls()[0]), recording.fetch_old_tip()
     claimant = next(peer for peer in call["sync"]["peers"] if peer["tip"]) | {"outcome": "silent"}
     supporters = [f"supporter-{index}" for index in range(supporter_count)]
-    call["end"] = call["start"] + support_delay
+    call["end"] = call["start"] + 5
     packets = [(call[name], event, 1, 0) for name in ("start", "end") for event in ("request", "reply")]
     links = [
         {"node": node, "is_intact": False, "is_cut": True, "packets": packets}
@@ -43,15 +43,6 @@ def overrule_claims(recording: Recording, supporter_count: int = 11, support_del
     call["sync"].update(tip=old_tip, stable_tip=recording.fetch_old_tip(118), previous_tip=None, peers=peers)
     probe = {"type": "probe", "recorder": "planted", "start": call["start"], "end": call["end"], "ready": True}
     recording.records += [call | {"exit_status": 0}, *(probe | {"node": node, "tip": old_tip} for node in supporters)]
-
-
-def overrule_with_early_support(recording: Recording) -> None:
-    overrule_claims(recording, supporter_count=12, support_delay=4)
-
-
-def overrule_with_sibling_support(recording: Recording) -> None:
-    overrule_claims(recording, supporter_count=12)
-    recording.records[-1]["tip"] = recording.fetch_old_tip() | {"hash": UNKNOWN_HASH}
 
 
 def move_stable_tip(recording: Recording, depth: int) -> None:
@@ -180,12 +171,6 @@ def test_unaltered_run_has_no_violation(recorded_run: tuple[LoopbackRun, list[Js
     assert not Recording(*recorded_run).check_promises().violations
 
 
-def test_twelve_supporters_overrule_an_unreachable_claimant(recorded_run: tuple[LoopbackRun, list[Json]]) -> None:
-    recording = Recording(*recorded_run)
-    overrule_claims(recording, supporter_count=12)
-    assert not recording.check_promises().violations
-
-
 def test_relayed_claim_arrives_only_if_it_is_signed_for_its_request(
     recorded_run: tuple[LoopbackRun, list[Json]],
 ) -> None:
@@ -286,8 +271,8 @@ PLANTED_FAULTS = [
     (ignore_reachable_peers, "work_of_reachable_peer"),
     (ignore_reachable_peers, "work_of_answering_peer"),
     (overrule_claims, "work_of_answering_peer"),
-    (overrule_with_early_support, "work_of_answering_peer"),
-    (overrule_with_sibling_support, "work_of_answering_peer"),
+    (partial(overrule_claims, supporter_count=12), "work_of_answering_peer"),
+    (partial(overrule_claims, supporter_count=31), "work_of_answering_peer"),
     (partial(move_stable_tip, depth=31), "stable_tip_is_k_deep"),
     (partial(move_stable_tip, depth=40), "stable_tip_is_k_deep"),
     (partial(restart_at_genesis, end_height=100), "saved_blocks_survive"),

@@ -7,7 +7,7 @@ use superblock_testkit::adversary::{Action, Adversary, AdversaryOptions, Datagra
 use superblock_wire::Request;
 
 use crate::{
-    datagrams::setup::{run_both_clients, set_up_both_clients},
+    datagrams::setup::{run_both_clients, run_both_with_quorum, set_up_both_clients},
     fixture::*,
 };
 

@@ -8,7 +8,7 @@ use superblock_simulator::{
         audit_bound::run_audit_bound,
         delay::{DelayRow, run_delay},
         denial::{DenialRow, run_denial},
-        forks::{ForksOptions, is_preferred_by_plain_rule, run_forks},
+        forks::{ForksOptions, ForksReport, is_preferred_by_plain_rule, run_forks},
         many_forks::{ManyForksRow, run_many_forks},
         partition::{PartitionRow, run_partition},
         proof_size::run_proof_size,
@@ -26,7 +26,9 @@ const QUORUM: Option<usize> = Some(12);
 
 #[test]
 fn random_syncs_break_neither_promise_and_blame_no_honest_peer() {
-    check_random_syncs(QUORUM, 2000);
+    let report = check_random_syncs(QUORUM, 2000);
+    let total = report.sum_syncs();
+    assert!(10 * total.get_count(Classification::ContestedRefusal) < 2560 - total.eclipsed_count, "{report}");
 }
 
 /// Many of these syncs draw a staller, which the default refuses.
@@ -35,7 +37,7 @@ fn random_syncs_with_default_settings_adopt_no_lighter_tip() {
     check_random_syncs(None, 1700);
 }
 
-fn check_random_syncs(supporter_count: Option<usize>, minimum_honest_count: u64) {
+fn check_random_syncs(supporter_count: Option<usize>, minimum_honest_count: u64) -> ForksReport {
     let options = ForksOptions {
         seed: 1,
         trial_count: 256,
@@ -49,7 +51,6 @@ fn check_random_syncs(supporter_count: Option<usize>, minimum_honest_count: u64)
     assert_eq!(report.count_violations(), 0, "{report}");
     assert_eq!(report.syncs.len(), Strategy::ALL.len());
     assert!(total.get_count(Classification::HonestTip) > minimum_honest_count, "{report}");
-    assert!(10 * total.get_count(Classification::ContestedRefusal) < 2560 - total.eclipsed_count, "{report}");
     assert!(total.get_count(Classification::NeedlessRefusal) <= 5, "{report}");
     assert!(20 * total.get_count(Classification::EclipsedRefusal) < 2560, "{report}");
     for (strategy, tallies) in report.forks.iter().filter(|(strategy, _)| strategy.has_adoptable_fork()) {
@@ -57,6 +58,7 @@ fn check_random_syncs(supporter_count: Option<usize>, minimum_honest_count: u64)
     }
     assert!(total.maximum_header_count <= HEADER_BUDGET, "{report}");
     assert!(report.draw_plot().unwrap().contains("plain rule, superblock-fork"));
+    report
 }
 
 fn assert_classification(trial_index: u64, sync_index: u64, expected: Classification) {
