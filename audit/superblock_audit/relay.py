@@ -16,6 +16,7 @@ DATAGRAM_CHANNEL = 0
 HEADER_BYTES = 9
 RELAY_REQUEST = 0x14
 CLAIM_REPLY = 0x91
+KNOWN_TIPS_REPLY = 0x94
 DATA_REPLY = 0x92
 MAXIMUM_CLAIM_BYTES = 202
 # The field `tcpi_last_data_sent` of Linux's `struct tcp_info`, in milliseconds.
@@ -102,7 +103,7 @@ class Relay:
                 self._relay_headers.add(bytes([DATA_REPLY]) + data[1:HEADER_BYTES])
             if is_relay_request or data[:HEADER_BYTES] in self._relay_headers:
                 self._recorded_datagrams.append((time.time(), data.hex()))
-            if event == "reply" and data.startswith(bytes([CLAIM_REPLY])):
+            if event == "reply" and data.startswith((bytes([CLAIM_REPLY]), bytes([KNOWN_TIPS_REPLY]))):
                 self._claim_datagrams.append((time.time(), data[HEADER_BYTES:][:MAXIMUM_CLAIM_BYTES].hex()))
 
     async def _admit_reply(self, channel: int, data: bytes, request_time: float) -> bool:

@@ -2,7 +2,7 @@
 
 import hashlib
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
@@ -11,9 +11,16 @@ from .consensus import Header, InvalidProofError, compute_hash
 from .encoding import Reader
 
 CLAIM_REPLY = 0x91
+KNOWN_TIPS_REPLY = 0x94
 MAXIMUM_PATH_LENGTH = 5
 MAXIMUM_RELAY_PATH_LENGTH = 10
 SHORT_HASH_BYTES = 20
+
+
+@dataclass(frozen=True)
+class KnownTip:
+    work: int
+    ancestor: tuple[int, bytes] | None
 
 
 @dataclass(frozen=True)
@@ -25,6 +32,7 @@ class Claim:
     parents: list[bytes]
     list_version: int
     encoding: bytes
+    known_tips: tuple[KnownTip, ...] = ()
 
 
 def derive_signing_key(private_key: bytes) -> bytes:
@@ -47,6 +55,11 @@ def read_claim(reader: Reader) -> Claim:
     return Claim(
         header, block_hash, is_ready, hashes[:2], hashes[2:], reader.read_varint(64), reader.get_bytes_since(start)
     )
+
+
+def read_known_tip(reader: Reader) -> KnownTip:
+    work, has_ancestor = reader.read_varint(128), reader.read_varint(1)
+    return KnownTip(work, (reader.read_varint(64), reader.read_bytes(SHORT_HASH_BYTES)) if has_ancestor else None)
 
 
 def read_path_root(reader: Reader, nonce: bytes, leaf_domain: int, node_bytes: int, maximum_length: int) -> bytes:
@@ -74,10 +87,16 @@ def check_claim(genesis_hash: bytes, keys: tuple[bytes, bytes], claim: Claim, si
 def verify_claim_reply(genesis_hash: bytes, key: bytes, signing_key: bytes, nonce: bytes, datagram: bytes) -> Claim:
     """Returns the claim that the node with both keys made for `nonce`. The tag, cookie and stripe are not signed."""
     reader = Reader(datagram)
-    if (kind := reader.read_bytes(9)[0]) != CLAIM_REPLY:
-        raise InvalidProofError("encoding", f"the type is {kind:#x}, expected {CLAIM_REPLY:#x}")
-    claim = read_claim(reader)
-    check_claim(genesis_hash, (key, signing_key), claim, *read_signature(reader, nonce))
+    if (kind := reader.read_bytes(9)[0]) not in (CLAIM_REPLY, KNOWN_TIPS_REPLY):
+        raise InvalidProofError(
+            "encoding", f"the type is {kind:#x}, expected {CLAIM_REPLY:#x} or {KNOWN_TIPS_REPLY:#x}"
+        )
+    claim, signature = read_claim(reader), read_signature(reader, nonce)
+    if kind == KNOWN_TIPS_REPLY:
+        start = reader.offset
+        known_tips = tuple(read_known_tip(reader) for _ in range(reader.read_varint(64)))
+        claim = replace(claim, known_tips=known_tips, encoding=claim.encoding + reader.get_bytes_since(start))
+    check_claim(genesis_hash, (key, signing_key), claim, *signature)
     return claim
 
 

@@ -13,7 +13,10 @@ from superblock_verifier.datagram import derive_signing_key, verify_claim_reply,
 
 VECTORS = json.loads((Path(__file__).parents[2] / "crates/superblock-wire/tests/vectors.json").read_text())
 GENESIS_HASH, KEY, SIGNING_KEY = (bytes.fromhex(VECTORS[name]) for name in ("genesis_hash", "key", "signing_key"))
-EXCHANGES = [(bytes.fromhex(claim["request"])[9:25], bytes.fromhex(claim["reply"])) for claim in VECTORS["claims"]]
+*EXCHANGES, KNOWN_TIPS_EXCHANGE = (
+    (bytes.fromhex(claim["request"])[9:25], bytes.fromhex(claim["reply"]))
+    for claim in [*VECTORS["claims"], VECTORS["known_tips"]]
+)
 
 
 def test_signing_key() -> None:
@@ -31,9 +34,20 @@ def test_claim_verifies_only_for_its_network_key_and_nonce(nonce: bytes, reply: 
             verify_claim_reply(genesis_hash, key, SIGNING_KEY, value, reply)
 
 
-def test_every_changed_byte_between_the_tag_and_the_cookie_is_rejected() -> None:
-    nonce, reply = EXCHANGES[-2]
-    for index in range(9, len(reply) - 9):
+def test_known_tips_are_decoded() -> None:
+    claim = verify_claim_reply(GENESIS_HASH, KEY, SIGNING_KEY, *KNOWN_TIPS_EXCHANGE)
+    ancestors = {index: (1000, bytes([index]) * 20) for index in (5, 4, 3)} | {2: None}
+    assert not claim.is_ready
+    assert {tip.work - claim.header.work: tip.ancestor for tip in claim.known_tips} == ancestors
+
+
+@pytest.mark.parametrize(
+    ("nonce", "reply", "unsigned_length"), [(*EXCHANGES[-2], 9), (*KNOWN_TIPS_EXCHANGE, 8)], ids=[0, 1]
+)
+def test_every_changed_byte_between_the_tag_and_the_cookie_is_rejected(
+    nonce: bytes, reply: bytes, unsigned_length: int
+) -> None:
+    for index in range(9, len(reply) - unsigned_length):
         changed = reply[:index] + bytes([reply[index] ^ 1]) + reply[index + 1 :]
         with pytest.raises(InvalidProofError, match=r"signature|encoding"):
             verify_claim_reply(GENESIS_HASH, KEY, SIGNING_KEY, nonce, changed)

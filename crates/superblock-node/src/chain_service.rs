@@ -131,6 +131,7 @@ impl ChainService {
             Snapshot::new(Arc::new(StoreView::from_genesis(view.consensus())), false)
                 .expect("the view is in memory")
         }));
+        handle.lock_known_tips().record_stored_tip(view.get_tip());
         let service = Self {
             store,
             handle,

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{
     Clock, NodeMetrics, PeerListStore, Problem, ProblemSet, Snapshot, SubmitError,
+    known_tips::KnownTips,
     lost_peers::{LostPeers, PeerIdentity},
     peer::{Peer, PeerError, protocol::SyncStatus},
     pool::{Origin, RankClass, TransactionPool},
@@ -75,6 +76,7 @@ struct SharedState {
     progress: ChainProgress,
     seeds: watch::Sender<Vec<PeerAddress>>,
     seed_reports: Mutex<SeedReports>,
+    known_tips: Mutex<KnownTips>,
     lost_peers: Mutex<LostPeers>,
     survey_requests: Notify,
     inbound_peers: mpsc::Sender<(Connection, SocketAddr)>,
@@ -105,6 +107,7 @@ impl NodeHandle {
             progress: ChainProgress::default(),
             seeds: watch::Sender::default(),
             seed_reports: Mutex::default(),
+            known_tips: Mutex::default(),
             lost_peers: Mutex::default(),
             survey_requests: Notify::new(),
             metrics,
@@ -248,6 +251,10 @@ impl NodeHandle {
 
     pub(crate) fn lock_seed_reports(&self) -> MutexGuard<'_, SeedReports> {
         self.0.seed_reports.lock()
+    }
+
+    pub(crate) fn lock_known_tips(&self) -> MutexGuard<'_, KnownTips> {
+        self.0.known_tips.lock()
     }
 
     /// Removes the peer with `peer_id`, whose connection ended with `error`.

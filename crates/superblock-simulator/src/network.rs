@@ -415,7 +415,7 @@ impl<'a> Network<'a> {
                         });
                         None
                     }
-                    Ok(Response::Details { details, .. }) => {
+                    Ok(Response::Details { details, .. } | Response::KnownTips { details, .. }) => {
                         connection.details = Some(details);
                         None
                     }

@@ -14,7 +14,7 @@ pub const FORK_SAMPLE_COUNT: usize = 8;
 const REMEMBERED_RATIO: f64 = 0.1;
 
 /// A tip must be shown to have at least `work`, given that the blocks up to `start` are real.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Requirement {
     /// The block after which samples are drawn.
     pub start: BlockReference,

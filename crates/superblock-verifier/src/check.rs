@@ -4,7 +4,7 @@ use superblock_chain::Work;
 use superblock_proof::{Proof, compute_limited_score};
 
 use crate::{
-    ClaimState, Evidence, FORK_SAMPLE_COUNT, PeerIndex, RequestId, StoredTipRelation, TipIndex,
+    ClaimState, Evidence, FORK_SAMPLE_COUNT, PeerIndex, RequestId, StoredTipRelation, TipIndex, UnbeatenTip,
     UndecidedReason, VerifiedChain, chain::compute_recent_difficulty,
 };
 
@@ -26,6 +26,8 @@ pub enum Missing {
         /// The first request whose answer counts.
         fresh_from: RequestId,
     },
+    /// It has not beaten these tips, which unready peers know of, and lacks the supporter quorum to overrule them.
+    KnownTips(Vec<UnbeatenTip>),
     /// Further peers must be drawn, or a window is open.
     Claims,
     /// Too few peers have answered.
@@ -78,6 +80,11 @@ impl Evidence {
         if needs_support && !self.count_support(winner, &unserved, fresh_from).is_quorum(&self.policy) {
             return Err(Missing::Support { unserved, fresh_from });
         }
+        let unbeaten = self.list_unbeaten_tips(winner, proof);
+        if !unbeaten.is_empty() && !self.count_support(winner, &unserved, fresh_from).is_quorum(&self.policy)
+        {
+            return Err(Missing::KnownTips(unbeaten));
+        }
         require_condition(
             self.list_awaited_machines(Some(winner)).next().is_none()
                 && self.count_missing_peers(|_| true) == 0,
@@ -91,6 +98,9 @@ impl Evidence {
         let mut chain =
             VerifiedChain::new(self, unix_time, proof, self.find_stored_tip_relation(winner), audit);
         chain.overruled_peers = self.list_claimants(&unserved);
+        chain.overruled_peers.extend(unbeaten.iter().map(|tip| tip.peer));
+        chain.overruled_peers.sort_unstable();
+        chain.overruled_peers.dedup();
         Ok(chain)
     }
 

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use superblock_chain::{Consensus, Hash, Header};
 use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
-use superblock_wire::{Claim, ClaimDetails, PublicKey, SigningKey, message::list_named_ancestors};
+use superblock_wire::{Claim, ClaimDetails, KnownTip, PublicKey, SigningKey, message::list_named_ancestors};
 
 use crate::{
     HEADER_BUDGET, Policy, RequestId, StoredChain, Tip, WrongReply, stalls::ClaimMachines, tip::NamedBlock,
@@ -94,6 +94,8 @@ pub struct ClaimRecord {
     pub tip: TipIndex,
     /// Recent ancestors of the tip, by the claimant's unverified statement.
     pub ancestors: [NamedBlock; 5],
+    /// The heavier tips that the claimant has named with it while unready.
+    pub known_tips: Vec<KnownTip>,
     /// The newest request that it has answered.
     pub request: RequestId,
     /// The newest request that it has answered while the machine was ready.
@@ -194,6 +196,7 @@ impl Evidence {
                 replica: None,
                 tip,
                 ancestors,
+                known_tips: Vec::new(),
                 request,
                 ready_request: None,
                 is_late: true,
@@ -213,11 +216,17 @@ impl Evidence {
         request: RequestId,
         claim: &Claim,
         details: &ClaimDetails,
+        known_tips: &[KnownTip],
     ) -> Result<TipIndex, ProofError> {
         let tip = self.insert_tip(claim.tip.header, claim.tip.compute_hash())?;
         let index =
             self.insert_claim(peer, tip, list_named_ancestors(&self.consensus, claim, details), request);
         let (record, peer) = (&mut self.claims[index], &mut self.peers[peer.0]);
+        for known in known_tips {
+            if !record.known_tips.contains(known) {
+                record.known_tips.push(*known);
+            }
+        }
         let is_first_claim = !std::mem::replace(&mut peer.has_claimed, true);
         record.is_late &= !(is_first_claim && peer.windows.contains(&Window::Open));
         if let Origin::Machine { replica, ends_window } = origin {

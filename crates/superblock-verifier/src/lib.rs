@@ -15,6 +15,7 @@
 //! | `check` | the conditions of an adoption |
 //! | `peers` | who must be heard, and who supports a tip |
 //! | `fork`, `audit` | the comparison of a tip with a lighter one |
+//! | `known_tips` | the comparison with the tips that unready peers know of |
 //! | `chain` | the stable tip, confirmations and the stored floor |
 
 mod audit;
@@ -23,6 +24,7 @@ mod check;
 mod clock;
 mod evidence;
 mod fork;
+mod known_tips;
 mod peers;
 mod policy;
 mod reason;
@@ -40,6 +42,7 @@ pub use check::Missing;
 pub use clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD};
 pub use evidence::{Candidate, ClaimRecord, ClaimState, Evidence, Peer, PeerIndex, TipIndex, Window};
 pub use fork::{Fork, compute_work_ratio};
+pub use known_tips::{KnownTipGap, UnbeatenTip};
 pub use peers::Support;
 pub use policy::{HEADER_BUDGET, MAXIMUM_ASKED_PEERS, OPTIONAL_HEADER_LIMIT, Policy, WIDE_SAMPLE_SIZE};
 pub use reason::{UndecidedReason, WrongReply};

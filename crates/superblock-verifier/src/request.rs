@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 use superblock_chain::Work;
 use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, OpeningRequest, ProofError, Segment};
 use superblock_wire::{
-    Request, Response, encode,
+    MARKED_DETAILS_REQUEST, Request, Response, encode,
     message::{MAXIMUM_MESSAGE_BYTES, SEGMENT_HEADER_LIMIT, UPDATE_HEADER_LIMIT, encode_batch, shorten_hash},
     relay::MAXIMUM_RELAYED_CLAIMS_BYTES,
 };
 
 use crate::{Evidence, Tip, TipIndex, WrongReply};
 
-/// Covers a claim with its details.
+/// Covers a claim with its details, or those with known tips.
 const MAXIMUM_CLAIM_BYTES: usize = 256;
 /// Covers an interlink of 129 entries, or a history path, with the other fields of its message.
 const MAXIMUM_PATH_BYTES: usize = 4300;
@@ -225,7 +225,13 @@ fn build_proof_question(tip: &Tip, ProofRange { after_height, header_limit }: Pr
 
 /// Returns the batch with the first of `questions`, and the number of those that fit in it.
 pub(crate) fn encode_questions(tip: Option<&Tip>, questions: &[Question]) -> (Vec<u8>, usize) {
-    let mut requests: Vec<_> = questions.iter().map(|question| encode(&question.request)).collect();
+    let mut requests: Vec<_> = questions
+        .iter()
+        .map(|question| match &question.request {
+            Request::Details => MARKED_DETAILS_REQUEST.to_vec(),
+            request => encode(request),
+        })
+        .collect();
     (
         encode_batch(tip.map(|tip| shorten_hash(&tip.block.hash)), &mut requests),
         questions.len() - requests.len(),

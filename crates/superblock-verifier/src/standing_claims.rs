@@ -1,17 +1,18 @@
 //! The claims that one sync passes to the next sync of the same call.
 
 use superblock_chain::{Consensus, Hash, Header};
-use superblock_wire::{Claim, ClaimDetails, PublicKey, message::list_named_ancestors};
+use superblock_wire::{Claim, ClaimDetails, KnownTip, PublicKey, message::list_named_ancestors};
 
 use crate::{Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, RequestId, Tip, tip::NamedBlock};
 
 /// An authentic claim that an earlier sync has not refuted.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct StandingClaim {
     key: PublicKey,
     header: Header,
     hash: Hash,
     ancestors: [NamedBlock; 5],
+    known_tips: Vec<KnownTip>,
 }
 
 impl StandingClaim {
@@ -30,7 +31,7 @@ impl StandingClaim {
             let aligned_ancestor = ancestors[unknown.parents.len()];
             ancestors[..unknown.parents.len()].fill(aligned_ancestor);
         }
-        Some(Self { key, header: *tip.header(), hash: tip.block.hash, ancestors })
+        Some(Self { key, header: *tip.header(), hash: tip.block.hash, ancestors, known_tips: Vec::new() })
     }
 
     /// Returns the claimant's key.
@@ -44,7 +45,13 @@ impl Evidence {
     pub fn list_standing_claims(&self) -> Vec<StandingClaim> {
         let claims = self.list_valid_claims().map(|claim| {
             let (key, tip) = (self.peers[claim.peer.0].candidate.key, self.get_tip(claim.tip));
-            StandingClaim { key, header: *tip.header(), hash: tip.block.hash, ancestors: claim.ancestors }
+            StandingClaim {
+                key,
+                header: *tip.header(),
+                hash: tip.block.hash,
+                ancestors: claim.ancestors,
+                known_tips: claim.known_tips.clone(),
+            }
         });
         claims.collect()
     }
@@ -56,6 +63,7 @@ impl Evidence {
         let tip =
             self.insert_tip(claim.header, claim.hash).expect("an earlier sync has validated the header");
         let index = self.insert_claim(PeerIndex(peer), tip, claim.ancestors, RequestId::default());
+        self.claims[index].known_tips.extend(&claim.known_tips);
         (self.claims[index].is_inherited, self.claims[index].is_late) = (true, false);
     }
 }

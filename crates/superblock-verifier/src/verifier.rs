@@ -9,9 +9,9 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Consensus, Work};
 use superblock_proof::Update;
 use superblock_wire::{
-    ClaimDetails, Request, Response,
+    ClaimDetails, KnownTip, Request, Response,
     datagram::{Nonce, SignedClaim},
-    decode,
+    decode, mark_nonce,
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest, RelayedClaims, shorten_key},
 };
 
@@ -45,6 +45,7 @@ struct RequestState {
     pending: VecDeque<(Request, Expected)>,
     /// The parts of a claim that this attempt has brought.
     details: ClaimDetails,
+    known_tips: Vec<KnownTip>,
     claimed_tip: Option<TipIndex>,
     /// Whether the machine has answered "unknown tip".
     is_tip_unknown: bool,
@@ -158,7 +159,7 @@ impl Verifier {
         self.evidence.peers[endpoint.peer].is_asked = true;
         let state = RequestState {
             endpoint,
-            nonce: self.generator.random(),
+            nonce: mark_nonce(self.generator.random()),
             ends_window: false,
             relayed_peers: Vec::new(),
             tip,
@@ -166,6 +167,7 @@ impl Verifier {
             questions,
             pending: VecDeque::new(),
             details: ClaimDetails::default(),
+            known_tips: Vec::new(),
             claimed_tip: None,
             is_tip_unknown: false,
         };
@@ -277,18 +279,23 @@ impl Verifier {
         let (peer, origin) = (PeerIndex(state.endpoint.peer), state.get_origin());
         match (&expected, decode(message).map_err(|error| WrongReply::Malformed(error.to_string()))?) {
             (Expected::Details, Response::Details { details, signing_key }) => {
-                state.details = details;
+                (state.details, state.known_tips) = (details, Vec::new());
+                evidence.peers[state.endpoint.peer].stated_signing_key = Some(signing_key);
+            }
+            (Expected::Details, Response::KnownTips { details, signing_key, known_tips }) => {
+                (state.details, state.known_tips) = (details, known_tips);
                 evidence.peers[state.endpoint.peer].stated_signing_key = Some(signing_key);
             }
             (Expected::Claim, Response::Claim(claim)) => {
-                state.claimed_tip = Some(evidence.add_claim(peer, origin, id, &claim, &state.details)?);
+                state.claimed_tip =
+                    Some(evidence.add_claim(peer, origin, id, &claim, &state.details, &state.known_tips)?);
             }
             (Expected::RelayedClaims, Response::RelayedClaims(relayed)) => {
                 self.add_relayed_claims(id, &relayed);
                 return Ok(());
             }
             (_, Response::UnknownTip { claim, details }) if state.tip.is_some() => {
-                let new_tip = evidence.add_claim(peer, origin, id, &claim, &details)?;
+                let new_tip = evidence.add_claim(peer, origin, id, &claim, &details, &[])?;
                 state.pending.clear();
                 state.is_tip_unknown = true;
                 if let Some(claim_index) = state.claim {
@@ -349,7 +356,7 @@ impl Verifier {
         let verified =
             signing_key.and_then(|signing_key| signed.verify(&genesis, &key, &signing_key, &nonce));
         verified.is_some_and(|(claim, details)| {
-            self.evidence.add_claim(peer, origin, id, &claim, &details).is_ok()
+            self.evidence.add_claim(peer, origin, id, &claim, &details, signed.known_tips()).is_ok()
         })
     }
 

@@ -10,6 +10,7 @@ pub mod datagram;
 pub mod dial;
 mod encoding;
 mod key;
+mod known_tip;
 pub mod message;
 mod network_file;
 mod network_group;
@@ -27,6 +28,7 @@ pub mod transport;
 
 pub use atomic_file::{FileAccess, follow_links, write_atomically};
 pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
+pub use known_tip::{KnownTip, MARKED_DETAILS_REQUEST, MAXIMUM_KNOWN_TIPS_BYTES, mark_nonce};
 pub use message::{Claim, ClaimDetails, Request, Response, SendRefusal, decode, encode};
 pub use network_file::NetworkFile;
 pub use network_group::NetworkGroup;

@@ -8,7 +8,7 @@ use superblock_chain::Hash;
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Segment};
 
 use crate::{
-    SigningKey,
+    KnownTip, SigningKey,
     relay::{RelayRequest, RelayedClaims},
 };
 pub use crate::{
@@ -143,6 +143,16 @@ pub enum Response {
     Pending(Vec<bool>),
     /// The claims that the node has fetched from the named peers.
     RelayedClaims(RelayedClaims),
+    /// Replaces [`Self::Details`] for a client that has sent [`MARKED_DETAILS_REQUEST`](crate::MARKED_DETAILS_REQUEST), if the
+    /// node is unready and knows of more work.
+    KnownTips {
+        /// The details of the connection's tip.
+        details: ClaimDetails,
+        /// The key of the node's signed claims.
+        signing_key: SigningKey,
+        /// The tips with more work than the connection's.
+        known_tips: Vec<KnownTip>,
+    },
 }
 
 /// Why a node refused a transaction.

@@ -64,7 +64,10 @@ impl RelayedClaims {
     pub fn list_claims(&self) -> impl Iterator<Item = (usize, SignedClaim)> {
         let claims = self.groups.iter().flat_map(|&ClaimGroup { claim, details, ref signatures }| {
             signatures.iter().map(move |(position, signature)| {
-                (usize::from(*position), SignedClaim { claim, details, signature: signature.clone() })
+                (
+                    usize::from(*position),
+                    SignedClaim { claim, details, signature: signature.clone(), known_tips: Vec::new() },
+                )
             })
         });
         claims.take(MAXIMUM_RELAYED_PEERS)
@@ -94,7 +97,7 @@ impl RelayBatch {
         claims: impl IntoIterator<Item = (usize, &'a SignedClaim)>,
     ) -> RelayedClaims {
         let mut groups: Vec<ClaimGroup> = Vec::new();
-        for (position, SignedClaim { claim, details, signature }) in claims {
+        for (position, SignedClaim { claim, details, signature, .. }) in claims {
             let entry = (position as u8, signature.clone());
             match groups.iter_mut().find(|group| (&group.claim, &group.details) == (claim, details)) {
                 Some(group) => group.signatures.push(entry),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use superblock_proof::Prover;
 
 use crate::{
-    SigningKey, TipSource,
+    MARKED_DETAILS_REQUEST, SigningKey, TipSource,
+    known_tip::select_known_tips,
     message::{MAXIMUM_BATCH_LENGTH, Request, Response, decode},
     responder::{RespondError, build_details, build_responses, encode_responses},
 };
@@ -16,12 +17,14 @@ pub struct StreamResponder {
     signing_key: SigningKey,
     /// The selected tip, and whether the node vouched for it at that time.
     selection: Option<(Arc<Prover>, bool)>,
+    /// Whether the last batch began with [`MARKED_DETAILS_REQUEST`].
+    accepts_known_tips: bool,
 }
 
 impl StreamResponder {
     /// Returns the responder of a new connection to the node that has `signing_key`.
     pub fn new(signing_key: SigningKey) -> Self {
-        Self { signing_key, selection: None }
+        Self { signing_key, selection: None, accepts_known_tips: false }
     }
 
     /// Returns the selected tip's prover. If none was selected, selects the current one.
@@ -44,6 +47,7 @@ impl StreamResponder {
         if !(1..=MAXIMUM_BATCH_LENGTH).contains(&requests.len()) {
             return Err(RespondError::BatchLength(requests.len()));
         }
+        self.accepts_known_tips = requests[0] == MARKED_DETAILS_REQUEST;
         let requests = requests.iter().map(|request| decode(request)).collect::<Result<_, _>>()?;
         let prover = tip.map_or_else(|| Some(source.get_current_prover()), |tip| source.find_prover(&tip));
         Ok(prover.map(|prover| {
@@ -59,7 +63,7 @@ impl StreamResponder {
         source: &dyn TipSource,
         request: &Request,
     ) -> Result<Vec<Response>, RespondError> {
-        let signing_key = self.signing_key;
+        let (signing_key, accepts_known_tips) = (self.signing_key, self.accepts_known_tips);
         let (prover, is_ready) = self.get_selection(source);
         match request {
             Request::PeerList => Ok(vec![Response::PeerList(source.get_peer_list())]),
@@ -70,7 +74,14 @@ impl StreamResponder {
             }
             Request::Details => {
                 let details = build_details(prover, source.get_list_version());
-                Ok(vec![Response::Details { details, signing_key }])
+                let known_tips = match accepts_known_tips && !(*is_ready && source.is_ready()) {
+                    true => select_known_tips(source.list_known_tips(), prover.tip().work),
+                    false => Vec::new(),
+                };
+                Ok(vec![match known_tips.is_empty() {
+                    true => Response::Details { details, signing_key },
+                    false => Response::KnownTips { details, signing_key, known_tips },
+                }])
             }
             request => build_responses(prover, *is_ready && source.is_ready(), request),
         }

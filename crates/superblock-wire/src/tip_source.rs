@@ -6,7 +6,7 @@ use superblock_chain::{Hash, ReadError};
 use superblock_proof::{Prover, Update};
 
 use crate::{
-    Claim, ClaimDetails, Request, build_claim, build_details,
+    Claim, ClaimDetails, KnownTip, Request, build_claim, build_details,
     datagram::encode_query_body,
     encode,
     message::{ShortHash, shorten_hash},
@@ -26,6 +26,11 @@ pub trait TipSource {
     /// Returns false while the node is catching up.
     fn is_ready(&self) -> bool {
         true
+    }
+
+    /// Returns the tips that the node knows of, in any order. The responders name those that are heavier than an unready claim.
+    fn list_known_tips(&self) -> Vec<KnownTip> {
+        Vec::new()
     }
 
     /// Returns the version of [`Self::get_peer_list`], or 0.

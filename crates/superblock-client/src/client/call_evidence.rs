@@ -32,7 +32,7 @@ impl CallEvidence {
             addresses: vec![peer.clone()],
             drawn_keys: vec![peer.key],
             additional_peer_count: 1,
-            claims: claim.iter().copied().collect(),
+            claims: claim.iter().cloned().collect(),
         })
     }
 

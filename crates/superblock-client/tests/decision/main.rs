@@ -44,6 +44,7 @@ macro_rules! declare_tests {
             mod denial;
             mod faulty_forks;
             mod honest_faults;
+            mod known_tips;
             mod limits;
             mod overruling;
             mod planning;

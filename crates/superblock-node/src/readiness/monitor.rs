@@ -33,6 +33,29 @@ pub(crate) fn record_announcement(handle: &NodeHandle, key: PublicKey, announcem
         announcement.recent.headers.last().is_some_and(|tip| tip.timestamp > latest_timestamp);
     let claim = SeedClaim { work: announcement.tip.work, status: announcement.status, has_future_tip };
     handle.lock_seed_reports().record_claim(key, claim, handle.load_snapshot().tip().work, Instant::now());
+    let is_seed = handle.lock_seed_reports().is_seed(&key);
+    if !has_future_tip && (is_seed || handle.peer_list().get_peers().iter().any(|peer| peer.key == key)) {
+        handle.lock_known_tips().record_announcement(key, announcement, Instant::now());
+    }
+}
+
+/// Records the stored tip and the progress of the downloads, which keeps the known tips from expiring.
+fn record_downloads(context: &SyncContext, peers: &[Arc<Peer>]) {
+    let (stored_tip, now) = (context.chain.store.view().get_tip(), Instant::now());
+    let mut known_tips = context.chain.handle.lock_known_tips();
+    known_tips.record_stored_tip(stored_tip);
+    context.last_partial_commit_time.lock().inspect(|time| known_tips.record_progress(*time));
+    for peer in peers {
+        peer.proven_tip.lock().inspect(|tip| known_tips.record_validated_tip(*tip, now));
+        if let Some(key) = peer.get_key() {
+            known_tips.record_download(
+                key,
+                peer.validated_header_count.load(Relaxed),
+                *peer.staged_work.lock(),
+                now,
+            );
+        }
+    }
 }
 
 pub(crate) struct ReadinessMonitor {
@@ -56,6 +79,7 @@ impl ReadinessMonitor {
     ) -> SyncStatus {
         let chain = self.context.chain.clone();
         let (handle, problems) = (&chain.handle, chain.handle.problems());
+        record_downloads(&self.context, peers);
         for peer in peers {
             peer.get_key().inspect(|key| record_announcement(handle, *key, &peer.announcement.borrow()));
         }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use superblock_chain::{ChainView, Hash, ReadError};
 use superblock_proof::{Prover, Update};
 use superblock_wire::{
-    Request, RespondError, TipSource,
+    KnownTip, Request, RespondError, TipSource,
     datagram::encode_query_body,
     encode_update,
     message::{ShortHash, shorten_hash},
@@ -112,6 +112,10 @@ impl TipSource for NodeSource {
 
     fn is_ready(&self) -> bool {
         self.server.node.is_ready(&self.snapshot)
+    }
+
+    fn list_known_tips(&self) -> Vec<KnownTip> {
+        self.server.node.lock_known_tips().list_tips(tokio::time::Instant::now())
     }
 
     fn get_list_version(&self) -> u64 {

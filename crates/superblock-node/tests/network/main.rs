@@ -6,6 +6,7 @@ mod disk_bounds;
 mod fixture;
 mod hostile;
 mod hostile_seeds;
+mod known_tips;
 mod network;
 mod pool;
 mod readiness;

@@ -55,6 +55,8 @@ const RELAY_REQUEST: u8 = 0x14;
 const CLAIM_REPLY: u8 = 0x91;
 const DATA_REPLY: u8 = 0x92;
 const UNAVAILABLE_REPLY: u8 = 0x93;
+/// A [`DatagramReply::Claim`] with known tips, and without a stripe.
+const KNOWN_TIPS_REPLY: u8 = 0x94;
 
 /// Chosen by the client and echoed in each reply. It is not authenticated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -289,6 +291,9 @@ impl DatagramReply {
     /// Returns `bytes` followed by the datagram.
     pub fn append_to(&self, bytes: Vec<u8>) -> Vec<u8> {
         match self {
+            Self::Claim { tag, signed, cookie, .. } if !signed.known_tips.is_empty() => {
+                append_datagram(bytes, KNOWN_TIPS_REPLY, *tag, &(signed, &signed.known_tips, cookie))
+            }
             Self::Claim { tag, signed, cookie, stripe } => {
                 append_datagram(bytes, CLAIM_REPLY, *tag, &(signed, cookie, stripe))
             }
@@ -304,6 +309,10 @@ impl DatagramReply {
             (CLAIM_REPLY, tag, fields) => {
                 let (signed, cookie, stripe): (_, _, Option<Chunk>) = crate::decode(fields).ok()?;
                 Some(Self::Claim { tag, signed, cookie, stripe: stripe.filter(Chunk::is_valid) })
+            }
+            (KNOWN_TIPS_REPLY, tag, fields) if datagram.len() <= CLAIM_REPLY_SIZE => {
+                let (signed, known_tips, cookie) = crate::decode(fields).ok()?;
+                Some(Self::Claim { tag, signed: SignedClaim { known_tips, ..signed }, cookie, stripe: None })
             }
             (DATA_REPLY, tag, fields) => {
                 crate::decode(fields).ok().filter(Chunk::is_valid).map(|chunk| Self::Data { tag, chunk })

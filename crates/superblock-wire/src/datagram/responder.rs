@@ -5,10 +5,14 @@ use std::{net::SocketAddr, time::Duration};
 use superblock_chain::Hash;
 
 use super::{
-    CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, MAXIMUM_BODY_LENGTH, STRIPE_LENGTH,
+    CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, MAXIMUM_BODY_LENGTH, Nonce, STRIPE_LENGTH,
     SignedClaim, Tag,
 };
-use crate::{KeyPair, TipSource, encode, message::shorten_hash};
+use crate::{
+    KeyPair, TipSource, encode,
+    known_tip::{is_marked_nonce, select_known_tips},
+    message::shorten_hash,
+};
 
 /// Answers batches of datagrams. It keeps nothing about a client.
 #[derive(Clone)]
@@ -57,8 +61,13 @@ impl DatagramResponder {
     ) {
         let (claim, details) = source.get_claim();
         let current_tip = shorten_hash(&claim.tip.compute_hash());
+        let known_tips = match claim.is_ready {
+            true => Vec::new(),
+            false => select_known_tips(source.list_known_tips(), claim.tip.header.work),
+        };
+        let needs_known_tips = |nonce: &Nonce| !known_tips.is_empty() && is_marked_nonce(nonce);
         let nonces = requests.iter().filter_map(|(_, request)| match request {
-            DatagramRequest::Claim { nonce, .. } => Some(*nonce),
+            DatagramRequest::Claim { nonce, .. } if !needs_known_tips(nonce) => Some(*nonce),
             _ => None,
         });
         let nonces: Vec<_> = nonces.collect();
@@ -73,6 +82,20 @@ impl DatagramResponder {
                 None => send_reply(index, DatagramReply::Unavailable { tag }),
             };
             match *request {
+                DatagramRequest::Claim { nonce, .. } if needs_known_tips(&nonce) => {
+                    let (genesis, key_pair) = (&self.genesis, &self.key_pair);
+                    let signed = SignedClaim::sign_with_known_tips(
+                        genesis,
+                        key_pair,
+                        claim,
+                        details,
+                        &known_tips,
+                        &[nonce],
+                    )
+                    .remove(0);
+                    let cookie = Cookie::create(&self.cookie_secret, address, now);
+                    send_reply(index, DatagramReply::Claim { tag, signed, cookie, stripe: None });
+                }
                 DatagramRequest::Claim { stripe, .. } => {
                     let signed = signed_claims.next().expect("each nonce was signed");
                     let stripe = stripe.and_then(|range| {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use superblock_chain::Hash;
 
 use crate::{
-    Claim, ClaimDetails, KeyPair, PublicKey, SigningKey, encode,
+    Claim, ClaimDetails, KeyPair, KnownTip, PublicKey, SigningKey, encode,
     nonce_tree::{Nonce, NoncePath, NonceTree},
     transport::PROTOCOL_VERSION,
 };
@@ -25,8 +25,10 @@ fn encode_signed_message(
     root: &TreeNode,
     claim: &Claim,
     details: &ClaimDetails,
+    known_tips: &[KnownTip],
 ) -> Vec<u8> {
-    [SIGNATURE_DOMAIN, &encode(&(PROTOCOL_VERSION, genesis, key, root, claim, details))].concat()
+    let suffix = if known_tips.is_empty() { Vec::new() } else { encode(&known_tips) };
+    [SIGNATURE_DOMAIN, &encode(&(PROTOCOL_VERSION, genesis, key, root, claim, details)), &suffix].concat()
 }
 
 /// A claim that nobody has verified yet.
@@ -35,6 +37,9 @@ pub struct SignedClaim {
     pub(crate) claim: Claim,
     pub(crate) details: ClaimDetails,
     pub(crate) signature: ClaimSignature,
+    /// Only a datagram of its own type carries these. Without them, the signature is invalid.
+    #[serde(skip)]
+    pub(crate) known_tips: Vec<KnownTip>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +61,18 @@ impl SignedClaim {
         details: ClaimDetails,
         nonces: &[Nonce],
     ) -> Vec<Self> {
+        Self::sign_with_known_tips(genesis, key_pair, claim, details, &[], nonces)
+    }
+
+    /// Like [`Self::sign_batch`]. With `known_tips`, a reply has room for no path, so `nonces` must have one element.
+    pub(crate) fn sign_with_known_tips(
+        genesis: &Hash,
+        key_pair: &KeyPair,
+        claim: Claim,
+        details: ClaimDetails,
+        known_tips: &[KnownTip],
+        nonces: &[Nonce],
+    ) -> Vec<Self> {
         let mut signed_claims = Vec::with_capacity(nonces.len());
         for nonces in nonces.chunks(MAXIMUM_SIGNED_BATCH_LENGTH) {
             let tree = NonceTree::new(LEAF_DOMAIN, nonces);
@@ -65,11 +82,17 @@ impl SignedClaim {
                 &tree.root(),
                 &claim,
                 &details,
+                known_tips,
             ));
             let halves = std::array::from_fn(|half| signature.as_chunks().0[half]);
             let signatures =
                 (0..nonces.len()).map(|index| ClaimSignature { halves, path: tree.build_path(index) });
-            signed_claims.extend(signatures.map(|signature| Self { claim, details, signature }));
+            signed_claims.extend(signatures.map(|signature| Self {
+                claim,
+                details,
+                signature,
+                known_tips: known_tips.to_vec(),
+            }));
         }
         signed_claims
     }
@@ -84,9 +107,15 @@ impl SignedClaim {
         nonce: &Nonce,
     ) -> Option<(Claim, ClaimDetails)> {
         let root = self.signature.path.compute_root(LEAF_DOMAIN, MAXIMUM_DEPTH, nonce)?;
-        let message = encode_signed_message(genesis, key, &root, &self.claim, &self.details);
+        let message =
+            encode_signed_message(genesis, key, &root, &self.claim, &self.details, &self.known_tips);
         let signature = self.signature.halves.as_flattened().try_into().ok()?;
         signing_key.verify_signature(&message, signature).then_some((self.claim, self.details))
+    }
+
+    /// Returns the heavier tips that an unready node knows of. They are authentic if [`Self::verify`] succeeds.
+    pub fn known_tips(&self) -> &[KnownTip] {
+        &self.known_tips
     }
 
     /// Returns the claim without any check, for tools that observe traffic.

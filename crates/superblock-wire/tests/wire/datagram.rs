@@ -94,7 +94,7 @@ fn a_signing_key_of_small_order_verifies_nothing() {
 }
 
 /// The longest encoding of every integer, and an update of the largest size.
-struct LargestSource;
+pub struct LargestSource;
 
 impl TipSource for LargestSource {
     fn get_current_prover(&self) -> Arc<Prover> {

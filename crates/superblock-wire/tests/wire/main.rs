@@ -5,6 +5,7 @@ mod atomic_file;
 mod datagram;
 mod files;
 mod fixture;
+mod known_tips;
 mod messages;
 mod peer_list;
 mod relay;

@@ -6,12 +6,13 @@ use serde_json::{Value, json};
 use superblock_wire::{
     KeyRotation, PeerAddress, PeerList, SignedPeerList, TipSource,
     datagram::*,
-    encode,
+    encode, mark_nonce,
     relay::{RelayRequest, shorten_key},
 };
 
 use crate::{
     fixture::{PROVER, create_key_pair, get_genesis_hash},
+    known_tips::{create_source, request_claim},
     relay::{create_authenticator, create_batch, create_nonce, sign_root},
 };
 
@@ -40,6 +41,13 @@ fn describe_batch(length: u8) -> Vec<Value> {
         );
     });
     exchanges.split_off(exchanges.len().saturating_sub(3))
+}
+
+/// The reply names five tips, of which the two lightest are merged.
+fn describe_known_tips() -> Value {
+    let (request, mut reply) = request_claim(&create_source(5), mark_nonce([0; 16]));
+    reply.last_chunk_mut::<{ size_of::<Cookie>() }>().unwrap().fill(0);
+    json!({"request": hex::encode(request), "reply": hex::encode(reply)})
 }
 
 /// The peers have the private keys 1 to 4. The second has another claim, and the third is omitted.
@@ -81,6 +89,7 @@ fn build_vectors() -> Value {
         "ancestors": claim.ancestors.map(hex::encode),
         "parents": details.parents.map(hex::encode),
         "claims": ([1, 3, 32].map(describe_batch).concat()),
+        "known_tips": describe_known_tips(),
         "relayed_claims": ([1, 5, 1024].map(describe_relay_exchange)),
         "peer_list": format_list(named_list.to_unnamed()),
         "named_peer_list": format_list(named_list),

@@ -76,6 +76,7 @@ impl<'a> Planner<'a> {
             wait_until(self.require_screen(leader, &sparse.start))?;
             requirements.push(sparse);
         }
+        let is_complete = self.add_known_tip_requirements(leader, proof, &mut requirements) && is_complete;
         // Samples against a deeper fork also count against a shallower one, so the rivals of a widened sample come first.
         let is_widening = self.plan.draw_count > 0 || self.is_claim_expected();
         wait_until(

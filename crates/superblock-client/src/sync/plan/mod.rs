@@ -4,12 +4,13 @@ mod audit;
 mod dispute;
 mod extensions;
 mod fork_search;
+mod known_tips;
 mod leader;
 mod openings;
 mod peers;
 mod speculation;
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use superblock_chain::Work;
 use superblock_verifier::{
@@ -229,6 +230,7 @@ impl<'a> Planner<'a> {
                     let halt = self.wait_for_blockers(tip, &unserved);
                     return self.refresh_support(tip, &unserved, fresh_from).and(Err(halt));
                 }
+                Ok(Err(Missing::KnownTips(unbeaten))) => return Err(self.wait_for_known_tips(tip, &unbeaten)),
                 Ok(Err(_)) => return Err(Halt::Pending),
                 Err(Halt::Pending) if is_prompt => {
                     self.screen_lighter_tips(&ranking[rank..]);
@@ -261,9 +263,12 @@ impl<'a> Planner<'a> {
         let answered_at =
             machines.map(|endpoint| self.state.get_machine(endpoint).answered_at).max().unwrap_or_default();
         let is_final = slow.iter().all(|tip| self.state.get_service(*tip) == Service::Stalled)
-            && self.state.now().saturating_sub(answered_at)
-                >= (self.evidence.policy().request_timeout / 5).saturating_mul(12);
+            && self.state.now().saturating_sub(answered_at) >= self.get_blocker_timeout();
         if is_final { Halt::Refuse(reason) } else { Halt::Pending }
+    }
+
+    fn get_blocker_timeout(&self) -> Duration {
+        (self.evidence.policy().request_timeout / 5).saturating_mul(12)
     }
 
     fn has_slow_claimants(&self, tip: TipIndex) -> bool {

@@ -179,7 +179,7 @@ impl Planner<'_> {
         self.refresh_claims(peers, fresh_from)
     }
 
-    fn refresh_claims(&mut self, peers: Vec<PeerIndex>, fresh_from: RequestId) -> Step<()> {
+    pub(super) fn refresh_claims(&mut self, peers: Vec<PeerIndex>, fresh_from: RequestId) -> Step<()> {
         let timeouts = self.state.verifier.timeouts();
         let has_ended = |endpoint| {
             let request = self.state.get_machine(endpoint).claim_request;

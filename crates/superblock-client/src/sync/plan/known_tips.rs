@@ -1,0 +1,56 @@
+//! What to ask about the heavier tips that unready peers know of.
+
+use superblock_proof::Proof;
+use superblock_verifier::{KnownTipGap, RequestId, Requirement, TipIndex, UnbeatenTip, UndecidedReason};
+
+use super::{Halt, Planner};
+
+impl Planner<'_> {
+    /// Adds the audits that known tips require of `leader` to `requirements`, if the budget allows them. Returns false
+    /// while the blocks at which they start are being requested.
+    pub(super) fn add_known_tip_requirements(
+        &mut self,
+        leader: TipIndex,
+        proof: &Proof,
+        requirements: &mut Vec<Requirement>,
+    ) -> bool {
+        let (evidence, mut is_complete) = (self.evidence, true);
+        for unbeaten in evidence.list_unbeaten_tips(leader, proof) {
+            match unbeaten.gap {
+                KnownTipGap::Work => {}
+                KnownTipGap::Block(height) => is_complete &= self.require_block(leader, height),
+                KnownTipGap::Audit(requirement) => {
+                    // Supporters cost less than a large audit.
+                    let is_affordable = match evidence.policy().allows_overruling() {
+                        true => evidence.is_affordable(leader, &requirement),
+                        false => evidence.find_audit_gap(leader, proof, &requirement).is_some(),
+                    };
+                    requirements.extend(is_affordable.then_some(requirement));
+                }
+            }
+        }
+        is_complete
+    }
+
+    /// Asks more peers, and asks again those that have named the `unbeaten` tips or claimed `winner`, because any of them
+    /// may obtain the heavier chain.
+    pub(super) fn wait_for_known_tips(&mut self, winner: TipIndex, unbeaten: &[UnbeatenTip]) -> Halt {
+        self.widen_sample();
+        self.asks_skipped_peers = true;
+        let mut peers = Vec::from_iter(unbeaten.iter().map(|tip| tip.peer));
+        peers.sort_unstable();
+        peers.dedup();
+        let reason = UndecidedReason::SilentHigherClaim {
+            claimed_work: unbeaten.iter().map(|tip| tip.work).max().unwrap_or(0),
+            work: self.get_work(winner),
+            peers: peers.iter().map(|peer| peer.0).collect(),
+        };
+        self.plan.blocker = Some(reason.clone());
+        if self.state.now() >= self.get_blocker_timeout() {
+            return Halt::Refuse(reason);
+        }
+        peers.extend(self.evidence.list_claimants(&[winner]));
+        self.refresh_claims(peers, RequestId::default()).ok();
+        Halt::Pending
+    }
+}

@@ -1,0 +1,138 @@
+//! A peer that is catching up names the heavier tips that it knows of.
+
+use std::{sync::Arc, time::Duration};
+
+use superblock_proof::Prover;
+use superblock_simulator::SimulatedPeer;
+use superblock_testkit::{
+    adversary::ForgedChain,
+    chains::build_branch,
+};
+use superblock_wire::{KnownTip, TipSource, message::shorten_hash};
+
+use super::setup::*;
+use crate::fixture::*;
+
+#[derive(Clone)]
+struct CatchingUpSource {
+    prover: Arc<Prover>,
+    known_tips: Vec<KnownTip>,
+}
+
+impl TipSource for CatchingUpSource {
+    fn get_current_prover(&self) -> Arc<Prover> {
+        self.prover.clone()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.prover.tip() == HONEST.tip()
+    }
+
+    fn list_known_tips(&self) -> Vec<KnownTip> {
+        self.known_tips.clone()
+    }
+}
+
+/// Returns what a node learns from the announcement of `prover`.
+fn announce_tip(prover: &Prover) -> KnownTip {
+    let ancestor = prover.proof().find_at_or_below(prover.tip().height - 8);
+    KnownTip { work: prover.tip().work, ancestor: Some((ancestor.header.height, shorten_hash(&ancestor.hash))) }
+}
+
+/// Returns a peer that has the honest chain up to `height`, and the whole chain from `ready_time` on.
+fn create_unready_peer(height: u64, known_tips: Vec<KnownTip>, ready_time: Duration) -> SimulatedPeer {
+    let source = CatchingUpSource { prover: build_branch(&HONEST, height, 0, 0), known_tips };
+    SimulatedPeer::from_source(move |context| match context.now < ready_time {
+        true => source.clone(),
+        false => CatchingUpSource { prover: HONEST.clone(), ..source.clone() },
+    })
+}
+
+fn create_catching_up_peer(height: u64, known_tips: Vec<KnownTip>) -> SimulatedPeer {
+    create_unready_peer(height, known_tips, Duration::MAX)
+}
+
+#[test]
+fn a_catching_up_peer_prevents_a_lighter_fork() {
+    for (height, hostile_count) in [(0, 7), (20_000, 7), (0, 23)] {
+        let peer = create_catching_up_peer(height, vec![announce_tip(&HONEST)]);
+        for record in run_both_clients(oppose_peer(peer, hostile_count)) {
+            assert_blocked_by(&record, [0]);
+            assert_ends_within(&record, 14_000);
+        }
+    }
+}
+
+#[test]
+fn a_relay_cannot_remove_a_known_tip() {
+    let peer = create_catching_up_peer(0, vec![announce_tip(&HONEST)]);
+    let mut setup = set_up_new_client([list_peers(&LIGHTER, 7), vec![peer]].concat());
+    setup.options.direct_peer_count = 1;
+    assert_blocked_by(&setup.run_sync(), [7]);
+}
+
+#[test]
+fn the_tips_of_hostile_seeds_do_not_displace_the_honest_one() {
+    let create_false_tip = |excess| KnownTip { work: HONEST.tip().work + excess, ..announce_tip(&LIGHTER) };
+    for false_count in [1, 2, 3, 7] {
+        let known_tips = (1..=false_count).map(create_false_tip).chain([announce_tip(&HONEST)]).collect();
+        for record in run_both_clients(oppose_peer(create_catching_up_peer(0, known_tips), 7)) {
+            assert_blocked_by(&record, [0]);
+        }
+    }
+}
+
+#[test]
+fn a_fork_with_inflated_work_is_audited_against_the_known_tip() {
+    let mut chain = ForgedChain::new(HONEST.view().clone(), HONEST_HEIGHT - 200, false).unwrap();
+    chain.append_padding(40, 60, None);
+    chain.mine_blocks(180, 60);
+    assert!(chain.tip().work > HONEST.tip().work);
+    let hostile = serve_forgery(chain);
+    for (known_tips, is_adopted) in [(Vec::new(), true), (vec![announce_tip(&HONEST)], false)] {
+        let peer = create_catching_up_peer(0, known_tips);
+        for record in run_both_clients([vec![peer], vec![hostile.clone(); 7]].concat()) {
+            assert_eq!(record.outcome.result.is_ok(), is_adopted);
+        }
+    }
+}
+
+#[test]
+fn a_known_tip_near_the_winner_costs_no_round_trip() {
+    let control = run_both_clients([vec![create_catching_up_peer(0, Vec::new())], list_peers(&HONEST, 7)].concat());
+    for known in [HONEST.clone(), build_fork(3, 0), build_fork(0, 2)] {
+        let peer = create_catching_up_peer(0, vec![announce_tip(&known)]);
+        for (record, control) in run_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()).iter().zip(&control) {
+            assert_adopts_honest_tip(record);
+            assert_eq!(record.outcome.round_trip_count, control.outcome.round_trip_count);
+        }
+    }
+}
+
+#[test]
+fn an_audit_beats_a_lighter_known_tip_without_its_source() {
+    let unnamed = KnownTip { work: HONEST.tip().work / 2, ancestor: None };
+    for (height, known) in [(0, announce_tip(&build_fork(100, 0))), (29_000, announce_tip(&LIGHTER)), (0, unnamed)] {
+        let peer = create_catching_up_peer(height, vec![known]);
+        for record in run_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()) {
+            assert_adopts_honest_tip(&record);
+            assert!(record.outcome.peers[1].sample_count >= 16);
+        }
+    }
+}
+
+#[test]
+fn a_peer_that_catches_up_during_the_sync_is_asked_again() {
+    let peer = create_unready_peer(0, vec![announce_tip(&HONEST)], to_duration(5000));
+    run_both_clients(oppose_peer(peer, 7)).iter().for_each(assert_adopts_honest_tip);
+}
+
+#[test]
+fn only_the_supporter_quorum_overrules_a_false_known_tip() {
+    let peer = create_catching_up_peer(0, vec![KnownTip { work: 2 * HONEST.tip().work, ancestor: None }]);
+    let list_honest_peers = |count| [vec![peer.clone()], list_peers(&HONEST, count)].concat();
+    run_both_with_quorum(list_honest_peers(23)).iter().for_each(assert_adopts_honest_tip);
+    for record in run_both_with_quorum(list_honest_peers(11)).iter().chain(&run_both_clients(list_honest_peers(23))) {
+        assert_blocked_by(record, [0]);
+    }
+}

@@ -1,0 +1,58 @@
+//! The tips that an unready node names to a wallet.
+
+use std::fs;
+
+use superblock_wire::{
+    KnownTip,
+    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Tag},
+    mark_nonce,
+};
+use tokio::{net::UdpSocket, time::timeout};
+
+use crate::{fixture::*, scripted_peer::ScriptedPeer};
+
+async fn fetch_known_tips(node: &TestNode) -> Vec<KnownTip> {
+    let (socket, mut reply) = (UdpSocket::bind("127.0.0.1:0").await.unwrap(), [0; MAXIMUM_DATAGRAM_SIZE]);
+    let request = DatagramRequest::Claim { tag: Tag::default(), nonce: mark_nonce([0; 16]), stripe: None };
+    socket.send_to(&request.encode(), node.address().to_socket_address().unwrap()).await.unwrap();
+    let length = timeout(TIMEOUT, socket.recv(&mut reply)).await.unwrap().unwrap();
+    match DatagramReply::decode(&reply[..length]) {
+        Some(DatagramReply::Claim { signed, .. }) => signed.known_tips().to_vec(),
+        reply => panic!("expected a claim, got {reply:?}"),
+    }
+}
+
+#[tokio::test]
+async fn node_that_awaits_a_repair_names_its_stored_tip() {
+    let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 0);
+    let setup = NodeSetup::new(&chain, &[]);
+    fs::remove_file(setup.find_segment_path(SEGMENT_BLOCK_COUNT + 1)).unwrap();
+    let node = setup.start().await;
+    assert_eq!(node.get_tip().height, 0);
+    assert_eq!(
+        Vec::from_iter(fetch_known_tips(&node).await.iter().map(|tip| tip.work)),
+        [get_tip(&chain).work]
+    );
+}
+
+#[tokio::test]
+async fn unready_node_names_the_tip_of_a_seed_and_not_that_of_a_stranger() {
+    let chain = create_chain(100, 100);
+    let heavier = extend_chain(&chain, 50);
+    let seed = ScriptedPeer::new(&heavier).filter_responses(|_, _| None).start_listener().await;
+    let node = TestNode::start(&chain, &[&seed]).await;
+    ScriptedPeer::new(&extend_chain(&chain, 90))
+        .filter_responses(|_, _| None)
+        .start_session(node.address())
+        .await;
+    wait_until("both peers are connected", || node.node.handle().list_peers().len() == 2).await;
+    let known_tips = timeout(TIMEOUT, async {
+        loop {
+            if let known_tips @ [_, ..] = &fetch_known_tips(&node).await[..] {
+                return known_tips.to_vec();
+            }
+        }
+    });
+    let summaries = known_tips.await.unwrap().into_iter().map(|tip| (tip.work, tip.ancestor.unwrap().0));
+    assert_eq!(Vec::from_iter(summaries), [(get_tip(&heavier).work, 142)]);
+}

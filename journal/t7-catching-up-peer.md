@@ -1,0 +1,20 @@
+# T7: a peer that was catching up did not prevent a lighter fork
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** The only honest peer was downloading the chain or repairing it, and 5 of 5 syncs adopted the fork. Case: `catching_up_honest_peer`.
+
+**Cause.** An unready node claimed only the tip that it could serve, although it knew of more work.
+
+**Fix.** It also names its known tips, signed with the claim. A lighter winner that is not near one is refused, and any other that is not near is audited for that work.
+
+**Rejected.** Naming only the heaviest known tip. A hostile seed could then announce more work with an ancestor on the fork, and so hide the honest
+seed's tip. The node names each distinct tip, and merges those that do not fit into one without an ancestor. A second request over Noise would have cost a
+round trip or a further response for every claim, so the signal is a two-byte encoding of `Details`, which released nodes decode.
+
+**Limit.** An announcement has the hashes of its tip and of the block 8 below it, and of none in between. A fork of those 8 blocks looks like a peer that lags, and is adopted.
+
+**Tests.** The modules `known_tips` of the client's `decision` tests, of the wire's tests and of the node's `network` tests, and `only_verified_progress_renews_an_announcement`.
+
+**Cost.** A hostile peer can cause a refusal with a false known tip, as it can by stalling. So can a hostile seed of an honest node, while that node is unready and
+until 5 minutes after its last download. An unready node with known tips signs each claim by itself. A claim request over Noise has one more byte.
