@@ -25,6 +25,11 @@ pub enum ClientError {
     #[error("cannot access state file {}: {cause}", path.display())]
     StateAccess { path: PathBuf, cause: io::Error },
     #[error(
+        "state file {} is corrupt, so its sends are unknown: {cause}. The next sync or send replaces it",
+        path.display()
+    )]
+    StateCorrupt { path: PathBuf, cause: String },
+    #[error(
         "state file {} has format version {version}, but this release reads only versions up to {supported_version}",
         path.display()
     )]

@@ -23,6 +23,7 @@ mod error;
 #[doc(hidden)]
 pub mod io;
 mod peers;
+mod process_local;
 mod query;
 mod report;
 mod requests;
@@ -34,6 +35,8 @@ pub use client::{Client, ClientOptions, Follower, ProgressListener, Watchlist, c
 pub use environment::{Clock, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock};
 pub use error::ClientError;
 pub use io::{DatagramSocket, NetworkFailure, dial_tcp};
+#[doc(hidden)]
+pub use process_local::ProcessLocal;
 pub use report::{
     BlockCheck, BlockId, BlockStatus, BlocksReport, Carrier, Confirmation, FollowUpdate, Payment,
     PaymentEvent, PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport, PeerSummary, Phase,

@@ -6,6 +6,7 @@ can hide a payment, but can neither invent nor change one.
 Usage: indexer.py NETWORK_FILE NODE_URL INDEX_FILE FIRST_HEIGHT ACCOUNT
 """
 
+import http.client
 import json
 import sqlite3
 import sys
@@ -87,8 +88,8 @@ def main() -> None:
     while True:
         try:
             indexer.update_index()
-        except OSError as error:
-            print(f"cannot read {node_url}: {error}", file=sys.stderr)
+        except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+            print(f"cannot read {node_url}: {error!r}", file=sys.stderr)
         for body, confirmation_count in prove_payments(client, account, indexer.list_payments(account)).items():
             print(f"{body!r}: {confirmation_count} confirmations", flush=True)
         time.sleep(5)

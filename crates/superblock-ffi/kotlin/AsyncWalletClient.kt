@@ -1,5 +1,7 @@
 package superblock
 
+import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.DelicateCoroutinesApi
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.async
 import kotlinx.coroutines.coroutineScope
@@ -49,11 +51,13 @@ class AsyncWalletClient(
 /** Returns the updates as a flow that never completes. Each update goes to one collector. */
 fun Follower.asFlow(): Flow<FollowUpdate> = flow { while (true) emit(runCall(::waitForUpdate)) }
 
+// The call starts even in a cancelled coroutine, so that a cancelled send is stored.
+@OptIn(DelicateCoroutinesApi::class)
 private suspend fun <T> runCall(call: (Cancellation) -> T): T =
     Cancellation().use { cancellation ->
         coroutineScope {
             // A thrown `WalletException.Cancelled` would fail the parent job instead of cancelling this one.
-            val result = async(Dispatchers.IO) { runCatching { call(cancellation) } }
+            val result = async(Dispatchers.IO, CoroutineStart.ATOMIC) { runCatching { call(cancellation) } }
             try {
                 result.await().getOrThrow()
             } finally {

@@ -33,14 +33,31 @@ pub(crate) fn convert_milliseconds(milliseconds: u32) -> Duration {
     Duration::from_millis(milliseconds.into())
 }
 
-/// Dropping the runtime waits for a state write in progress, so no lock outlives the call.
+/// Does not start `call` if `cancellation` is already requested.
 pub(crate) fn run_call<T: Into<R>, R>(
+    cancellation: Option<Arc<Cancellation>>,
+    call: impl Future<Output = Result<T, superblock_client::ClientError>>,
+) -> Result<R, WalletError> {
+    if cancellation.as_ref().is_some_and(|cancellation| cancellation.0.is_cancelled()) {
+        return Err(WalletError::Cancelled);
+    }
+    run_started_call(cancellation, call)
+}
+
+/// Polls `call` at least once. Dropping the runtime waits for a state write in progress, so no lock outlives the call.
+pub(crate) fn run_started_call<T: Into<R>, R>(
     cancellation: Option<Arc<Cancellation>>,
     call: impl Future<Output = Result<T, superblock_client::ClientError>>,
 ) -> Result<R, WalletError> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().enable_time().build();
     let runtime =
         runtime.map_err(|cause| WalletError::System(format!("cannot create the I/O runtime: {cause}")))?;
-    let report = runtime.block_on(cancellation.unwrap_or_default().0.run_until_cancelled(Box::pin(call)));
-    Ok(report.ok_or(WalletError::Cancelled)??.into())
+    let (cancellation, call) = (cancellation.unwrap_or_default(), Box::pin(call));
+    runtime.block_on(async {
+        tokio::select! {
+            biased;
+            report = call => Ok(report?.into()),
+            () = cancellation.0.cancelled() => Err(WalletError::Cancelled),
+        }
+    })
 }

@@ -5,9 +5,10 @@ use std::{path::Path, sync::Arc};
 use superblock_client::{Client, ClientOptions, Environment, SyncOptions};
 
 use crate::{
-    call::{Cancellation, convert_milliseconds, run_call},
+    call::{Cancellation, convert_milliseconds, run_call, run_started_call},
     common_types::{BlockId, convert_all},
     error::{ListenerError, WalletError, parse_argument, parse_arguments},
+    listener_gate::GatedListener,
     payments::{BlocksResult, PaymentResult, PaymentsResult},
     results::{SyncProgress, SyncResult},
     sends::{SendResult, SentPayment},
@@ -69,7 +70,8 @@ fn parse_options(options: Option<WalletOptions>) -> Result<ClientOptions, Wallet
             ..SyncOptions::default()
         },
         on_progress: progress_listener.map(|listener| -> superblock_client::ProgressListener {
-            Arc::new(move |progress| drop(listener.on_progress(progress.into())))
+            let listener = GatedListener::new(listener);
+            Arc::new(move |progress| listener.report_progress(progress))
         }),
         is_timeout_strict,
     })
@@ -135,7 +137,7 @@ impl WalletClient {
     }
 
     /// Stores `transaction` and sends it to several peers. Unless its status is "not sent", later calls resend
-    /// it until it is confirmed or withdrawn. Sending the same bytes again is safe.
+    /// it until it is confirmed or withdrawn, also if the call is cancelled. Sending the same bytes again is safe.
     #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
     pub fn send(
         &self,
@@ -143,10 +145,11 @@ impl WalletClient {
         timeout_ms: u32,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SendResult, WalletError> {
-        run_call(cancellation, self.0.send(&transaction, convert_milliseconds(timeout_ms)))
+        run_started_call(cancellation, self.0.send(&transaction, convert_milliseconds(timeout_ms)))
     }
 
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.
+    /// Fails while the state file is corrupt.
     pub fn list_sends(&self) -> Result<Vec<SentPayment>, WalletError> {
         Ok(convert_all(self.0.list_sends()?))
     }

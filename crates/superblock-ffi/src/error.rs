@@ -17,7 +17,7 @@ pub enum WalletError {
     /// The network file is unreadable, invalid or has no peers.
     #[error("{0}")]
     NetworkFile(String),
-    /// The state file is inaccessible, newer than this release, of another network or full of sends.
+    /// The state file is inaccessible, corrupt, newer than this release, of another network or full of sends.
     #[error("{0}")]
     StateFile(String),
     /// A listener threw an exception.

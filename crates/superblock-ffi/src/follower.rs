@@ -1,8 +1,8 @@
 //! Following the chain with watched payments.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use superblock_client::Watchlist;
+use superblock_client::{Client, ProcessLocal, Watchlist};
 use tokio::sync::Mutex;
 
 use crate::{
@@ -17,8 +17,26 @@ use crate::{
 /// Reports new tips and the changes of watched payments. It uses the network only during a wait.
 #[derive(uniffi::Object)]
 pub struct Follower {
-    follower: Mutex<superblock_client::Follower<'static>>,
+    follower: ProcessLocal<SharedFollower>,
     watchlist: Watchlist,
+    client: Arc<Client>,
+    interval: Duration,
+    timeout: Duration,
+}
+
+type SharedFollower = Arc<Mutex<superblock_client::Follower<'static>>>;
+
+impl Follower {
+    /// A child that was forked during a wait gets a new follower of the same payments.
+    fn get_follower(&self) -> &SharedFollower {
+        self.follower.get_or_inherit(|parent| match parent.try_lock() {
+            Ok(_) => parent.clone(),
+            Err(_) => {
+                let follower = self.client.follow_shared(self.interval, self.timeout);
+                Arc::new(follower.with_watchlist(self.watchlist.clone()).into())
+            }
+        })
+    }
 }
 
 #[uniffi::export]
@@ -26,9 +44,16 @@ impl Follower {
     /// Returns a follower that checks the chain every `interval_ms`, each time within `timeout_ms`.
     #[uniffi::constructor(default(interval_ms = 5000, timeout_ms = 45000))]
     pub fn new(client: &WalletClient, interval_ms: u32, timeout_ms: u32) -> Self {
-        let follower =
-            client.0.follow_shared(convert_milliseconds(interval_ms), convert_milliseconds(timeout_ms));
-        Self { watchlist: follower.get_watchlist(), follower: Mutex::new(follower) }
+        let [interval, timeout] = [interval_ms, timeout_ms].map(convert_milliseconds);
+        let follower = client.0.follow_shared(interval, timeout);
+        let watchlist = follower.get_watchlist();
+        Self {
+            follower: ProcessLocal::new(Arc::new(follower.into())),
+            watchlist,
+            client: client.0.clone(),
+            interval,
+            timeout,
+        }
     }
 
     /// Watches a payment, also during a wait. `last_block` is the block that the app stored for it.
@@ -55,7 +80,7 @@ impl Follower {
         &self,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<FollowUpdate, WalletError> {
-        run_call(cancellation, async { self.follower.lock().await.wait_for_payments().await })
+        run_call(cancellation, async { self.get_follower().lock().await.wait_for_payments().await })
     }
 }
 

@@ -12,6 +12,7 @@ mod client;
 mod common_types;
 mod error;
 mod follower;
+mod listener_gate;
 mod payments;
 mod results;
 mod sends;

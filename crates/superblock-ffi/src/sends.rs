@@ -20,7 +20,7 @@ pub struct Refusal {
 pub enum SendStatus {
     /// It never left the device, and the wallet has discarded it. Only this status rules out that it is mined.
     NotSent,
-    /// It may have left the device, but no peer says that it has it.
+    /// It may have left the device, but no peer says that it has it. Or its block has not been checked since a reorg.
     Unknown,
     /// A peer says that it has it, which nothing proves.
     Pending,
@@ -85,6 +85,10 @@ pub struct SendResult {
     /// Set, with the cause, if the state file was corrupt and has been replaced.
     #[uniffi(default = None)]
     state_recovery: Option<String>,
+    /// Set if the state could not be written. `status` is valid, but later calls may not resend the transaction,
+    /// so send the same bytes again.
+    #[uniffi(default = None)]
+    save_error: Option<String>,
 }
 
 impl From<SendReport> for SendResult {
@@ -105,6 +109,7 @@ impl From<SendReport> for SendResult {
             status: report.status,
             retry_after_ms: report.retry_after.map(convert_delay),
             state_recovery: report.state_recovery,
+            save_error: report.save_error,
         }
     }
 }

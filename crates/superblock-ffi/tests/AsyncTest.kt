@@ -2,6 +2,7 @@
 // Arguments: NETWORK_FILE STATE_FILE SILENT_PEER
 
 import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.cancel
 import kotlinx.coroutines.cancelAndJoin
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.launch
@@ -16,6 +17,7 @@ import superblock.ProgressListener
 import superblock.SendStatus
 import superblock.SyncProgress
 import superblock.WalletClient
+import superblock.WalletException
 import superblock.WalletOptions
 import superblock.asFlow
 import superblock.computeTransactionId
@@ -81,6 +83,16 @@ fun main(arguments: Array<String>) =
             val job = launch { error("expected a cancellation, got ${AsyncWalletClient(client).sync()}") }
             listener.started.await()
             job.cancelAndJoin()
+
+            val transaction = "cancelled in Kotlin".toByteArray()
+            launch {
+                cancel()
+                AsyncWalletClient(client).send(transaction)
+            }.join()
+            checkEqual(listOf(computeTransactionId(transaction) to SendStatus.UNKNOWN), client.listSends().map { it.id to it.status })
+
+            File(statePath).writeText("corrupt")
+            check(runCatching { client.listSends() }.exceptionOrNull() is WalletException.StateFile)
         }
         println("passed")
     }

@@ -2,10 +2,12 @@
 
 import json
 import runpy
+import socket
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from superblock import WalletClient
 from support import CRATE_DIRECTORY, EXECUTABLE, Devnet, start_devnet, start_process, wait_until
 
@@ -45,3 +47,18 @@ def test_index_follows_a_reorg_and_the_wallet_accepts_only_proved_payments(tmp_p
         reorg_flags = ("--peer", node["peer"], "--data-directory", node["data_directory"], "--depth", str(depth))
         subprocess.run([EXECUTABLE, "reorg", *reorg_flags], check=True)
         assert list_payments(devnet, b"alice") == list_proved_payments(devnet) == []
+
+
+@pytest.mark.parametrize("reply", [b'HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n{"re', b"HTTP/1.1 200 OK\r\n", b"HT"])
+def test_truncated_reply_is_logged_and_retried(
+    devnet: Devnet, tmp_path: Path, silent_peer: socket.socket, reply: bytes
+) -> None:
+    node_url = f"http://127.0.0.1:{silent_peer.getsockname()[1]}"
+    command = (sys.executable, EXAMPLE_PATH, devnet.network_path, node_url, tmp_path / "index", "1", "alice")
+    with start_process(*command, stderr=subprocess.PIPE) as process:
+        with silent_peer.accept()[0] as connection:
+            connection.recv(65536)
+            connection.sendall(reply)
+        assert process.stderr
+        assert process.stderr.readline().startswith(f"cannot read {node_url}")
+        silent_peer.accept()[0].close()

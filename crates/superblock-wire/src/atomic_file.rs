@@ -45,14 +45,22 @@ fn write_temporary_file(
         FileAccess::Public => 0o666,
     }));
     let mut file = builder.tempfile_in(get_directory(path))?;
-    if let Ok(metadata) = fs::metadata(path) {
-        #[cfg(unix)]
-        copy_ownership(&metadata, file.as_file());
-        file.as_file().set_permissions(metadata.permissions())?;
-    }
+    copy_file_access(path, file.as_file())?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     Ok(file)
+}
+
+/// Gives `file` the mode of the file at `path`, if that exists, and its owner and group as far as the process
+/// may set them.
+pub fn copy_file_access(path: &Path, file: &fs::File) -> io::Result<()> {
+    let metadata = match fs::metadata(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    #[cfg(unix)]
+    copy_ownership(&metadata, file);
+    file.set_permissions(metadata.permissions())
 }
 
 /// Only a member may set the group, and only root the owner. Any other process keeps its own.

@@ -26,7 +26,7 @@ mod tip_source;
 mod toml_text;
 pub mod transport;
 
-pub use atomic_file::{FileAccess, follow_links, write_atomically};
+pub use atomic_file::{FileAccess, copy_file_access, follow_links, write_atomically};
 pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
 pub use known_tip::{KnownTip, MARKED_DETAILS_REQUEST, MAXIMUM_KNOWN_TIPS_BYTES, mark_nonce};
 pub use message::{Claim, ClaimDetails, Request, Response, SendRefusal, decode, encode};

@@ -69,7 +69,9 @@ fn describe_report(report: &SendReport) -> String {
     let mut lines =
         vec![format!("{accepted_peer_count} of {asked_peer_count} peers accepted transaction {id}")];
     lines.push(format!("{}.", describe_send_status(report.status)));
-    lines.extend(report.state_recovery.iter().map(|cause| format!("Warning: {cause}.")));
+    lines.extend(
+        report.state_recovery.iter().chain(&report.save_error).map(|cause| format!("Warning: {cause}.")),
+    );
     lines.extend(report.network_failure.map(|failure| format!("Cause: {failure}.")));
     lines.extend(report.refusals.iter().map(|refusal| {
         format!("{}:{} refused it: {}.", refusal.peer.host, refusal.peer.port, refusal.reason)

@@ -6,12 +6,13 @@ use superblock_proof::Proof;
 
 use super::{
     Call, Client, StateCache, call_evidence::CallEvidence, queries::Queries, search_results::SearchResults,
+    stored_sends::CheckedSends,
 };
 use crate::{
     ClientError, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
     query::Suspended,
     state::State,
-    sync::{SUSPENSION_THRESHOLD, StoredTipRelation, VerifiedChain},
+    sync::{SUSPENSION_THRESHOLD, VerifiedChain},
 };
 
 /// More time than this between the decision and the return, queries aside, shows a suspension.
@@ -66,14 +67,11 @@ impl Client {
         let mut search_results = SearchResults::default();
         let mut queries =
             Queries::new(self, &mut session, &outcome.peers, deadline).with_memory(&state.peer_memory);
-        if let Ok(Some(StoredTipRelation::Reorged { common_block })) =
-            outcome.result.as_ref().map(VerifiedChain::stored_tip_relation)
-        {
-            self.reactivate_sends(common_block).await?;
-        }
-        let checked_sends = self.select_checked_sends()?;
-        let payments: Vec<_> = call.payments.iter().copied().chain(checked_sends.clone()).collect();
-        let (call, mut send_result) = (Call { payments: &payments, ..call }, Ok(()));
+        let verified = outcome.result.as_ref().ok();
+        let checked_sends = self.select_checked_sends(verified, state.chain.as_ref());
+        let tracked_sends = if call.hides_sends { CheckedSends::new() } else { checked_sends.clone() };
+        let payments: Vec<_> = call.payments.iter().copied().chain(tracked_sends.clone()).collect();
+        let call = Call { payments: &payments, ..call };
         let queried = async {
             report.set_result(match &outcome.result {
                 Ok(verified) => Ok(queries.describe_tip(verified, state_cache).await?),
@@ -88,16 +86,14 @@ impl Client {
                 search_results = queries.run_search(verified, call).await?;
             }
             let has_answer = outcome.peers.iter().any(|peer| peer.tip.is_some());
-            if has_answer && !checked_sends.is_empty() {
-                send_result = queries.track_sends(checked_sends.clone(), search_results.clone()).await?;
+            if has_answer && !tracked_sends.is_empty() {
+                queries.track_sends(&tracked_sends, verified, &search_results).await?;
             }
             queries.update_list(&mut state, &list, outcome.result.is_ok()).await
         }
         .await;
         let (query_duration, query_round_trip_count) = (queries.duration, queries.round_trip_count);
         queries.record_slow_peers(&mut state.peer_memory);
-        report.sends = self.list_sends()?;
-        report.sends.retain(|send| checked_sends.contains_key(&send.id));
         report.list_version = list.version;
         let has_new_list = state.peer_list != state_cache.state.peer_list;
         report.record_outcome(&outcome, &session, decision_time.saturating_sub(start));
@@ -108,13 +104,15 @@ impl Client {
         report.round_trip_count += query_round_trip_count;
         drop(session);
 
-        let chain = outcome.result.as_ref().ok().map(VerifiedChain::chain);
+        let chain = verified.map(VerifiedChain::chain);
         state_cache.state = State { chain: chain.cloned().or(state.chain), ..state };
-        if self.state_file.is_some() && state_cache.needs_save() {
+        let state_recovery = self.stage_update(|ledger| ledger.sends.state_recovery.take());
+        state_cache.state_recovery = state_recovery.or(state_cache.state_recovery.take());
+        if self.needs_save(state_cache) {
             self.report_progress(Progress { phase: Phase::Saving, ..progress });
         }
-        report.save_error =
-            self.save_state(state_cache).await.err().or(send_result.err().map(|error| error.to_string()));
+        report.save_error = self.save_state(state_cache).await.err();
+        report.sends = self.describe_sends(&checked_sends, verified);
         let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
         if queried.is_err() || age > MAXIMUM_RESULT_AGE {
             report.discard_result(UndecidedReason::Suspended);
@@ -130,8 +128,13 @@ impl Client {
         }
     }
 
+    fn needs_save(&self, state_cache: &StateCache) -> bool {
+        let has_new_state = state_cache.file_state.as_ref() != Some(&state_cache.state);
+        self.state_file.as_ref().is_some_and(|state_file| has_new_state || state_file.has_unsaved_changes())
+    }
+
     pub(super) async fn save_state(&self, state_cache: &mut StateCache) -> Result<(), String> {
-        let Some(state_file) = self.state_file.clone().filter(|_| state_cache.needs_save()) else {
+        let Some(state_file) = self.state_file.clone().filter(|_| self.needs_save(state_cache)) else {
             return Ok(());
         };
         let (state, base) = (state_cache.state.clone(), state_cache.file_state.clone().unwrap_or_default());

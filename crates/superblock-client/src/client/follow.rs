@@ -84,6 +84,12 @@ impl<'a> Follower<'a> {
         }
     }
 
+    /// Returns the follower with the `watchlist` of another one.
+    #[doc(hidden)]
+    pub fn with_watchlist(self, watchlist: Watchlist) -> Self {
+        Self { watchlist, ..self }
+    }
+
     /// Returns a handle to the watched payments.
     pub fn get_watchlist(&self) -> Watchlist {
         self.watchlist.clone()
@@ -117,6 +123,7 @@ impl<'a> Follower<'a> {
             let call = Call {
                 payments: &payments,
                 blocks: &[],
+                hides_sends: false,
                 proven_blocks: &proven_blocks,
                 scope: match (is_repeated, has_pending) {
                     (false, _) => SearchScope::Waves,

@@ -32,8 +32,8 @@ use self::{
     search_results::{ProvenBlock, SearchResults},
 };
 use crate::{
-    BlockId, ClientError, Environment, Progress, SyncReport, UndecidedReason,
-    state::{FileContents, Sends, State, StateFile},
+    BlockId, ClientError, Environment, ProcessLocal, Progress, SyncReport, UndecidedReason,
+    state::{FileContents, SendLedger, State, StateFile},
     sync::{CLOCK_POLL_INTERVAL, SyncOptions},
 };
 
@@ -63,7 +63,7 @@ pub struct ClientOptions {
 }
 
 /// What a client holds between calls.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct StateCache {
     /// The state of this client merged with the file's.
     state: State,
@@ -84,9 +84,9 @@ pub struct Client {
     network: NetworkFile,
     options: ClientOptions,
     state_file: Option<Arc<StateFile>>,
-    state_cache: Mutex<StateCache>,
+    state_cache: ProcessLocal<Mutex<StateCache>>,
     /// Used only without a state file.
-    unsaved_sends: std::sync::Mutex<Sends>,
+    unsaved_sends: std::sync::Mutex<SendLedger>,
     network_change: Notify,
     network_hint: std::sync::Mutex<sync_run::NetworkHint>,
 }
@@ -102,6 +102,8 @@ struct Call<'a> {
     scope: SearchScope,
     /// The poll that started the call.
     announcement: Option<&'a poll::Announcement>,
+    /// Whether the stored sends are neither searched nor resent, so that no peer learns an id.
+    hides_sends: bool,
     /// The sync ends after this time if no peer has answered.
     silence_limit: Option<Duration>,
 }
@@ -151,14 +153,12 @@ impl Client {
         let state_file =
             state_path.map(|path| StateFile::open(path, network.consensus.clone())).transpose()?;
         let state_file = state_file.map(Arc::new);
-        let mut state_cache = StateCache::default();
-        state_cache.load_state(state_file.as_deref())?;
-        state_cache.reported_proof = state_cache.state.chain.as_ref().map(|chain| chain.proof.clone());
+        let state_cache = StateCache::open(state_file.as_deref())?;
         Ok(Self {
             network,
             options,
             state_file,
-            state_cache: Mutex::new(state_cache),
+            state_cache: ProcessLocal::new(Mutex::new(state_cache)),
             unsaved_sends: std::sync::Mutex::default(),
             network_change: Notify::new(),
             network_hint: Default::default(),
@@ -166,7 +166,7 @@ impl Client {
     }
 
     /// Asks random peers for their tips and verifies the one with the most work. After `timeout`
-    /// the result is "cannot decide". A suspension restarts the sync. Like every call that syncs, it then
+    /// the result is "cannot decide". A suspension restarts the sync. Like every call that syncs but `check_blocks`, it then
     /// checks the stored sends, and resends those that are due.
     pub async fn sync(&self, timeout: Duration) -> Result<SyncReport, ClientError> {
         Ok(self.run_call(Call::default(), timeout).await?.0)
@@ -210,12 +210,23 @@ impl Client {
         if self.options.is_timeout_strict { deadline } else { self.get_time().saturating_add(timeout) }
     }
 
+    /// A child that was forked during a call starts from the state file, as a new client does. If that is
+    /// unreadable, its call reports the error.
+    fn get_state_cache(&self) -> &Mutex<StateCache> {
+        self.state_cache.get_or_inherit(|parent| {
+            let inherited = parent.try_lock().map(|state_cache| state_cache.clone());
+            Mutex::new(
+                inherited.or_else(|_| StateCache::open(self.state_file.as_deref())).unwrap_or_default(),
+            )
+        })
+    }
+
     /// Waits for the running call. Returns `None` after `timeout`.
     async fn lock_state_cache(&self, timeout: Duration) -> Option<MutexGuard<'_, StateCache>> {
         let deadline = self.get_time().saturating_add(timeout);
         tokio::select! {
             biased;
-            state_cache = self.state_cache.lock() => Some(state_cache),
+            state_cache = self.get_state_cache().lock() => Some(state_cache),
             () = self.sleep_until(deadline), if self.options.is_timeout_strict => None,
             () = tokio::time::sleep(timeout) => None,
         }
@@ -267,6 +278,13 @@ impl Client {
 }
 
 impl StateCache {
+    fn open(state_file: Option<&StateFile>) -> Result<Self, ClientError> {
+        let mut state_cache = Self::default();
+        state_cache.load_state(state_file)?;
+        state_cache.reported_proof = state_cache.state.chain.as_ref().map(|chain| chain.proof.clone());
+        Ok(state_cache)
+    }
+
     /// Takes what other processes have stored.
     fn load_state(&mut self, state_file: Option<&StateFile>) -> Result<(), ClientError> {
         self.file_state = match state_file.map_or(Ok(FileContents::Missing), StateFile::read_contents)? {
@@ -281,9 +299,5 @@ impl StateCache {
             FileContents::Missing => Some(State::default()),
         };
         Ok(())
-    }
-
-    fn needs_save(&self) -> bool {
-        self.file_state.as_ref() != Some(&self.state)
     }
 }

@@ -11,7 +11,10 @@ use std::{
 use superblock_chain::{Hash, Transaction};
 use superblock_wire::{Response, SendRefusal};
 
-use super::queries::{MAXIMUM_RESPONSE_BYTES, Queries};
+use super::{
+    Client,
+    queries::{MAXIMUM_RESPONSE_BYTES, Queries},
+};
 use crate::{
     query::{Answer, ExchangeState, Exchanges, Query, QueryHandler, Suspended},
     sync::Endpoint,
@@ -36,6 +39,8 @@ pub(super) struct Offer {
     pub(super) asked_peers: BTreeSet<usize>,
     /// Whether a connection has been given the transactions.
     pub(super) is_transmitted: bool,
+    /// Whether the state has the transactions, so that one that is missing there has been withdrawn.
+    pub(super) is_stored: bool,
 }
 
 impl Offer {
@@ -47,6 +52,7 @@ impl Offer {
             receipts: BTreeMap::new(),
             asked_peers: BTreeSet::new(),
             is_transmitted: false,
+            is_stored: true,
         }
     }
 
@@ -67,6 +73,7 @@ impl Offer {
 }
 
 struct OfferRun<'a> {
+    client: &'a Client,
     offer: &'a mut Offer,
     group_size: usize,
     supporter_count: usize,
@@ -89,7 +96,24 @@ impl OfferRun<'_> {
         }
     }
 
+    fn has_withdrawn_transaction(&self) -> bool {
+        self.offer.is_stored
+            && self.client.stage_update(|ledger| {
+                ledger.sends.iter().filter(|send| self.offer.ids.contains(&send.payment.id)).count()
+                    < self.offer.ids.len()
+            })
+    }
+
+    /// A withdrawal ends the offer. Its other transactions are resent after their backoff.
     fn transmit_transactions(&mut self, exchanges: &mut Exchanges) {
+        let is_ready = |peer: &usize| {
+            matches!(exchanges.get_state(*peer), ExchangeState::Idle(_))
+                && !self.offer.list_unanswered(*peer).is_empty()
+        };
+        if self.start_times.keys().any(is_ready) && self.has_withdrawn_transaction() {
+            self.unasked_peers.clear();
+            exchanges.close_all();
+        }
         self.start_times.retain(|&peer, _| {
             match (exchanges.get_state(peer), self.offer.list_unanswered(peer)) {
                 (ExchangeState::Idle(_), []) => exchanges.close(peer),
@@ -164,6 +188,7 @@ impl Queries<'_> {
         peers.retain(|peer| !offer.list_unanswered(*peer).is_empty());
         let byte_count: usize = offer.transactions.iter().map(|transaction| transaction.0.len()).sum();
         let mut run = OfferRun {
+            client: self.client,
             offer,
             group_size,
             supporter_count: options.get_query_quorum(),

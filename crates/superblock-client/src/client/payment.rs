@@ -48,13 +48,15 @@ impl Client {
     }
 
     /// Syncs, then proves for each of `blocks` whether the verified chain contains it. Peers learn only the
-    /// heights of those that are not among the proof's headers.
+    /// heights of those that are not among the proof's headers. It neither looks for the stored sends nor resends
+    /// them.
     pub async fn check_blocks(
         &self,
         blocks: &[BlockId],
         timeout: Duration,
     ) -> Result<BlocksReport, ClientError> {
-        let (sync, search_results) = self.run_call(Call { blocks, ..Call::default() }, timeout).await?;
+        let (sync, search_results) =
+            self.run_call(Call { blocks, hides_sends: true, ..Call::default() }, timeout).await?;
         let check_block = |&block| BlockCheck {
             block,
             status: search_results.get_block_status(block),

@@ -58,7 +58,7 @@ impl Client {
     pub(super) async fn poll_peer(&self, peer: &PeerAddress, session: &mut Session) -> Option<Announcement> {
         let transport = self.options.environment.select_transport(self.options.sync.transport);
         let uses_datagrams =
-            transport == Transport::Datagrams && !self.state_cache.lock().await.state.is_udp_blocked;
+            transport == Transport::Datagrams && !self.get_state_cache().lock().await.state.is_udp_blocked;
         let deadline = if uses_datagrams { self.get_time() + SHORT_QUERY_TIMEOUT } else { Duration::MAX };
         let mut poll = Poll { uses_datagrams, ..Poll::default() };
         Queries::new(self, session, &[], deadline)

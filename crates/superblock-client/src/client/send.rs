@@ -26,20 +26,86 @@ impl Client {
     /// than half of that number accept it. Sending the same bytes again is safe.
     ///
     /// Unless the status is [`SendStatus::NotSent`], the transaction can be mined, and later calls resend it
-    /// until it is confirmed or withdrawn. That also holds after a cancellation.
+    /// until it is confirmed or withdrawn. That also holds after a cancellation, once the future has been polled:
+    /// dropping it waits until the transaction is stored.
     ///
-    /// Fails, before anything is sent, if the transaction is empty, has more than 16 KiB, or cannot be stored.
+    /// Fails, before anything is sent or stored, if the transaction is empty, has more than 16 KiB, or is new and
+    /// cannot be stored.
     pub async fn send(&self, bytes: &[u8], timeout: Duration) -> Result<SendReport, ClientError> {
         let transaction = Transaction(bytes.to_vec());
         transaction.check_size().map_err(ClientError::Transaction)?;
-        let (start, unix_time) = (self.get_time(), self.get_unix_time());
-        let (state, state_recovery) = self.read_state(timeout).await?;
-        let (id, bytes) = (transaction.compute_id(), bytes.to_vec());
-        self.update_sends(move |sends| sends.begin_attempt(id, bytes, unix_time)).await??;
+        let (id, start) = (transaction.compute_id(), self.get_time());
+        let mut save_error = self.begin_attempt(&transaction).await?;
         let mut offer = Offer::new(vec![transaction], false);
+        let mut may_transmit = true;
+        if save_error.is_some() {
+            self.stage_update(|ledger| {
+                offer.is_stored = ledger.sends.iter().any(|send| send.payment.id == id);
+                may_transmit = !ledger.sends.is_discardable(id);
+            });
+        }
+        let mut report = SendReport::new(id);
+        if may_transmit {
+            self.deliver_offer(&mut offer, &mut report, start, timeout).await;
+        }
+        if save_error.is_none() && !offer.is_transmitted && self.discard_send(bytes) {
+            report.status = SendStatus::NotSent;
+        } else {
+            (report.status, report.state_recovery) = self.stage_update(|ledger| {
+                let sends = &mut ledger.sends;
+                (
+                    sends.finish_attempt(id, save_error.is_none(), report.accepted_peer_count > 0),
+                    sends.state_recovery.clone(),
+                )
+            });
+            let is_reported = report.state_recovery.is_some();
+            let flush = self.update_sends(move |sends| drop(sends.state_recovery.take_if(|_| is_reported)));
+            save_error = save_error.or(flush.await.err());
+        }
+        report.save_error = save_error.map(|error| error.to_string());
+        report.retry_after = (report.accepted_peer_count == 0).then(draw_retry_delay);
+        report.elapsed = self.get_time().saturating_sub(start);
+        Ok(report)
+    }
+
+    /// Stores an attempt of `transaction`. An error permits another payment, so a failure is returned as a value
+    /// if an earlier attempt has left, or a later call can make one.
+    async fn begin_attempt(&self, transaction: &Transaction) -> Result<Option<ClientError>, ClientError> {
+        let (id, bytes, unix_time) = (transaction.compute_id(), transaction.0.clone(), self.get_unix_time());
+        match self
+            .update_sends(move |sends| sends.begin_attempt(id, bytes.clone(), unix_time))
+            .await
+            .flatten()
+        {
+            Err(error) if !self.stage_update(|ledger| ledger.sends.has_record(id)) => Err(error),
+            result => Ok(result.err()),
+        }
+    }
+
+    /// Returns whether the transaction with `bytes` has been removed durably. It blocks, because a call that is
+    /// cancelled must leave the transaction stored.
+    fn discard_send(&self, bytes: &[u8]) -> bool {
+        let (id, unix_time) = (compute_transaction_id(bytes), self.get_unix_time());
+        self.update_sends_blocking(|sends| sends.discard_send(id)).unwrap_or_else(|_| {
+            // The removal may be visible without being durable, so the transaction must be stored again.
+            let _ = self.update_sends_blocking(|sends| {
+                (!sends.has_record(id)).then(|| sends.begin_attempt(id, bytes.to_vec(), unix_time))
+            });
+            false
+        })
+    }
+
+    /// Runs `offer` for a call that began at the clock reading `start`, and fills in what the peers answered.
+    async fn deliver_offer(
+        &self,
+        offer: &mut Offer,
+        report: &mut SendReport,
+        start: Duration,
+        timeout: Duration,
+    ) {
+        let state = self.read_state(timeout).await;
         let drawn = draw_peers(&self.select_list(&state).peers, &mut create_generator());
         let (mut deadline, mut restart_count) = (start.saturating_add(timeout), 0);
-        let mut byte_count = 0;
         let session = loop {
             let mut session = Session::new(&self.network.consensus, &drawn, self.options.environment.clone());
             let (monitor, portal_probe) = (session.create_monitor(), session.probe_portal());
@@ -48,12 +114,12 @@ impl Client {
             let result = tokio::select! {
                 biased;
                 () = network_change => None,
-                result = queries.run_offer(&mut offer) => Some(result),
+                result = queries.run_offer(offer) => Some(result),
                 never = portal_probe => match never {},
                 () = monitor.wait_for_failure() => Some(Ok(())),
             };
             self.save_slow_peers(&mut queries).await;
-            byte_count += session.count_bytes();
+            report.byte_count += session.count_bytes();
             match result {
                 None => {}
                 Some(Err(Suspended)) if restart_count < MAXIMUM_SUSPENSION_RESTARTS => {
@@ -69,58 +135,29 @@ impl Client {
                 peer: session.get_address(Endpoint { peer, replica: 0 }).clone(),
             })
         });
-        let refusals = refusals.collect();
-        let attempt_status = match offer.count_acceptances() {
-            0 if offer.is_transmitted => SendStatus::Unknown,
-            0 => SendStatus::NotSent,
-            _ => SendStatus::Pending,
-        };
-        let status = match self.update_sends(move |sends| sends.finish_attempt(id, attempt_status)).await {
-            Ok(status) => status,
-            // The transaction remains stored, so a later call sends it.
-            Err(_) if attempt_status == SendStatus::NotSent => SendStatus::Unknown,
-            Err(_) => attempt_status,
-        };
-        let elapsed = self.get_time().saturating_sub(start);
-        Ok(SendReport {
-            id,
-            status,
-            retry_after: (offer.count_acceptances() == 0).then(draw_retry_delay),
-            state_recovery,
-            asked_peer_count: offer.asked_peers.len(),
-            accepted_peer_count: offer.count_acceptances(),
-            refusals,
-            network_failure: session
-                .create_monitor()
-                .diagnose_network(elapsed)
-                .filter(|_| offer.receipts.is_empty() && restart_count == 0),
-            byte_count,
-            elapsed,
-        })
+        report.refusals = refusals.collect();
+        (report.asked_peer_count, report.accepted_peer_count) =
+            (offer.asked_peers.len(), offer.count_acceptances());
+        report.network_failure = session
+            .create_monitor()
+            .diagnose_network(self.get_time().saturating_sub(start))
+            .filter(|_| offer.receipts.is_empty() && restart_count == 0);
     }
 
-    /// Returns the state, and the cause if its file is corrupt. Waits for a running call only if there is no
-    /// state file.
-    async fn read_state(&self, timeout: Duration) -> Result<(State, Option<String>), ClientError> {
-        let (timeout, cause) = match self.state_file.as_ref().map(|file| file.read_contents()).transpose()? {
-            Some(FileContents::Valid(state)) => return Ok((*state, None)),
-            Some(FileContents::Corrupt(cause)) => (Duration::ZERO, Some(cause)),
-            Some(FileContents::Missing) => (Duration::ZERO, None),
-            None => (timeout / 2, None),
+    /// Waits for a running call only if there is no state file.
+    async fn read_state(&self, timeout: Duration) -> State {
+        let timeout = match self.state_file.as_ref().map(|file| file.read_contents()) {
+            Some(Ok(FileContents::Valid(state))) => return *state,
+            Some(_) => Duration::ZERO,
+            None => timeout / 2,
         };
-        Ok((
-            self.lock_state_cache(timeout)
-                .await
-                .map(|state_cache| state_cache.state.clone())
-                .unwrap_or_default(),
-            cause,
-        ))
+        self.lock_state_cache(timeout).await.map(|state_cache| state_cache.state.clone()).unwrap_or_default()
     }
 
     /// Does nothing during another call, and ignores errors: the next send then waits for these peers again.
     async fn save_slow_peers(&self, queries: &mut Queries<'_>) {
         if !queries.slow_peers.is_empty()
-            && let Ok(mut state_cache) = self.state_cache.try_lock()
+            && let Ok(mut state_cache) = self.get_state_cache().try_lock()
             && state_cache.load_state(self.state_file.as_deref()).is_ok()
         {
             queries.record_slow_peers(&mut state_cache.state.peer_memory);

@@ -1,14 +1,18 @@
-//! Tracks the stored sends. Every call that syncs checks them, and resends those that are due.
+//! Tracks the stored sends. Every call that syncs, but `check_blocks`, checks them, and resends those that are due.
 
-use std::{collections::BTreeMap, sync::PoisonError};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, PoisonError},
+};
 
-use superblock_chain::{BlockReference, Hash, Transaction};
+use superblock_chain::{Hash, Transaction};
 
 use super::{Client, offer::Offer, queries::Queries, search_results::SearchResults};
 use crate::{
-    BlockId, ClientError, PaymentEventKind, PaymentStatus, SendStatus, SentPayment,
+    BlockId, BlockStatus, ClientError, PaymentStatus, SendStatus, SentPayment,
     query::Suspended,
-    state::{Sends, StoredSend},
+    state::{SendLedger, Sends, StoredSend},
+    sync::{StoredChain, StoredTipRelation, VerifiedChain},
 };
 
 /// One call resends at most so many transactions, and stops after so many bytes.
@@ -20,93 +24,151 @@ const FULL_WINDOW_STEP: u32 = 3;
 /// Each id that a call checks, with its stored block.
 pub(super) type CheckedSends = BTreeMap<Hash, Option<BlockId>>;
 
+/// A write for a blocking thread, which a runtime that shuts down may never start. Dropping any clone waits for
+/// the write or performs it, so a cancelled call has stored its change.
+struct PendingWrite<R, F: FnOnce() -> R>(Arc<Mutex<Option<F>>>);
+
+impl<R, F: FnOnce() -> R> PendingWrite<R, F> {
+    fn perform_once(&self) -> Option<R> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).take().map(|write| write())
+    }
+}
+
+impl<R, F: FnOnce() -> R> Drop for PendingWrite<R, F> {
+    fn drop(&mut self) {
+        self.perform_once();
+    }
+}
+
 impl Client {
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.
+    /// Fails while the state file is corrupt.
     pub fn list_sends(&self) -> Result<Vec<SentPayment>, ClientError> {
-        Ok(self.read_sends()?.iter().map(|send| send.payment).collect())
+        let ledger = match &self.state_file {
+            Some(state_file) => state_file.read_ledger()?,
+            None => self.stage_update(|ledger| ledger.clone()),
+        };
+        Ok(ledger.sends.iter().map(|send| send.payment).collect())
     }
 
     /// Stops resending and checking the transaction with `transaction_id`, and returns its last state if it
-    /// was stored. This does not recall it: a peer that has it can still mine it.
+    /// was stored. This does not recall it: a peer that has it can still mine it. Fails while the state file is
+    /// corrupt.
     pub async fn withdraw_send(&self, transaction_id: Hash) -> Result<Option<SentPayment>, ClientError> {
+        self.list_sends()?;
         self.update_sends(move |sends| sends.withdraw_send(transaction_id)).await
     }
 
-    pub(super) fn read_sends(&self) -> Result<Sends, ClientError> {
+    /// Applies `update` in memory, whether or not the state file is usable. The next write stores the change.
+    pub(super) fn stage_update<R>(&self, update: impl FnOnce(&mut SendLedger) -> R) -> R {
         match &self.state_file {
-            Some(state_file) => state_file.read_sends(),
-            None => Ok(self.unsaved_sends.lock().unwrap_or_else(PoisonError::into_inner).clone()),
+            Some(state_file) => state_file.stage_update(update),
+            None => update(&mut self.unsaved_sends.lock().unwrap_or_else(PoisonError::into_inner)),
         }
     }
 
-    /// Applies `update` atomically and durably. It does not wait for a running call.
+    /// Applies `update` atomically and durably, even if the call is cancelled. It does not wait for a running call.
     pub(super) async fn update_sends<R: Send + 'static>(
         &self,
-        update: impl FnOnce(&mut Sends) -> R + Send + 'static,
+        update: impl Fn(&mut Sends) -> R + Send + 'static,
     ) -> Result<R, ClientError> {
-        let Some(state_file) = &self.state_file else {
-            return Ok(update(&mut self.unsaved_sends.lock().unwrap_or_else(PoisonError::into_inner)));
-        };
+        let Some(state_file) = &self.state_file else { return self.update_sends_blocking(update) };
         let shared_file = state_file.clone();
-        let result = tokio::task::spawn_blocking(move || shared_file.update_sends(update)).await;
-        result.map_err(|cause| state_file.create_access_error(cause.into()))?
+        let write = PendingWrite(Arc::new(Mutex::new(Some(move || shared_file.update_sends(update)))));
+        let shared_write = PendingWrite(write.0.clone());
+        let result = tokio::task::spawn_blocking(move || shared_write.perform_once()).await;
+        result
+            .map_err(|cause| state_file.create_access_error(cause.into()))?
+            .expect("`write` is not dropped yet")
     }
 
-    /// Makes calls check the stable sends above `common_block` of a reorg again. It must precede the saving of
-    /// the new chain, after which no sync finds that reorg.
-    pub(super) async fn reactivate_sends(&self, common_block: BlockReference) -> Result<(), ClientError> {
-        let is_affected = move |send: &StoredSend| {
-            send.payment.is_stable
-                && send.payment.block.is_some_and(|block| block.height > common_block.height)
-        };
-        if !self.read_sends()?.iter().any(is_affected) {
-            return Ok(());
+    /// Like [`Self::update_sends`], for a change whose result no cancellation may discard.
+    pub(super) fn update_sends_blocking<R>(
+        &self,
+        update: impl Fn(&mut Sends) -> R,
+    ) -> Result<R, ClientError> {
+        match &self.state_file {
+            Some(state_file) => state_file.update_sends(update),
+            None => Ok(self.stage_update(|ledger| update(&mut ledger.sends))),
         }
-        let update = move |sends: &mut Sends| {
-            sends.iter_mut().filter(|send| is_affected(send)).for_each(|send| send.payment.is_stable = false);
-        };
-        self.update_sends(update).await
     }
 
-    pub(super) fn select_checked_sends(&self) -> Result<CheckedSends, ClientError> {
-        let sends = self.read_sends()?;
-        Ok(sends
+    /// Moves the sends to the `verified` chain of a sync that began with `stored`, unless another process has
+    /// stored a heavier one. Returns those that need a check.
+    pub(super) fn select_checked_sends(
+        &self,
+        verified: Option<&VerifiedChain>,
+        stored: Option<&StoredChain>,
+    ) -> CheckedSends {
+        self.stage_update(|ledger| {
+            if let Some(verified) =
+                verified.filter(|verified| !ledger.is_heavier_than(Some(verified.chain())))
+            {
+                let ancestor =
+                    stored.filter(|_| verified.stored_tip_relation() == Some(StoredTipRelation::Extended));
+                ledger.replace_chain(Some(verified.chain()), ancestor.map(|stored| stored.proof.tip().hash));
+                let is_above_tip = |send: &&mut StoredSend| {
+                    send.unchecked_block.is_some_and(|block| block.height > verified.tip().height)
+                };
+                ledger.sends.iter_mut().filter(is_above_tip).for_each(StoredSend::record_orphaning);
+            }
+            let active_sends = ledger.sends.iter().filter(|send| send.is_active());
+            active_sends.map(|send| (send.payment.id, send.get_last_block())).collect()
+        })
+    }
+
+    /// Returns the `checked` sends. A block among them is on the `verified` chain and on every newer stored one.
+    pub(super) fn describe_sends(
+        &self,
+        checked: &CheckedSends,
+        verified: Option<&VerifiedChain>,
+    ) -> Vec<SentPayment> {
+        let mut ledger = self.stage_update(|ledger| ledger.clone());
+        if let Some(verified) = verified {
+            ledger.replace_chain(Some(verified.chain()), None);
+        }
+        ledger
+            .sends
             .iter()
-            .filter(|send| send.is_active())
-            .map(|send| (send.payment.id, send.payment.block))
-            .collect())
+            .map(|send| send.payment)
+            .filter(|payment| checked.contains_key(&payment.id))
+            .collect()
     }
 
     pub(super) fn has_due_resend(&self) -> bool {
         let unix_time = self.get_unix_time();
-        self.read_sends().is_ok_and(|sends| sends.iter().any(|send| send.is_resend_due(unix_time)))
+        self.stage_update(|ledger| ledger.sends.iter().any(|send| send.is_resend_due(unix_time)))
     }
 }
 
 fn apply_search_results(send: &mut StoredSend, search_results: &SearchResults) {
+    let mut block = send.get_last_block();
+    let block_status = block.map(|block| search_results.get_block_status(block));
+    let (payment, _) = search_results.track_payment(send.payment.id, &mut block);
+    match block_status {
+        Some(BlockStatus::OnChain) | None => {}
+        Some(BlockStatus::Orphaned) => send.record_orphaning(),
+        Some(BlockStatus::Unknown) => return,
+    }
     let sent = &mut send.payment;
-    let (payment, events) = search_results.track_payment(sent.id, &mut sent.block);
-    let is_orphaned = events.iter().any(|event| event.kind == PaymentEventKind::Reorged);
     sent.status = match payment.status {
         PaymentStatus::Confirmed => SendStatus::Confirmed,
-        _ if is_orphaned => SendStatus::Orphaned,
+        _ if block_status == Some(BlockStatus::Orphaned) => SendStatus::Orphaned,
         PaymentStatus::Pending => SendStatus::Pending,
         PaymentStatus::NotFound if sent.status == SendStatus::Pending => SendStatus::Unknown,
         _ => sent.status,
     };
-    if is_orphaned {
-        send.backoff_step = 0;
-    }
-    if is_orphaned || payment.status != PaymentStatus::Unknown {
-        sent.confirmation_count = payment.confirmation.map(|found| found.confirmation_count);
-    }
+    (sent.block, send.unchecked_block) = (block, None);
+    sent.confirmation_count = payment.confirmation.map(|found| found.confirmation_count);
     sent.is_stable =
         payment.confirmation.is_some_and(|found| found.block.height <= search_results.stable_height);
+    send.is_discardable &= block.is_none();
 }
 
 /// Records an attempt of each due send, those with the fewest attempts first, and returns their offer.
 fn begin_resends(sends: &mut Sends, unix_time: u64) -> Option<Offer> {
-    let mut due: Vec<_> = sends.iter_mut().filter(|send| send.is_resend_due(unix_time)).collect();
+    let mut due: Vec<_> =
+        sends.iter_mut().filter(|send| send.is_resend_due(unix_time) && !send.is_discardable).collect();
     due.sort_by_key(|send| send.backoff_step);
     let (mut transactions, mut byte_count, mut awaits_every_peer) = (Vec::new(), 0, false);
     for send in due.into_iter().take(MAXIMUM_RESEND_COUNT) {
@@ -122,34 +184,49 @@ fn begin_resends(sends: &mut Sends, unix_time: u64) -> Option<Offer> {
 }
 
 impl Queries<'_> {
-    /// Stores the `search_results` about the `checked` sends, and resends the due ones.
+    /// Applies the `search_results` of the `verified` chain to the `checked` sends, and resends the due ones. The
+    /// call's last write stores what remains unsaved, or reports the failure.
     pub(super) async fn track_sends(
         &mut self,
-        checked: CheckedSends,
-        search_results: SearchResults,
-    ) -> Result<Result<(), ClientError>, Suspended> {
+        checked: &CheckedSends,
+        verified: Option<&VerifiedChain>,
+        search_results: &SearchResults,
+    ) -> Result<(), Suspended> {
         let (client, unix_time) = (self.client, self.client.get_unix_time());
-        let may_resend = client.get_time() < self.deadline;
-        let update = move |sends: &mut Sends| {
-            // Another process may have stored a newer block since the search began.
-            let is_unchanged =
-                |send: &&mut StoredSend| checked.get(&send.payment.id) == Some(&send.payment.block);
-            sends
-                .iter_mut()
-                .filter(is_unchanged)
-                .for_each(|send| apply_search_results(send, &search_results));
-            may_resend.then(|| begin_resends(sends, unix_time)).flatten()
+        client.stage_update(|ledger| {
+            // Another process may have stored a newer chain or block since the search began.
+            if verified.is_some_and(|verified| ledger.get_tip_hash() == Some(verified.tip().hash)) {
+                let is_unchanged =
+                    |send: &&mut StoredSend| checked.get(&send.payment.id) == Some(&send.get_last_block());
+                ledger
+                    .sends
+                    .iter_mut()
+                    .filter(is_unchanged)
+                    .for_each(|send| apply_search_results(send, search_results));
+            }
+        });
+        if client.get_time() >= self.deadline {
+            return Ok(());
+        }
+        let is_blocked = move |send: &StoredSend| send.is_discardable && send.is_resend_due(unix_time);
+        if client.stage_update(|ledger| ledger.sends.iter().any(is_blocked)) {
+            let retain_sends = move |sends: &mut Sends| {
+                sends.iter_mut().filter(|send| is_blocked(send)).for_each(|send| send.is_discardable = false);
+            };
+            let _ = client.update_sends(retain_sends).await;
+        }
+        let Some(mut offer) = client.stage_update(|ledger| begin_resends(&mut ledger.sends, unix_time))
+        else {
+            return Ok(());
         };
-        let mut offer = match client.update_sends(update).await {
-            Ok(Some(offer)) => offer,
-            result => return Ok(result.map(drop)),
-        };
+        // A process that is killed during the offer keeps its statuses and backoffs.
+        let _ = client.update_sends(|_| ()).await;
         self.run_offer(&mut offer).await?;
         let accepted_ids = offer.list_accepted_ids();
-        let update = move |sends: &mut Sends| {
-            let accepted = sends.iter_mut().filter(|send| accepted_ids.contains(&send.payment.id));
+        client.stage_update(|ledger| {
+            let accepted = ledger.sends.iter_mut().filter(|send| accepted_ids.contains(&send.payment.id));
             accepted.for_each(StoredSend::record_acceptance);
-        };
-        Ok(client.update_sends(update).await)
+        });
+        Ok(())
     }
 }

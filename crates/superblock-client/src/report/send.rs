@@ -15,7 +15,7 @@ use crate::{BlockId, NetworkFailure};
 pub enum SendStatus {
     /// It never left the device, and the wallet has discarded it. Only this status rules out that it is mined.
     NotSent,
-    /// It may have left the device, but no peer says that it has it.
+    /// It may have left the device, but no peer says that it has it. Or its block has not been checked since a reorg.
     Unknown,
     /// A peer says that it has it, which nothing proves. Or its block shows too little work for one confirmation.
     Pending,
@@ -69,12 +69,15 @@ pub struct Refusal {
 pub struct SendReport {
     /// The transaction id.
     pub id: Hash,
-    /// The transaction's status after this attempt and all stored ones.
+    /// The transaction's status after this attempt and all stored ones. It is confirmed if the last sync proved that.
     pub status: SendStatus,
     /// If no peer accepted it, the randomized time to wait before the next call.
     pub retry_after: Option<Duration>,
     /// Set, with the cause, if the state file was corrupt and has been replaced.
     pub state_recovery: Option<String>,
+    /// Set if the state could not be written. `status` is valid, but later calls may not resend the transaction,
+    /// so send the same bytes again.
+    pub save_error: Option<String>,
     /// The peers that were contacted.
     pub asked_peer_count: usize,
     /// The peers that stated that they have it. Even with 0, it can have reached one.
@@ -87,6 +90,25 @@ pub struct SendReport {
     pub byte_count: u64,
     /// The duration of the call.
     pub elapsed: Duration,
+}
+
+impl SendReport {
+    /// Returns the report of an attempt that has contacted no peer.
+    pub(crate) fn new(id: Hash) -> Self {
+        Self {
+            id,
+            status: SendStatus::Unknown,
+            retry_after: None,
+            state_recovery: None,
+            save_error: None,
+            asked_peer_count: 0,
+            accepted_peer_count: 0,
+            refusals: Vec::new(),
+            network_failure: None,
+            byte_count: 0,
+            elapsed: Duration::ZERO,
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -102,6 +124,7 @@ struct SendJson<'a> {
     payment_status: SendStatus,
     retry_after_ms: Option<u64>,
     state_recovery: &'a Option<String>,
+    save_error: &'a Option<String>,
     id: Hash,
     accepted_peer_count: usize,
     asked_peer_count: usize,
@@ -127,6 +150,7 @@ impl Serialize for SendReport {
             payment_status: self.status,
             retry_after_ms: self.retry_after.map(|delay| delay.as_millis() as u64),
             state_recovery: &self.state_recovery,
+            save_error: &self.save_error,
             id: self.id,
             accepted_peer_count: self.accepted_peer_count,
             asked_peer_count: self.asked_peer_count,

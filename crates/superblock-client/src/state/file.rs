@@ -1,29 +1,31 @@
 //! A state file that several processes may share. Readers take no lock.
 
 use std::{
-    fs::{self, File, OpenOptions},
-    io::{self, Read, Write},
+    fs::{self, File},
+    io::{self, Read},
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard, PoisonError},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use fs4::{FileExt, TryLockError};
 use superblock_chain::Consensus;
 use superblock_wire::follow_links;
 
 use super::{
-    Sends, State,
+    SendLedger, Sends, State,
     chain_fields::FormatError,
     format::{FORMAT_VERSION, decode_state, encode_state},
+    replacement::{CommitError, Replacement, remove_if_present},
 };
-use crate::ClientError;
+use crate::{ClientError, ProcessLocal};
 
 /// A longer file is read only this far, and so fails its checksum.
 const MAXIMUM_READ_BYTES: u64 = 4 << 20;
-/// The lock is held for one write. A process that holds it longer has been suspended.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The lock is held for one write. A process that holds it longer has probably been suspended. The time doubles
+/// with each conflict, so that writers on a slow disk stop interrupting each other.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const MAXIMUM_CONFLICT_COUNT: u32 = 6;
+
 pub(crate) enum FileContents {
     Missing,
     /// With the cause.
@@ -35,12 +37,36 @@ pub(crate) enum FileContents {
 pub(crate) struct StateFile {
     path: PathBuf,
     consensus: Consensus,
-    cache: Mutex<Option<Cache>>,
+    locks: ProcessLocal<Locks>,
+}
+
+#[derive(Debug, Default)]
+struct Locks {
+    /// The writers of this client wait here, without a timeout, and not for the lock file.
+    writer: Mutex<()>,
+    /// It stays locked during a read, so that it never returns to older contents.
+    memory: Mutex<Memory>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Memory {
+    cache: Option<Cache>,
+    /// The cause, if the last read found the file corrupt.
+    corruption: Option<String>,
+    unsaved: Option<UnsavedChanges>,
+}
+
+/// What this client has learned, and the next write stores.
+#[derive(Clone, Debug)]
+struct UnsavedChanges {
+    /// The file's sends at the time of the last change.
+    base: Sends,
+    ledger: SendLedger,
 }
 
 /// The last valid bytes read or written, so that an unchanged file's proof is verified only once, and the
 /// sends survive the loss of the file.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Cache {
     bytes: Vec<u8>,
     state: State,
@@ -53,32 +79,38 @@ impl StateFile {
         let create_error = |cause| ClientError::StateAccess { path: path.to_owned(), cause };
         let path = follow_links(path).map_err(create_error)?;
         path.parent().map_or(Ok(()), fs::create_dir_all).map_err(create_error)?;
-        Ok(Self { path, consensus, cache: Mutex::new(None) })
+        Ok(Self { path, consensus, locks: ProcessLocal::new(Locks::default()) })
     }
 
     pub(crate) fn read_contents(&self) -> Result<FileContents, ClientError> {
-        self.read_into_cache(&mut self.lock_cache())
+        self.read_into_memory(&mut self.lock_memory())
     }
 
-    /// The cache stays locked during the read, so that it never returns to older contents.
-    fn read_into_cache(&self, cache: &mut Option<Cache>) -> Result<FileContents, ClientError> {
+    fn read_into_memory(&self, memory: &mut Memory) -> Result<FileContents, ClientError> {
         let mut bytes = Vec::new();
-        match File::open(&self.path).and_then(|file| file.take(MAXIMUM_READ_BYTES).read_to_end(&mut bytes)) {
-            Ok(_) => self.decode_with_cache(bytes, cache),
+        let read =
+            File::open(&self.path).and_then(|file| file.take(MAXIMUM_READ_BYTES).read_to_end(&mut bytes));
+        memory.corruption = None;
+        match read {
+            Ok(_) => self.decode_with_cache(bytes, memory),
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(FileContents::Missing),
             Err(cause) => Err(self.create_access_error(cause)),
         }
     }
 
-    fn lock_cache(&self) -> MutexGuard<'_, Option<Cache>> {
-        self.cache.lock().unwrap_or_else(PoisonError::into_inner)
+    fn get_locks(&self) -> &Locks {
+        self.locks.get_or_inherit(|parent| Locks {
+            memory: Mutex::new(parent.memory.try_lock().map(|memory| memory.clone()).unwrap_or_default()),
+            ..Locks::default()
+        })
     }
 
-    fn decode_with_cache(
-        &self,
-        bytes: Vec<u8>,
-        cache: &mut Option<Cache>,
-    ) -> Result<FileContents, ClientError> {
+    fn lock_memory(&self) -> MutexGuard<'_, Memory> {
+        self.get_locks().memory.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn decode_with_cache(&self, bytes: Vec<u8>, memory: &mut Memory) -> Result<FileContents, ClientError> {
+        let cache = &mut memory.cache;
         if let Some(Cache { state, .. }) = cache.as_ref().filter(|cache| cache.bytes == bytes) {
             return Ok(FileContents::Valid(state.clone().into()));
         }
@@ -88,7 +120,7 @@ impl StateFile {
                 Ok(FileContents::Valid(cache.insert(Cache { bytes, state, sends }).state.clone().into()))
             }
             Err(FormatError::Corrupt(cause)) => {
-                Ok(FileContents::Corrupt(format!("state file {} was corrupt: {cause}", path.display())))
+                Ok(FileContents::Corrupt(self.describe_corruption(memory.corruption.insert(cause))))
             }
             Err(FormatError::Version(version)) => {
                 Err(ClientError::StateVersion { path, version, supported_version: FORMAT_VERSION })
@@ -100,87 +132,113 @@ impl StateFile {
         }
     }
 
-    pub(crate) fn read_sends(&self) -> Result<Sends, ClientError> {
-        self.read_contents()?;
-        Ok(self.lock_cache().as_ref().map(|cache| cache.sends.clone()).unwrap_or_default())
+    fn describe_corruption(&self, cause: &str) -> String {
+        format!("state file {} was corrupt: {cause}", self.path.display())
+    }
+
+    /// Returns the ledger of the last valid contents.
+    fn build_saved_ledger(&self, memory: &Memory) -> SendLedger {
+        let create_ledger =
+            |cache: &Cache| SendLedger { chain: cache.state.chain.clone(), sends: cache.sends.clone() };
+        let mut ledger = memory.cache.as_ref().map(create_ledger).unwrap_or_default();
+        if let Some(cause) = &memory.corruption {
+            ledger.sends.record_corruption(self.describe_corruption(cause));
+        }
+        ledger
+    }
+
+    /// Returns that ledger with the unsaved changes.
+    fn build_ledger(&self, memory: &Memory) -> SendLedger {
+        let mut ledger = self.build_saved_ledger(memory);
+        if let Some(unsaved) = &memory.unsaved {
+            ledger.merge_changes(&unsaved.base, &unsaved.ledger);
+        }
+        ledger
+    }
+
+    /// Returns the file's ledger with the unsaved changes. Fails if the file is corrupt.
+    pub(crate) fn read_ledger(&self) -> Result<SendLedger, ClientError> {
+        let mut memory = self.lock_memory();
+        self.read_into_memory(&mut memory)?;
+        match memory.corruption.clone() {
+            Some(cause) => Err(ClientError::StateCorrupt { path: self.path.clone(), cause }),
+            None => Ok(self.build_ledger(&memory)),
+        }
+    }
+
+    /// Applies `update` in memory, to the last valid contents if the file is unreadable. The next write stores it.
+    pub(crate) fn stage_update<R>(&self, update: impl FnOnce(&mut SendLedger) -> R) -> R {
+        let mut memory = self.lock_memory();
+        let _ = self.read_into_memory(&mut memory);
+        let (saved, mut ledger) = (self.build_saved_ledger(&memory), self.build_ledger(&memory));
+        let result = update(&mut ledger);
+        memory.unsaved = (ledger != saved).then_some(UnsavedChanges { base: saved.sends, ledger });
+        result
+    }
+
+    pub(crate) fn has_unsaved_changes(&self) -> bool {
+        self.lock_memory().unsaved.is_some()
     }
 
     /// Stores `state` with the changes that other processes have made since the file held `base`, and
     /// returns what it stored.
-    pub(crate) fn save_state(&self, mut state: State, base: &State) -> Result<State, ClientError> {
+    pub(crate) fn save_state(&self, state: State, base: &State) -> Result<State, ClientError> {
         self.update_contents(|current, _| {
-            state.merge_changes(base, current);
-            current.clone_from(&state);
-            state
+            let mut merged = state.clone();
+            merged.merge_changes(base, current);
+            current.clone_from(&merged);
+            merged
         })
     }
 
     /// Applies `update` to the file's current sends, so that no process can undo another's change.
-    pub(crate) fn update_sends<R>(&self, update: impl FnOnce(&mut Sends) -> R) -> Result<R, ClientError> {
+    pub(crate) fn update_sends<R>(&self, update: impl Fn(&mut Sends) -> R) -> Result<R, ClientError> {
         self.update_contents(|_, sends| update(sends))
     }
 
-    /// Applies `update` to the last valid contents under the lock, and replaces the file atomically. A corrupt
-    /// file is renamed, in case the path named some other file by mistake.
-    fn update_contents<R>(&self, update: impl FnOnce(&mut State, &mut Sends) -> R) -> Result<R, ClientError> {
+    /// Applies the unsaved changes and `update` to the last valid contents, and replaces the file atomically.
+    /// After an error, later reads show the update if the file may have it.
+    fn update_contents<R>(&self, update: impl Fn(&mut State, &mut Sends) -> R) -> Result<R, ClientError> {
         let create_error = |cause| self.create_access_error(cause);
-        let _lock = self.acquire_lock().map_err(create_error)?;
-        let permissions = fs::metadata(&self.path).ok().map(|metadata| metadata.permissions());
-        let mut cache = self.lock_cache();
-        let contents = self.read_into_cache(&mut cache)?;
-        if matches!(contents, FileContents::Corrupt(_)) {
-            fs::rename(&self.path, self.get_sibling("corrupt")).map_err(create_error)?;
-        }
-        let (mut state, mut sends) =
-            cache.as_ref().map(|cache| (cache.state.clone(), cache.sends.clone())).unwrap_or_default();
-        let result = update(&mut state, &mut sends);
-        let bytes = encode_state(&state, &sends, &self.consensus);
-        if !matches!(contents, FileContents::Valid(_))
-            || cache.as_ref().is_none_or(|cache| cache.bytes != bytes)
-        {
-            self.replace_file(&bytes, permissions).map_err(create_error)?;
-            *cache = Some(Cache { bytes, state, sends });
-        }
-        Ok(result)
-    }
-
-    /// The lock ends when the returned file is closed, even if the process is killed.
-    fn acquire_lock(&self) -> io::Result<File> {
-        let (file, start) = (File::create(self.get_sibling("lock"))?, Instant::now());
-        loop {
-            // The standard library's method of this name always fails on Android.
-            match FileExt::try_lock(&file) {
-                Ok(()) => return Ok(file),
-                Err(TryLockError::Error(cause)) => return Err(cause),
-                Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_TIMEOUT => {
-                    return Err(io::Error::other(format!(
-                        "another process held its lock for {LOCK_TIMEOUT:?}"
-                    )));
-                }
-                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
+        let _writer = self.get_locks().writer.lock().unwrap_or_else(PoisonError::into_inner);
+        for conflict_count in 0..MAXIMUM_CONFLICT_COUNT {
+            let lock_timeout = LOCK_TIMEOUT * 2_u32.pow(conflict_count);
+            let replacement = Replacement::begin(&self.path, lock_timeout).map_err(create_error)?;
+            let mut memory = self.lock_memory();
+            let contents = self.read_into_memory(&mut memory)?;
+            if memory.corruption.is_some() {
+                self.copy_corrupt_file().map_err(create_error)?;
             }
+            let mut ledger = self.build_ledger(&memory);
+            let mut state = memory.cache.as_ref().map(|cache| cache.state.clone()).unwrap_or_default();
+            state.chain.clone_from(&ledger.chain);
+            let result = update(&mut state, &mut ledger.sends);
+            ledger.replace_chain(state.chain.as_ref(), None);
+            let bytes = encode_state(&state, &ledger.sends, &self.consensus);
+            let is_unchanged = matches!(contents, FileContents::Valid(_))
+                && memory.cache.as_ref().is_some_and(|cache| cache.bytes == bytes);
+            let result = match if is_unchanged { Ok(()) } else { replacement.commit(&bytes) } {
+                Ok(()) => Ok(result),
+                Err(CommitError::Conflict) => continue,
+                Err(CommitError::Unwritten(cause)) => return Err(create_error(cause)),
+                Err(CommitError::Unflushed(cause)) => Err(create_error(cause)),
+            };
+            *memory =
+                Memory { cache: Some(Cache { bytes, state, sends: ledger.sends }), ..Memory::default() };
+            return result;
         }
+        Err(create_error(io::Error::other(format!(
+            "other processes interrupted {MAXIMUM_CONFLICT_COUNT} writes"
+        ))))
     }
 
-    /// The temporary name is fixed, unlike `write_atomically`'s, so that killed writers leave at
-    /// most one file behind.
-    fn replace_file(&self, contents: &[u8], permissions: Option<fs::Permissions>) -> io::Result<()> {
-        let temporary_path = self.get_sibling("tmp");
-        // A leftover file can be read-only. If it cannot be removed, the next call reports that.
-        let _ = fs::remove_file(&temporary_path);
-        let mut file = OpenOptions::new().write(true).create_new(true).open(&temporary_path)?;
-        permissions.map_or(Ok(()), |permissions| file.set_permissions(permissions))?;
-        file.write_all(contents)?;
-        file.sync_all()?;
-        fs::rename(temporary_path, &self.path)?;
-        self.path
-            .parent()
-            .filter(|_| cfg!(unix))
-            .map_or(Ok(()), |directory| File::open(directory)?.sync_all())
-    }
-
-    fn get_sibling(&self, extension: &str) -> PathBuf {
-        self.path.with_added_extension(extension)
+    /// The path may name some other file by mistake. A rename could remove the valid file of a later writer, and
+    /// would hide the corruption if this process were then killed.
+    fn copy_corrupt_file(&self) -> io::Result<()> {
+        let copy_path = self.path.with_added_extension("corrupt");
+        remove_if_present(&copy_path)?;
+        fs::copy(&self.path, &copy_path)?;
+        File::open(copy_path)?.sync_all()
     }
 
     pub(crate) fn create_access_error(&self, cause: io::Error) -> ClientError {

@@ -12,21 +12,22 @@ use superblock_wire::{decode, encode};
 use super::{
     Sends, SignedList, State,
     chain_fields::{ChainFields, FormatError, check_network},
-    migration::{convert_version_1, convert_version_2},
+    migration::{convert_version_1, convert_version_2, convert_version_3},
 };
 use crate::peers::PeerMemory;
 
 const MAGIC: &[u8] = b"SBWS";
-pub(super) const FORMAT_VERSION: u8 = 3;
+pub(super) const FORMAT_VERSION: u8 = 4;
 
+/// Version 3 differs only in its `sends`.
 #[derive(Serialize, Deserialize)]
-struct Body {
+struct Body<S> {
     genesis_hash: Hash,
     chain: Option<ChainFields>,
     peer_memory: PeerMemory,
     peer_list: Option<SignedList>,
     is_udp_blocked: bool,
-    sends: Sends,
+    sends: S,
 }
 
 pub(super) fn encode_state(state: &State, sends: &Sends, consensus: &Consensus) -> Vec<u8> {
@@ -42,7 +43,7 @@ pub(super) fn encode_state(state: &State, sends: &Sends, consensus: &Consensus) 
         peer_memory: state.peer_memory.clone(),
         peer_list: state.peer_list.clone(),
         is_udp_blocked: state.is_udp_blocked,
-        sends: sends.clone(),
+        sends,
     };
     let content = [MAGIC, &[FORMAT_VERSION], &encode(&body)].concat();
     [&content[..], &Sha256::digest(&content)].concat()
@@ -55,12 +56,13 @@ pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State
         None => Err(FormatError::Corrupt(format!("its {} bytes have no valid checksum", bytes.len()))),
         Some((1, body)) => Ok((convert_version_1(decode(body)?, consensus)?, Sends::default())),
         Some((2, body)) => Ok((convert_version_2(decode(body)?, consensus)?, Sends::default())),
+        Some((3, body)) => convert_body(decode(body)?, consensus).map(convert_version_3),
         Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus),
         Some((&version, _)) => Err(FormatError::Version(version)),
     }
 }
 
-fn convert_body(body: Body, consensus: &Consensus) -> Result<(State, Sends), FormatError> {
+fn convert_body<S>(body: Body<S>, consensus: &Consensus) -> Result<(State, S), FormatError> {
     let Body { genesis_hash, chain, peer_memory, peer_list, is_udp_blocked, sends } = body;
     check_network(genesis_hash, consensus)?;
     let chain = chain.map(|fields| fields.verify_chain(consensus)).transpose()?;

@@ -8,10 +8,11 @@ use superblock_proof::Proof;
 use superblock_wire::{PublicKey, SigningKey};
 
 use super::{
-    SignedList, State,
+    Sends, SignedList, State, StoredSend,
     chain_fields::{ChainFields, FormatError, check_network},
 };
 use crate::{
+    SentPayment,
     peers::FaultRecord,
     sync::{PeerFault, StoredChain},
 };
@@ -48,6 +49,14 @@ struct Version2PeerRecord {
     list_failure_time: Option<u64>,
     /// Whether the peer was overruled, the Unix time, and the backoff in seconds.
     fault: Option<(bool, u64, u64)>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Version3Send {
+    payment: SentPayment,
+    bytes: Vec<u8>,
+    backoff_step: u32,
+    attempt_time: u64,
 }
 
 /// Version 1 could count forged blocks as shown work, so that is derived from the proof again.
@@ -87,4 +96,22 @@ pub(super) fn convert_version_2(body: Version2Body, consensus: &Consensus) -> Re
         }
     }
     Ok(state)
+}
+
+/// Version 3 could keep a status that another chain had proved. So a block counts as proved only if it is a
+/// header of the stored proof, and the next sync checks the others.
+pub(super) fn convert_version_3((state, old_sends): (State, Vec<Version3Send>)) -> (State, Sends) {
+    let convert_send = |Version3Send { payment, bytes, backoff_step, attempt_time }| {
+        let mut send =
+            StoredSend { payment, bytes, backoff_step, attempt_time, ..StoredSend::new(payment.id) };
+        let proof = state.chain.as_ref().map(|chain| &chain.proof).filter(|proof| {
+            payment.block.is_some_and(|block| {
+                proof.find_header(block.height).is_some_and(|header| header.hash == block.hash)
+            })
+        });
+        send.revoke_proof_above(proof.map_or(0, |proof| proof.tip().header.height));
+        send
+    };
+    let sends = Sends::from_version_3(old_sends.into_iter().map(convert_send).collect());
+    (state, sends)
 }

@@ -1,14 +1,18 @@
 //! What a client keeps between syncs.
 
 mod chain_fields;
+mod evicted_ids;
 mod file;
 mod format;
+mod ledger;
 mod migration;
+mod replacement;
 mod sends;
 
 use std::path::Path;
 
 pub(crate) use file::{FileContents, StateFile};
+pub(crate) use ledger::SendLedger;
 pub(crate) use sends::{Sends, StoredSend};
 use serde::{Deserialize, Serialize};
 use superblock_chain::Consensus;

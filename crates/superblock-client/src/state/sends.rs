@@ -1,9 +1,12 @@
 //! The transactions that this wallet has sent, from before their bytes leave until they are stable.
 
-use serde::{Deserialize, Serialize};
-use superblock_chain::Hash;
+use std::collections::HashMap;
 
-use crate::{ClientError, SendStatus, SentPayment};
+use serde::{Deserialize, Serialize};
+use superblock_chain::{Hash, payload::MAXIMUM_TRANSACTION_BYTES};
+
+use super::evicted_ids::EvictedIds;
+use crate::{BlockId, ClientError, SendStatus, SentPayment};
 
 /// The most sends in a state, and the most bytes of their transactions.
 const MAXIMUM_SEND_COUNT: usize = 4096;
@@ -22,14 +25,85 @@ pub(crate) struct StoredSend {
     /// The attempts since it was stored or orphaned.
     pub(crate) backoff_step: u32,
     /// The Unix time of the last attempt.
-    attempt_time: u64,
+    pub(super) attempt_time: u64,
+    /// The block that an earlier chain proved, while it is unknown whether the current chain contains it.
+    pub(crate) unchecked_block: Option<BlockId>,
+    /// Whether its first attempt may still end as "not sent". No other attempt starts until the file denies that.
+    pub(crate) is_discardable: bool,
 }
 
-/// In the order of their first attempts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Sends(Vec<StoredSend>);
+pub(crate) struct Sends {
+    /// In the order of their first attempts.
+    entries: Vec<StoredSend>,
+    evicted_ids: EvictedIds,
+    /// Whether sends may have been lost without a record, so that no transaction is known to be unsent.
+    has_lost_ids: bool,
+    /// The description of a corruption of the file, until a call reports it.
+    pub(crate) state_recovery: Option<String>,
+}
 
 impl StoredSend {
+    pub(super) fn new(id: Hash) -> Self {
+        Self {
+            payment: SentPayment::new(id),
+            bytes: Vec::new(),
+            backoff_step: 0,
+            attempt_time: 0,
+            unchecked_block: None,
+            is_discardable: false,
+        }
+    }
+
+    /// Returns the block that holds it, or that held it on an earlier chain.
+    pub(crate) fn get_last_block(&self) -> Option<BlockId> {
+        self.payment.block.or(self.unchecked_block)
+    }
+
+    fn clear_block(&mut self, status: SendStatus) {
+        let SentPayment { id, attempt_count, .. } = self.payment;
+        self.payment = SentPayment { status, attempt_count, ..SentPayment::new(id) };
+        self.unchecked_block = None;
+    }
+
+    /// Makes its resend due at once.
+    pub(crate) fn record_orphaning(&mut self) {
+        self.clear_block(SendStatus::Orphaned);
+        self.backoff_step = 0;
+    }
+
+    /// Keeps only what the blocks up to `height` prove, and makes calls check the rest again.
+    pub(super) fn revoke_proof_above(&mut self, height: u64) {
+        let Some(block) = self.payment.block else { return };
+        let depth = (height + 1).saturating_sub(block.height);
+        if depth == 0 {
+            self.clear_block(SendStatus::Unknown);
+            self.unchecked_block = Some(block);
+        } else if self.payment.confirmation_count > Some(depth) {
+            (self.payment.confirmation_count, self.payment.is_stable) = (Some(depth), false);
+        }
+    }
+
+    /// Both blocks are on the same chain. `is_newer` says whether that is the one on which `changed` was checked.
+    fn merge_changes(&mut self, base: Option<&Self>, changed: &Self, is_newer: bool) {
+        let get_status = |send: &Self| (send.payment.status, send.get_last_block());
+        let takes_status = match (self.payment.block, changed.payment.block) {
+            (Some(_), None) => false,
+            (None, Some(_)) => true,
+            (Some(_), Some(_)) => is_newer,
+            (None, None) => is_newer && base.map(get_status) != Some(get_status(changed)),
+        };
+        let (attempt_count, changed_count) = (self.payment.attempt_count, changed.payment.attempt_count);
+        if takes_status {
+            (self.payment, self.unchecked_block) = (changed.payment, changed.unchecked_block);
+        }
+        if changed_count > attempt_count || (takes_status && changed_count == attempt_count) {
+            (self.backoff_step, self.attempt_time) = (changed.backoff_step, changed.attempt_time);
+        }
+        self.payment.attempt_count = attempt_count.max(changed_count);
+        self.is_discardable &= changed.is_discardable;
+    }
+
     /// Returns whether calls still check it.
     pub(crate) fn is_active(&self) -> bool {
         !self.payment.is_stable && !self.bytes.is_empty()
@@ -43,14 +117,14 @@ impl StoredSend {
         };
         let backoff = first_backoff.saturating_mul(2_u64.saturating_pow(self.backoff_step) / 2);
         self.is_active()
-            && self.payment.block.is_none()
+            && self.get_last_block().is_none()
             && unix_time.abs_diff(self.attempt_time) >= backoff.min(MAXIMUM_BACKOFF_SECONDS)
     }
 
-    /// Must be saved before the bytes leave.
     pub(crate) fn record_attempt(&mut self, unix_time: u64) {
         self.payment.attempt_count = self.payment.attempt_count.saturating_add(1);
         (self.backoff_step, self.attempt_time) = (self.backoff_step.saturating_add(1), unix_time);
+        self.is_discardable = false;
     }
 
     /// An orphaned send keeps its status until the next search, so that the app sees it.
@@ -62,67 +136,104 @@ impl StoredSend {
 }
 
 impl Sends {
+    /// Version 3 kept no record of evictions. It evicted only when it was full, and a withdrawal has since freed at
+    /// most one transaction's bytes.
+    pub(super) fn from_version_3(entries: Vec<StoredSend>) -> Self {
+        let count_bytes = |send: &StoredSend| {
+            if send.bytes.is_empty() { MAXIMUM_TRANSACTION_BYTES } else { send.bytes.len() }
+        };
+        let byte_count: usize = entries.iter().map(count_bytes).sum();
+        // The margin covers the sends that caused an eviction and were then discarded.
+        let has_lost_ids =
+            4 * entries.len() > 3 * MAXIMUM_SEND_COUNT || 4 * byte_count > 3 * MAXIMUM_SEND_BYTES;
+        Self { entries, has_lost_ids, ..Self::default() }
+    }
+
     /// Returns the sends that are not withdrawn.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &StoredSend> {
-        self.0.iter().filter(|send| !send.bytes.is_empty())
+        self.entries.iter().filter(|send| !send.bytes.is_empty())
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut StoredSend> {
-        self.0.iter_mut().filter(|send| !send.bytes.is_empty())
+        self.entries.iter_mut().filter(|send| !send.bytes.is_empty())
     }
 
     fn find_index(&self, id: Hash) -> Option<usize> {
-        self.0.iter().position(|send| send.payment.id == id)
+        self.entries.iter().position(|send| send.payment.id == id)
     }
 
-    /// Records an attempt to send the transaction with `id` and `bytes`.
+    /// Returns whether the transaction with `id` is stored, withdrawn or evicted.
+    pub(crate) fn has_record(&self, id: Hash) -> bool {
+        self.find_index(id).is_some() || self.evicted_ids.may_contain(id)
+    }
+
+    pub(crate) fn is_discardable(&self, id: Hash) -> bool {
+        self.find_index(id).is_some_and(|index| self.entries[index].is_discardable)
+    }
+
+    /// The corrupt file can have held any send, and further attempts of these.
+    pub(super) fn record_corruption(&mut self, description: String) {
+        (self.has_lost_ids, self.state_recovery) = (true, Some(description));
+        self.entries.iter_mut().for_each(|send| send.is_discardable = false);
+    }
+
+    /// Records an attempt to send the transaction with `id` and `bytes`. A failure changes nothing.
     pub(crate) fn begin_attempt(
         &mut self,
         id: Hash,
         bytes: Vec<u8>,
         unix_time: u64,
     ) -> Result<(), ClientError> {
+        let is_first_attempt = !self.has_record(id) && !self.has_lost_ids;
         if self.iter().all(|send| send.payment.id != id) {
             self.reserve_capacity(id, bytes.len())?;
         }
         let index = self.find_index(id).unwrap_or_else(|| {
-            let payment = SentPayment::new(id);
-            self.0.push(StoredSend { payment, bytes: Vec::new(), backoff_step: 0, attempt_time: 0 });
-            self.0.len() - 1
+            self.entries.push(StoredSend::new(id));
+            self.entries.len() - 1
         });
-        self.0[index].bytes = bytes;
-        self.0[index].record_attempt(unix_time);
+        let send = &mut self.entries[index];
+        send.record_attempt(unix_time);
+        (send.bytes, send.is_discardable) = (bytes, is_first_attempt);
         Ok(())
     }
 
     /// Evicts the oldest stable or withdrawn sends until the one with `id` and `byte_count` bytes fits.
     fn reserve_capacity(&mut self, id: Hash, byte_count: usize) -> Result<(), ClientError> {
-        let mut total_byte_count = byte_count + self.0.iter().map(|send| send.bytes.len()).sum::<usize>();
-        while self.0.len() >= MAXIMUM_SEND_COUNT || total_byte_count > MAXIMUM_SEND_BYTES {
-            let oldest = self.0.iter().position(|send| !send.is_active() && send.payment.id != id);
-            let oldest = oldest.ok_or(ClientError::TooManySends {
+        let mut total_byte_count =
+            byte_count + self.entries.iter().map(|send| send.bytes.len()).sum::<usize>();
+        let mut candidates = self.entries.iter().filter(|send| !send.is_active() && send.payment.id != id);
+        let mut ids = Vec::new();
+        while self.entries.len() - ids.len() >= MAXIMUM_SEND_COUNT || total_byte_count > MAXIMUM_SEND_BYTES {
+            let oldest = candidates.next().ok_or(ClientError::TooManySends {
                 maximum_count: MAXIMUM_SEND_COUNT,
                 maximum_byte_count: MAXIMUM_SEND_BYTES,
             })?;
-            total_byte_count -= self.0.remove(oldest).bytes.len();
+            total_byte_count -= oldest.bytes.len();
+            ids.push(oldest.payment.id);
         }
+        self.entries.retain(|send| !ids.contains(&send.payment.id));
+        ids.into_iter().for_each(|id| self.evicted_ids.insert(id));
         Ok(())
     }
 
-    /// Returns the status after an attempt. A transaction whose only attempt did not leave the device is
-    /// removed, so that "not sent" remains true.
-    pub(crate) fn finish_attempt(&mut self, id: Hash, attempt_status: SendStatus) -> SendStatus {
-        let Some(index) = self.find_index(id) else { return SendStatus::Unknown };
-        let send = &mut self.0[index];
-        match attempt_status {
-            SendStatus::Pending => send.record_acceptance(),
-            SendStatus::NotSent
-                if send.payment == (SentPayment { attempt_count: 1, ..SentPayment::new(id) }) =>
-            {
-                self.0.remove(index);
-                return SendStatus::NotSent;
-            }
-            _ => {}
+    /// Removes a transaction whose only attempt did not leave the device, so that "not sent" remains true.
+    /// Returns false if another attempt may have left.
+    pub(crate) fn discard_send(&mut self, id: Hash) -> bool {
+        let index = self.find_index(id).filter(|&index| {
+            self.entries[index].is_discardable && self.entries[index].payment.status == SendStatus::Unknown
+        });
+        index.map(|index| self.entries.remove(index)).is_some()
+    }
+
+    /// Returns the status after an attempt that is not discarded. One that was not saved may overlap the first.
+    pub(crate) fn finish_attempt(&mut self, id: Hash, is_saved: bool, is_accepted: bool) -> SendStatus {
+        let Some(send) = self.iter_mut().find(|send| send.payment.id == id) else {
+            return if is_accepted { SendStatus::Pending } else { SendStatus::Unknown };
+        };
+        send.is_discardable &= !is_saved;
+        if is_accepted {
+            send.record_acceptance();
         }
         send.payment.status
     }
@@ -130,8 +241,23 @@ impl Sends {
     /// Returns the last state of the send with `id`.
     pub(crate) fn withdraw_send(&mut self, id: Hash) -> Option<SentPayment> {
         let send = self.iter_mut().find(|send| send.payment.id == id)?;
+        let payment = send.payment;
         send.bytes = Vec::new();
-        let unchecked = SentPayment { attempt_count: send.payment.attempt_count, ..SentPayment::new(id) };
-        Some(std::mem::replace(&mut send.payment, unchecked))
+        send.clear_block(SendStatus::Unknown);
+        Some(payment)
+    }
+
+    /// Takes the statuses and attempts of `changed`. Only a saved change adds, withdraws or removes a send.
+    pub(super) fn merge_changes(&mut self, base: &Self, changed: &Self, is_newer: bool) {
+        let [base_sends, changed_sends] = [base, changed]
+            .map(|sends| sends.iter().map(|send| (send.payment.id, send)).collect::<HashMap<_, _>>());
+        for send in self.iter_mut() {
+            if let Some(changed_send) = changed_sends.get(&send.payment.id) {
+                send.merge_changes(base_sends.get(&send.payment.id).copied(), changed_send, is_newer);
+            }
+        }
+        if self.state_recovery == base.state_recovery {
+            self.state_recovery.clone_from(&changed.state_recovery);
+        }
     }
 }

@@ -28,7 +28,7 @@ fn open_released_state() -> (Consensus, State) {
 fn version_2_keeps_its_chain_list_signing_key_and_fault() {
     let (network, mut state) = open_state(NETWORK_WITH_PEERS, STATE_WITH_PEERS);
     let saved_bytes = encode_state(&state, &Sends::default(), &network.consensus);
-    assert_eq!((STATE_WITH_PEERS[4], saved_bytes[4]), (2, 3));
+    assert_eq!((STATE_WITH_PEERS[4], saved_bytes[4]), (2, 4));
     assert_eq!(open_state(NETWORK_WITH_PEERS, &saved_bytes).1, state);
     assert_eq!(state.chain.unwrap().proof.tip().header.height, 1500);
     assert_eq!(state.peer_list.unwrap().version, 1_799_416_703_246);
@@ -92,6 +92,7 @@ fn full_state_evicts_only_stable_or_withdrawn_sends() {
 fn send_with_a_concurrent_attempt_is_never_discarded() {
     let (mut sends, id) = (Sends::default(), Hash::ZERO);
     (0..2).for_each(|_| sends.begin_attempt(id, vec![0], 0).unwrap());
-    assert_eq!(sends.finish_attempt(id, SendStatus::NotSent), SendStatus::Unknown);
+    assert!(!sends.discard_send(id));
+    assert_eq!(sends.finish_attempt(id, true, false), SendStatus::Unknown);
     assert_eq!(sends.iter().count(), 1);
 }

@@ -15,6 +15,8 @@ mod peers;
 mod phone;
 mod polls;
 mod send;
+mod send_reorgs;
+mod send_storage;
 mod sockets;
 mod state;
 mod stored_sends;

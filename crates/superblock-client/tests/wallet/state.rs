@@ -1,6 +1,6 @@
 //! The state file.
 
-use std::fs::{self, File};
+use std::fs;
 
 use sha2::{Digest, Sha256};
 use superblock_client::{Client, ClientError, NetworkFile, import_chain, sync::StoredChain};
@@ -26,14 +26,14 @@ async fn version_1_opens() {
     assert_eq!(report.result.unwrap().previous_tip, Some(build_main_prover(TIP_HEIGHT).tip()));
     network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
     expect_verified(&network.open_client()).await;
-    assert_eq!(fs::read(network.get_state_path()).unwrap()[..5], *b"SBWS\x03");
+    assert_eq!(fs::read(network.get_state_path()).unwrap()[..5], *b"SBWS\x04");
 }
 
 #[tokio::test(start_paused = true)]
 async fn newer_version_and_other_network_are_refused_and_kept() {
     let network = TestNetwork::new(8);
     let client = network.open_client();
-    let content = b"SBWS\x04any later layout";
+    let content = b"SBWS\x05any later layout";
     let newer_file = [&content[..], &Sha256::digest(content)].concat();
     fs::write(network.get_state_path(), &newer_file).unwrap();
     for error in [try_open(&network, network.network_file.clone()).err(), client.sync(TIMEOUT).await.err()] {
@@ -41,7 +41,7 @@ async fn newer_version_and_other_network_are_refused_and_kept() {
             error
                 .unwrap()
                 .to_string()
-                .ends_with("has format version 4, but this release reads only versions up to 3")
+                .ends_with("has format version 5, but this release reads only versions up to 4")
         );
     }
     assert_eq!(fs::read(network.get_state_path()).unwrap(), newer_file);
@@ -94,14 +94,13 @@ async fn writer_killed_before_its_rename_leaves_the_old_state() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn held_lock_delays_only_the_write_and_the_floor_stays_in_memory() {
+async fn failed_write_keeps_the_tip_and_the_floor_stays_in_memory() {
     let network = TestNetwork::new(8);
-    let lock = File::create(network.get_state_path().with_added_extension("lock")).unwrap();
-    fs4::FileExt::lock(&lock).unwrap();
+    network.set_state_writable(false);
     let client = network.open_client();
     let report = client.sync(TIMEOUT).await.unwrap();
-    assert!(report.result.is_ok() && report.save_error.unwrap().contains("held its lock"));
-    drop(lock);
+    assert!(report.result.is_ok() && report.save_error.unwrap().contains("cannot access state file"));
+    network.set_state_writable(true);
     network.set_prover(&build_main_prover(TIP_HEIGHT - 100));
     for client in [Some(client), None] {
         let result = client.unwrap_or_else(|| network.open_client()).sync(TIMEOUT).await.unwrap().result;

@@ -22,23 +22,23 @@ use crate::{
 const PAYMENT: &[u8] = b"pay 5 to the bakery";
 const MINUTE: Duration = Duration::from_secs(60);
 
-async fn sync_sends(network: &TestNetwork) -> Vec<SentPayment> {
+pub async fn sync_sends(network: &TestNetwork) -> Vec<SentPayment> {
     let report = network.open_client().sync(TIMEOUT).await.unwrap();
     assert_eq!((report.result.err(), report.save_error), (None, None));
     report.sends
 }
 
 /// Returns the only send's status, confirmations and stability after a sync.
-async fn sync_send(network: &TestNetwork) -> (SendStatus, Option<u64>, bool) {
+pub async fn sync_send(network: &TestNetwork) -> (SendStatus, Option<u64>, bool) {
     let [send] = sync_sends(network).await[..] else { panic!("expected one send") };
     (send.status, send.confirmation_count, send.is_stable)
 }
 
-fn clear_pools(network: &TestNetwork) {
+pub fn clear_pools(network: &TestNetwork) {
     network.peers.iter().for_each(|peer| peer.transactions.lock().unwrap().clear());
 }
 
-fn withhold_receipts(network: &TestNetwork) {
+pub fn withhold_receipts(network: &TestNetwork) {
     network.set_behavior(|request| match request {
         Request::OfferTransaction => Reaction::Ignore,
         _ => Reaction::Answer,

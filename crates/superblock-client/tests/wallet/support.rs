@@ -1,7 +1,7 @@
 //! A network of mock peers behind in-memory streams and datagrams, on the runtime's virtual clock.
 
 use std::{
-    io,
+    fs, io,
     net::SocketAddr,
     path::PathBuf,
     sync::{
@@ -183,6 +183,12 @@ impl TestNetwork {
 
     pub fn get_state_path(&self) -> PathBuf {
         self.directory.path().join("wallet.state")
+    }
+
+    /// Makes each write of the state fail before it replaces the file, or lets writes succeed again.
+    pub fn set_state_writable(&self, is_writable: bool) {
+        let path = self.get_state_path().with_added_extension("tmp");
+        if is_writable { fs::remove_dir(path) } else { fs::create_dir(path) }.unwrap();
     }
 
     /// Returns options whose streams and datagrams reach the peers without a socket.

@@ -1,16 +1,19 @@
 """Runs a blocking call of the library on a worker thread, so that its caller can cancel it."""
 
 import asyncio
+import atexit
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from .superblock import Cancellation
+from .superblock import Cancellation, disable_progress_listeners
 
 Result = TypeVar("Result")
 
 DEFAULT_TIMEOUT_MS = 45000
+
+atexit.register(disable_progress_listeners)
 
 
 def run_interruptibly(call: Callable[[Cancellation], Result], parent: Cancellation | None) -> Result:
@@ -27,12 +30,18 @@ def run_interruptibly(call: Callable[[Cancellation], Result], parent: Cancellati
 
 
 async def run_async(call: Callable[[Cancellation], Result]) -> Result:
-    """Returns the result of `call`. Cancelling the task cancels it."""
+    """Returns the result of `call`. Cancelling the task cancels it, and waits until it has ended."""
     cancellation = Cancellation()
     # Waiting followers would exhaust the loop's default executor.
     executor = ThreadPoolExecutor(thread_name_prefix="superblock")
+    future = asyncio.get_running_loop().run_in_executor(executor, call, cancellation)
     try:
-        return await asyncio.get_running_loop().run_in_executor(executor, call, cancellation)
+        # Without the shield, a call whose thread has not started would never run, and a send would not be stored.
+        return await asyncio.shield(future)
+    except asyncio.CancelledError:
+        cancellation.cancel()
+        await asyncio.shield(asyncio.gather(future, return_exceptions=True))
+        raise
     finally:
         cancellation.cancel()
         executor.shutdown(wait=False)

@@ -54,4 +54,18 @@ let call = Task { try await AsyncWalletClient(stalledClient).sync() }
 _ = await listener.events.first { @Sendable in $0 == .connecting }
 await checkCancellation(of: call)
 await checkCancellation(of: Task { for try await _ in follower {} })
+
+let cancelledTransaction = Data("cancelled in Swift".utf8)
+await checkCancellation(
+  of: Task {
+    withUnsafeCurrentTask { $0?.cancel() }
+    return try await AsyncWalletClient(stalledClient).send(transaction: cancelledTransaction)
+  })
+let stored = try stalledClient.listSends()
+precondition(stored.map(\.id) == [computeTransactionId(transaction: cancelledTransaction)], "\(stored)")
+precondition(stored[0].status == .unknown, "\(stored)")
+
+try Data("corrupt".utf8).write(to: URL(fileURLWithPath: arguments[2]))
+let listed = Result { try stalledClient.listSends() }
+guard case .failure(WalletError.StateFile) = listed else { fatalError("expected StateFile, got \(listed)") }
 print("passed")

@@ -1,0 +1,28 @@
+//! A value of which each forked child gets its own instance.
+
+use std::{process, sync::OnceLock};
+
+/// A fork copies only the calling thread, so a lock that another thread holds is never released in the child.
+#[derive(Debug)]
+pub struct ProcessLocal<T> {
+    process_id: u32,
+    value: T,
+    child: OnceLock<Box<Self>>,
+}
+
+impl<T> ProcessLocal<T> {
+    /// Makes `value` the instance of this process.
+    pub fn new(value: T) -> Self {
+        Self { process_id: process::id(), value, child: OnceLock::new() }
+    }
+
+    /// Returns the instance of this process. A child's is the result of `inherit` for its parent's, which must
+    /// not wait for a lock.
+    pub fn get_or_inherit(&self, inherit: impl Fn(&T) -> T) -> &T {
+        let mut local = self;
+        while local.process_id != process::id() {
+            local = local.child.get_or_init(|| Box::new(Self::new(inherit(&local.value))));
+        }
+        &local.value
+    }
+}

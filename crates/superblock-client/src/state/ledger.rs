@@ -1,0 +1,47 @@
+//! The sends together with the chain that proves their statuses.
+
+use superblock_chain::Hash;
+
+use super::Sends;
+use crate::sync::StoredChain;
+
+/// `chain` contains the `block` of every send. The two are read, changed and written only together.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct SendLedger {
+    pub(super) chain: Option<StoredChain>,
+    pub(crate) sends: Sends,
+}
+
+impl SendLedger {
+    pub(crate) fn get_tip_hash(&self) -> Option<Hash> {
+        self.chain.as_ref().map(|chain| chain.proof.tip().hash)
+    }
+
+    pub(crate) fn is_heavier_than(&self, chain: Option<&StoredChain>) -> bool {
+        self.chain.as_ref().map(|chain| chain.shown_work) > chain.map(|chain| chain.shown_work)
+    }
+
+    /// Replaces the chain, and revokes each status that `chain` is not known to support. `ancestor` is a block
+    /// that `chain` is proved to contain.
+    pub(crate) fn replace_chain(&mut self, chain: Option<&StoredChain>, ancestor: Option<Hash>) {
+        let old_chain = std::mem::replace(&mut self.chain, chain.cloned());
+        let common_height = match old_chain.as_ref().zip(chain) {
+            Some((old, _)) if Some(old.proof.tip().hash) == ancestor => return,
+            Some((old, new)) if new.proof.contains_block(&old.proof.tip().to_reference()) => return,
+            Some((old, new)) => new.proof.find_common_header(&old.proof).header.height,
+            None => 0,
+        };
+        self.sends.iter_mut().for_each(|send| send.revoke_proof_above(common_height));
+    }
+
+    /// Takes what `changed` has learned since its sends were `base`, and the heavier of the two chains.
+    pub(super) fn merge_changes(&mut self, base: &Sends, changed: &Self) {
+        let (mut changed, is_newer) = (changed.clone(), !self.is_heavier_than(changed.chain.as_ref()));
+        if is_newer {
+            self.replace_chain(changed.chain.as_ref(), None);
+        } else {
+            changed.replace_chain(self.chain.as_ref(), None);
+        }
+        self.sends.merge_changes(base, &changed.sends, is_newer);
+    }
+}

@@ -1,0 +1,166 @@
+//! One read-modify-write of a file that several processes share, any of which can be suspended or killed.
+//!
+//! A writer creates a temporary file with a unique name, deletes all others, and only then reads. Of two writers
+//! that overlap, the later one thus either reads the result of the earlier one or makes its rename fail. The lock
+//! only makes such conflicts rare, so it can be taken from a holder that makes no progress.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File, OpenOptions},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use fs4::{FileExt, TryLockError};
+use rand::Rng;
+use superblock_wire::copy_file_access;
+
+use crate::environment::create_generator;
+
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The hexadecimal digits in the name of a temporary file.
+const TOKEN_LENGTH: usize = 16;
+
+pub(super) enum CommitError {
+    /// Another writer has deleted the temporary file. The file is unchanged by this one.
+    Conflict,
+    /// The file is unchanged.
+    Unwritten(io::Error),
+    /// Readers may see the new contents, but a power failure can restore the old ones.
+    Unflushed(io::Error),
+}
+
+struct Lock(File);
+
+impl Lock {
+    /// Replaces the lock file of `path` if one writer has held it for `timeout`.
+    fn acquire(path: &Path, timeout: Duration) -> io::Result<Self> {
+        let lock_path = path.with_added_extension("lock");
+        let (mut start, mut holder_files) = (Instant::now(), None);
+        loop {
+            let file = OpenOptions::new().append(true).create(true).open(&lock_path);
+            // Another user may own it.
+            let file = file.or_else(|cause| File::open(&lock_path).map_err(|_| cause))?;
+            // The standard library's method of this name always fails on Android.
+            match FileExt::try_lock(&file) {
+                Ok(()) => return Ok(Self(file)),
+                Err(TryLockError::Error(cause)) => return Err(cause),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
+            }
+            if holder_files.is_none() || start.elapsed() > timeout {
+                let current_files = Some(list_temporary_files(path)?);
+                if current_files == holder_files {
+                    remove_if_present(&lock_path)?;
+                }
+                (start, holder_files) = (Instant::now(), current_files);
+            }
+        }
+    }
+}
+
+impl Drop for Lock {
+    /// Closing the file does not release the lock while a forked child has a copy of the descriptor.
+    fn drop(&mut self) {
+        let _ = FileExt::unlock(&self.0);
+    }
+}
+
+pub(super) struct Replacement<'a> {
+    path: &'a Path,
+    temporary_path: PathBuf,
+    temporary_file: File,
+    _lock: Lock,
+}
+
+impl<'a> Replacement<'a> {
+    /// The caller must read the file at the absolute `path` only after this.
+    pub(super) fn begin(path: &'a Path, lock_timeout: Duration) -> io::Result<Self> {
+        let lock = Lock::acquire(path, lock_timeout)?;
+        let token: u64 = create_generator().random();
+        let temporary_path = path.with_added_extension(format!("tmp{token:0TOKEN_LENGTH$x}"));
+        let temporary_file = File::create_new(&temporary_path)?;
+        let replacement = Self { path, temporary_path, temporary_file, _lock: lock };
+        for other_path in list_temporary_files(path)? {
+            if other_path != replacement.temporary_path {
+                remove_if_present(&other_path)?;
+            }
+        }
+        Ok(replacement)
+    }
+
+    pub(super) fn commit(mut self, contents: &[u8]) -> Result<(), CommitError> {
+        let directory = self.prepare_rename(contents).map_err(CommitError::Unwritten)?;
+        match fs::rename(&self.temporary_path, self.path) {
+            Ok(()) => {
+                directory.map_or(Ok(()), |directory| directory.sync_all()).map_err(CommitError::Unflushed)
+            }
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Err(CommitError::Conflict),
+            Err(cause) if self.temporary_path.exists() => Err(CommitError::Unwritten(cause)),
+            // A rename that fails with an I/O error can have taken effect.
+            Err(cause) => Err(CommitError::Unflushed(cause)),
+        }
+    }
+
+    /// Returns the directory to flush. Opening it after the rename could fail for lack of a descriptor.
+    fn prepare_rename(&mut self, contents: &[u8]) -> io::Result<Option<File>> {
+        copy_file_access(self.path, &self.temporary_file)?;
+        self.temporary_file.write_all(contents)?;
+        self.temporary_file.sync_all()?;
+        self.path.parent().filter(|_| cfg!(unix)).map(File::open).transpose()
+    }
+}
+
+impl Drop for Replacement<'_> {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.temporary_path);
+    }
+}
+
+/// Includes the name without a token, which the writers of formats 1 to 3 used.
+fn list_temporary_files(path: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    let prefix = path.with_added_extension("tmp");
+    let mut paths = BTreeSet::new();
+    for entry in fs::read_dir(path.parent().unwrap_or(path))? {
+        let entry_path = entry?.path();
+        let token =
+            entry_path.as_os_str().as_encoded_bytes().strip_prefix(prefix.as_os_str().as_encoded_bytes());
+        if token.is_some_and(|token| {
+            matches!(token.len(), 0 | TOKEN_LENGTH) && token.iter().all(u8::is_ascii_hexdigit)
+        }) {
+            paths.insert(entry_path);
+        }
+    }
+    Ok(paths)
+}
+
+pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|cause| if cause.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(cause) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writer_that_has_lost_its_lock_cannot_overwrite_its_successor() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("wallet.state");
+        let other_path = path.with_added_extension("tmp.backup");
+        fs::write(&other_path, "other").unwrap();
+        let [suspended, successor] = [(); 2].map(|()| Replacement::begin(&path, Duration::ZERO).unwrap());
+        assert!(successor.commit(b"new").is_ok());
+        assert!(matches!(suspended.commit(b"stale"), Err(CommitError::Conflict)));
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        assert!(other_path.exists() && list_temporary_files(&path).unwrap().is_empty());
+    }
+
+    #[test]
+    fn copy_of_the_descriptor_does_not_keep_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("wallet.state");
+        let _inherited_file = Lock::acquire(&path, Duration::ZERO).unwrap().0.try_clone().unwrap();
+        FileExt::try_lock(&File::open(path.with_added_extension("lock")).unwrap()).unwrap();
+    }
+}

@@ -1,0 +1,162 @@
+//! A send is never lost, and never said to be unsent, whatever happens to the state file.
+
+use std::{fs, time::Duration};
+
+use futures_util::{FutureExt, future::join_all};
+use superblock_client::{Client, SendStatus::*, compute_transaction_id};
+use tokio::time::sleep;
+
+use crate::{send::count_holders, stored_sends::clear_pools, support::*};
+
+const PAYMENT: &[u8] = b"pay 5 to the bakery";
+
+fn corrupt_state(network: &TestNetwork) -> Vec<u8> {
+    let mut bytes = fs::read(network.get_state_path()).unwrap();
+    bytes[50] ^= 1;
+    fs::write(network.get_state_path(), &bytes).unwrap();
+    bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_of_a_send_that_has_left_is_no_error_although_the_state_cannot_be_saved() {
+    for is_withdrawn in [false, true] {
+        let network = TestNetwork::new(8);
+        let client = network.open_client();
+        let id = client.send(PAYMENT, TIMEOUT).await.unwrap().id;
+        if is_withdrawn {
+            client.withdraw_send(id).await.unwrap();
+        }
+        clear_pools(&network);
+        network.set_state_writable(false);
+        assert_ne!(client.send(PAYMENT, Duration::ZERO).await.unwrap().status, NotSent);
+        let report = client.send(PAYMENT, TIMEOUT).await.unwrap();
+        assert_eq!((report.status, count_holders(&network, PAYMENT)), (Pending, 8));
+        assert!(serde_json::to_value(report).unwrap()["save_error"].is_string());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn evicted_send_is_never_reported_as_not_sent() {
+    let network = TestNetwork::new(1);
+    let client = network.open_client();
+    let id = client.send(PAYMENT, TIMEOUT).await.unwrap().id;
+    client.withdraw_send(id).await.unwrap();
+    let mut results = Vec::new();
+    for index in 0..129 {
+        results.push(client.send(&[index; 16 * 1024], TIMEOUT).await.map(|report| report.id));
+    }
+    // The state is full of unstable sends, which is an error only for a new transaction.
+    assert!(results[127].is_ok() && results[128].is_err());
+    assert_eq!(network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap().status, Unknown);
+    client.withdraw_send(*results[0].as_ref().unwrap()).await.unwrap();
+    assert_eq!(network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap().status, Unknown);
+    assert_eq!(client.send(b"new", Duration::ZERO).await.unwrap().status, NotSent);
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_state_fails_a_list_and_a_withdrawal_until_a_sync_reports_it() {
+    let network = TestNetwork::new(8);
+    let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
+    let bytes = corrupt_state(&network);
+    let client = network.open_client();
+    for error in [client.list_sends().unwrap_err(), client.withdraw_send(id).await.unwrap_err()] {
+        assert!(error.to_string().contains("is corrupt"), "{error}");
+    }
+    assert_eq!(fs::read(network.get_state_path()).unwrap(), bytes);
+    assert!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+    assert_eq!(client.list_sends().unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_that_a_corrupt_state_has_lost_is_never_reported_as_not_sent() {
+    let network = TestNetwork::new(8);
+    let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+    corrupt_state(&network);
+    assert!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+    assert_eq!(network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap().status, Unknown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn corruption_that_a_cancelled_send_has_replaced_is_reported_once() {
+    let network = TestNetwork::new(8);
+    expect_verified(&network.open_client()).await;
+    corrupt_state(&network);
+    network.set_round_trip(Duration::from_millis(100));
+    let client = network.open_client();
+    tokio::time::timeout(Duration::from_millis(50), client.send(PAYMENT, TIMEOUT)).await.unwrap_err();
+    assert!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+    expect_verified(&network.open_client()).await;
+}
+
+#[test]
+fn send_that_is_cancelled_at_its_first_poll_is_stored() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().max_blocking_threads(1).build();
+    runtime.unwrap().block_on(async {
+        let network = TestNetwork::new(8);
+        let client = network.open_client();
+        // While the only blocking thread is busy, no write can start on it.
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        assert!(client.send(PAYMENT, TIMEOUT).now_or_never().is_none());
+        let [send] = network.open_client().list_sends().unwrap()[..] else { panic!("expected one send") };
+        assert_eq!((send.id, send.status), (compute_transaction_id(PAYMENT), Unknown));
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_without_a_state_file_is_stored_before_it_waits_for_a_running_call() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(100));
+    let client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
+    tokio::join!(expect_verified(&client), async {
+        sleep(Duration::from_millis(10)).await;
+        assert!(client.send(PAYMENT, TIMEOUT).now_or_never().is_none());
+        assert_eq!(client.list_sends().unwrap().len(), 1);
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_sends_of_several_clients_are_all_stored() {
+    let network = TestNetwork::new(1);
+    let clients = [(); 3].map(|()| network.open_client());
+    let transactions: Vec<_> = (0..300_u32).map(|index| index.to_le_bytes().repeat(250)).collect();
+    let sends =
+        transactions.iter().zip(clients.iter().cycle()).map(|(bytes, client)| client.send(bytes, TIMEOUT));
+    assert!(join_all(sends).await.into_iter().all(|result| result.unwrap().status == Pending));
+    assert_eq!(network.open_client().list_sends().unwrap().len(), transactions.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_of_a_suspended_process_does_not_fail_a_send() {
+    let network = TestNetwork::new(8);
+    let lock = fs::File::create(network.get_state_path().with_added_extension("lock")).unwrap();
+    fs4::FileExt::lock(&lock).unwrap();
+    assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
+    expect_verified(&network.open_client()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn withdrawal_ends_a_running_offer() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(400));
+    let (app, extension) = (network.open_client(), network.open_client());
+    let (_, withdrawn) = tokio::join!(app.send(PAYMENT, TIMEOUT), async {
+        sleep(Duration::from_millis(100)).await;
+        extension.withdraw_send(compute_transaction_id(PAYMENT)).await
+    });
+    assert!(withdrawn.unwrap().is_some());
+    assert_eq!(count_holders(&network, PAYMENT), 0);
+}
+
+#[cfg(unix)]
+#[tokio::test(start_paused = true)]
+#[ignore = "needs root"]
+async fn saved_file_keeps_its_owner_and_group() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let network = TestNetwork::new(8);
+    expect_verified(&network.open_client()).await;
+    chown(network.get_state_path(), Some(1234), Some(5678)).unwrap();
+    let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+    let metadata = fs::metadata(network.get_state_path()).unwrap();
+    assert_eq!((metadata.uid(), metadata.gid()), (1234, 5678));
+}

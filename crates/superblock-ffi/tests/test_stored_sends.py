@@ -1,0 +1,58 @@
+"""A send survives a cancellation and a failed write, and a corrupt state is reported."""
+
+import asyncio
+import socket
+from pathlib import Path
+
+import pytest
+from superblock import (
+    AsyncWalletClient,
+    Cancellation,
+    SendStatus,
+    WalletClient,
+    WalletError,
+    WalletOptions,
+    compute_transaction_id,
+)
+from support import Devnet, format_peer
+
+
+def test_send_with_a_requested_cancellation_is_stored(devnet: Devnet, state_path: str) -> None:
+    client, cancellation = WalletClient(devnet.network_path, state_path), Cancellation()
+    cancellation.cancel()
+    with pytest.raises(WalletError.Cancelled):
+        client.send(b"pay 5", cancellation=cancellation)
+    assert [send.id for send in client.list_sends()] == [compute_transaction_id(b"pay 5")]
+
+
+def test_send_of_a_cancelled_task_is_stored(devnet: Devnet, state_path: str, silent_peer: socket.socket) -> None:
+    client = WalletClient(devnet.network_path, state_path, WalletOptions(peers=[format_peer(silent_peer)]))
+
+    async def cancel_sends() -> None:
+        for index in range(50):
+            task = asyncio.create_task(AsyncWalletClient(client).send(bytes([index])))
+            await asyncio.sleep(0)
+            task.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await task
+            assert [send.status for send in client.list_sends()] == [SendStatus.UNKNOWN] * (index + 1)
+
+    asyncio.run(cancel_sends())
+
+
+def test_failed_write_is_an_error_only_for_a_new_transaction(devnet: Devnet, state_path: str) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    assert client.send(b"pay 6").save_error is None
+    Path(f"{state_path}.tmp").mkdir()
+    result = client.send(b"pay 6")
+    assert result.status == SendStatus.PENDING and result.save_error
+    with pytest.raises(WalletError.StateFile):
+        client.send(b"pay 7")
+
+
+def test_corrupt_state_fails_a_list_until_a_sync_reports_it(devnet: Devnet, state_path: str) -> None:
+    Path(state_path).write_text("corrupt")
+    client = WalletClient(devnet.network_path, state_path)
+    with pytest.raises(WalletError.StateFile, match="is corrupt"):
+        client.list_sends()
+    assert client.sync().state_recovery and client.list_sends() == []
