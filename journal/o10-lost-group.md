@@ -6,8 +6,8 @@ Found by a model that tested the commands and wrote none of it.
 
 **Cause.** Only the mode was copied to the new file.
 
-**Fix.** The group and the owner are copied too, as far as the process may set them. Open: the wallet's state file has its own replacement, which copies only the mode.
+**Fix.** The group and the owner are copied too, as far as the process may set them. The wallet's state file, which has its own replacement, shares that function, and opens a lock file of another user for reading.
 
-**Test.** `a_replaced_file_keeps_its_owner_and_group`, which needs root.
+**Test.** `a_replaced_file_keeps_its_owner_and_group` and `saved_file_keeps_its_owner_and_group`, which need root.
 
 **Cost.** Two system calls.

@@ -3,6 +3,7 @@ package superblock
 import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.DelicateCoroutinesApi
 import kotlinx.coroutines.Dispatchers
+import kotlinx.coroutines.ExperimentalCoroutinesApi
 import kotlinx.coroutines.async
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.Flow
@@ -52,7 +53,7 @@ class AsyncWalletClient(
 fun Follower.asFlow(): Flow<FollowUpdate> = flow { while (true) emit(runCall(::waitForUpdate)) }
 
 // The call starts even in a cancelled coroutine, so that a cancelled send is stored.
-@OptIn(DelicateCoroutinesApi::class)
+@OptIn(DelicateCoroutinesApi::class, ExperimentalCoroutinesApi::class)
 private suspend fun <T> runCall(call: (Cancellation) -> T): T =
     Cancellation().use { cancellation ->
         coroutineScope {

@@ -24,3 +24,5 @@ mod support;
 mod verify;
 mod verify_store;
 mod wallet;
+#[cfg(target_os = "linux")]
+mod wallet_faults;

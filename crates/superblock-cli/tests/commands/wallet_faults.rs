@@ -1,0 +1,158 @@
+//! Kills the wallet's commands at each operation on the state's files, and fails each one, before a reorg.
+
+use std::{fs, process::Command};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use superblock_client::compute_transaction_id;
+
+use crate::support::{Workspace, copy_directory, fetch_body, fetch_tip, wait_until};
+
+const NETWORK: &str = "--network net/network.toml";
+const DEVNET: &str = "devnet --directory net --blocks 2000 --nodes 1";
+/// Each is an `errno`, or 0 for a kill, and the number of operations that fail in a row.
+const FAULTS: [(i32, i32); 4] = [(0, 1), (libc::EIO, 1), (libc::ENOSPC, 1), (libc::ENOSPC, i32::MAX)];
+
+/// One faulty command with its own copy of the state.
+struct Trial {
+    /// The state's directory, and the bytes of the transaction that the command sends, if any.
+    name: String,
+    /// Null if the command was killed or failed.
+    report: Value,
+    has_error: bool,
+}
+
+fn find_send<'a>(report: &'a Value, transaction: &str) -> Option<&'a Value> {
+    let id = compute_transaction_id(transaction.as_bytes()).to_string();
+    report["sends"].as_array().unwrap().iter().find(|send| send["id"] == id)
+}
+
+fn send_transaction(workspace: &Workspace, transaction: &str) -> String {
+    workspace.write_file("payment", transaction);
+    let report = workspace.run_json(&format!("send {NETWORK} --state base/state --file payment"), 0);
+    report["id"].as_str().unwrap().to_owned()
+}
+
+/// Returns `None` if the command has at most `index` file operations.
+fn run_trial(
+    workspace: &Workspace,
+    command_line: &str,
+    (errno, count): (i32, i32),
+    index: u32,
+) -> Option<Trial> {
+    let name = format!("errno{errno}-count{count}-index{index}");
+    let directory = workspace.get_path("").canonicalize().unwrap().join(&name);
+    copy_directory(&workspace.get_path("base"), &directory);
+    workspace.write_file("payment", &name);
+    let mut command =
+        workspace.build_command(&format!("{command_line} {NETWORK} --state {name}/state --json"));
+    command.env("LD_PRELOAD", workspace.get_path("file_faults.so")).env("FAULT_DIRECTORY", directory);
+    command
+        .envs([("FAULT_ERRNO", errno), ("FAULT_COUNT", count)].map(|(key, value)| (key, value.to_string())));
+    let output = command.env("FAULT_INDEX", index.to_string()).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    let has_fault = stderr.contains("injected a fault");
+    match output.status.code() {
+        Some(code) => assert!(matches!(code, 0 | 3) || (code == 1 && has_fault), "{name}: {stderr}"),
+        None => assert!(errno == 0 && has_fault, "{name}: {}", output.status),
+    }
+    let report = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    has_fault.then_some(Trial { name, report, has_error: output.status.code() == Some(1) })
+}
+
+/// Runs `command_line` with each fault at each operation. The state has a send that a sync finds stable, and an
+/// unmined one. A reorg then orphans the first, and `check_trial` gets each trial with its sends after a sync.
+fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Value)) {
+    let workspace = Workspace::new();
+    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/file_faults.c");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source_path, "-ldl", "-o"]).arg(workspace.get_path("file_faults.so"));
+    assert!(compiler.status().unwrap().success());
+
+    let (mut devnet, manifest) = workspace.start_server(&format!("{DEVNET} --mining-interval 20ms"));
+    workspace.run_json(&format!("sync {NETWORK} --state base/state"), 0);
+    let (node, path) =
+        (&manifest["nodes"][0], format!("/v1/transactions/{}", send_transaction(&workspace, "mined")));
+    let mined: Value =
+        serde_json::from_slice(&wait_until("it is mined", || fetch_body(node, &path))).unwrap();
+    let height = mined["block"]["height"].as_u64().unwrap();
+    wait_until("it is stable", || fetch_tip(node).filter(|tip| tip["height"].as_u64() > Some(height + 40)));
+    devnet.stop_with_signal(Signal::TERM);
+    let (_devnet, manifest) = workspace.start_server(&format!("{DEVNET} --no-mine"));
+    send_transaction(&workspace, "unmined");
+
+    let mut trials = Vec::new();
+    for fault in FAULTS {
+        let old_count = trials.len();
+        trials.extend((0..).map_while(|index| run_trial(&workspace, command_line, fault, index)));
+        assert!(
+            trials.len() > old_count + 10,
+            "only {} operations were intercepted",
+            trials.len() - old_count
+        );
+    }
+
+    let node = &manifest["nodes"][0];
+    let depth = fetch_tip(node).unwrap()["height"].as_u64().unwrap() + 1 - height;
+    let [peer, directory] = ["peer", "data_directory"].map(|key| node[key].as_str().unwrap());
+    let reorg =
+        workspace.run_json(&format!("reorg --peer {peer} --data-directory {directory} --depth {depth}"), 0);
+    wait_until("the node serves the branch", || {
+        fetch_tip(node).filter(|tip| tip["hash"] == reorg["tip"]["hash"])
+    });
+    for trial @ Trial { name, .. } in &trials {
+        let report = workspace.run_json(&format!("sync {NETWORK} --state {name}/state"), 0);
+        assert!(report["state_recovery"].is_null() && report["save_error"].is_null(), "{name}: {report}");
+        let list = workspace.run_json(&format!("send {NETWORK} --state {name}/state --list"), 0);
+        let send = find_send(&list, "mined").unwrap();
+        assert!(send["status"] != "confirmed" && send["block"].is_null(), "{name}: {send}");
+        check_trial(&workspace, trial, &list);
+        let file_count = fs::read_dir(workspace.get_path(name)).unwrap().count();
+        assert_eq!(file_count, 2, "{name} has more than the state and its lock");
+    }
+}
+
+fn check_send(workspace: &Workspace, Trial { name, report, has_error }: &Trial, list: &Value) {
+    assert!(find_send(list, "unmined").is_some(), "{name}: {list}");
+    let id = compute_transaction_id(name.as_bytes());
+    let status = &workspace.run_json(&format!("confirm {NETWORK} --transaction {id}"), 3)["payment_status"];
+    let (has_left, is_stored) = (status != "not_found", find_send(list, name).is_some());
+    if *has_error || report["payment_status"] == "not_sent" {
+        assert!(!has_left && !is_stored, "{name} may be paid again, but has left or is stored: {report}");
+    } else if has_left || (!report.is_null() && report["save_error"].is_null()) {
+        assert!(is_stored, "{name} is lost: {report}");
+    }
+}
+
+#[test]
+fn faulty_send_is_stored_unless_it_permits_another_payment() {
+    check_faults("send --file payment", check_send);
+}
+
+#[test]
+fn faulty_offline_send_is_stored_unless_it_permits_another_payment() {
+    check_faults("send --file payment --timeout 0s", check_send);
+}
+
+#[test]
+fn faulty_sync_loses_no_send_and_keeps_no_false_status() {
+    check_faults("sync", |_, Trial { name, report, .. }, list| {
+        assert!(find_send(list, "unmined").is_some(), "{name}: {list}");
+        if !report.is_null() {
+            assert_eq!(find_send(report, "mined").unwrap()["is_stable"], true, "{name}: {report}");
+            assert_eq!(find_send(report, "unmined").unwrap()["attempt_count"], 2, "{name}: {report}");
+        }
+    });
+}
+
+#[test]
+fn faulty_withdrawal_succeeds_only_if_it_is_stored() {
+    let command_line = format!("send --withdraw {}", compute_transaction_id(b"unmined"));
+    check_faults(&command_line, |workspace, Trial { name, report, .. }, list| {
+        assert!(report.is_null() || find_send(list, "unmined").is_none(), "{name}: {list}");
+        workspace.write_file("payment", "unmined");
+        let repeat = workspace
+            .run_json(&format!("send {NETWORK} --state {name}/state --file payment --timeout 0s"), 3);
+        assert_ne!(repeat["payment_status"], "not_sent", "{name}");
+    });
+}

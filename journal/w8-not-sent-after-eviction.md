@@ -1,0 +1,14 @@
+# W8: a mined transaction was not_sent
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** A full state dropped the send, and its offline repeat looked like a first attempt. Case: `not_sent_after_eviction`.
+
+**Cause.** An eviction left no record. Nor did the replacement of a corrupt file.
+
+**Fix.** Evicted ids enter a Bloom filter in the state. A match, a past corruption, or a format 3 state that was three quarters full rules out `not_sent`.
+An exact list was rejected because it grows without bound.
+
+**Tests.** `evicted_send_is_never_reported_as_not_sent`, `send_that_a_corrupt_state_has_lost_is_never_reported_as_not_sent`.
+
+**Cost.** 64 KiB from the first eviction on. After 50,000 evictions, by calculation, 1% of offline sends are `unknown` and stay stored; after a corruption, all.

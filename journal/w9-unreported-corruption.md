@@ -1,0 +1,13 @@
+# W9: a corrupt state listed no sends
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** `send --list` succeeded with an empty list, and a withdrawal replaced the file without a report. Cases: `corrupt_state_unreported`, `corrupt_state_lists_no_sends`.
+
+**Cause.** Both treated a corrupt file as an empty one, and only the process that replaced it knew of the corruption.
+
+**Fix.** Both fail and keep the file. A write copies a corrupt file instead of renaming it, and stores the notice until a sync or a send reports it.
+
+**Tests.** `corrupt_state_fails_a_list_and_a_withdrawal_until_a_sync_reports_it`, `corruption_that_a_cancelled_send_has_replaced_is_reported_once`, `test_corrupt_state_fails_a_list_until_a_sync_reports_it`, `test_async_calls_complete_and_cancel`.
+
+**Cost.** Replacing a corrupt file needs space for its copy.
