@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 use superblock_chain::{BlockReference, Work};
-use superblock_wire::{PeerAddress, PublicKey};
+use superblock_wire::{PeerAddress, PublicKey, encode, transport::ByteCounter};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     time::{Instant, sleep, sleep_until},
@@ -21,8 +21,11 @@ use tokio::{
 
 use super::{
     PeerError, Violation,
-    link::{Link, LinkReader, LinkWriter},
-    protocol::{Announcement, GossipAddress, MAXIMUM_PENDING_REQUESTS, Message, PeerRequest, PeerResponse},
+    link::{Link, LinkReader, LinkWriter, split_fragments},
+    protocol::{
+        Announcement, GossipAddress, MAXIMUM_MESSAGE_BYTES, MAXIMUM_PENDING_REQUESTS, Message, PeerRequest,
+        PeerResponse,
+    },
 };
 
 /// The number of keepalive messages per timeout.
@@ -39,7 +42,7 @@ pub(crate) struct LocalFeeds {
 
 struct PendingRequest {
     request: PeerRequest,
-    response_sender: oneshot::Sender<PeerResponse>,
+    response_sender: oneshot::Sender<(PeerResponse, Duration)>,
     start_time: Instant,
     /// Held until the response arrives, even if the caller has gone.
     _permit: OwnedSemaphorePermit,
@@ -65,6 +68,9 @@ pub(crate) struct Peer {
     pub deferred_timestamp: AtomicU64,
     /// Whether the first request for an outbound peer's time is unanswered.
     pub is_clock_pending: AtomicBool,
+    /// Whether an attempt to follow this peer is downloading its chain.
+    pub is_leader: AtomicBool,
+    byte_counter: OnceLock<ByteCounter>,
     latency: Mutex<Duration>,
     request_permits: Arc<Semaphore>,
     requests: mpsc::UnboundedSender<PendingRequest>,
@@ -101,6 +107,8 @@ impl Peer {
             proven_tip: Mutex::default(),
             staged_work: Mutex::default(),
             deferred_timestamp: AtomicU64::new(0),
+            is_leader: AtomicBool::new(false),
+            byte_counter: OnceLock::new(),
             latency: Mutex::new(latency),
             request_permits: Arc::new(Semaphore::new(MAXIMUM_PENDING_REQUESTS)),
             requests: request_sender,
@@ -120,13 +128,18 @@ impl Peer {
 
     /// Returns a response that `request` accepts, or `Unavailable` once the connection has ended.
     pub async fn send_request(&self, request: PeerRequest) -> PeerResponse {
+        self.send_timed_request(request).await.0
+    }
+
+    /// Also returns the time until the response arrived, however late the caller polls.
+    pub async fn send_timed_request(&self, request: PeerRequest) -> (PeerResponse, Duration) {
         let permit =
             self.request_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (response_sender, response) = oneshot::channel();
         let pending =
             PendingRequest { request, response_sender, start_time: Instant::now(), _permit: permit };
         self.requests.send(pending).ok();
-        response.await.unwrap_or(PeerResponse::Unavailable)
+        response.await.unwrap_or((PeerResponse::Unavailable, Duration::ZERO))
     }
 
     /// Returns the expected time until a new request is answered.
@@ -138,6 +151,27 @@ impl Peer {
     /// Ends the connection. The first reason wins.
     pub fn close(&self, reason: PeerError) {
         self.close_reasons.try_send(reason).ok();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.requests.is_closed()
+    }
+
+    pub async fn wait_until_closed(&self) {
+        self.requests.closed().await;
+    }
+
+    /// Returns the bytes that have arrived on the connection, incomplete messages included.
+    pub fn count_received_bytes(&self) -> u64 {
+        self.byte_counter.get().map_or(0, ByteCounter::received_byte_count)
+    }
+
+    /// Takes over the progress of the download that `leader` leads, which obtains this peer's blocks.
+    pub fn copy_progress(&self, leader: &Self) {
+        let (proven_tip, staged_work) = (*leader.proven_tip.lock(), *leader.staged_work.lock());
+        *self.proven_tip.lock() = proven_tip;
+        *self.staged_work.lock() = staged_work;
+        self.validated_header_count.store(leader.validated_header_count.load(Relaxed), Relaxed);
     }
 
     pub fn record_validated_headers(&self, header_count: usize) {
@@ -163,6 +197,7 @@ impl ConnectionDriver {
         timeout: Duration,
         respond: impl Fn(PeerRequest) -> F,
     ) -> PeerError {
+        self.peer.byte_counter.get_or_init(|| link.reader.get_byte_counter());
         let exchange = Exchange {
             peer: &self.peer,
             timeout,
@@ -203,9 +238,14 @@ impl Exchange<'_> {
                 sleep_until(window_start + Duration::from_secs(1)).await;
                 (window_start, message_count) = (Instant::now(), 0);
             }
-            let message = reader.read_message().await?;
+            let record_fragment = |is_response| {
+                *self.last_message_time.lock() = Instant::now();
+                if is_response {
+                    *self.last_response_time.lock() = Instant::now();
+                }
+            };
+            let message = reader.read_fragments(MAXIMUM_MESSAGE_BYTES, record_fragment).await?;
             message_count += u32::from(!matches!(message, Message::Response(_)));
-            *self.last_message_time.lock() = Instant::now();
             match message {
                 Message::Hello(_) => return Err(Violation::MessageOrder.into()),
                 Message::Announcement(announcement) => {
@@ -230,10 +270,9 @@ impl Exchange<'_> {
         let pending = pending
             .filter(|pending| pending.request.accepts_response(&response))
             .ok_or(Violation::UnexpectedResponse)?;
-        *self.last_response_time.lock() = Instant::now();
-        let mut latency = self.peer.latency.lock();
-        *latency = (*latency * 3 + pending.start_time.elapsed()) / 4;
-        pending.response_sender.send(response).ok();
+        let (mut latency, duration) = (self.peer.latency.lock(), pending.start_time.elapsed());
+        *latency = (*latency * 3 + duration) / 4;
+        pending.response_sender.send((response, duration)).ok();
         Ok(())
     }
 
@@ -262,11 +301,17 @@ impl Exchange<'_> {
                 }
                 () = sleep(self.timeout / KEEPALIVE_COUNT) => Message::PoolSequence(*feeds.pool_sequence.borrow()),
             };
-            PeerError::apply_timeout("completed write", self.timeout, writer.write_message(&message)).await?;
+            let bytes = encode(&message);
+            drop(message);
+            for fragment in split_fragments(&bytes) {
+                PeerError::apply_timeout("completed write", self.timeout, writer.write_fragment(fragment))
+                    .await?;
+            }
         }
     }
 
     /// A request's timeout starts when it is the oldest, so a slow link can have many in flight.
+    /// Each fragment of its response restarts it.
     async fn enforce_timeouts(&self) -> Result<Infallible, PeerError> {
         loop {
             let oldest_request_time = self.sent_requests.lock().front().map(|pending| pending.start_time);

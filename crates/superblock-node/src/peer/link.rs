@@ -19,6 +19,8 @@ use super::{
 };
 
 const FRAGMENT_LENGTH: usize = 16 * 1024;
+/// The first byte of an encoded [`Message::Response`].
+const RESPONSE_TAG: u8 = 4;
 
 /// Both directions of a peer connection.
 pub struct Link {
@@ -110,11 +112,26 @@ pub(super) async fn resolve_targets(
 impl LinkReader {
     /// Returns the next message. After a cancelled call the link must be dropped.
     pub async fn read_message(&mut self) -> Result<Message, PeerError> {
+        self.read_fragments(MAXIMUM_MESSAGE_BYTES, |_| {}).await
+    }
+
+    pub(super) fn get_byte_counter(&self) -> ByteCounter {
+        self.0.get_byte_counter().clone()
+    }
+
+    /// Returns the next message, of at most `length_limit` bytes. After each fragment, `record_fragment` receives
+    /// whether the message is a response.
+    pub(super) async fn read_fragments(
+        &mut self,
+        length_limit: usize,
+        record_fragment: impl Fn(bool),
+    ) -> Result<Message, PeerError> {
         let mut bytes = Vec::new();
         loop {
             let fragment = self.0.read_message(FRAGMENT_LENGTH).await?;
-            check_length("bytes", bytes.len() + fragment.len(), MAXIMUM_MESSAGE_BYTES)?;
+            check_length("bytes", bytes.len() + fragment.len(), length_limit)?;
             bytes.extend_from_slice(&fragment);
+            record_fragment(bytes.first() == Some(&RESPONSE_TAG));
             if fragment.len() < FRAGMENT_LENGTH {
                 let message: Message =
                     decode(&bytes).map_err(|error| Violation::Encoding(error.to_string()))?;
@@ -128,9 +145,16 @@ impl LinkReader {
 impl LinkWriter {
     /// Sends one message. After a cancelled call the link must be dropped.
     pub async fn write_message(&mut self, message: &Message) -> Result<(), PeerError> {
-        let bytes = encode(message);
-        let (full_fragments, last_fragment) = bytes.split_at(bytes.len() - bytes.len() % FRAGMENT_LENGTH);
-        let fragments: Vec<_> = full_fragments.chunks(FRAGMENT_LENGTH).chain([last_fragment]).collect();
-        Ok(self.0.write_messages(&fragments).await?)
+        Ok(self.0.write_messages(&split_fragments(&encode(message))).await?)
     }
+
+    pub(super) async fn write_fragment(&mut self, fragment: &[u8]) -> Result<(), PeerError> {
+        Ok(self.0.write_message(fragment).await?)
+    }
+}
+
+/// Returns the fragments of the encoded message `bytes`.
+pub(super) fn split_fragments(bytes: &[u8]) -> Vec<&[u8]> {
+    let (full_fragments, last_fragment) = bytes.split_at(bytes.len() - bytes.len() % FRAGMENT_LENGTH);
+    full_fragments.chunks(FRAGMENT_LENGTH).chain([last_fragment]).collect()
 }

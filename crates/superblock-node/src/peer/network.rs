@@ -64,6 +64,7 @@ struct OpenedLink {
 enum ConnectionEvent {
     Opened(Endpoint, Result<Box<OpenedLink>, PeerError>),
     Closed { peer_id: u64, endpoint: Endpoint, error: PeerError, duration: Duration },
+    FollowerEnded,
 }
 
 pub(crate) struct PeerNetwork {
@@ -259,6 +260,7 @@ impl PeerNetwork {
                 }
                 self.record_failure(&endpoint, &error, duration);
             }
+            ConnectionEvent::FollowerEnded => {}
         }
     }
 
@@ -324,6 +326,11 @@ impl PeerNetwork {
         }
         context.chain.handle.insert_peer(peer.clone());
         tracing::debug!(%socket_address, is_outbound = peer.is_outbound(), "a peer connected");
+        let (follower_context, followed_peer) = (context.clone(), peer.clone());
+        self.tasks.spawn(async move {
+            follow_peer(&follower_context, &followed_peer).await;
+            ConnectionEvent::FollowerEnded
+        });
         self.tasks.spawn(async move {
             let (handle, start_time) = (&context.chain.handle, Instant::now());
             let respond = |request| {
@@ -339,7 +346,6 @@ impl PeerNetwork {
             };
             let Err(error) = tokio::select! {
                 error = driver.run(link, feeds, timeout, respond) => Err(error),
-                result = follow_peer(&context, &peer) => result,
                 result = sample_clock(handle, &peer) => result,
                 result = relay.pull_transactions(handle, &peer) => result,
             };

@@ -4,7 +4,12 @@
 //! - A public network group gets one discovered outbound peer, so that one operator cannot supply them all.
 //! - An inbound peer beyond the limit evicts one of the newer half of the largest network group.
 
-use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use superblock_chain::Work;
@@ -132,7 +137,7 @@ impl PeerSelector {
             let get_protection = |peer: &Peer| {
                 let is_reserved =
                     seed_count * 2 <= self.config.outbound_limit && self.count_seeds(&peer.address) > 0;
-                (is_reserved, peer.announcement.borrow().tip.work > tip_work)
+                (is_reserved, peer.announcement.borrow().tip.work > tip_work, peer.is_leader.load(Relaxed))
             };
             let least_protection = rivals.iter().map(|peer| get_protection(peer)).min()?;
             rivals

@@ -5,6 +5,7 @@
 //! second must match those hashes. A low-work flood therefore costs no disk and almost no memory.
 
 use std::{
+    ops::ControlFlow,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     SyncContext, SyncError,
+    active_downloads::{QueuePosition, Registration, SharedDownload},
     download::Download,
     fork::find_fork_height,
     import::{ImportPlan, import_blocks},
@@ -23,43 +25,85 @@ use super::{
 };
 use crate::{
     chain_service::contains_block,
-    peer::{Peer, protocol::HeaderBatch},
+    peer::{
+        Peer,
+        protocol::{Announcement, HeaderBatch},
+    },
 };
 
 /// How long an attempt delays the others for the same tip.
 const STAGGER_DELAY: Duration = Duration::from_secs(1);
+/// How long an inbound peer's attempt lets an outbound peer announce the same blocks. An outbound
+/// attempt never defers to an inbound one, so both would download them.
+const INBOUND_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Result<(), SyncError> {
     let announcement = peer.announcement.borrow().clone();
-    let claim = announcement.tip;
-    let recent_batch = connect_recent_headers(context, &announcement.recent, claim)?;
-    let needs_requests = recent_batch
-        .as_ref()
+    let is_overtaken = || context.get_stored_work() >= announcement.tip.work;
+    let needs_requests = connect_recent_headers(context, &announcement.recent, announcement.tip)?
         .is_none_or(|(_, batch)| batch.blocks.iter().any(|block| block.record.payload_root != Hash::ZERO));
-    let keyed_mutex_guard = match needs_requests {
-        true => Some(wait_for_turn(context, peer, claim).await),
-        false => None,
-    };
-    let download = Download::new(context, peer);
-    let mut attempt = pin!(async {
-        if context.get_stored_work() >= claim.work {
-            return Err(SyncError::Overtaken);
-        }
-        match recent_batch {
-            Some((fork, batch)) => {
-                *peer.proven_tip.lock() = batch.blocks.last().map(|block| block.record.to_reference());
-                let plan = ImportPlan { fork, claim, proven_tip: fork };
-                import_blocks(context, plan, &download, download.stream_blocks(stream::iter([Ok(batch)])))
-                    .await
-            }
-            None => download_chain(context, peer, &download).await,
-        }
-    });
-    tokio::select! {
-        result = &mut attempt => return result,
-        () = sleep(STAGGER_DELAY) => drop(keyed_mutex_guard),
+    let mut position = QueuePosition::new(context, peer);
+    if !needs_requests {
+        return import_chain(context, &position.create_registration(), &announcement).await;
     }
-    attempt.await
+    if !peer.is_outbound() && context.chain.handle.list_connections().iter().any(|peer| peer.is_outbound()) {
+        sleep(INBOUND_DELAY).await;
+    }
+    while !is_overtaken() {
+        match run_in_turn(context, &position).await {
+            ControlFlow::Break(result) => return result,
+            ControlFlow::Continue(download) => position.defer_to(download, is_overtaken).await,
+        }
+    }
+    Err(SyncError::Overtaken)
+}
+
+/// Imports the peer's chain, or returns the download that makes this one redundant.
+async fn run_in_turn(
+    context: &SyncContext,
+    position: &QueuePosition<'_>,
+) -> ControlFlow<Result<(), SyncError>, SharedDownload> {
+    let registration = position.create_registration();
+    let peer = &registration.status.leader;
+    let run_attempt = async {
+        let claim = peer.announcement.borrow().tip;
+        let guard = wait_for_turn(context, peer, claim).await;
+        let mut attempt = pin!(async {
+            if let Some(download) = position.find_shared_download(&registration).await {
+                return ControlFlow::Continue(download);
+            }
+            let announcement = peer.announcement.borrow().clone();
+            ControlFlow::Break(import_chain(context, &registration, &announcement).await)
+        });
+        tokio::select! {
+            outcome = &mut attempt => return outcome,
+            () = sleep(STAGGER_DELAY) => drop(guard),
+        }
+        attempt.await
+    };
+    tokio::select! {
+        biased;
+        outcome = run_attempt => outcome,
+        download = position.wait_for_shared_download(&registration) => ControlFlow::Continue(download),
+    }
+}
+
+async fn import_chain(
+    context: &SyncContext,
+    registration: &Registration<'_>,
+    announcement: &Announcement,
+) -> Result<(), SyncError> {
+    let (peer, claim) = (&registration.status.leader, announcement.tip);
+    if context.get_stored_work() >= claim.work {
+        return Err(SyncError::Overtaken);
+    }
+    let download = Download::new(context, registration);
+    let Some((fork, batch)) = connect_recent_headers(context, &announcement.recent, claim)? else {
+        return download_chain(context, peer, &download).await;
+    };
+    *peer.proven_tip.lock() = batch.blocks.last().map(|block| block.record.to_reference());
+    let plan = ImportPlan { fork, claim, proven_tip: fork };
+    import_blocks(context, plan, &download, download.stream_blocks(stream::iter([Ok(batch)]))).await
 }
 
 async fn wait_for_turn(context: &SyncContext, peer: &Peer, claim: BlockReference) -> impl Send + use<> {
@@ -157,8 +201,8 @@ async fn download_chain(
     import_blocks(context, ImportPlan { fork: proven_tip, ..plan }, download, blocks).await
 }
 
-/// Runs the second pass, which ends at `plan.proven_tip`. `checkpoints` identify all of its batches, and
-/// every peer that waits for the staging lock is a source of them, so the leader cannot stall it.
+/// Runs the second pass, which ends at `plan.proven_tip`. `checkpoints` identify all of its batches, so
+/// any source can serve them, and the leader cannot stall it.
 async fn import_proven_fork(
     context: &SyncContext,
     plan: ImportPlan,
@@ -167,7 +211,6 @@ async fn import_proven_fork(
     checkpoints: Vec<Hash>,
 ) -> Result<(), SyncError> {
     let claim = plan.proven_tip.to_reference();
-    let _guard = context.staging_locks.lock_key((claim.hash, download.is_outbound())).await;
     check_unknown(context, &plan.proven_tip)?;
     let blocks = download.stream_blocks(download.stream_headers(state, claim.height, checkpoints));
     import_blocks(context, ImportPlan { claim, ..plan }, download, blocks).await

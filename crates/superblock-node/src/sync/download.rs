@@ -2,27 +2,30 @@
 //!
 //! The *leader*, whose claim is followed, names the last hash of each batch. Any outbound peer may
 //! then serve that batch, or a body, which the header identifies. A slow request is hedged.
-//! If the leader is inbound, so may the inbound peers that have proved the same chain.
+//! So may the inbound peers whose attempts defer to this download.
 
 use std::{
-    collections::{HashSet, VecDeque},
-    pin::pin,
-    sync::Arc,
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use futures_util::{
-    Stream, StreamExt, TryStreamExt,
-    stream::{self, FuturesUnordered},
-};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use superblock_chain::{ChainState, ConnectedBlock, Hash, Transaction, ValidationError, Work, payload};
+use superblock_chain::{
+    BlockRecord, ChainState, ConnectedBlock, Hash, Transaction, ValidationError, Work, payload,
+};
 use superblock_store::Block;
 use tokio::time::sleep;
 
 use super::{
     SyncContext, SyncError,
+    active_downloads::Registration,
     saturation::measure_duration,
+    sources::{Delivery, Sources},
     validate::{ValidatedBatch, validate_batch},
 };
 use crate::peer::{
@@ -33,22 +36,31 @@ use crate::peer::{
 };
 
 const BATCH_LENGTH: u64 = MAXIMUM_BATCH_LENGTH as u64;
-const MINIMUM_HEDGE_DELAY: Duration = Duration::from_millis(100);
-const MAXIMUM_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// After a slower response with bodies, or before the first, only the next bodies are requested.
+/// Concurrent requests would delay those on a slow link.
+const PREFETCH_DURATION_LIMIT: Duration = Duration::from_secs(2);
+const PREFETCH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The sources of one leader's chain.
+/// One leader's chain.
 pub(super) struct Download<'a> {
     context: &'a SyncContext,
     leader: &'a Arc<Peer>,
-    /// The ids of the peers that turned out not to have this chain, and whether they had proved it by then.
-    /// A peer that proves the chain after its exclusion is a source again.
-    excluded_ids: Mutex<HashSet<(u64, bool)>>,
+    registration: &'a Registration<'a>,
+    sources: Sources<'a>,
+    can_prefetch: AtomicBool,
     validation_time: Mutex<Duration>,
 }
 
 impl<'a> Download<'a> {
-    pub fn new(context: &'a SyncContext, leader: &'a Arc<Peer>) -> Self {
-        Self { context, leader, excluded_ids: Mutex::default(), validation_time: Mutex::default() }
+    pub fn new(context: &'a SyncContext, registration: &'a Registration<'a>) -> Self {
+        Self {
+            context,
+            leader: &registration.status.leader,
+            registration,
+            sources: Sources::new(context, registration.status.clone()),
+            can_prefetch: AtomicBool::new(false),
+            validation_time: Mutex::default(),
+        }
     }
 
     pub fn is_outbound(&self) -> bool {
@@ -120,8 +132,8 @@ impl<'a> Download<'a> {
 
     async fn fetch_headers(&self, range: HeaderRange) -> Result<(Arc<Peer>, HeaderBatch), SyncError> {
         let required_height = range.last_hash.map(|_| range.last_height);
-        match self.fetch_response(PeerRequest::Headers(range), required_height).await? {
-            (source, PeerResponse::Headers(batch)) => Ok((source, batch)),
+        match self.sources.fetch_response(PeerRequest::Headers(range), required_height).await? {
+            Delivery { source, response: PeerResponse::Headers(batch), .. } => Ok((source, batch)),
             _ => Err(SyncError::Undelivered),
         }
     }
@@ -145,6 +157,7 @@ impl<'a> Download<'a> {
                 match result {
                     Ok(result) => {
                         self.leader.record_validated_headers(header_count);
+                        self.registration.record_block(result.0.tip().to_reference());
                         return Ok(result);
                     }
                     Err(error) => self.penalize_source(&source, error)?,
@@ -152,20 +165,10 @@ impl<'a> Download<'a> {
             } else if source.id == self.leader.id {
                 return Err(SyncError::Undelivered);
             } else {
-                self.exclude_source(&source);
+                self.sources.exclude_source(&source);
             }
             (source, batch) = self.fetch_headers(range).await?;
         }
-    }
-
-    fn exclude_source(&self, source: &Peer) {
-        self.excluded_ids.lock().insert((source.id, self.shares_proven_tip(source)));
-    }
-
-    /// Returns whether the attempts to follow `peer` and the leader have proved the same header.
-    fn shares_proven_tip(&self, peer: &Peer) -> bool {
-        let proven_tip = *self.leader.proven_tip.lock();
-        proven_tip.is_some() && proven_tip == *peer.proven_tip.lock()
     }
 
     /// Ends the attempt if `source` is the leader, and otherwise only its connection.
@@ -173,7 +176,7 @@ impl<'a> Download<'a> {
         if source.id == self.leader.id {
             return Err(SyncError::Violation(error.into()));
         }
-        self.exclude_source(source);
+        self.sources.exclude_source(source);
         source.close(Violation::from(error).into());
         Ok(())
     }
@@ -205,8 +208,7 @@ impl<'a> Download<'a> {
     ) -> Result<Option<Vec<Block>>, SyncError> {
         let records =
             headers.iter().map(|header| &header.record).filter(|record| record.payload_root != Hash::ZERO);
-        let payloads: Vec<_> = records.map(|record| (record.header.height, record.payload_root)).collect();
-        let mut bodies = self.fetch_bodies(payloads).await?.into_iter();
+        let mut bodies = self.fetch_bodies(records.collect()).await?.into_iter();
         let mut blocks = Vec::with_capacity(headers.len());
         while let Some(header) = headers.front() {
             let body =
@@ -217,66 +219,37 @@ impl<'a> Download<'a> {
         Ok(Some(blocks).filter(|blocks| !blocks.is_empty()))
     }
 
-    /// Returns the verified bodies of a prefix of `payloads`, which is empty only if they are.
-    async fn fetch_bodies(&self, payloads: Vec<(u64, Hash)>) -> Result<Vec<Vec<Transaction>>, SyncError> {
-        let Some(&(first_height, _)) = payloads.first() else { return Ok(Vec::new()) };
+    /// Returns the verified bodies of a prefix of `records`, which is empty only if they are.
+    async fn fetch_bodies(&self, records: Vec<&BlockRecord>) -> Result<Vec<Vec<Transaction>>, SyncError> {
+        let Some(first_block) = records.first().map(|record| record.to_reference()) else {
+            return Ok(Vec::new());
+        };
+        let awaited_block = self.registration.await_block(first_block);
+        while !self.can_prefetch.load(Relaxed) && !awaited_block.is_lowest() {
+            sleep(PREFETCH_POLL_INTERVAL).await;
+        }
         loop {
-            let request = PeerRequest::Bodies(payloads.clone());
-            let (source, PeerResponse::Bodies(bodies)) =
-                self.fetch_response(request, Some(first_height)).await?
+            let request = PeerRequest::Bodies(
+                records.iter().map(|record| (record.header.height, record.payload_root)).collect(),
+            );
+            let Delivery { source, response: PeerResponse::Bodies(bodies), duration } =
+                self.sources.fetch_response(request, Some(first_block.height)).await?
             else {
                 return Err(SyncError::Undelivered);
             };
+            self.can_prefetch.store(duration < PREFETCH_DURATION_LIMIT, Relaxed);
+            let byte_count: usize = bodies.iter().flatten().map(|transaction| transaction.0.len()).sum();
+            if bodies.len() < records.len() && byte_count < payload::MAXIMUM_PAYLOAD_BYTES / 2 {
+                self.sources.record_wasted_time(&source, duration);
+            }
             match bodies
                 .iter()
-                .zip(&payloads)
-                .try_for_each(|(body, (_, root))| payload::check_payload(body, *root))
+                .zip(&records)
+                .try_for_each(|(body, record)| payload::check_payload(body, record.payload_root))
             {
                 Ok(()) => return Ok(bodies),
                 Err(error) => self.penalize_source(&source, error)?,
             }
         }
-    }
-
-    /// Returns the first available response. Peers other than the leader are asked only if they
-    /// announced at least `required_height`.
-    async fn fetch_response(
-        &self,
-        request: PeerRequest,
-        required_height: Option<u64>,
-    ) -> Result<(Arc<Peer>, PeerResponse), SyncError> {
-        let mut asked_ids = Vec::new();
-        let mut responses = pin!(FuturesUnordered::new());
-        loop {
-            let mut hedge_delay = MAXIMUM_HEDGE_DELAY;
-            if let Some(source) = self.choose_source(required_height, &asked_ids) {
-                hedge_delay = (source.estimate_delay() * 3).clamp(MINIMUM_HEDGE_DELAY, MAXIMUM_HEDGE_DELAY);
-                asked_ids.push(source.id);
-                let request = request.clone();
-                responses.push(async move { (source.send_request(request).await, source) });
-            }
-            tokio::select! {
-                biased;
-                next = responses.next() => match next.ok_or(SyncError::Undelivered)? {
-                    (PeerResponse::Unavailable, source) => self.exclude_source(&source),
-                    (response, source) => return Ok((source, response)),
-                },
-                () = sleep(hedge_delay) => {}
-            }
-        }
-    }
-
-    /// Returns the peer outside `asked_ids` that should answer soonest.
-    fn choose_source(&self, required_height: Option<u64>, asked_ids: &[u64]) -> Option<Arc<Peer>> {
-        let (peers, excluded_ids) = (self.context.chain.handle.list_connections(), self.excluded_ids.lock());
-        let other_sources = peers.iter().filter(|peer| {
-            let shares_proven_tip = self.shares_proven_tip(peer);
-            (peer.is_outbound() || (shares_proven_tip && !self.is_outbound()))
-                && !excluded_ids.contains(&(peer.id, shares_proven_tip))
-                && required_height.is_some_and(|height| peer.announcement.borrow().tip.height >= height)
-        });
-        let sources =
-            [self.leader].into_iter().chain(other_sources).filter(|peer| !asked_ids.contains(&peer.id));
-        sources.min_by_key(|peer| peer.estimate_delay()).cloned()
     }
 }

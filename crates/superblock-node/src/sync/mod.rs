@@ -1,17 +1,20 @@
 //! Follows peers' chains: fork choice, headers-first download and repair.
 //!
 //! Each connection runs its own [`follow_peer`], so no peer can block the chain of another. When
-//! several deliver the same blocks, the slower ones find them stored, stop and back off.
+//! several offer the same blocks, one attempt downloads them from all, and the others wait for it.
 
+mod active_downloads;
 mod attempt;
 mod download;
 mod fork;
+mod hedging;
 mod import;
 mod keyed_mutex;
 mod maintenance;
 mod repair;
 mod saturation;
 mod segment_download;
+mod sources;
 mod staging;
 mod validate;
 
@@ -33,7 +36,10 @@ use tokio::{
 };
 
 pub(crate) use self::maintenance::maintain_store;
-use self::{keyed_mutex::KeyedMutex, saturation::SaturationTimer, staging::StagingBudget};
+use self::{
+    active_downloads::ActiveDownloads, keyed_mutex::KeyedMutex, saturation::SaturationTimer,
+    staging::StagingBudget,
+};
 use crate::{
     NodeConfig,
     blocking::run_blocking,
@@ -49,6 +55,7 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAXIMUM_BACKOFF: Duration = Duration::from_secs(8);
 /// How often a deferred block is compared with the clock, which may step.
 const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The state that the attempts of all peers share.
 pub(crate) struct SyncContext {
@@ -63,8 +70,7 @@ pub(crate) struct SyncContext {
     unproven_payload_limit: u64,
     /// Staggers the downloads of one tip, separately for inbound and outbound peers.
     start_locks: KeyedMutex<(Hash, bool)>,
-    /// Lets one attempt at a time stage a given deep fork, separately for inbound and outbound peers.
-    staging_locks: KeyedMutex<(Hash, bool)>,
+    downloads: ActiveDownloads,
     inbound_staging: StagingBudget,
     /// Has no limit: these peers are few, and none may cancel the download of another.
     outbound_staging: StagingBudget,
@@ -111,7 +117,7 @@ impl SyncContext {
             unproven_payload_bytes: AtomicU64::new(0),
             unproven_payload_limit: config.peers.unproven_payload_limit,
             start_locks: KeyedMutex::default(),
-            staging_locks: KeyedMutex::default(),
+            downloads: ActiveDownloads::default(),
             inbound_staging: StagingBudget::new(config.peers.inbound_staging_limit),
             outbound_staging: StagingBudget::new(u64::MAX),
             inbound_threads: Arc::new(Semaphore::new(1)),
@@ -145,8 +151,23 @@ impl SyncContext {
     }
 }
 
-/// Adopts the chain of `peer` whenever it has more work.
-pub(crate) async fn follow_peer(context: &SyncContext, peer: &Arc<Peer>) -> Result<Infallible, PeerError> {
+/// Adopts the chain of `peer` whenever it has more work, and closes the connection if it misbehaves.
+/// A download outlasts the connection while other peers serve it, so that its staged blocks are not lost.
+pub(crate) async fn follow_peer(context: &SyncContext, peer: &Arc<Peer>) {
+    let wait_until_unused = async {
+        peer.wait_until_closed().await;
+        while context.downloads.has_waiters(peer) {
+            sleep(WAITER_POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = wait_until_unused => {}
+        Err(error) = follow_announcements(context, peer) => peer.close(error),
+    }
+}
+
+async fn follow_announcements(context: &SyncContext, peer: &Arc<Peer>) -> Result<Infallible, PeerError> {
     let handle = &context.chain.handle;
     let mut announcements = peer.announcement.subscribe();
     let (mut failure_count, mut backoff) = (0, INITIAL_BACKOFF);

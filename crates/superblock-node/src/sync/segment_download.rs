@@ -13,7 +13,7 @@ use superblock_store::{StoreError, StoreView};
 use superblock_wire::PublicKey;
 use tokio::{
     sync::mpsc,
-    time::{Instant, timeout},
+    time::{Instant, timeout_at},
 };
 
 use super::{SyncContext, SyncError, validate::validate_batch};
@@ -120,21 +120,24 @@ pub(super) struct SegmentDownload<'a> {
     context: &'a SyncContext,
     header_sources: SourceRotation,
     header_timeout: Duration,
+    /// The headers that the last attempt had when its time ran out.
+    unfinished_prefix: Option<HeaderPrefix>,
 }
 
 impl<'a> SegmentDownload<'a> {
     pub fn new(context: &'a SyncContext) -> Self {
-        Self { context, header_sources: SourceRotation::default(), header_timeout: INITIAL_HEADER_TIMEOUT }
+        Self {
+            context,
+            header_sources: SourceRotation::default(),
+            header_timeout: INITIAL_HEADER_TIMEOUT,
+            unfinished_prefix: None,
+        }
     }
 
     /// Makes one attempt to replace the segment from `first_height` to `last_height`.
     pub async fn replace_segment(&mut self, first_height: u64, last_height: u64) -> Result<(), SyncError> {
         let view = self.context.chain.store.view();
-        let result = timeout(self.header_timeout, self.fetch_headers(&view, first_height, last_height)).await;
-        let headers = result.unwrap_or_else(|_| {
-            self.header_timeout = (self.header_timeout * 2).min(MAXIMUM_HEADER_TIMEOUT);
-            Err(SyncError::Undelivered)
-        })?;
+        let headers = self.fetch_headers(&view, first_height, last_height).await?;
         let read_body = move |height: u64, payload_root: Hash| match payload_root == Hash::ZERO {
             true => Some(Vec::new()),
             false => {
@@ -177,6 +180,15 @@ impl<'a> SegmentDownload<'a> {
         let mut prefix =
             HeaderPrefix { state: view.load_parent_state(first_height)?, headers: Vec::new(), last_height };
         let (turn_count, sources) = self.header_sources.begin_turn(self.context)?;
+        let deadline = Instant::now() + self.header_timeout;
+        // The unfinished headers may be another chain's, so they are kept only if the new leader has them too.
+        if let Some(unfinished) = self.unfinished_prefix.take() {
+            let request = PeerRequest::Hashes(vec![unfinished.get_height()]);
+            let expected_response = PeerResponse::Hashes(vec![unfinished.state.tip().hash]);
+            if timeout_at(deadline, sources[0].send_request(request)).await == Ok(expected_response) {
+                prefix = unfinished;
+            }
+        }
         loop {
             let mut requested_height = last_height;
             if !turn_count.is_multiple_of(2) {
@@ -199,8 +211,16 @@ impl<'a> SegmentDownload<'a> {
             let mut sources = sources.iter();
             loop {
                 let source = sources.next().ok_or(SyncError::Undelivered)?;
-                if prefix.extend_from_peer(self.context, source, requested_height).await {
-                    break;
+                match timeout_at(deadline, prefix.extend_from_peer(self.context, source, requested_height))
+                    .await
+                {
+                    Ok(true) => break,
+                    Ok(false) => {}
+                    Err(_) => {
+                        self.header_timeout = (self.header_timeout * 2).min(MAXIMUM_HEADER_TIMEOUT);
+                        self.unfinished_prefix = Some(prefix);
+                        return Err(SyncError::Undelivered);
+                    }
                 }
             }
         }

@@ -133,9 +133,7 @@ async fn stale_seed_does_not_confirm_a_node_during_a_slow_download() {
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
 }
 
-/// Shows the open bug N7.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "bodies were downloaded repeatedly")]
 async fn slow_catch_up_downloads_each_body_about_once() {
     let (old_chain, body_count) = (create_chain(100, 100), Arc::new(AtomicUsize::new(0)));
     let chain = extend_with_bodies(&old_chain, 12);

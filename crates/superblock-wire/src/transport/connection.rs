@@ -9,7 +9,7 @@ use tokio::{
 };
 
 use super::{
-    MESSAGE_OVERHEAD, TransportError,
+    ByteCounter, MESSAGE_OVERHEAD, TransportError,
     frame::{FrameReader, FrameWriter, FramedStream, append_frame},
 };
 
@@ -50,6 +50,11 @@ pub struct MessageReader<S = TcpStream> {
 }
 
 impl<S: AsyncRead> MessageReader<S> {
+    /// Returns the counter that the handshake was given.
+    pub fn get_byte_counter(&self) -> &ByteCounter {
+        &self.frame_reader.counter
+    }
+
     /// Returns the next message. One longer than `length_limit` fails as soon as its length prefix
     /// arrives. Cancel safe: a partly read frame is kept for the next call.
     pub async fn read_message(&mut self, length_limit: usize) -> Result<Vec<u8>, TransportError> {

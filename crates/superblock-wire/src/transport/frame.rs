@@ -99,7 +99,7 @@ pub(super) struct FrameReader<S> {
     pub(super) stream: ReadHalf<S>,
     /// Bytes that were read but not yet returned.
     buffer: Vec<u8>,
-    counter: ByteCounter,
+    pub(super) counter: ByteCounter,
 }
 
 impl<S: AsyncRead> FrameReader<S> {
