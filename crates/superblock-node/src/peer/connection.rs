@@ -60,7 +60,7 @@ pub(crate) struct Peer {
     pub pool_sequence: watch::Sender<u64>,
     /// The headers validated in the current attempt to follow this peer.
     pub validated_header_count: AtomicU64,
-    /// The validated header with which the current attempt showed more work than the stored chain.
+    /// The last validated header of the current attempt, once it has shown more work than the stored chain.
     pub proven_tip: Mutex<Option<BlockReference>>,
     /// The work of the last block, with its body, that an attempt to follow this peer staged.
     pub staged_work: Mutex<Work>,

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_chain::ChainView;
+use superblock_chain::{ChainView, Work};
 use superblock_wire::PublicKey;
 use tokio::{task::JoinHandle, time::Instant};
 
@@ -62,12 +62,14 @@ pub(crate) struct ReadinessMonitor {
     context: Arc<SyncContext>,
     config: PeerConfig,
     tracker: ReadinessTracker,
+    /// The most work that validated headers have shown.
+    validated_work: Work,
     rewind_task: Option<JoinHandle<()>>,
 }
 
 impl ReadinessMonitor {
     pub fn new(context: Arc<SyncContext>, config: PeerConfig) -> Self {
-        Self { context, config, tracker: ReadinessTracker::default(), rewind_task: None }
+        Self { context, config, tracker: ReadinessTracker::default(), validated_work: 0, rewind_task: None }
     }
 
     /// Decides and publishes the readiness for `snapshot`, and returns the status to announce.
@@ -86,7 +88,8 @@ impl ReadinessMonitor {
         let clock_status = handle.lock_seed_reports().classify_clock(handle.clock().take_sample());
         self.check_clock(clock_status, peers);
         self.check_tip_timestamp(snapshot);
-        self.check_tip_work(snapshot);
+        let distant_work = self.find_distant_work(snapshot, peers);
+        self.check_tip_work(snapshot, distant_work.is_some());
 
         let rules = ReadinessRules {
             minimum_work: self.context.minimum_work,
@@ -94,7 +97,7 @@ impl ReadinessMonitor {
             outbound_limit: self.config.outbound_limit,
             minority_timeout: self.config.minority_timeout,
         };
-        let observation = self.observe_state(snapshot, peers, is_dialing, clock_status);
+        let observation = self.observe_state(snapshot, peers, is_dialing, clock_status, distant_work);
         let mut stage = self.tracker.find_stage(&rules, &observation, Instant::now());
         let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
         if problems.has_fault() {
@@ -162,8 +165,21 @@ impl ReadinessMonitor {
         }
     }
 
-    /// One seed that supports the tip keeps the node ready, however many others claim more work.
-    fn check_tip_work(&self, snapshot: &Snapshot) {
+    /// Returns the validated work if it leads the tip by over k blocks, and most seeds that were heard claim more work.
+    /// A minority could withhold the bodies, and so stop the miners whose blocks would end that lead.
+    fn find_distant_work(&mut self, snapshot: &Snapshot, peers: &[Arc<Peer>]) -> Option<Work> {
+        let proven_works = peers.iter().filter_map(|peer| peer.proven_tip.lock().map(|tip| tip.work));
+        self.validated_work = proven_works.fold(self.validated_work, Work::max);
+        let (consensus, tip) = (snapshot.view().consensus(), snapshot.prover().sealed_tip().header);
+        let margin = consensus.compute_block_work(&tip).saturating_mul(consensus.suffix_length().into());
+        let reports = self.context.chain.handle.lock_seed_reports();
+        let Votes { supporting_count, opposing_count } = reports.count_tip_votes(tip.work, Instant::now());
+        (self.validated_work > tip.work.saturating_add(margin) && opposing_count > supporting_count + 1)
+            .then_some(self.validated_work)
+    }
+
+    /// Unless `is_far_behind`, one seed that supports the tip keeps the node ready, however many others claim more work.
+    fn check_tip_work(&self, snapshot: &Snapshot, is_far_behind: bool) {
         let handle = &self.context.chain.handle;
         let (local, problems) = (handle.clock().take_sample(), handle.problems());
         // A node that is catching up already reports that.
@@ -182,8 +198,9 @@ impl ReadinessMonitor {
             )
         });
         drop(reports);
-        problems.update_problem(Problem::BehindPeers, message.clone().filter(|_| supporting_count == 0));
-        problems.update_problem(Problem::HeavierClaims, message.filter(|_| supporting_count > 0));
+        let is_behind = supporting_count == 0 || is_far_behind;
+        problems.update_problem(Problem::BehindPeers, message.clone().filter(|_| is_behind));
+        problems.update_problem(Problem::HeavierClaims, message.filter(|_| !is_behind));
     }
 
     fn is_deferred(&self, peer: &Peer) -> bool {
@@ -196,6 +213,7 @@ impl ReadinessMonitor {
         peers: &[Arc<Peer>],
         is_dialing: bool,
         clock_status: ClockStatus,
+        distant_work: Option<Work>,
     ) -> Observation {
         let handle = &self.context.chain.handle;
         let observe_peer = |peer: &Arc<Peer>| {
@@ -222,6 +240,7 @@ impl ReadinessMonitor {
             is_dialing: is_dialing || peers.iter().any(|peer| peer.is_clock_pending.load(Relaxed)),
             is_awaiting_survey: clock_status == ClockStatus::AwaitingSurvey,
             last_partial_commit_time: *self.context.last_partial_commit_time.lock(),
+            distant_work,
             peers: peers.iter().map(observe_peer).collect(),
         }
     }

@@ -4,6 +4,8 @@
 //! of them may lie in both directions, so a claim of more work delays readiness for a bounded time,
 //! and a claim of no more work suffices only if enough other evidence agrees. A seed's claim lasts
 //! while new blocks of a heavier chain arrive. All other keys share one grace, since keys cost nothing.
+//! After a seed's headers have shown more work, `Settled` peers confirm nothing until `minority_timeout` has passed
+//! without progress. No peer confirms a tip that is far behind most seeds.
 //!
 //! One outbound peer must claim no more work than the node has. The node is then ready:
 //!
@@ -115,6 +117,8 @@ pub(crate) struct Observation {
     pub is_awaiting_survey: bool,
     /// When the node last flushed a part of a longer heavier chain.
     pub last_partial_commit_time: Option<Instant>,
+    /// The work of validated headers that lead the tip by over k blocks, if most seeds claim more work too.
+    pub distant_work: Option<Work>,
     pub peers: Vec<PeerObservation>,
 }
 
@@ -152,6 +156,7 @@ impl ReadinessTracker {
         let claimants =
             state.peers.iter().filter(|peer| self.get_claim_deadline(peer, state, now) > Some(now));
         let claimed_work = claimants.map(|peer| peer.claimed_work).max();
+        let claimed_work = claimed_work.or(state.distant_work).or(self.find_awaited_work(rules, state, now));
         let is_connecting =
             state.is_awaiting_survey || (state.is_dialing && now < connected_since + DIAL_GRACE);
         if claimed_work.is_some() || is_connecting {
@@ -162,6 +167,19 @@ impl ReadinessTracker {
             );
         }
         if seed_count == 0 { None } else { self.check_support(rules, state, now) }
+    }
+
+    /// Returns the work that a seed has proved, while no ready peer confirms the lighter tip.
+    fn find_awaited_work(&self, rules: &ReadinessRules, state: &Observation, now: Instant) -> Option<Work> {
+        let start_time =
+            self.connected_since.max(self.last_progress_time).max(state.last_partial_commit_time)?;
+        let is_ready_supporter = |peer: &PeerObservation| {
+            peer.key.is_some() && peer.status == SyncStatus::Ready && peer.claimed_work <= state.tip_work
+        };
+        let is_awaited = self.proven_work > state.tip_work
+            && now < start_time + rules.minority_timeout
+            && !state.peers.iter().any(is_ready_supporter);
+        is_awaited.then_some(self.proven_work)
     }
 
     fn record_progress(&mut self, state: &Observation, now: Instant) {

@@ -16,7 +16,8 @@ use std::{
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use superblock_chain::{
-    BlockRecord, ChainState, ConnectedBlock, Hash, Transaction, ValidationError, Work, payload,
+    BlockRecord, BlockReference, ChainState, ConnectedBlock, Hash, Transaction, ValidationError, Work,
+    payload,
 };
 use superblock_store::Block;
 use tokio::time::sleep;
@@ -157,7 +158,11 @@ impl<'a> Download<'a> {
                 match result {
                     Ok(result) => {
                         self.leader.record_validated_headers(header_count);
-                        self.registration.record_block(result.0.tip().to_reference());
+                        result
+                            .1
+                            .blocks
+                            .last()
+                            .inspect(|block| self.record_header(block.record.to_reference()));
                         return Ok(result);
                     }
                     Err(error) => self.penalize_source(&source, error)?,
@@ -168,6 +173,15 @@ impl<'a> Download<'a> {
                 self.sources.exclude_source(&source);
             }
             (source, batch) = self.fetch_headers(range).await?;
+        }
+    }
+
+    fn record_header(&self, block: BlockReference) {
+        self.registration.record_block(block);
+        if let Some(proven_tip) = &mut *self.leader.proven_tip.lock()
+            && proven_tip.work < block.work
+        {
+            *proven_tip = block;
         }
     }
 

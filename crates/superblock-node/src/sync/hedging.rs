@@ -141,7 +141,7 @@ mod tests {
     #[test]
     fn silent_and_dripping_sources_lose_a_request() {
         assert_eq!(list_hedge_times(&mut HedgeBudget::default(), 0, 2), [200, 600, 1200]);
-        assert_eq!(list_hedge_times(&mut HedgeBudget::default(), 2000, 31), [3000, 6000, 18_000, 30_000]);
+        assert_eq!(list_hedge_times(&mut HedgeBudget::default(), 8000, 31), [3000, 6000, 18_000, 30_000]);
     }
 
     #[test]

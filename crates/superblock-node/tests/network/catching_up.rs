@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -14,7 +14,11 @@ use superblock_node::{
     peer::protocol::{MAXIMUM_BATCH_LENGTH, PeerRequest, PeerResponse, SyncStatus},
 };
 use superblock_testkit::hostile_peer::{PeerScript, ScriptPlayer};
-use tokio::{task::block_in_place, time::sleep};
+use superblock_wire::PeerAddress;
+use tokio::{
+    task::block_in_place,
+    time::{sleep, timeout},
+};
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
 
@@ -103,11 +107,6 @@ async fn peer_that_stalls_a_deep_fork_does_not_block_its_download_from_another()
     }
 }
 
-/// Returns `base` with `block_count` more blocks that each hold a transaction.
-fn extend_with_bodies(base: &MemoryChain, block_count: u64) -> MemoryChain {
-    (0..block_count).fold(base.clone(), |chain, _| extend_chain(&chain, 1))
-}
-
 /// Returns a peer that serves one body every 500 ms, and counts the bodies in `body_count`.
 fn create_slow_peer(chain: &MemoryChain, body_count: Arc<AtomicUsize>) -> ScriptedPeer {
     ScriptedPeer::new(chain).filter_responses(move |_, mut response| {
@@ -120,17 +119,45 @@ fn create_slow_peer(chain: &MemoryChain, body_count: Arc<AtomicUsize>) -> Script
     })
 }
 
+async fn start_stale_seed(chain: &MemoryChain, status: SyncStatus) -> PeerAddress {
+    let mut script = PeerScript::new(chain).unwrap();
+    script.announcement.status = status;
+    let (address, server) = ScriptPlayer::from(script).bind_listener().await.unwrap();
+    tokio::spawn(server);
+    address
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stale_seed_does_not_confirm_a_node_during_a_slow_download() {
     let old_chain = create_chain(100, 100);
     let chain = extend_with_bodies(&old_chain, 16);
-    let mut script = PeerScript::new(&old_chain).unwrap();
-    script.announcement.status = SyncStatus::Settled;
-    let (stale_seed, server) = ScriptPlayer::from(script).bind_listener().await.unwrap();
-    tokio::spawn(server);
+    let stale_seed = start_stale_seed(&old_chain, SyncStatus::Settled).await;
     let slow_seed = create_slow_peer(&chain, Arc::default()).start_listener().await;
     let node = TestNode::start(&old_chain, &[&stale_seed, &slow_seed]).await;
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+}
+
+#[tokio::test]
+async fn ready_stale_seed_does_not_confirm_a_node_that_is_far_behind_most_seeds() {
+    let old_chain = create_chain(100, 100);
+    let (chain, has_bodies) = (extend_with_bodies(&old_chain, 50), Arc::new(AtomicBool::new(false)));
+    let stale_seed = start_stale_seed(&old_chain, SyncStatus::Ready).await;
+    let (mut seeds, flag) = (vec![stale_seed.clone()], has_bodies.clone());
+    let current_peer = ScriptedPeer::new(&chain).filter_responses(move |request, response| {
+        (flag.load(Relaxed) || !matches!(request, PeerRequest::Bodies(_))).then_some(response)
+    });
+    for _ in 0..3 {
+        seeds.push(current_peer.clone().start_listener().await);
+    }
+    let running_node = TestNode::start(&old_chain, &[&stale_seed]).await;
+    running_node.wait_for_ready_tip().await;
+    running_node.node.handle().replace_seeds(seeds.clone());
+    let starting_node = TestNode::start(&old_chain, &Vec::from_iter(&seeds)).await;
+    let ready_tip = timeout(Duration::from_secs(15), starting_node.wait_for_ready_tip()).await.ok();
+    assert_eq!((ready_tip, running_node.is_ready()), (None, false));
+    has_bodies.store(true, Relaxed);
+    starting_node.wait_for_chain(&chain).await;
+    running_node.wait_for_chain(&chain).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

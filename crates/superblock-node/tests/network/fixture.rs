@@ -47,6 +47,23 @@ pub fn extend_chain(base: &MemoryChain, block_count: u64) -> MemoryChain {
     mine_branch(base, base.tip_height(), block_count, BLOCK_INTERVAL, "extension")
 }
 
+/// Returns `base` with `block_count` more blocks that each hold a transaction.
+pub fn extend_with_bodies(base: &MemoryChain, block_count: u64) -> MemoryChain {
+    (0..block_count).fold(base.clone(), |chain, _| extend_chain(&chain, 1))
+}
+
+/// Returns `base` with `block_count` more blocks that each have the largest payload.
+pub fn extend_with_full_blocks(base: &MemoryChain, block_count: u64) -> MemoryChain {
+    let mut chain = base.clone();
+    for _ in 0..block_count {
+        let header = chain.state().tip().header;
+        let transactions = (0..16)
+            .map(|index| Transaction([header.height, index].map(u64::to_be_bytes).concat().repeat(1024)));
+        chain.mine_block(header.timestamp + BLOCK_INTERVAL, transactions.collect());
+    }
+    chain
+}
+
 pub fn build_transaction(label: &str, height: u64) -> Transaction {
     Transaction(format!("{label} {height}").into_bytes())
 }

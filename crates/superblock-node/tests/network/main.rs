@@ -12,4 +12,5 @@ mod pool;
 mod readiness;
 mod replicas;
 mod scripted_peer;
+mod slow_downloads;
 mod storage;

@@ -30,6 +30,7 @@ fn create_observation(peers: &[PeerObservation]) -> Observation {
         is_dialing: false,
         is_awaiting_survey: false,
         last_partial_commit_time: None,
+        distant_work: None,
         peers: peers.to_vec(),
     }
 }
@@ -167,4 +168,17 @@ fn stale_majority_cannot_end_a_download_that_makes_progress() {
         [create_quorum(SyncStatus::Ready), vec![create_seed(3, Work::MAX, SyncStatus::Ready)]].concat();
     let observe = |_, now| Observation { last_partial_commit_time: Some(now), ..create_observation(&peers) };
     assert_eq!(find_ready_time(observe), None);
+}
+
+#[test]
+fn settled_peers_confirm_a_tip_below_proven_work_only_after_the_minority_timeout() {
+    let ready_time = find_ready_time(|elapsed, _| {
+        let mut peers = create_quorum(SyncStatus::Settled);
+        // The claimant's link fails after 1 s.
+        if elapsed < Duration::from_secs(1) {
+            peers.push(PeerObservation { proven_work: 2000, ..create_seed(3, 2000, SyncStatus::Ready) });
+        }
+        create_observation(&peers)
+    });
+    assert_eq!(ready_time, Some(RULES.minority_timeout + SETTLED_GRACE));
 }

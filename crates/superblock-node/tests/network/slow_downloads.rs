@@ -1,0 +1,113 @@
+//! Downloads over a slow link, and from slow or failing sources.
+
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use superblock_chain::MemoryChain;
+use superblock_node::peer::protocol::{PeerRequest, PeerResponse};
+use superblock_testkit::link::{Link, LinkProfile, LinkProxy};
+use superblock_wire::PeerAddress;
+
+use crate::{fixture::*, scripted_peer::ScriptedPeer};
+
+fn create_link(kilobits_per_second: u64) -> Link {
+    Link::new(
+        LinkProfile { kilobits_per_second: kilobits_per_second.try_into().ok(), ..LinkProfile::default() },
+        0,
+    )
+}
+
+/// Seeds with one chain behind one link, which count the headers and bodies that they send.
+struct LinkedSeeds {
+    proxies: Vec<LinkProxy>,
+    header_count: Arc<AtomicUsize>,
+    body_count: Arc<AtomicUsize>,
+}
+
+impl LinkedSeeds {
+    async fn start(chain: &MemoryChain, seed_count: usize, link: Link, extra_delay: Duration) -> Self {
+        let mut seeds =
+            Self { proxies: Vec::new(), header_count: Arc::default(), body_count: Arc::default() };
+        let (header_count, body_count) = (seeds.header_count.clone(), seeds.body_count.clone());
+        let peer = ScriptedPeer::new(chain).filter_responses(move |_, response| {
+            match &response {
+                PeerResponse::Headers(batch) => header_count.fetch_add(batch.headers.len(), Relaxed),
+                PeerResponse::Bodies(bodies) => body_count.fetch_add(bodies.len(), Relaxed),
+                _ => 0,
+            };
+            Some(response)
+        });
+        for _ in 0..seed_count {
+            let address = peer.clone().start_listener().await;
+            seeds.proxies.push(LinkProxy::start(address, link.clone(), extra_delay).await.unwrap());
+        }
+        seeds
+    }
+
+    fn list_addresses(&self) -> Vec<&PeerAddress> {
+        self.proxies.iter().map(LinkProxy::peer).collect()
+    }
+}
+
+#[tokio::test]
+async fn fork_of_full_blocks_crosses_a_slow_link_once_although_its_leader_disconnects() {
+    let trunk = create_chain(100, 100);
+    let (old_chain, chain) = (extend_chain(&trunk, 18), extend_with_full_blocks(&trunk, 20));
+    let seeds = LinkedSeeds::start(&chain, 5, create_link(4000), Duration::ZERO).await;
+    let addresses = Vec::from_iter(seeds.list_addresses().into_iter().cloned());
+    let node = TestNode::start(&old_chain, &[&addresses[0]]).await;
+    for (body_count, seed_range) in [(1, 0..5), (14, 1..5)] {
+        wait_until("the next bodies are sent", || seeds.body_count.load(Relaxed) >= body_count).await;
+        node.node.handle().replace_seeds(addresses[seed_range].to_vec());
+    }
+    node.wait_for_chain(&chain).await;
+    assert!(seeds.body_count.load(Relaxed) <= 30, "{:?} bodies for 20 blocks", seeds.body_count);
+}
+
+#[tokio::test]
+async fn response_may_take_longer_than_the_timeout_while_its_fragments_arrive() {
+    let old_chain = create_chain(100, 1);
+    let chain = extend_with_full_blocks(&old_chain, 1);
+    let seeds = LinkedSeeds::start(&chain, 1, create_link(400), Duration::ZERO).await;
+    let setup = NodeSetup::new(&old_chain, &seeds.list_addresses())
+        .change_config(|config| config.peers.timeout = Duration::from_secs(3));
+    setup.start().await.wait_for_chain(&chain).await;
+}
+
+#[tokio::test]
+async fn slow_repair_keeps_its_headers_when_an_attempt_times_out() {
+    const BLOCK_COUNT: u64 = 60_000;
+    let chain = create_chain(BLOCK_COUNT, 0);
+    let seeds = LinkedSeeds::start(&chain, 2, create_link(280), Duration::ZERO).await;
+    let setup = NodeSetup::with_segment_length(&chain, &seeds.list_addresses(), BLOCK_COUNT);
+    fs::remove_file(setup.find_segment_path(1)).unwrap();
+    setup.start().await.wait_for_chain(&chain).await;
+    let header_count = seeds.header_count.load(Relaxed) as u64;
+    assert!(header_count <= BLOCK_COUNT * 3 / 2, "{header_count} headers for {BLOCK_COUNT} blocks");
+}
+
+#[tokio::test]
+async fn nearest_seed_loses_the_download_if_it_sends_one_body_per_response() {
+    let (old_chain, request_count) = (create_chain(100, 1000), Arc::new(AtomicUsize::new(0)));
+    let (chain, counter) = (extend_with_bodies(&old_chain, 1000), request_count.clone());
+    let near_peer = ScriptedPeer::new(&chain).filter_responses(move |request, mut response| {
+        if let PeerResponse::Bodies(bodies) = &mut response {
+            bodies.truncate(1);
+        }
+        counter.fetch_add(matches!(request, PeerRequest::Bodies(_)).into(), Relaxed);
+        Some(response)
+    });
+    let near_seed =
+        LinkProxy::start(near_peer.start_listener().await, create_link(0), Duration::from_millis(10));
+    let near_seed = near_seed.await.unwrap();
+    let distant_seeds = LinkedSeeds::start(&chain, 1, create_link(0), Duration::from_millis(100)).await;
+    let node = TestNode::start(&old_chain, &[near_seed.peer(), distant_seeds.list_addresses()[0]]).await;
+    node.wait_for_chain(&chain).await;
+    assert!(request_count.load(Relaxed) < 200, "{request_count:?} requests for one body");
+}
