@@ -1,13 +1,20 @@
 # N5: stale nodes confirmed each other
 
-Found by a model that tested the node and wrote none of it.
+Found by a model that tested the node and wrote none of it. Another found that the first fix was not enough.
 
-**Symptom.** Two nodes on a slow link were ready while behind. Case: `two_stale_nodes_ready_while_behind`.
+**Symptom.** Two nodes on one slow link became ready while behind, and mined, in 8 of 9 runs. After the first fix they still did at 10 Mbit/s or less,
+or after an outage of 13 s. Cases: `two_stale_nodes_ready_while_behind`, `stale_nodes_ready_on_slow_link`.
 
-**Cause.** A seed's claim expired during a slow download.
+**Cause.** A seed's claim expired after 5 s without a commit of over k blocks. The first fix renewed it for 12 s with each newly staged block, but repeated downloads
+([N7](n7-repeated-downloads.md)) and outages left longer gaps. One stale seed then also kept the node ready.
 
-**Fix.** It lasts while new blocks of a heavier chain arrive.
+**Fix.**
+- Once a seed's validated headers show more work, seeds' claims last until 12 s after the last newly staged block. A repeated download is no progress.
+- For 60 s after that block, only a ready peer can confirm the lighter tip, also if the seed is disconnected.
+- A node is never ready while validated headers lead its tip by over k blocks and most seeds claim more work. A minority must not suffice: by withholding the
+  bodies it would stop the miners for good.
 
-**Test.** `stale_seed_does_not_confirm_a_node_during_a_slow_download`.
+**Tests.** `stale_seed_does_not_confirm_a_node_during_a_slow_download` and `ready_stale_seed_does_not_confirm_a_node_that_is_far_behind_most_seeds` failed before their fixes.
+`only_new_blocks_of_a_heavier_chain_renew_the_claim_of_a_seed` and `settled_peers_confirm_a_tip_below_proven_work_only_after_the_minority_timeout` test the bounds.
 
-**Cost.** Not measured.
+**Cost.** A seed that withholds the bodies of a heavier chain delays a start by 12 s instead of 5 s, and the restart of a whole network by 60 s.

@@ -1,0 +1,28 @@
+# N7: slow downloads were repeated
+
+Found by a model that tested the node and wrote none of it.
+
+**Symptom.** A node downloaded 690 MB for 66 MB of blocks, never converged, or filled its disk. Cases: `fork_download_never_completes`,
+`fork_download_fills_disk_crash_loop`, `slow_recovery_repeats_downloads`, `one_full_block_livelocks_slow_link`, `recovery_starves_under_overload`.
+
+**Cause.** Four rules took a slow link for a slow peer, and each slowed the link further. Every peer started its own download after 1 s. Every request was repeated
+to another peer after at most 2 s. A response had 10 s to arrive whole, and a disconnect discarded the staged fork. A repair discarded its headers at each timeout.
+
+**Fix.**
+- An attempt waits while an earlier download is making progress on its peer's chain, and that peer serves it.
+- A request is repeated freely only while nothing arrives. [peer-protocol.md](../docs/peer-protocol.md#downloads) has the rules.
+- Each fragment restarts a timeout. A download outlasts its leader's connection, and the rotation spares a leader.
+- A repair continues with its headers if the next source has them too.
+
+**Result.** That fork takes 69 MB and 28 s, of which the link needs 26 s. A catch-up or a repair at 800 kbit/s takes 1.0 times the bytes of a fast one.
+One full block at 1 Mbit/s takes 2.6 s.
+
+**Tests.** These failed before the fix: `slow_catch_up_downloads_each_body_about_once`, `fork_of_full_blocks_crosses_a_slow_link_once_although_its_leader_disconnects`,
+`response_may_take_longer_than_the_timeout_while_its_fragments_arrive`, `slow_repair_keeps_its_headers_when_an_attempt_times_out`.
+`silent_and_dripping_sources_lose_a_request` and `slow_link_repeats_one_request_in_eight` test the repetitions.
+
+**Cost.** A source that sends slowly on purpose delays a block by 3 s instead of 1 s. Three outbound ones, if they are asked in a row, delay it by 18 s.
+A block with transactions that only inbound peers have arrives 200 ms later.
+
+**Limits.** A single block can arrive twice: if an outbound peer announces it over 200 ms after an inbound one, or if it takes over 3 s.
+A peer that lies about its hashes still gets a download of its own.
