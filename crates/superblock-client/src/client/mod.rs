@@ -263,7 +263,9 @@ impl Client {
                 }
                 report.result = Err(UndecidedReason::Deadline);
             }
-            if report.result.is_err() && has_new_list && list_restart_count < MAXIMUM_LIST_RESTARTS {
+            // An attempt with no time would replace the refusal and its `stalled_peers`.
+            let can_restart = list_restart_count < MAXIMUM_LIST_RESTARTS && self.get_time() < deadline;
+            if report.result.is_err() && has_new_list && can_restart {
                 list_restart_count += 1;
                 continue;
             }

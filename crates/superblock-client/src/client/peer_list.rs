@@ -1,6 +1,11 @@
 //! The signed list of peers.
 
-use std::{collections::BTreeMap, convert::Infallible, future::pending, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    future::pending,
+    time::Duration,
+};
 
 use superblock_wire::{
     Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, PublicKey, Request, Response, SignedPeerList,
@@ -36,6 +41,13 @@ struct ListRequirement {
     /// It or a successor has signed.
     publisher: SigningKey,
     minimum_version: u64,
+}
+
+/// An asked peer whose version nobody delivered.
+struct ListFailure {
+    peer: usize,
+    /// Whether it answered the request, with no list or an unusable one.
+    has_responded: bool,
 }
 
 impl Client {
@@ -90,11 +102,14 @@ impl Queries<'_> {
             let sources = answers.borrow_and_update().clone();
             let mut unasked = sources.clone();
             unasked.retain(|(endpoint, _)| !asked_peers.contains(&endpoint.peer));
-            // One list at a time, because the sync needs the link.
-            if let Some(&source) = self.select_sources(state, unasked).first() {
-                asked_peers.push(source.0.peer);
+            // One list at a time, because the sync needs the link, unless one staller could use up the time.
+            let has_time = self.client.get_time() + 2 * SHORT_QUERY_TIMEOUT <= self.deadline;
+            let mut selected = self.select_sources(state, unasked);
+            selected.truncate(if has_time { 1 } else { MAXIMUM_SOURCES - asked_peers.len() });
+            if !selected.is_empty() {
+                asked_peers.extend(selected.iter().map(|(endpoint, _)| endpoint.peer));
                 // The sync notices a suspension too.
-                let _ = self.fetch_list(state, &[source], &sources, SHORT_QUERY_TIMEOUT).await;
+                let _ = self.fetch_list(state, &selected, &sources, SHORT_QUERY_TIMEOUT).await;
             } else if answers.changed().await.is_err() {
                 break;
             }
@@ -120,8 +135,7 @@ impl Queries<'_> {
             let has_majority = 2 * answers.len() > self.peers.len();
             let timeout =
                 if has_majority && sources.is_empty() { SHORT_QUERY_TIMEOUT } else { QUERY_TIMEOUT };
-            // With a minimum version, the shipped peers are known to be no newer than `list`.
-            if list.version > 0 && (!has_majority || self.client.network.minimum_list_version == 0) {
+            if list.version > 0 {
                 sources.extend(self.add_shipped_sources(list));
             }
             return self.fetch_list(state, &sources, &answers, timeout).await.map(drop);
@@ -131,10 +145,29 @@ impl Queries<'_> {
             sources = self.select_sources(state, sources);
         }
         let unix_time = self.client.options.environment.clock.get_unix_time();
-        for peer in self.fetch_list(state, &sources, &answers, SHORT_QUERY_TIMEOUT).await? {
-            state.peer_memory.record_list_failure(self.get_key(peer), unix_time);
+        // A list that most peers name exists, so a timeout is more likely the link's fault than its source's.
+        // After a first failure, or with no peer to spare, one download gets the whole link and more time.
+        let is_slow_download = self.is_named_by_majority(state, &answers)
+            && (answers.len() <= SOURCES_PER_VERSION
+                || list.peers.iter().any(|peer| state.peer_memory.has_list_failure(&peer.key, unix_time)));
+        if is_slow_download {
+            sources.truncate(1);
+        }
+        let timeout = if is_slow_download { QUERY_TIMEOUT } else { SHORT_QUERY_TIMEOUT };
+        for ListFailure { peer, has_responded } in self.fetch_list(state, &sources, &answers, timeout).await?
+        {
+            if has_responded || !is_slow_download {
+                state.peer_memory.record_list_failure(self.get_key(peer), unix_time);
+            }
         }
         Ok(())
+    }
+
+    /// Returns whether most of `answers` name a list that would replace the stored one.
+    fn is_named_by_majority(&self, state: &State, answers: &[Source]) -> bool {
+        self.client.get_list_requirement(state).is_some_and(|ListRequirement { minimum_version, .. }| {
+            2 * answers.iter().filter(|(_, version)| *version >= minimum_version).count() > answers.len()
+        })
     }
 
     fn get_key(&self, peer: usize) -> PublicKey {
@@ -157,22 +190,26 @@ impl Queries<'_> {
     }
 
     /// Asks `sources` for a newer list. Before it stores one, it asks every peer among `answers` that named a
-    /// still higher version, so that no peer can pass off a superseded list. Returns the asked peers whose
-    /// version nobody delivered.
+    /// still higher version, so that no peer can pass off a superseded list.
     async fn fetch_list(
         &mut self,
         state: &mut State,
         sources: &[Source],
         answers: &[Source],
         timeout: Duration,
-    ) -> Result<Vec<usize>, Suspended> {
+    ) -> Result<Vec<ListFailure>, Suspended> {
         let requirement = sources.first().and_then(|_| self.client.get_list_requirement(state));
         let Some(mut requirement) = requirement else { return Ok(Vec::new()) };
         let accepts_any_version = requirement.minimum_version == 1;
-        let mut asked = sources.to_vec();
-        if let Some(first_list) = self.request_lists(sources, &mut requirement, timeout).await? {
+        let (mut asked, mut responders) = (sources.to_vec(), BTreeSet::new());
+        if let Some(first_list) =
+            self.request_lists(sources, &mut requirement, &mut responders, timeout).await?
+        {
             let others: Vec<_> = answers.iter().filter(|answer| !sources.contains(answer)).copied().collect();
-            let list = self.request_lists(&others, &mut requirement, timeout).await?.unwrap_or(first_list);
+            let list = self
+                .request_lists(&others, &mut requirement, &mut responders, timeout)
+                .await?
+                .unwrap_or(first_list);
             asked.extend(others);
             // Such a list can be older than the shipped peers, so a majority's word against it suffices.
             let newer_count = answers.iter().filter(|(_, version)| *version > list.version).count();
@@ -181,15 +218,17 @@ impl Queries<'_> {
             }
         }
         asked.retain(|(_, version)| *version >= requirement.minimum_version);
-        Ok(asked.iter().map(|(endpoint, _)| endpoint.peer).collect())
+        let peers = asked.iter().map(|(endpoint, _)| endpoint.peer);
+        Ok(peers.map(|peer| ListFailure { peer, has_responded: responders.contains(&peer) }).collect())
     }
 
     /// Returns the newest list of `sources` that meets `requirement`, and raises that above it. A list
-    /// with a lower version than its peer named is ignored.
+    /// with a lower version than its peer named is ignored. Each peer that responds is added to `responders`.
     async fn request_lists(
         &mut self,
         sources: &[Source],
         requirement: &mut ListRequirement,
+        responders: &mut BTreeSet<usize>,
         timeout: Duration,
     ) -> Result<Option<SignedList>, Suspended> {
         let (mut queries, mut awaited_versions) = (Vec::new(), BTreeMap::new());
@@ -202,6 +241,7 @@ impl Queries<'_> {
         let (genesis_hash, mut newest_list) = (self.client.network.genesis_hash(), None);
         let shipped_publisher = self.client.get_publisher();
         let on_response = |peer, _: &Claim, response| {
+            responders.insert(peer);
             if let Some(named_version) = awaited_versions.remove(&peer)
                 && let Response::PeerList(Some(bytes)) = response
                 && let Ok(signed) = SignedPeerList::parse(&bytes)
@@ -223,8 +263,8 @@ impl Queries<'_> {
         Ok(newest_list)
     }
 
-    /// An updated app can ship peers that are newer than the stored list, whose remaining peers may
-    /// never learn of a newer one. So after a refusal, the shipped peers are asked for a newer list.
+    /// The peers of the stored list may never learn of a newer one, such as a rollback or the list of an
+    /// updated app. So after a refusal, the shipped peers are asked for a newer list.
     fn add_shipped_sources(&mut self, list: &PeerList) -> Vec<Source> {
         let shipped: Vec<PeerAddress> =
             self.client.network.peers.iter().filter(|peer| !list.peers.contains(peer)).cloned().collect();

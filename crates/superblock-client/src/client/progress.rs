@@ -20,9 +20,9 @@ pub(super) struct ListFallback {
 }
 
 impl ListFallback {
-    fn is_due(&self, now: Duration, machine: &SyncMachine, peer_count: usize) -> bool {
+    fn is_due(&self, now: Duration, machine: &SyncMachine) -> bool {
         now >= self.time
-            && 2 * machine.list_answers().count() <= peer_count
+            && 2 * machine.list_answers().count() <= machine.count_drawn_peers()
             && (self.has_other_peers
                 || machine.list_answers().any(|(_, version)| version > self.list_version))
     }
@@ -50,7 +50,7 @@ impl StateMachine for ProgressMachine<'_> {
         };
         let is_silent =
             self.progress.answered_peer_count == 0 && self.silence_limit.is_some_and(|limit| now >= limit);
-        if is_silent || self.list_fallback.is_due(now, &self.machine, self.client.options.sync.peer_count) {
+        if is_silent || self.list_fallback.is_due(now, &self.machine) {
             self.machine.shorten_deadline(now);
         }
         self.machine.handle_input(now, input);

@@ -118,6 +118,11 @@ impl SyncMachine {
         })
     }
 
+    /// Returns the number of peers that the sync has drawn so far.
+    pub fn count_drawn_peers(&self) -> usize {
+        self.state.evidence().list_drawn_peers().count()
+    }
+
     /// Makes the sync refuse at the driver's time `deadline`, if that is earlier than its option.
     pub fn shorten_deadline(&mut self, deadline: Duration) {
         self.state.options.deadline = self.state.options.deadline.min(deadline);

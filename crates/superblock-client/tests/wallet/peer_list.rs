@@ -348,3 +348,64 @@ async fn unnamed_list_that_release_0_3_0_stored_stays_in_use() {
     let report = client.unwrap().sync(TIMEOUT).await.unwrap();
     assert_eq!(BTreeSet::from_iter(report.peers.iter().map(|peer| peer.peer.port)), (7400..7408).collect());
 }
+
+#[tokio::test(start_paused = true)]
+async fn six_live_peers_of_twenty_four_leave_time_for_the_newer_list() {
+    let listed = ListedNetwork::new(24);
+    listed.publish_list(5, 24..32);
+    listed.stop_peers(6..24);
+    listed.expect_peers(24..32).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shipped_peers_deliver_a_rollback_that_the_listed_peers_lack() {
+    let mut listed = ListedNetwork::new(8);
+    listed.network.network_file.minimum_list_version = 4;
+    listed.publish_list(5, 8..16);
+    listed.expect_peers(0..8).await;
+    listed.serve_list(0..8, 6, &listed.sign_list(PUBLISHER_KEY_BYTE, 6, 0..8));
+    let prover = build_main_prover(1000);
+    listed.network.peers[8..16].iter().for_each(|peer| peer.set_prover(&prover));
+    listed.expect_peers(0..8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_downloads_do_not_exclude_the_sources_of_a_list_that_most_peers_name() {
+    for peer_count in [2, 8] {
+        let listed = ListedNetwork::new(peer_count);
+        listed.publish_list(5, 8..16);
+        for delay in [2 * TIMEOUT; 6].into_iter().chain([Duration::from_secs(5)]) {
+            listed.delay_lists(0..8, delay);
+            listed.expect_peers(0..peer_count).await;
+        }
+        listed.expect_peers(8..16).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_that_all_deliver_an_unusable_list_are_each_asked_once() {
+    let listed = ListedNetwork::new(8);
+    listed.serve_list(0..8, 5, &listed.sign_list(PUBLISHER_KEY_BYTE + 1, 5, 8..16));
+    for _ in 0..12 {
+        listed.expect_peers(0..8).await;
+    }
+    assert_eq!(listed.count_list_requests(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_that_a_staller_leaves_undecided_stores_the_list_without_it() {
+    // The staller is the first source of the list in one of 8 draws.
+    for timeout in [Duration::from_secs(3); 48].into_iter().chain([TIMEOUT]) {
+        let listed = ListedNetwork::new(8);
+        listed.publish_list(5, 1..9);
+        let staller = &listed.network.peers[0];
+        staller.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 500, TIP_HEIGHT + 500)));
+        staller.set_datagram_filter(|_, reply| Some(crate::mock_peer::remove_stripe(&reply)));
+        staller.set_behavior(
+            |request| if *request == Request::Claim { Reaction::Answer } else { Reaction::Ignore },
+        );
+        let report = listed.network.open_client().sync(timeout).await.unwrap();
+        assert_eq!(report.stalled_peers, listed.addresses[..1], "{report:?}");
+        listed.expect_peers(1..9).await;
+    }
+}
