@@ -48,3 +48,11 @@ pub enum StoreError {
     #[error(transparent)]
     Read(#[from] ReadError),
 }
+
+impl StoreError {
+    /// Returns whether a write failed because the disk or a quota is full.
+    pub(crate) fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}

@@ -1,6 +1,6 @@
 //! The log: a checkpoint of the whole chain, followed by one frame per later commit.
 
-use std::{io, sync::Arc};
+use std::{collections::HashSet, io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use superblock_chain::{Consensus, Hash, Parameters};
@@ -139,6 +139,18 @@ impl Log {
         self.hasher.update(&bytes);
         self.file.append(&bytes)
     }
+}
+
+/// Returns the names of the segments in the checkpoint of `directory`, including any that a later commit has cut off.
+pub(crate) fn list_checkpoint_files(directory: &dyn Directory) -> Result<HashSet<String>, StoreError> {
+    let Some(bytes) = directory.read_file(LOG_FILE_NAME)? else { return Ok(HashSet::new()) };
+    let decode_checkpoint = || postcard::from_bytes(decode_frames(&bytes).ok()?.bodies.first()?).ok();
+    let (_, Checkpoint { segments, .. }): (u32, _) =
+        decode_checkpoint().ok_or_else(|| StoreError::CorruptLog {
+            path: directory.path().join(LOG_FILE_NAME),
+            cause: "cannot decode the checkpoint".to_owned(),
+        })?;
+    Ok(segments.iter().map(Descriptor::format_file_name).collect())
 }
 
 /// Returns the chain that the log `bytes` of `directory` describe, without its files.

@@ -27,13 +27,7 @@ impl SpaceReservation {
     /// A quota or another program can still fill the disk. No log names the unfinished file, so the
     /// chain's state on disk remains known.
     pub(crate) fn convert_error(&self, error: StoreError) -> StoreError {
-        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
-        match &error {
-            StoreError::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
-                self.create_error()
-            }
-            _ => error,
-        }
+        if error.is_disk_full() { self.create_error() } else { error }
     }
 
     fn count_required_bytes(&self) -> u64 {

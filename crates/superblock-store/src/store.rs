@@ -19,7 +19,7 @@ use crate::{
     directory::Directory,
     format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
     load::flush_files,
-    log::Log,
+    log::{Log, list_checkpoint_files},
     sealer::Sealer,
     segment::is_segment_file,
     system_directory::SystemDirectory,
@@ -84,7 +84,14 @@ impl Store {
         // Mapping takes time for each segment, so it runs while the log waits for its flushes.
         let (log, view) = thread::scope(|scope| {
             let mapper = scope.spawn(|| view.map_files(&*directory, &file_names, flush_errors));
-            (Log::create(&*directory, &view), mapper.join().unwrap_or_else(|panic| resume_unwind(panic)))
+            let log = Log::create(&*directory, &view).or_else(|error| {
+                if !error.is_disk_full() {
+                    return Err(error);
+                }
+                remove_unlogged_segments(&*directory, &file_names)?;
+                Log::create(&*directory, &view)
+            });
+            (log, mapper.join().unwrap_or_else(|panic| resume_unwind(panic)))
         });
         let (log, view) = (log?, view?);
         let used_names: HashSet<_> = view.list_file_names().collect();
@@ -194,6 +201,18 @@ impl Store {
         }
         Ok(view)
     }
+}
+
+/// Frees the space of the segments that a stopped process left unfinished. The log's commits may not be durable
+/// yet, so every segment of its checkpoint stays. That was flushed before the log got its name.
+fn remove_unlogged_segments(directory: &dyn Directory, file_names: &[String]) -> Result<(), StoreError> {
+    directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
+    directory.flush()?;
+    let logged_names = list_checkpoint_files(directory)?;
+    let unlogged_names =
+        file_names.iter().filter(|name| is_segment_file(name) && !logged_names.contains(*name));
+    unlogged_names.for_each(|name| directory.remove_unused_file(name));
+    Ok(())
 }
 
 impl fmt::Debug for Store {
