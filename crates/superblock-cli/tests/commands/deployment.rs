@@ -4,7 +4,20 @@
 
 use std::{fs, os::unix::fs::FileExt, path::Path, process::Command};
 
-use crate::support::{Process, Workspace, copy_directory, fetch_body, fetch_tip, wait_until};
+use serde_json::Value;
+
+use crate::{
+    list_network::ListNetwork,
+    support::{Process, Workspace, copy_directory, fetch_body, fetch_tip, wait_until},
+};
+
+/// Returns a command that runs `script` with mounts of its own. `$0` is the executable.
+fn build_isolated_command(workspace: &Workspace, script: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_superblock")]);
+    command.current_dir(workspace.get_path(""));
+    command
+}
 
 /// A weight counts only among the members of one slice, in which the kernel's threads have the default of 100.
 #[test]
@@ -44,9 +57,7 @@ fn a_repair_on_a_full_disk_is_reported_and_completes_once_space_is_free() {
          exec \"$0\" {arguments} disk --json --log-level error --peer {}",
         seed["peer"]
     );
-    let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_superblock")]);
-    let (_process, node) = Process::spawn_server(command.current_dir(workspace.get_path("")));
+    let (_process, node) = Process::spawn_server(&mut build_isolated_command(&workspace, &script));
     let wait_for_series = |series: &str| {
         wait_until(series, || {
             let text = String::from_utf8(fetch_body(&node, "/metrics")?).unwrap();
@@ -58,4 +69,40 @@ fn a_repair_on_a_full_disk_is_reported_and_completes_once_space_is_free() {
     fs::remove_file(workspace.get_path("mounted/filler")).unwrap();
     wait_for_series("superblock_repairs_total 1");
     assert_eq!(wait_until("the node is ready", || fetch_tip(&node)), tip);
+}
+
+/// Checks the first node of `network` under a name with `address_count` addresses, of which only the first is its own.
+fn check_name(network: &ListNetwork, address_count: usize) -> Vec<Value> {
+    network.write_app_file(&[network.get_address(0).replace("127.0.0.1", "node.test")]);
+    let hosts: String = (1..=address_count).map(|index| format!("127.0.0.{index} node.test\n")).collect();
+    network.workspace.write_file("hosts", hosts);
+    let script = "mount --bind hosts /etc/hosts && exec \"$0\" peer-list check --network app.toml --json";
+    let output =
+        build_isolated_command(&network.workspace, script).env("RESOLV_MULTI", "on").output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(3), "{report:#}");
+    report["machines"].as_array().unwrap().clone()
+}
+
+#[test]
+#[ignore = "needs user namespaces"]
+fn the_check_of_a_list_tests_each_address_of_a_name() {
+    let network = ListNetwork::start(1, "");
+    let machines = check_name(&network, 2);
+    let statuses =
+        Vec::from_iter(machines.iter().map(|machine| [&machine["ip_address"], &machine["status"]]));
+    assert_eq!(statuses, [["127.0.0.1", "healthy"], ["127.0.0.2", "dead"]]);
+    let machines = check_name(&network, 9);
+    assert!(machines[8]["cause"].as_str().unwrap().contains("asks only 8 addresses"), "{machines:#?}");
+}
+
+#[test]
+#[ignore = "needs user namespaces"]
+fn a_node_starts_on_a_disk_that_an_unfinished_segment_has_filled() {
+    let workspace = Workspace::new();
+    let tip = workspace.run_json("generate --blocks 5000 --output-directory history", 0)["tip"].clone();
+    let script = "mkdir disk && mount -t tmpfs -o size=32m none disk && cp history/* disk && \
+        ! head -c 32M </dev/zero >disk/000000005001-00000000000000ff.segment 2>&- && \
+        exec \"$0\" node --network history/network.toml --listen 127.0.0.1:0 --data-directory disk --json";
+    assert_eq!(Process::spawn_server(&mut build_isolated_command(&workspace, script)).1["tip"], tip);
 }

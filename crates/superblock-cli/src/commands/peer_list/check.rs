@@ -10,10 +10,10 @@ use std::{
 use anyhow::ensure;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use superblock_client::{BlockId, BlockReference, BlockStatus, Client, ClientOptions};
-use superblock_wire::{NetworkFile, PeerAddress, PeerList, Request, Response, count_peers};
+use superblock_client::{BlockId, BlockReference, BlockStatus, Client, ClientOptions, VerifiedTip};
+use superblock_wire::{NetworkFile, PeerList, Request, Response, count_peers};
 
-use super::probe::{Finding, MachineReport, MachineStatus, Prober};
+use super::probe::{Finding, Machine, MachineReport, MachineStatus, Prober};
 use crate::{
     output::{ExitStatus, Output},
     peer_addresses::{read_list, report_peer_count, verify_list},
@@ -84,70 +84,97 @@ async fn fetch_newest_list(prober: &Prober<'_>) -> PeerList {
     }
 }
 
-async fn probe_machines(prober: &Prober<'_>, peers: &[PeerAddress]) -> anyhow::Result<Vec<MachineReport>> {
-    stream::iter(peers)
-        .map(|peer| prober.probe_machine(peer))
+async fn probe_machines(prober: &Prober<'_>, machines: &[Machine]) -> anyhow::Result<Vec<MachineReport>> {
+    stream::iter(machines)
+        .map(|machine| prober.probe_machine(machine))
         .buffer_unordered(CONCURRENT_MACHINE_COUNT)
         .try_collect()
         .await
 }
 
-/// Syncs with all `machines` that serve a chain, and marks those that are forked or lagging. Returns the
-/// verified tip, or why there is none.
+/// Returns the fault of a machine with `tips`, if the first has `status` on the chain of `verified`.
+fn judge_tip(
+    (tip, stable_tip): (BlockReference, BlockReference),
+    status: BlockStatus,
+    verified: &VerifiedTip,
+) -> Option<Finding> {
+    let (status, cause) = match status {
+        // Honest nodes keep different tips of equal work until the next block.
+        _ if stable_tip == verified.stable_tip && tip.work == verified.tip.work => return None,
+        BlockStatus::OnChain if tip.height >= verified.stable_tip.height => return None,
+        BlockStatus::OnChain => (MachineStatus::Lagging, "is below the stable tip"),
+        BlockStatus::Orphaned => (MachineStatus::Forked, "is not on the verified chain"),
+        BlockStatus::Unknown => (MachineStatus::Forked, "was not proved to be on the verified chain"),
+    };
+    Some(Finding::new(status, format_args!("its tip {} at height {} {cause}", tip.hash, tip.height)))
+}
+
+/// Syncs with all `machines` that serve a chain, and marks those that are forked or lagging. One that stalls
+/// that sync is marked and left out. Returns the verified tip, or why there is none.
 async fn compare_chains(
     prober: &Prober<'_>,
     machines: &mut [MachineReport],
 ) -> anyhow::Result<Result<BlockReference, String>> {
-    let (peers, tips): (Vec<_>, Vec<BlockId>) = machines
-        .iter()
-        .filter_map(|machine| Some((machine.peer.clone(), BlockId::from(machine.tip?))))
-        .unzip();
-    if peers.is_empty() {
-        return Ok(Err("no machine serves a current chain".to_owned()));
-    }
-    let mut options = ClientOptions { peers, ..ClientOptions::default() };
-    options.sync.peer_count = count_peers(&options.peers);
-    let report =
-        Client::new(prober.network.clone(), None, options)?.check_blocks(&tips, prober.timeout).await?;
-    let verified = match &report.sync.result {
-        Ok(verified) => verified,
-        Err(reason) => return Ok(Err(reason.to_string())),
-    };
-    for (machine, check) in machines.iter_mut().filter(|machine| machine.tip.is_some()).zip(&report.blocks) {
-        let BlockId { height, hash } = check.block;
-        // Honest nodes keep different tips of equal work until the next block.
-        if machine.stable_tip == Some(verified.stable_tip)
-            && machine.tip.is_some_and(|tip| tip.work == verified.tip.work)
-        {
-            continue;
-        }
-        let (status, cause) = match check.status {
-            BlockStatus::OnChain if height >= verified.stable_tip.height => continue,
-            BlockStatus::OnChain => (MachineStatus::Lagging, "is below the stable tip"),
-            BlockStatus::Orphaned => (MachineStatus::Forked, "is not on the verified chain"),
-            BlockStatus::Unknown => (MachineStatus::Forked, "was not proved to be on the verified chain"),
+    let mut compared = Vec::from_iter(machines.iter_mut().filter(|report| report.tip.is_some()));
+    while !compared.is_empty() {
+        let peers = compared.iter().map(|report| report.machine.to_address()).collect();
+        let mut options = ClientOptions { peers, ..ClientOptions::default() };
+        options.sync.peer_count = count_peers(&options.peers);
+        let tips = compared.iter().flat_map(|report| [report.udp.tips, report.tcp.tips]).flatten();
+        let tips = Vec::from_iter(tips.map(|(tip, _)| BlockId::from(tip)));
+        let comparison =
+            Client::new(prober.network.clone(), None, options)?.check_blocks(&tips, prober.timeout).await?;
+        let verified = match &comparison.sync.result {
+            Ok(verified) => verified,
+            Err(reason) => {
+                let stalled_peers = &comparison.sync.stalled_peers;
+                let stallers = Vec::from_iter(
+                    compared.extract_if(.., |report| stalled_peers.contains(&report.machine.to_address())),
+                );
+                if stallers.is_empty() {
+                    return Ok(Err(reason.to_string()));
+                }
+                for report in stallers {
+                    let cause = "it claims more work than the other machines, and does not prove it";
+                    report.finding.keep_worst(Finding::new(MachineStatus::Stalling, cause));
+                }
+                continue;
+            }
         };
-        if status < machine.finding.status {
-            machine.finding = Finding::new(status, format_args!("its tip {hash} at height {height} {cause}"));
+        for report in compared {
+            for transport in [&mut report.udp, &mut report.tcp] {
+                let Some(tips @ (tip, _)) = transport.tips else { continue };
+                let check = comparison.blocks.iter().find(|check| check.block == tip.into());
+                let status = check.map_or(BlockStatus::Unknown, |check| check.status);
+                if let Some(finding) = judge_tip(tips, status, verified) {
+                    transport.finding.keep_worst(finding);
+                }
+            }
+            report.merge_findings();
         }
+        return Ok(Ok(verified.tip));
     }
-    Ok(Ok(verified.tip))
+    Ok(Err("no machine serves a current chain".to_owned()))
 }
 
 async fn check_list(prober: &Prober<'_>, list: &PeerList) -> anyhow::Result<CheckReport> {
-    let mut machines = probe_machines(prober, &list.peers).await?;
+    let resolved = stream::iter(&list.peers).map(Machine::resolve_peer).buffered(CONCURRENT_MACHINE_COUNT);
+    let listed_machines = resolved.concat().await;
+    let mut machines = probe_machines(prober, &listed_machines).await?;
     let mut tip = compare_chains(prober, &mut machines).await?;
-    let is_off_chain = |machine: &mut MachineReport| {
-        machine.tip.is_some()
-            && matches!(machine.finding.status, MachineStatus::Forked | MachineStatus::Lagging)
+    let is_off_chain = |report: &mut MachineReport| {
+        report.tip.is_some()
+            && matches!(report.finding.status, MachineStatus::Forked | MachineStatus::Lagging)
     };
-    let off_chain_peers = Vec::from_iter(machines.extract_if(.., is_off_chain).map(|machine| machine.peer));
-    if !off_chain_peers.is_empty() {
+    let off_chain_machines =
+        Vec::from_iter(machines.extract_if(.., is_off_chain).map(|report| report.machine));
+    if !off_chain_machines.is_empty() {
         tokio::time::sleep(RECHECK_DELAY).await;
-        machines.extend(probe_machines(prober, &off_chain_peers).await?);
+        machines.extend(probe_machines(prober, &off_chain_machines).await?);
         tip = compare_chains(prober, &mut machines).await?;
     }
-    machines.sort_by_cached_key(|machine| list.peers.iter().position(|peer| *peer == machine.peer));
+    machines
+        .sort_by_cached_key(|report| listed_machines.iter().position(|machine| *machine == report.machine));
     Ok(CheckReport {
         is_healthy: tip.is_ok()
             && machines.iter().all(|machine| machine.finding.status == MachineStatus::Healthy),
@@ -161,9 +188,11 @@ async fn check_list(prober: &Prober<'_>, list: &PeerList) -> anyhow::Result<Chec
 
 impl Display for CheckReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let format_address = |machine: &MachineReport| {
-            format!("{:.8}@{}:{}", machine.peer.key, machine.peer.host, machine.peer.port)
-        };
+        let format_address =
+            |MachineReport { machine: Machine { peer, ip_address, .. }, .. }: &MachineReport| {
+                let suffix = ip_address.map(|address| format!(" ({address})")).unwrap_or_default();
+                format!("{:.8}@{}:{}{suffix}", peer.key, peer.host, peer.port)
+            };
         let width = self.machines.iter().map(|machine| format_address(machine).len()).max().unwrap_or(0);
         for machine in &self.machines {
             write!(formatter, "{:width$}  {}", format_address(machine), machine.finding.status)?;

@@ -1,6 +1,6 @@
 //! What one machine gives a wallet, by UDP and by TCP.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, net::IpAddr, sync::Arc, time::Duration};
 
 use serde::Serialize;
 use superblock_client::{
@@ -9,7 +9,7 @@ use superblock_client::{
 };
 use superblock_wire::{
     Host, NetworkFile, PeerAddress, Request, Response, decode,
-    dial::resolve_host,
+    dial::{MAXIMUM_ADDRESSES_PER_NAME, get_system_resolver, has_route, resolve_host},
     encode,
     message::MAXIMUM_MESSAGE_BYTES,
     transport::{self, ByteCounter},
@@ -36,23 +36,109 @@ pub(super) struct Finding {
     pub(super) cause: Option<String>,
 }
 
-#[derive(Serialize)]
-pub(super) struct MachineReport {
+/// A listed peer at one of its IP addresses.
+#[derive(Clone, PartialEq, Eq, Serialize)]
+pub(super) struct Machine {
     pub(super) peer: PeerAddress,
+    /// Set if the peer's name has several addresses.
+    pub(super) ip_address: Option<IpAddr>,
+    /// Whether it exceeds the number of addresses that a wallet asks for one name.
+    #[serde(skip)]
+    is_excess: bool,
+}
+
+/// What one transport gives. A NAT can forward the two to different nodes.
+#[derive(Serialize)]
+pub(super) struct TransportReport {
     #[serde(flatten)]
     pub(super) finding: Finding,
-    udp: Finding,
-    tcp: Finding,
-    /// The tip that a sync with only this machine verified.
-    pub(super) tip: Option<BlockReference>,
+    /// The tip and the stable tip that a sync with only this machine verified.
     #[serde(skip)]
-    pub(super) stable_tip: Option<BlockReference>,
+    pub(super) tips: Option<(BlockReference, BlockReference)>,
+}
+
+#[derive(Serialize)]
+pub(super) struct MachineReport {
+    #[serde(flatten)]
+    pub(super) machine: Machine,
+    #[serde(flatten)]
+    pub(super) finding: Finding,
+    pub(super) udp: TransportReport,
+    pub(super) tcp: TransportReport,
+    /// The tip of `udp`, or else of `tcp`.
+    pub(super) tip: Option<BlockReference>,
     pub(super) list_version: Option<u64>,
+}
+
+impl Machine {
+    /// Returns one machine for each address of `peer` that has a route from this host. If wallets would omit
+    /// some, it returns all.
+    pub(super) async fn resolve_peer(peer: &PeerAddress) -> Vec<Self> {
+        let mut addresses = match peer.host.clone() {
+            // The addresses of `localhost` are one machine, whose node listens on either.
+            Host::Name(name) if name != "localhost" => {
+                let lookup = tokio::task::spawn_blocking(move || get_system_resolver()(&name));
+                // The TCP probe reports a name that does not resolve.
+                BTreeSet::from_iter(lookup.await.into_iter().flatten().flatten())
+            }
+            _ => BTreeSet::new(),
+        };
+        if addresses.len() <= MAXIMUM_ADDRESSES_PER_NAME {
+            addresses.retain(|address| has_route(*address, peer.port));
+        }
+        let create_machine = |ip_address, index| Self {
+            peer: peer.clone(),
+            ip_address,
+            is_excess: index >= MAXIMUM_ADDRESSES_PER_NAME,
+        };
+        match addresses.len() {
+            0 | 1 => vec![create_machine(None, 0)],
+            _ => addresses
+                .into_iter()
+                .zip(0..)
+                .map(|(address, index)| create_machine(Some(address), index))
+                .collect(),
+        }
+    }
+
+    /// Returns the address that reaches only this machine.
+    pub(super) fn to_address(&self) -> PeerAddress {
+        PeerAddress {
+            host: self.ip_address.map_or_else(|| self.peer.host.clone(), Host::Ip),
+            ..self.peer.clone()
+        }
+    }
+}
+
+impl TransportReport {
+    fn new(finding: Finding, sync: &SyncReport) -> Self {
+        Self { finding, tips: sync.result.as_ref().ok().map(|verified| (verified.tip, verified.stable_tip)) }
+    }
+}
+
+impl MachineReport {
+    /// Takes the findings of the transports, where they are more severe than that of the machine.
+    pub(super) fn merge_findings(&mut self) {
+        let (udp, tcp) = (&self.udp.finding, &self.tcp.finding);
+        let (transport, worst) = match udp.status.cmp(&tcp.status) {
+            std::cmp::Ordering::Less => ("UDP", udp),
+            std::cmp::Ordering::Equal => ("UDP and TCP", tcp),
+            std::cmp::Ordering::Greater => ("TCP", tcp),
+        };
+        let cause = worst.cause.as_ref().map(|cause| format!("by {transport}, {cause}"));
+        self.finding.keep_worst(Finding { status: worst.status, cause });
+    }
 }
 
 impl Finding {
     pub(super) fn new(status: MachineStatus, cause: impl ToString) -> Self {
         Self { status, cause: Some(cause.to_string()) }
+    }
+
+    pub(super) fn keep_worst(&mut self, other: Self) {
+        if other.status < self.status {
+            *self = other;
+        }
     }
 
     /// Classifies a sync with one machine.
@@ -136,7 +222,8 @@ impl Prober<'_> {
     }
 
     /// Finds every fault that shows without a comparison with other machines.
-    pub(super) async fn probe_machine(&self, peer: &PeerAddress) -> anyhow::Result<MachineReport> {
+    pub(super) async fn probe_machine(&self, machine: &Machine) -> anyhow::Result<MachineReport> {
+        let peer = &machine.to_address();
         let udp_probe = async {
             let (list_version, signing_key) = match self.send_request(peer, Request::Details).await {
                 Some(Response::Details { details, signing_key }) => {
@@ -152,27 +239,26 @@ impl Prober<'_> {
         };
         let ((list_version, signing_key, udp_sync), (tcp, tcp_sync)) =
             tokio::try_join!(udp_probe, self.probe_tcp(peer))?;
-        let udp = Finding::from_sync(&udp_sync);
-        let (transport, worst) = match udp.status.cmp(&tcp.status) {
-            std::cmp::Ordering::Less => ("UDP", &udp),
-            std::cmp::Ordering::Equal => ("UDP and TCP", &tcp),
-            std::cmp::Ordering::Greater => ("TCP", &tcp),
-        };
-        let mut finding = Finding {
-            status: worst.status,
-            cause: worst.cause.as_ref().map(|cause| format!("by {transport}, {cause}")),
-        };
-        if let Some((listed_key, key)) = peer.signing_key.zip(signing_key)
-            && listed_key != key
-            && finding.status > MachineStatus::WrongSigningKey
-        {
-            finding = Finding::new(
+        let (udp, tcp) = (
+            TransportReport::new(Finding::from_sync(&udp_sync), &udp_sync),
+            TransportReport::new(tcp, &tcp_sync),
+        );
+        let finding = match peer.signing_key.zip(signing_key) {
+            Some((listed_key, key)) if listed_key != key => Finding::new(
                 MachineStatus::WrongSigningKey,
                 format_args!("it signs with {key}, but {listed_key} is listed"),
-            );
-        }
-        let verified = udp_sync.result.or(tcp_sync.result).ok();
-        let (tip, stable_tip) = verified.map(|verified| (verified.tip, verified.stable_tip)).unzip();
-        Ok(MachineReport { peer: peer.clone(), finding, udp, tcp, tip, stable_tip, list_version })
+            ),
+            _ if machine.is_excess => Finding::new(
+                MachineStatus::Dead,
+                format_args!(
+                    "a wallet asks only {MAXIMUM_ADDRESSES_PER_NAME} addresses of a name, and this name has more"
+                ),
+            ),
+            _ => Finding { status: MachineStatus::Healthy, cause: None },
+        };
+        let tip = udp.tips.or(tcp.tips).map(|(tip, _)| tip);
+        let mut report = MachineReport { machine: machine.clone(), finding, udp, tcp, tip, list_version };
+        report.merge_findings();
+        Ok(report)
     }
 }
