@@ -55,6 +55,23 @@ fn count_shown_blocks(consensus: &Consensus, proof: &Proof, height: u64, difficu
     doubled_work.checked_div(difficulty).and_then(|count| count.try_into().ok()).unwrap_or(u64::MAX)
 }
 
+/// Returns the default reference difficulty of a new client: `minimum_work` over the blocks that are due by `unix_time`.
+pub fn compute_mean_difficulty(consensus: &Consensus, minimum_work: Work, unix_time: u64) -> Work {
+    let parameters = consensus.parameters();
+    let block_count = unix_time.saturating_sub(parameters.genesis_timestamp) / parameters.block_interval;
+    minimum_work / Work::from(block_count.max(1))
+}
+
+/// Returns the block k deep, or a deeper one if the blocks above it show too little work for k blocks of `difficulty`.
+pub fn find_stable_tip(consensus: &Consensus, proof: &Proof, difficulty: Work) -> BlockReference {
+    let stable_height = consensus.get_stable_height(proof.tip().header.height);
+    let mut headers = proof.headers().iter().rev().skip_while(|header| header.header.height > stable_height);
+    let stable_header = headers.find(|header| {
+        count_shown_blocks(consensus, proof, header.header.height, difficulty) >= consensus.suffix_length()
+    });
+    stable_header.unwrap_or(&proof.headers()[0]).to_reference()
+}
+
 /// Returns the reference difficulty after a sync that began with `reference`, which held at `known_height`.
 ///
 /// It follows a rising difficulty at once. It falls only with the work that is shown after the blocks that
@@ -140,28 +157,18 @@ impl VerifiedChain {
         {
             Some(stored) => (stored.reference_difficulty, stored.proof.tip().header.height),
             None => {
-                let parameters = consensus.parameters();
-                let block_count =
-                    unix_time.saturating_sub(parameters.genesis_timestamp) / parameters.block_interval;
-                let mean = policy.minimum_work / Work::from(block_count.max(1));
+                let mean = compute_mean_difficulty(consensus, policy.minimum_work, unix_time);
                 let known = proof.headers().iter().find(|header| header.header.work >= policy.minimum_work);
                 (policy.reference_difficulty.unwrap_or(mean), known.unwrap_or(proof.tip()).header.height)
             }
         };
-        let stable_height = consensus.get_stable_height(proof.tip().header.height);
-        let mut headers =
-            proof.headers().iter().rev().skip_while(|header| header.header.height > stable_height);
-        let stable_header = headers.find(|header| {
-            count_shown_blocks(consensus, proof, header.header.height, difficulty)
-                >= consensus.suffix_length()
-        });
         let mut chain = StoredChain { audit, ..StoredChain::new(consensus, proof.clone()) };
         chain.shown_work = chain.shown_work.max(stored.map_or(0, |stored| stored.shown_work));
         // After a reorg, the same work could pay for a fall twice.
         let is_reorg = matches!(stored_tip_relation, Some(StoredTipRelation::Reorged { .. }));
         let known_height = if is_reorg { proof.tip().header.height } else { known_height };
         chain.reference_difficulty = compute_next_reference(consensus, proof, difficulty, known_height);
-        let stable_tip = stable_header.unwrap_or(&proof.headers()[0]).to_reference();
+        let stable_tip = find_stable_tip(consensus, proof, difficulty);
         Self { chain, stable_tip, stored_tip_relation, difficulty, overruled_peers: Vec::new() }
     }
 

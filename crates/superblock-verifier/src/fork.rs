@@ -53,14 +53,13 @@ impl Evidence {
         }
     }
 
-    /// Returns the height up to which every claimant of an inherited `rival` has named a block that `leader` has
+    /// Returns the height up to which every claimant of `rival` has named a block that `leader` has
     /// opened, or 0. No peer may have that tip any more. A false statement can only weaken its claimant's own claim.
     fn find_named_common_height(&self, leader: TipIndex, rival: TipIndex) -> u64 {
         let opened_blocks = &self.get_tip(leader).opened_blocks;
         let find_height = |claim: &ClaimRecord| {
             let opened = claim.ancestors.iter().filter(|(height, short_hash)| {
-                claim.is_inherited
-                    && opened_blocks.get(height).is_some_and(|block| block.hash.0.starts_with(short_hash))
+                opened_blocks.get(height).is_some_and(|block| block.hash.0.starts_with(short_hash))
             });
             opened.map(|(height, _)| *height).max().unwrap_or(0)
         };

@@ -37,7 +37,9 @@ mod tip;
 mod verifier;
 
 pub use audit::{AuditGap, FORK_SAMPLE_COUNT, Requirement};
-pub use chain::{RememberedAudit, StoredChain, StoredTipRelation, VerifiedChain};
+pub use chain::{
+    RememberedAudit, StoredChain, StoredTipRelation, VerifiedChain, compute_mean_difficulty, find_stable_tip,
+};
 pub use check::Missing;
 pub use clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD};
 pub use evidence::{Candidate, ClaimRecord, ClaimState, Evidence, Peer, PeerIndex, TipIndex, Window};

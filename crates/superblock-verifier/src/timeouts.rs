@@ -35,7 +35,7 @@ pub enum ConnectionFailure {
     Unreachable,
     /// It was closed or reset.
     Reset,
-    /// A frame was too long, or failed authentication. No fault of an honest machine or of a link causes that.
+    /// A frame was too long, arrived in tiny segments, or failed authentication. No fault of an honest machine or of a link causes that.
     Corrupt,
     /// The client lacked a resource, its proxy or any network, so the machine had no chance to answer.
     Local,

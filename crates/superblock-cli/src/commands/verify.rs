@@ -12,7 +12,10 @@ use anyhow::Context;
 use indicatif::HumanCount;
 use serde::Serialize;
 use superblock_chain::{BlockReference, Consensus};
-use superblock_client::sync::SyncOptions;
+use superblock_client::{
+    Environment,
+    sync::{SyncOptions, compute_mean_difficulty, find_stable_tip},
+};
 use superblock_node::drawing::{ForkMarker, ProofDrawing, draw_proofs};
 use superblock_proof::{Comparison, MAXIMUM_FILE_BYTES, Proof, Score, compare_proofs};
 use superblock_wire::NetworkFile;
@@ -145,11 +148,14 @@ fn build_report(network: &NetworkFile, mut proofs: Vec<ProofReport>, required_se
     } else {
         None
     };
+    let difficulty = network.reference_difficulty.unwrap_or_else(|| {
+        compute_mean_difficulty(consensus, network.minimum_work, Environment::default().clock.get_unix_time())
+    });
     Report {
         status: if reason.is_none() { "verified" } else { "undecided" },
         reason,
         tip: reason.is_none().then_some(tip),
-        stable_tip: reason.is_none().then(|| leader.get_stable_header(consensus).to_reference()),
+        stable_tip: reason.is_none().then(|| find_stable_tip(consensus, &leader, difficulty)),
         winner: winner.file.clone(),
         security_bits,
         required_security_bits,

@@ -130,3 +130,17 @@ fn invalid_files_are_named_with_the_cause() {
     workspace.run_command("generate --blocks 1 --output-directory other", 0);
     workspace.assert_error("verify --network other/network.toml honest", &["belongs to the network"]);
 }
+
+#[test]
+fn stable_tip_is_deeper_if_the_last_blocks_have_less_than_the_reference_difficulty() {
+    let fixture = Fixture::new();
+    let (consensus, tip) = (fixture.honest.consensus(), fixture.honest.read_tip().unwrap().header);
+    let [usual_depth, cheap_depth] = [1, 8].map(|factor| {
+        let reference_difficulty = Some(factor * consensus.compute_block_work(&tip));
+        let network = NetworkFile { reference_difficulty, ..NetworkFile::new(consensus.clone()) };
+        fixture.workspace.write_file("network.toml", network.to_toml());
+        BLOCK_COUNT - fixture.run_verify("honest", 0)["stable_tip"]["height"].as_u64().unwrap()
+    });
+    assert_eq!(usual_depth, consensus.suffix_length());
+    assert!(cheap_depth > 2 * usual_depth, "{cheap_depth}");
+}

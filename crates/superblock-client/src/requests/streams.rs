@@ -6,6 +6,11 @@ use superblock_verifier::{ConnectionFailure, RequestId, Timeouts};
 
 use super::{Action, ConnectionId, Entry, Protocol, RequestTable};
 
+/// Each read stops the link clock for the time of a packet's headers. So a message may arrive in this many reads,
+/// and in one more for each [`MINIMUM_READ_LENGTH`] bytes.
+const READ_COUNT_ALLOWANCE: u32 = 64;
+const MINIMUM_READ_LENGTH: u32 = 64;
+
 /// The connection of one request.
 #[derive(Debug)]
 pub(super) struct Connection {
@@ -15,8 +20,9 @@ pub(super) struct Connection {
     opened_at: Option<Duration>,
     /// The number of round trips that its next message completes.
     round_trip_count: usize,
-    /// The bytes since its last message.
+    /// The bytes since its last message, and their reads.
     unconfirmed_byte_count: u32,
+    unconfirmed_read_count: u32,
 }
 
 impl Entry {
@@ -45,6 +51,7 @@ impl RequestTable {
             opened_at: idle.is_none().then(|| protocol.timeouts_mut().clock().run_time()),
             round_trip_count: self.round_trip_count + 1 + usize::from(idle.is_none()),
             unconfirmed_byte_count: 0,
+            unconfirmed_read_count: 0,
         });
     }
 
@@ -74,9 +81,17 @@ impl RequestTable {
         byte_count: usize,
     ) {
         timeouts.clock_mut().record_read(byte_count);
-        if let Some((_, connection)) = connection.and_then(|connection| self.find_connection(connection)) {
-            connection.unconfirmed_byte_count =
-                connection.unconfirmed_byte_count.saturating_add(byte_count as u32);
+        let Some((_, state)) = connection.and_then(|connection| self.find_connection(connection)) else {
+            return;
+        };
+        state.unconfirmed_byte_count = state.unconfirmed_byte_count.saturating_add(byte_count as u32);
+        state.unconfirmed_read_count += 1;
+        if state.unconfirmed_read_count
+            > READ_COUNT_ALLOWANCE + state.unconfirmed_byte_count / MINIMUM_READ_LENGTH
+        {
+            let connection = state.id;
+            self.actions.push_back(Action::Close { connection });
+            self.record_disconnect(timeouts, connection, ConnectionFailure::Corrupt);
         }
     }
 
@@ -109,7 +124,7 @@ impl RequestTable {
             let unrequested = self.idle_connections.extract_if(.., |idle| *idle == connection);
             return self.actions.extend(unrequested.map(|connection| Action::Close { connection }));
         };
-        state.unconfirmed_byte_count = 0;
+        (state.unconfirmed_byte_count, state.unconfirmed_read_count) = (0, 0);
         let (opened_at, round_trip_count) = (state.opened_at.take(), state.round_trip_count);
         self.round_trip_count = self.round_trip_count.max(round_trip_count);
         if let Some(opened_at) = opened_at {

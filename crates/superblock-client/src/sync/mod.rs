@@ -30,7 +30,8 @@ use superblock_chain::Consensus;
 pub(crate) use superblock_verifier::SUSPENSION_THRESHOLD;
 pub use superblock_verifier::{
     CLOCK_POLL_INTERVAL, Candidate, ConnectionFailure, Endpoint, HEADER_BUDGET, MAXIMUM_ASKED_PEERS,
-    RememberedAudit, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain,
+    RememberedAudit, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain, compute_mean_difficulty,
+    find_stable_tip,
 };
 use superblock_verifier::{Evidence, StandingClaim, Verifier};
 

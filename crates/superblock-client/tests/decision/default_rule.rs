@@ -49,3 +49,10 @@ fn a_faulty_peer_gives_the_honest_tip_or_a_refusal_that_names_it() {
         }
     }
 }
+
+#[test]
+fn a_lighter_claim_on_a_short_orphaned_branch_is_beaten_without_its_peer() {
+    for record in run_both_clients([vec![stop_after_claim(&build_fork(100, 2))], list_peers(&HONEST, 7)].concat()) {
+        assert_adopts_honest_tip(&record);
+    }
+}

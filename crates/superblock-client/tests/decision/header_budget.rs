@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use superblock_proof::ProofHeader;
 use superblock_proof::Prover;
 use superblock_simulator::{SimulatedPeer, SyncSetup};
+use superblock_testkit::adversary::RelayFault;
 use superblock_testkit::adversary::{Action, build_cheap_tip};
 use superblock_wire::{TipSource, message::ShortHash};
 
@@ -59,4 +61,24 @@ fn a_proof_that_precedes_the_honest_claims_does_not_spend_the_budget() {
     assert_adopts_honest_tip(
         &SyncSetup::new(&HONEST, [hostile, list_peers(&HONEST, 22)].concat()).run_sync(),
     );
+}
+
+#[test]
+fn ever_older_claims_of_honest_blocks_share_their_samples() {
+    let round_trip = to_duration(20);
+    let sparse_headers = HONEST.proof().headers().iter().rev().skip(40).step_by(2);
+    let build_machine = |(header, index): (&ProofHeader, u64)| SimulatedPeer {
+        relay_fault: RelayFault::OmitAll,
+        round_trip,
+        ..start_late(&build_fork(HONEST_HEIGHT - header.header.height, 0), to_duration(90 * index))
+    };
+    let machines = Vec::from_iter(sparse_headers.zip(0..40).map(build_machine));
+    let hostile = (0..5).map(|peer| SimulatedPeer {
+        replicas: machines[peer + 5..].iter().step_by(5).cloned().collect(),
+        ..machines[peer].clone()
+    });
+    let honest = vec![SimulatedPeer { round_trip, ..SimulatedPeer::from_prover(&HONEST) }; 3];
+    let record = SyncSetup::new(&HONEST, hostile.chain(honest).collect()).run_sync();
+    assert_adopts_honest_tip(&record);
+    assert!(record.outcome.header_count <= 600, "{} headers", record.outcome.header_count);
 }

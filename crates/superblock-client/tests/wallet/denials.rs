@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use superblock_client::PaymentStatus;
 
-use crate::{payment::set_inclusion_reaction, support::*};
+use crate::{
+    payment::{set_inclusion_proof, set_inclusion_reaction},
+    support::*,
+};
 
 const INTERVAL: Duration = Duration::from_secs(5);
 
@@ -55,4 +58,21 @@ async fn sample_of_peers_cannot_deny_a_pending_payment() {
         network.set_prover(&build_main_prover(height));
         assert_eq!(follower.wait_for_payments().await.unwrap().payments[0].status, PaymentStatus::Pending);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_samples_a_peer_that_was_slow_once() {
+    let (network, id) = (TestNetwork::new(8), build_transaction("main", TIP_HEIGHT + 1).compute_id());
+    network.peers[1..].iter().for_each(|peer| set_inclusion_proof(peer, None));
+    set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(4)));
+    let client = network.open_client();
+    let mut follower = client.follow(INTERVAL, TIMEOUT);
+    follower.get_watchlist().watch_payment(id, None);
+    assert_eq!(follower.wait_for_payments().await.unwrap().payments[0].status, PaymentStatus::NotFound);
+    set_inclusion_reaction(&network.peers[0], || Reaction::Answer);
+    network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+    let confirmation = async {
+        while follower.wait_for_payments().await.unwrap().payments[0].status != PaymentStatus::Confirmed {}
+    };
+    tokio::time::timeout(Duration::from_secs(3600), confirmation).await.expect("the peer is never sampled");
 }

@@ -105,10 +105,13 @@ impl Queries<'_> {
                 })
             };
             queries.shuffle(&mut create_generator());
-            queries.sort_by_key(|query| (lacks_tip(query), is_unreliable(query)));
+            queries.sort_by_key(lacks_tip);
             unsampled = queries.split_off(SAMPLE_SIZE.min(queries.len()));
+            // Memory orders a sample, and excludes nobody from it.
+            queries.sort_by_key(is_unreliable);
         }
-        let (skipped, mut queries): (Vec<_>, Vec<_>) = queries.into_iter().partition(is_unreliable);
+        let (skipped, mut queries): (Vec<_>, Vec<_>) =
+            queries.into_iter().partition(|query| !proofs.scope.is_sample() && is_unreliable(query));
         let quorum = self.client.options.sync.get_query_quorum();
         if !skipped.is_empty() {
             let is_unasked = |peer: &usize| self.peers.iter().all(|report| report.peer != *peer);

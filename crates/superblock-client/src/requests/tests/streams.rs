@@ -176,3 +176,18 @@ fn a_late_answer_by_any_carrier_does_not_lower_the_round_trip_count() {
     driver.answer_attempt(connection, b"last");
     assert_eq!(driver.table.round_trip_count(), 4);
 }
+
+#[test]
+fn a_message_in_tiny_segments_ends_its_connection() {
+    for (byte_count, expected_read_count) in [(1, Some(66)), (32, Some(129)), (64, None), (536, None)] {
+        let mut driver = Driver::new();
+        let id = driver.open_request(MACHINE, None);
+        let connection = driver.send_attempt(id);
+        let read_count = (1..1000).find(|_| {
+            driver.handle_input(Input::Bytes { connection: Some(connection), byte_count });
+            driver.drain_actions() == [Action::Close { connection }]
+        });
+        assert_eq!(read_count, expected_read_count, "{byte_count} bytes");
+        assert_eq!(driver.get_entry(id).has_connection(), read_count.is_none());
+    }
+}

@@ -1,7 +1,7 @@
 //! The samples of screens and audits.
 
 use superblock_chain::{BlockReference, Work};
-use superblock_proof::{Proof, compute_score};
+use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof, compute_score};
 use superblock_verifier::{AuditGap, FORK_SAMPLE_COUNT, Requirement, Tip, TipIndex, UndecidedReason};
 
 use super::{Planner, openings::ABRIDGED_SAMPLE_COUNT};
@@ -98,7 +98,26 @@ impl Planner<'_> {
                 &mut gap,
             );
         }
+        gap.draws.extend(self.find_deeper_draw(leader, proof, requirement));
         Ok(self.request_gap(leader, gap))
+    }
+
+    /// A peer that keeps claiming older tips would cost the fewest samples of an audit for each. So against its third
+    /// and later claims, those samples cover twice the span, and serve the next ones too.
+    fn find_deeper_draw(
+        &self,
+        leader: TipIndex,
+        proof: &Proof,
+        requirement: &Requirement,
+    ) -> Option<(Work, usize)> {
+        let (evidence, tip, (rival, _)) = (self.evidence, self.evidence.get_tip(leader), requirement.rival?);
+        let start = proof.find_at_or_below(requirement.start.height).to_reference();
+        let missing_count = MINIMUM_SAMPLE_COUNT.saturating_sub(tip.count_samples_after(&start));
+        let is_repeated =
+            evidence.list_claims(rival).all(|claim| evidence.list_peer_claims(claim.peer).count() > 2);
+        (is_repeated && missing_count > 0 && proof.compute_fork_level(start.height) > 0).then(|| {
+            (start.work.saturating_sub(tip.block().work - start.work), 2 * missing_count + FIRST_SAMPLE_COUNT)
+        })
     }
 
     /// Returns `requirement` with a start just below the last common block, whose work is estimated until it has been

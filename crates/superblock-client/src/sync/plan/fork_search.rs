@@ -2,7 +2,7 @@
 
 use superblock_chain::{BlockReference, Work};
 use superblock_proof::{MAXIMUM_PREFIX_SIZES, Proof};
-use superblock_verifier::{Fork, Tip, TipIndex, compute_work_ratio};
+use superblock_verifier::{ClaimRecord, Fork, Tip, TipIndex, compute_work_ratio};
 
 use super::Planner;
 use crate::sync::{machines::Service, state::SyncState};
@@ -105,6 +105,12 @@ fn may_contain_block(tip: &Tip, block: BlockReference) -> bool {
         && headers.all(|header| header.height.cmp(&block.height) == header.work.cmp(&block.work))
 }
 
+/// Returns false if the proof of `leader` shows that it reached the work of `rival` only long after that height.
+fn may_be_short_branch(leader: &Tip, rival: BlockReference) -> bool {
+    let later_header = leader.proof().and_then(|proof| proof.get_headers_after(rival.height).get(1));
+    later_header.is_none_or(|later| later.header.work >= rival.work)
+}
+
 impl Planner<'_> {
     /// Requests the next round of the search. Returns what is known so far.
     pub(super) fn search_fork(&mut self, leader: TipIndex, rival: TipIndex) -> ForkSearch {
@@ -128,8 +134,18 @@ impl Planner<'_> {
             if fork.common_height == 0 && may_contain_block(leader_tip, rival_tip.block()) {
                 self.require_block(leader, rival_tip.block().height);
             }
-            let inherited = self.evidence.list_claims(rival).find(|claim| claim.is_inherited);
-            if let Some(claim) = inherited.filter(|_| self.state.get_service(rival) > Service::Prompt) {
+            // The named ancestors locate the fork without the rival, which may have lost its tip or its link.
+            let is_unserved = |claim: &&ClaimRecord| match self.state.get_service(rival) {
+                Service::Prompt => false,
+                Service::Slow => claim.is_inherited,
+                // An honest peer makes few claims, and each costs up to five headers here.
+                Service::Stalled => {
+                    claim.is_inherited
+                        || (self.evidence.list_peer_claims(claim.peer).count() <= 2
+                            && may_be_short_branch(leader_tip, rival_tip.block()))
+                }
+            };
+            if let Some(claim) = self.evidence.list_claims(rival).find(is_unserved) {
                 for (height, _) in
                     claim.ancestors.into_iter().filter(|(height, _)| *height < leader_tip.block().height)
                 {
