@@ -6,9 +6,7 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Cause.** A socket that could not be created counted as a reset, a failed lookup as a missing name, and a failed route check as a missing route.
 
-**Fix.** Exhaustion is `ConnectionFailure::Local` or `Input::UnsentDatagram`, which restart the timer. So does the loss of every route or of the proxy after a first answer, which has no test yet. Reading `errno` after a failed lookup left 4 wrong syncs of 48, because glibc overwrites it, so every `EAI_SYSTEM` is local too. A temporary failure of the name server still counts as silence, because one hostile name could otherwise block every sync.
-
-**Open (T18).** Time without a network before the first answer still counts. A model that tested this fix saw 12 of 12 such syncs adopt the fork.
+**Fix.** Exhaustion is `ConnectionFailure::Local` or `Input::UnsentDatagram`, which restart the timer. So does the loss of every route or of the proxy after a first answer. Reading `errno` after a failed lookup left 4 wrong syncs of 48, because glibc overwrites it, so every `EAI_SYSTEM` is local too. [T18](t18-outage-at-the-start.md) and [T19](t19-lost-route.md) are the failures that this fix missed.
 
 **Test.** `a_peer_without_a_descriptor_does_not_time_out`.
 

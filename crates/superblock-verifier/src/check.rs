@@ -158,6 +158,7 @@ impl Evidence {
     fn check_readiness(&self, winner: TipIndex) -> Result<(), UndecidedReason> {
         let has_ready_peer = self
             .list_valid_claims()
+            .filter(|claim| !self.peers[claim.peer.0].is_delisted)
             .any(|claim| claim.ready_request.is_some() && self.is_near(winner, claim));
         has_ready_peer.then_some(()).ok_or(UndecidedReason::NoReadyPeer)
     }

@@ -52,6 +52,10 @@ pub struct Peer {
     /// Whether any request has gone to it, or has named it to a relay.
     pub is_asked: bool,
     has_claimed: bool,
+    /// Whether it takes part only because of a claim from before the current list.
+    pub(crate) is_delisted: bool,
+    /// Whether its name may have further machines.
+    pub(crate) is_unresolved: bool,
     /// The reply that has refuted all its claims.
     pub wrong_reply: Option<WrongReply>,
     /// The number of headers from it.
@@ -152,6 +156,8 @@ impl Evidence {
             windows: vec![Window::Open; candidate.replica_count.max(1)],
             is_asked: false,
             has_claimed: false,
+            is_delisted: false,
+            is_unresolved: false,
             wrong_reply: None,
             header_count: 0,
             list_version: 0,

@@ -86,7 +86,8 @@ impl Evidence {
     /// Returns whether one supporting claim, relayed or direct, can replace the windows of `peer`. By default, each of
     /// several machines has its own.
     pub fn accepts_any_machine(&self, peer: PeerIndex) -> bool {
-        self.peers[peer.0].windows.len() == 1 || self.policy.allows_overruling()
+        let peer = &self.peers[peer.0];
+        (peer.windows.len() == 1 && !peer.is_unresolved) || self.policy.allows_overruling()
     }
 
     /// Returns the machines whose windows are open. A claim answers for them only if it supports `winner`, is not
@@ -111,9 +112,9 @@ impl Evidence {
         })
     }
 
-    /// Checks that more than half of the asked peers have answered.
+    /// Checks that more than half of the asked peers of the current list have answered.
     pub fn check_quorum(&self) -> Result<(), UndecidedReason> {
-        let peers = self.list_unskipped_peers();
+        let peers = self.list_unskipped_peers().filter(|(_, peer)| !peer.is_delisted);
         let (tried_count, completed_count) =
             (peers.clone().count(), peers.filter(|(_, peer)| peer.has_answered()).count());
         let has_quorum = completed_count >= self.policy.minimum_peers.unwrap_or(tried_count / 2 + 1);
@@ -129,7 +130,9 @@ impl Evidence {
 
     /// Returns whether `claim` is ready and on the chain of `winner`, in an answer to a request from `fresh_from` on.
     pub fn is_support(&self, claim: &ClaimRecord, winner: TipIndex, fresh_from: RequestId) -> bool {
-        claim.ready_request >= Some(fresh_from) && self.is_on_chain(winner, claim.tip)
+        claim.ready_request >= Some(fresh_from)
+            && !self.peers[claim.peer.0].is_delisted
+            && self.is_on_chain(winner, claim.tip)
     }
 
     /// Counts the support for `winner` against the `unserved` tips, by the answers to the requests from

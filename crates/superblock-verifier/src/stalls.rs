@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use crate::{ClaimRecord, ClaimState, Evidence, RequestId, TipIndex};
+use crate::{ClaimRecord, ClaimState, Evidence, RequestId, TipIndex, Window};
 
 /// What the machines of a claimant have done about one claim. Each set has replica indexes.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +21,21 @@ impl Evidence {
     /// Returns whether every machine of the claimant has let a round for `claim` time out.
     pub fn has_expired(&self, claim: &ClaimRecord) -> bool {
         claim.machines.expired.len() == self.peers[claim.peer.0].windows.len()
+    }
+
+    /// Opens the closed windows again, and forgets the expired rounds.
+    pub(crate) fn discard_timeouts(&mut self) {
+        for peer in &mut self.peers {
+            peer.failed_replicas.clear();
+            peer.windows
+                .iter_mut()
+                .filter(|window| **window == Window::Closed)
+                .for_each(|window| *window = Window::Open);
+        }
+        for claim in &mut self.claims {
+            claim.machines.expired.clear();
+            claim.state = ClaimState::Standing;
+        }
     }
 
     /// The timer of a round runs on after the answer "unknown tip", but that round is not missed.

@@ -1,6 +1,6 @@
 //! The claims that one sync passes to the next sync of the same call.
 
-use superblock_chain::{Consensus, Hash, Header};
+use superblock_chain::{Consensus, Hash, Header, Work};
 use superblock_wire::{Claim, ClaimDetails, KnownTip, PublicKey, message::list_named_ancestors};
 
 use crate::{Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, RequestId, Tip, tip::NamedBlock};
@@ -37,6 +37,11 @@ impl StandingClaim {
     /// Returns the claimant's key.
     pub fn key(&self) -> PublicKey {
         self.key
+    }
+
+    /// Returns the claimed work.
+    pub fn work(&self) -> Work {
+        self.header.work
     }
 }
 

@@ -25,7 +25,7 @@ const WASTED_BYTE_ALLOWANCE: u32 = 32_768;
 /// A retry that is later than this starts a new attempt.
 const RETRY_TOLERANCE: Duration = Duration::from_millis(250);
 
-/// The longest lookup that delays a window. A resolver repeats a lost query after 5 s.
+/// The longest lookup that delays a window, unless the timers [await lookups](Timeouts::restart_timers). A resolver repeats a lost query after 5 s.
 const LOOKUP_LIMIT: Duration = Duration::from_secs(6);
 
 /// Why a connection has ended. None of these is authenticated.
@@ -93,12 +93,19 @@ impl Timer {
     }
 
     /// Returns the time at which it expires, unless the attempt is not full or ends before that.
-    fn find_expiry_time(&self, scale: f64, machines: &BTreeMap<Endpoint, MachineRecord>) -> Option<Duration> {
+    fn find_expiry_time(
+        &self,
+        scale: f64,
+        machines: &BTreeMap<Endpoint, MachineRecord>,
+        awaits_lookups: bool,
+    ) -> Option<Duration> {
+        let machine =
+            machines.get(&self.endpoint).filter(|machine| !(awaits_lookups && machine.is_lookup_pending))?;
         let [window, attempt_duration] = [self.limit.window, self.limit.attempt_duration]
             .map(|duration| Duration::try_from_secs_f64(duration.as_secs_f64() * scale).ok());
         let attempt_end =
             self.updated_at.checked_add(attempt_duration?.saturating_sub(self.counted_duration))?;
-        let start = self.first_sent_at?.max(machines.get(&self.endpoint)?.lookup_end.unwrap_or_default());
+        let start = self.first_sent_at?.max(machine.lookup_end.unwrap_or_default());
         let time = attempt_end.max(start.checked_add(window?)?);
         (self.missing_datagram_count == 0 && time <= self.attempt_end && !self.has_expired).then_some(time)
     }
@@ -111,6 +118,8 @@ struct MachineRecord {
     overtime: Duration,
     /// The end of the first lookup of its name, before which nothing is really sent.
     lookup_end: Option<Duration>,
+    /// Whether that lookup has had no definite result.
+    is_lookup_pending: bool,
 }
 
 /// Received data that waits in the driver's sockets.
@@ -131,6 +140,7 @@ pub struct Timeouts {
     /// The lowest that any peer has shown, so that slow peers cannot lengthen their own timeouts.
     round_trip: Option<Duration>,
     backlog: Option<Backlog>,
+    awaits_lookups: bool,
 }
 
 impl Timeouts {
@@ -209,8 +219,21 @@ impl Timeouts {
     /// Records that a lookup for `endpoint` has begun or ended. No window starts during the first.
     pub fn record_lookup(&mut self, endpoint: Endpoint, is_pending: bool) {
         let time = self.clock.now() + if is_pending { LOOKUP_LIMIT } else { Duration::ZERO };
-        let end = self.machines.entry(endpoint).or_default().lookup_end.get_or_insert(time);
-        *end = time.min(*end);
+        let machine = self.machines.entry(endpoint).or_default();
+        let is_awaited = self.awaits_lookups && machine.is_lookup_pending;
+        machine.is_lookup_pending = is_pending && (machine.is_lookup_pending || machine.lookup_end.is_none());
+        machine.lookup_end =
+            Some(machine.lookup_end.filter(|_| !is_awaited).map_or(time, |end| end.min(time)));
+    }
+
+    /// Discards the time that has counted against the open requests, the expired ones included. With `awaits_lookups`,
+    /// no request expires from now on during the first lookup of its machine's name.
+    pub(crate) fn restart_timers(&mut self, awaits_lookups: bool) {
+        self.awaits_lookups = awaits_lookups;
+        for timer in self.timers.values_mut() {
+            timer.update_count(self.clock.now());
+            (timer.counted_duration, timer.has_expired) = (Duration::ZERO, false);
+        }
     }
 
     /// Records that `id` has been sent by datagram.
@@ -343,7 +366,10 @@ impl Timeouts {
     /// Returns the earliest time at which a request expires if nothing else happens.
     pub fn find_next_expiry(&self) -> Option<Duration> {
         let scale = self.compute_scale();
-        self.timers.values().filter_map(|timer| timer.find_expiry_time(scale, &self.machines)).min()
+        self.timers
+            .values()
+            .filter_map(|timer| timer.find_expiry_time(scale, &self.machines, self.awaits_lookups))
+            .min()
     }
 
     /// Returns the requests that have timed out since the last call.
@@ -351,7 +377,10 @@ impl Timeouts {
         let (scale, now) = (self.compute_scale(), self.get_read_time());
         let mut expired_ids = Vec::new();
         for (id, timer) in &mut self.timers {
-            if timer.find_expiry_time(scale, &self.machines).is_some_and(|time| time <= now) {
+            if timer
+                .find_expiry_time(scale, &self.machines, self.awaits_lookups)
+                .is_some_and(|time| time <= now)
+            {
                 timer.has_expired = true;
                 expired_ids.push(*id);
             }

@@ -16,7 +16,7 @@ use superblock_wire::{
 };
 
 use crate::{
-    Candidate, ClaimKind, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, Policy, RequestId, Round,
+    Candidate, ClaimKind, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, Peer, PeerIndex, Policy, RequestId, Round,
     StandingClaim, StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
     evidence::Origin,
     replies::create_unrequested_error,
@@ -65,6 +65,8 @@ pub struct Verifier {
     requests: BTreeMap<RequestId, RequestState>,
     /// The requests that have just timed out, each with the link time at which that takes effect.
     expired_requests: Vec<(Duration, RequestId)>,
+    /// Whether the timers have been restarted for the first answer.
+    has_answer: bool,
     /// Draws the nonces and the samples.
     generator: StdRng,
 }
@@ -84,6 +86,7 @@ impl Verifier {
             timeouts: Timeouts::default(),
             requests: BTreeMap::new(),
             expired_requests: Vec::new(),
+            has_answer: false,
             generator: StdRng::from_seed(seed),
         }
     }
@@ -121,8 +124,19 @@ impl Verifier {
         self.evidence.inherit_claim(claim);
     }
 
+    /// Records that the current list lacks `peer`. Its claims stand, but it counts for no quorum and vouches for no tip.
+    pub fn mark_delisted(&mut self, peer: PeerIndex) {
+        self.evidence.peers[peer.0].is_delisted = true;
+    }
+
+    /// Records that the machines of `peer` are unknown until [`Self::add_replicas`].
+    pub fn mark_unresolved(&mut self, peer: PeerIndex) {
+        self.evidence.peers[peer.0].is_unresolved = true;
+    }
+
     /// Records that `peer` has `replica_count` machines, if that is more than was known.
     pub fn add_replicas(&mut self, peer: PeerIndex, replica_count: usize) {
+        self.evidence.peers[peer.0].is_unresolved = false;
         let windows = &mut self.evidence.peers[peer.0].windows;
         windows.resize(replica_count.max(windows.len()), Window::Open);
         // A claim has not stalled while any machine has had no round.
@@ -270,6 +284,23 @@ impl Verifier {
             self.evidence.refute_peer(PeerIndex(self.requests[&id].endpoint.peer), wrong_reply);
             self.timeouts.cancel_request(id);
         }
+        self.record_first_answer();
+    }
+
+    /// Until a peer has answered, the client may have had no network. So the timeouts before that can cause a refusal,
+    /// but count for no adoption.
+    fn record_first_answer(&mut self) {
+        if !self.has_answer && self.evidence.peers.iter().any(Peer::has_answered) {
+            self.has_answer = true;
+            self.timeouts.restart_timers(!self.evidence.policy.allows_overruling());
+            self.expired_requests.clear();
+            self.evidence.discard_timeouts();
+        }
+    }
+
+    /// Returns whether any authenticated reply has arrived.
+    pub fn has_answer(&self) -> bool {
+        self.has_answer
     }
 
     fn add_response(&mut self, id: RequestId, message: &[u8]) -> Result<(), WrongReply> {
@@ -355,9 +386,11 @@ impl Verifier {
             (self.evidence.peers[peer.0].candidate, self.evidence.consensus.genesis().hash);
         let verified =
             signing_key.and_then(|signing_key| signed.verify(&genesis, &key, &signing_key, &nonce));
-        verified.is_some_and(|(claim, details)| {
+        let is_valid = verified.is_some_and(|(claim, details)| {
             self.evidence.add_claim(peer, origin, id, &claim, &details, signed.known_tips()).is_ok()
-        })
+        });
+        self.record_first_answer();
+        is_valid
     }
 
     /// Adds the unauthenticated `body`, and returns true, if it answers `request`, a question of the round `id`.

@@ -65,8 +65,9 @@ impl Client {
 
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);
         let mut search_results = SearchResults::default();
-        let mut queries =
-            Queries::new(self, &mut session, &outcome.peers, deadline).with_memory(&state.peer_memory);
+        let mut queries = Queries::new(self, &mut session, &outcome.peers, deadline)
+            .with_memory(&state.peer_memory)
+            .with_evidence(evidence);
         let verified = outcome.result.as_ref().ok();
         let checked_sends = self.select_checked_sends(verified, state.chain.as_ref());
         let tracked_sends = if call.hides_sends { CheckedSends::new() } else { checked_sends.clone() };

@@ -2,15 +2,27 @@
 
 use std::time::Duration;
 
+use superblock_chain::Consensus;
 use superblock_verifier::StandingClaim;
-use superblock_wire::{PeerAddress, PeerList, PublicKey};
+use superblock_wire::{Claim, PeerAddress, PeerList, PublicKey};
 
 use super::{poll::Announcement, progress::ProgressMachine};
 use crate::{
     environment::create_generator,
     peers::draw_peers,
-    sync::{Action, ConnectionId, Input, StateMachine, SyncOutcome},
+    sync::{Action, ConnectionId, Input, MAXIMUM_ASKED_PEERS, StateMachine, SyncMachine, SyncOutcome},
 };
+
+/// The polls in which a sync reads two full passes over its sockets, with the runtime's budget of 128 events per poll.
+const DRAIN_POLL_COUNT: usize = 68;
+
+/// Completes after `interruption`, once a sync that the same task polls has read the claims that wait in its sockets.
+pub(super) async fn wait_for_queued_claims(interruption: impl Future<Output = ()>) {
+    interruption.await;
+    for _ in 0..DRAIN_POLL_COUNT {
+        tokio::task::yield_now().await;
+    }
+}
 
 /// The draw and the unrefuted claims of a call's latest sync.
 #[derive(Default)]
@@ -21,7 +33,7 @@ pub(super) struct CallEvidence {
     drawn_keys: Vec<PublicKey>,
     /// The polled peer or the claimants from an earlier list, with which `drawn_keys` begins.
     additional_peer_count: usize,
-    pub(super) claims: Vec<StandingClaim>,
+    claims: Vec<StandingClaim>,
 }
 
 impl CallEvidence {
@@ -53,6 +65,39 @@ impl CallEvidence {
         });
         self.addresses.clone_from(&drawn);
         (drawn, self.additional_peer_count)
+    }
+
+    /// Passes the claims and the drawn peers on to `machine`, a sync of the last draw from `list`.
+    pub(super) fn prepare_sync(&self, machine: &mut SyncMachine, list: &PeerList) {
+        for (peer, key) in self.drawn_keys.iter().enumerate() {
+            if !list.peers.iter().any(|listed| listed.key == *key) {
+                machine.mark_delisted(peer);
+            }
+        }
+        machine.inherit_evidence(&self.claims, self.drawn_keys.len());
+    }
+
+    /// Adds the `claim` with which the peer at `address` has answered a query, unless that peer has claimed as much work.
+    pub(super) fn add_claim(&mut self, consensus: &Consensus, address: &PeerAddress, claim: &Claim) {
+        let is_known = self
+            .claims
+            .iter()
+            .any(|known| known.key() == address.key && known.work() >= claim.tip.header.work);
+        let Some(claim) = StandingClaim::new(consensus, address.key, claim, None).filter(|_| !is_known)
+        else {
+            return;
+        };
+        if !self.drawn_keys.contains(&address.key) {
+            if self.drawn_keys.len() == MAXIMUM_ASKED_PEERS {
+                return;
+            }
+            self.drawn_keys.insert(0, address.key);
+            self.additional_peer_count += 1;
+        }
+        if !self.addresses.contains(address) {
+            self.addresses.push(address.clone());
+        }
+        self.claims.push(claim);
     }
 }
 

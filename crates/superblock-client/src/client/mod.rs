@@ -17,7 +17,7 @@ mod stored_sends;
 mod sync_run;
 mod watchlist;
 
-use std::{fs, io, path::Path, pin::pin, sync::Arc, time::Duration};
+use std::{fs, io, path::Path, sync::Arc, time::Duration};
 
 pub use follow::Follower;
 pub use send::compute_transaction_id;
@@ -247,7 +247,7 @@ impl Client {
         let (mut restart_count, mut list_restart_count, mut byte_count) = (0, 0, 0);
         let mut evidence = call_evidence::CallEvidence::new(call.announcement);
         loop {
-            let network_change = pin!(self.network_change.notified());
+            let network_change = call_evidence::wait_for_queued_claims(self.network_change.notified());
             let attempt::Attempt { mut report, search_results, proof, has_new_list } = tokio::select! {
                 biased;
                 () = network_change => continue,

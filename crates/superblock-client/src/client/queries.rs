@@ -4,15 +4,17 @@ use std::{collections::BTreeSet, time::Duration};
 
 use superblock_chain::Hash;
 use superblock_proof::Proof;
-use superblock_wire::{Claim, Request, Response};
+use superblock_wire::{Claim, Request, Response, decode, message::MAXIMUM_CLAIM_BYTES};
 
-use super::Client;
+use super::{Client, call_evidence::CallEvidence};
 use crate::{
     Reorg,
     io::Session,
     peers::PeerMemory,
     query::{Exchanges, Query, QueryHandler, QueryLimits, QueryMachine, SimpleHandler, Step, Suspended},
-    sync::{Endpoint, PeerOutcome, PeerReport, StoredChain, StoredTipRelation, Transport, VerifiedChain},
+    sync::{
+        Endpoint, Input, PeerOutcome, PeerReport, StoredChain, StoredTipRelation, Transport, VerifiedChain,
+    },
 };
 
 /// Allows a reconnect on a slow link.
@@ -37,6 +39,8 @@ pub(super) struct Queries<'a> {
     pub(super) unreliable_peers: BTreeSet<usize>,
     /// The peers that delayed a request about payments in this call.
     pub(super) slow_peers: BTreeSet<usize>,
+    /// Receives the claims with which the peers answer, for a restart of the call.
+    evidence: Option<&'a mut CallEvidence>,
 }
 
 impl<'a> Queries<'a> {
@@ -55,7 +59,12 @@ impl<'a> Queries<'a> {
             round_trip_count: 0,
             unreliable_peers: BTreeSet::new(),
             slow_peers: BTreeSet::new(),
+            evidence: None,
         }
+    }
+
+    pub(super) fn with_evidence(self, evidence: &'a mut CallEvidence) -> Self {
+        Self { evidence: Some(evidence), ..self }
     }
 
     pub(super) fn with_memory(self, state_cache: &PeerMemory) -> Self {
@@ -126,8 +135,20 @@ impl<'a> Queries<'a> {
         let start = options.environment.clock.get_elapsed_time();
         let limits = QueryLimits { timeout, deadline: self.deadline.saturating_sub(start), response_bytes };
         let exchanges = Exchanges::new(self.session.list_candidates(), limits);
+        let (addresses, consensus) = (self.session.list_addresses(), &self.client.network.consensus);
+        let on_input = |input: &Input<'_>| {
+            if let (Input::Message(connection, message), Some(evidence)) = (input, &mut self.evidence)
+                && message.len() <= 2 * MAXIMUM_CLAIM_BYTES
+                && let Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. }) = decode(message)
+                && !self.peers.iter().any(|report| {
+                    report.peer == connection.endpoint.peer && report.outcome == PeerOutcome::WrongReply
+                })
+            {
+                evidence.add_claim(consensus, &addresses[connection.endpoint.peer], &claim);
+            }
+        };
         self.round_trip_count +=
-            self.session.run_machine(QueryMachine::new(exchanges, handler), |_| {}).await?;
+            self.session.run_machine(QueryMachine::new(exchanges, handler), on_input).await?;
         self.duration += options.environment.clock.get_elapsed_time().saturating_sub(start);
         Ok(())
     }

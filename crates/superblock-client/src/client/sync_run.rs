@@ -92,7 +92,7 @@ impl Client {
         let (list_delay, (answers, answer_receiver)) =
             (options.claim_timeout.min(options.deadline / 2), watch::channel(Vec::new()));
         let mut machine = session.create_sync(options, candidates.clone(), state.chain.clone());
-        machine.inherit_claims(&evidence.claims);
+        evidence.prepare_sync(&mut machine, peer_list);
         let mut has_reply = false;
         let on_input = |input: &Input<'_>| {
             has_reply = has_reply

@@ -51,6 +51,11 @@ impl PeerConnection {
         Self { phase: Phase::Dialing(stream), genesis_hash, key, counter, queued_requests: Vec::new() }
     }
 
+    /// Returns whether its connect has not completed.
+    pub(super) fn is_dialing(&self) -> bool {
+        matches!(self.phase, Phase::Dialing(_))
+    }
+
     /// Queues `request` for the next poll. The first request is the handshake's payload, which has no
     /// forward secrecy. All others are sent after the handshake.
     pub(super) fn queue_request(&mut self, request: Vec<u8>) {

@@ -13,6 +13,8 @@ use tokio::{io::ReadBuf, net::UdpSocket};
 
 /// No datagram is truncated, because the timeouts must know for how long it has occupied the link.
 const RECEIVE_BUFFER_SIZE: usize = 65_536;
+/// An estimate of what a queued datagram occupies of a receive buffer besides its own bytes.
+const QUEUED_DATAGRAM_OVERHEAD: usize = 1024;
 
 /// One UDP socket per address family, each opened by its first datagram. Hosts must be IP addresses.
 #[derive(Debug, Default)]
@@ -20,6 +22,8 @@ pub struct UdpSockets {
     sockets: [Option<UdpSocket>; 2],
     /// Alternates, so that a flood of one socket does not starve the other.
     first_index: usize,
+    /// By socket, the part of its receive buffer that has been read since the last [`DatagramSocket::take_overflow`].
+    backlog_byte_counts: [usize; 2],
 }
 
 impl DatagramSocket for UdpSockets {
@@ -50,7 +54,10 @@ impl DatagramSocket for UdpSockets {
             let slot = &mut self.sockets[index];
             let mut buffer = ReadBuf::uninit(&mut bytes);
             match slot.as_ref().map(|socket| socket.poll_recv_from(context, &mut buffer)) {
-                Some(Poll::Ready(Ok(source))) => return Poll::Ready((source, buffer.filled().to_vec())),
+                Some(Poll::Ready(Ok(source))) => {
+                    self.backlog_byte_counts[index] += buffer.filled().len() + QUEUED_DATAGRAM_OVERHEAD;
+                    return Poll::Ready((source, buffer.filled().to_vec()));
+                }
                 // Windows reports an earlier datagram's closed port in this way.
                 Some(Poll::Ready(Err(error))) if error.kind() == io::ErrorKind::ConnectionReset => {
                     context.waker().wake_by_ref();
@@ -62,6 +69,18 @@ impl DatagramSocket for UdpSockets {
         }
         Poll::Pending
     }
+
+    /// No portable call reports drops, so reading three quarters of a receive buffer without a pause counts as one.
+    fn take_overflow(&mut self) -> bool {
+        let byte_counts = std::mem::take(&mut self.backlog_byte_counts);
+        self.sockets.iter().zip(byte_counts).any(|(slot, byte_count)| {
+            let size = slot
+                .as_ref()
+                .filter(|_| byte_count > 0)
+                .and_then(|socket| SockRef::from(socket).recv_buffer_size().ok());
+            size.is_some_and(|size| 4 * byte_count >= 3 * size)
+        })
+    }
 }
 
 /// Carries the datagrams of one sync. A request can have several replies, or none.
@@ -71,6 +90,11 @@ pub trait DatagramSocket: Send {
     /// Returns the next received datagram with its source. The client ignores the source, and
     /// authenticates the contents.
     fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)>;
+    /// Returns whether a full receive buffer may have dropped datagrams since the last call. The client calls it whenever
+    /// it has read all that was queued.
+    fn take_overflow(&mut self) -> bool {
+        false
+    }
 }
 
 #[cfg(test)]

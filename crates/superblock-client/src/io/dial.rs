@@ -85,8 +85,14 @@ async fn connect_through_proxy(
         Host::Ip(ip_address) => TargetAddr::Ip((*ip_address, peer.port).into()),
         Host::Name(name) => TargetAddr::Domain(name.into(), peer.port),
     };
-    let (stream, user_name) = (connect_first(&[proxy], configure_socket).await?, peer.key.to_string());
-    let password = format!("{password:032x}");
+    // `HostUnreachable` is reserved for the proxy's reply about the peer.
+    let stream = connect_first(&[proxy], configure_socket).await.map_err(|cause| match cause.kind() {
+        io::ErrorKind::HostUnreachable | io::ErrorKind::TimedOut => {
+            io::Error::new(io::ErrorKind::NetworkUnreachable, cause)
+        }
+        _ => cause,
+    })?;
+    let (user_name, password) = (peer.key.to_string(), format!("{password:032x}"));
     match Socks5Stream::connect_with_password_and_socket(stream, target, &user_name, &password).await {
         Ok(tunnel) => Ok(tunnel.into_inner()),
         Err(cause @ (ConnectionRefused | HostUnreachable | NetworkUnreachable)) => {

@@ -8,10 +8,7 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
-use superblock_wire::{
-    Host, PeerAddress,
-    dial::{has_route, resolve_host},
-};
+use superblock_wire::{Host, PeerAddress, dial::resolve_host};
 
 use crate::{
     Resolver,
@@ -35,7 +32,7 @@ pub(super) struct LookupResult {
     pub(super) endpoint: Endpoint,
     /// Whether [`Directory::take_pending_lookups`] has returned it.
     pub(super) is_reported: bool,
-    pub(super) added_replica_count: io::Result<usize>,
+    pub(super) result: io::Result<()>,
     /// The deferred actions, in order.
     pub(super) actions: Vec<Action>,
 }
@@ -76,6 +73,10 @@ impl Directory {
         self.peers.iter().map(create_candidate).collect()
     }
 
+    pub(super) fn count_peers(&self) -> usize {
+        self.peers.len()
+    }
+
     pub(super) fn count_replicas(&self, peer: usize) -> usize {
         self.peers[peer].len()
     }
@@ -89,12 +90,17 @@ impl Directory {
         replica.resolved.as_ref().unwrap_or(&replica.listed)
     }
 
-    /// Returns whether addresses have been resolved, and the device has a route to none of them.
-    pub(super) fn is_offline(&self) -> bool {
-        let replicas = self.peers.iter().flatten();
-        let mut addresses =
-            replicas.filter_map(|replica| replica.resolved.as_ref()?.to_socket_address()).peekable();
-        addresses.peek().is_some() && !addresses.any(|address| has_route(address.ip(), address.port()))
+    /// Returns `None` before the lookup, and if a proxy or a dialer resolves the hosts.
+    pub(super) fn find_resolved_address(&self, endpoint: Endpoint) -> Option<SocketAddr> {
+        self.peers[endpoint.peer][endpoint.replica].resolved.as_ref()?.to_socket_address()
+    }
+
+    /// Returns the peers with a name that this directory has still to resolve.
+    pub(super) fn list_unresolved_peers(&self) -> impl Iterator<Item = usize> {
+        let is_unresolved =
+            |replica: &Replica| replica.resolved.is_none() && matches!(replica.listed.host, Host::Name(_));
+        (0..self.peers.len())
+            .filter(move |peer| self.resolver.is_some() && self.peers[*peer].iter().any(is_unresolved))
     }
 
     /// Keeps `action` if its endpoint is not resolved yet, and otherwise returns it.
@@ -134,22 +140,20 @@ impl Directory {
         for index in 0..self.lookups.len() {
             if let Poll::Ready(result) = self.lookups[index].addresses.poll_unpin(context) {
                 let Lookup { endpoint, actions, is_reported, .. } = self.lookups.remove(index);
-                let added_replica_count = result.map(|addresses| self.record_addresses(endpoint, &addresses));
-                return Poll::Ready(LookupResult { endpoint, is_reported, added_replica_count, actions });
+                let result = result.map(|addresses| self.record_addresses(endpoint, &addresses));
+                return Poll::Ready(LookupResult { endpoint, is_reported, result, actions });
             }
         }
         Poll::Pending
     }
 
-    /// The first address is that of `endpoint`, and each other one is a new replica. Returns their count.
-    fn record_addresses(&mut self, endpoint: Endpoint, addresses: &[SocketAddr]) -> usize {
+    /// The first address is that of `endpoint`, and each other one is a new replica.
+    fn record_addresses(&mut self, endpoint: Endpoint, addresses: &[SocketAddr]) {
         let replicas = &mut self.peers[endpoint.peer];
         let listed = replicas[endpoint.replica].listed.clone();
         let mut resolved =
             addresses.iter().map(|address| PeerAddress { host: Host::Ip(address.ip()), ..listed.clone() });
         replicas[endpoint.replica].resolved = resolved.next();
-        let added_count = resolved.len();
         replicas.extend(resolved.map(|address| Replica { listed: listed.clone(), resolved: Some(address) }));
-        added_count
     }
 }

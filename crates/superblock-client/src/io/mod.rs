@@ -10,8 +10,15 @@ mod dial;
 mod directory;
 mod portal_probe;
 mod read_pass;
+mod routes;
+#[cfg(test)]
+mod tests;
 
-use std::{collections::VecDeque, io, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    time::Duration,
+};
 
 pub use datagram::{DatagramSocket, UdpSockets};
 pub use diagnosis::NetworkFailure;
@@ -19,8 +26,8 @@ pub(crate) use diagnosis::NetworkMonitor;
 pub use dial::dial_tcp;
 use superblock_chain::Consensus;
 use superblock_wire::{
-    PeerAddress,
-    dial::is_resource_exhaustion,
+    Host, PeerAddress,
+    dial::{is_resource_exhaustion, is_temporary_lookup_failure},
     transport::{ByteCounter, TransportError},
 };
 use tokio::sync::watch;
@@ -30,6 +37,7 @@ use self::{
     diagnosis::{Contact, ContactLog},
     directory::{Directory, LookupResult},
     read_pass::ReadPass,
+    routes::{DEFAULT_ROUTE_ADDRESSES, RouteMonitor},
 };
 use crate::{
     Environment,
@@ -54,7 +62,10 @@ pub struct Session {
     directory: Directory,
     /// Created by the first datagram.
     datagram_socket: Option<Box<dyn DatagramSocket>>,
+    /// The machines to which datagrams have been sent.
+    datagram_endpoints: BTreeSet<Endpoint>,
     connections: Vec<(ConnectionId, PeerConnection)>,
+    routes: RouteMonitor,
     events: VecDeque<Event>,
     read_pass: ReadPass,
     has_received_datagram: bool,
@@ -76,7 +87,9 @@ impl Session {
             directory: Directory::new(peers, environment.is_direct().then(|| environment.resolver.clone())),
             environment,
             datagram_socket: None,
+            datagram_endpoints: BTreeSet::new(),
             connections: Vec::new(),
+            routes: RouteMonitor::default(),
             events: VecDeque::new(),
             read_pass: ReadPass::default(),
             has_received_datagram: false,
@@ -96,6 +109,12 @@ impl Session {
     /// Returns the address under which `endpoint` was listed.
     pub fn get_address(&self, endpoint: Endpoint) -> &PeerAddress {
         self.directory.get_listed_address(endpoint)
+    }
+
+    /// Returns the first listed address of each candidate.
+    pub(crate) fn list_addresses(&self) -> Vec<PeerAddress> {
+        let peers = 0..self.directory.count_peers();
+        peers.map(|peer| self.get_address(Endpoint { peer, replica: 0 }).clone()).collect()
     }
 
     pub(crate) fn add_address(&mut self, address: &PeerAddress) -> Endpoint {
@@ -131,7 +150,12 @@ impl Session {
     ) -> SyncMachine {
         options.transport = self.environment.select_transport(options.transport);
         let unix_time = self.environment.clock.get_unix_time();
-        SyncMachine::new(self.consensus.clone(), options, candidates, stored, unix_time, draw_seed())
+        let candidate_count = candidates.len();
+        let mut machine =
+            SyncMachine::new(self.consensus.clone(), options, candidates, stored, unix_time, draw_seed());
+        let peers = self.directory.list_unresolved_peers().filter(|peer| *peer < candidate_count);
+        peers.for_each(|peer| machine.mark_unresolved(peer));
+        machine
     }
 
     /// Runs one sync of all candidates.
@@ -192,6 +216,9 @@ impl Session {
             Some(Action::SendDatagram { endpoint, datagram }) => {
                 self.datagram_socket =
                     self.datagram_socket.take().or_else(|| self.environment.open_datagram_socket());
+                if self.datagram_endpoints.insert(endpoint) {
+                    self.record_routes(endpoint);
+                }
                 let target = self.directory.get_target(endpoint);
                 match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
                     Some(Ok(())) => self.datagram_byte_count += datagram.len() as u64,
@@ -202,6 +229,7 @@ impl Session {
             Some(Action::Connect { connection }) => {
                 self.contact_log
                     .send_modify(|log| log.record_contact(connection.endpoint.peer, Contact::Pending));
+                self.record_routes(connection.endpoint);
                 let target = self.directory.get_target(connection.endpoint);
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
                 let stream = dial::open_stream(&self.environment, target, proxy_password);
@@ -218,49 +246,79 @@ impl Session {
         }
     }
 
-    /// After an answer, a lost network or proxy must not silence the remaining peers. Before one, it silences all alike.
-    fn classify_failure(&self, error: &TransportError) -> ConnectionFailure {
+    /// Records the routes whose loss would make `endpoint` unreachable.
+    fn record_routes(&mut self, endpoint: Endpoint) {
+        let target = self.directory.get_target(endpoint).to_socket_address();
+        let default_routes = DEFAULT_ROUTE_ADDRESSES.into_iter().filter(|_| self.has_proxy());
+        for address in Vec::from_iter(default_routes.chain(self.environment.socks5_proxy).chain(target)) {
+            self.routes.record_address(address);
+        }
+    }
+
+    fn is_interrupted(&self, endpoint: Endpoint) -> bool {
+        self.routes.is_interrupted(self.directory.find_resolved_address(endpoint))
+    }
+
+    fn fail_interrupted_connections(&mut self) {
+        if self.connections.is_empty() || !self.routes.start_check(self.environment.clock.get_elapsed_time())
+        {
+            return;
+        }
+        let connections = self.connections.iter().map(|(id, _)| *id);
+        for connection in Vec::from_iter(connections.filter(|id| self.is_interrupted(id.endpoint))) {
+            let error = io::Error::from(io::ErrorKind::NetworkUnreachable).into();
+            self.fail_connection(connection, &error, "the device has lost its route".to_owned());
+        }
+    }
+
+    /// A lost route or proxy must not silence a peer. If the sync has had neither, it may refuse early: its verifier
+    /// discards the timeouts before the first answer.
+    fn classify_failure(&self, endpoint: Endpoint, error: &TransportError) -> ConnectionFailure {
         let failure = classify_error(error);
         let TransportError::Io(error) = error else { return failure };
-        let is_disconnected = || match self.has_proxy() {
-            true => error.kind() == io::ErrorKind::ConnectionRefused,
-            false => self.directory.is_offline(),
-        };
         let has_answer = self.has_received_datagram || self.contact_log.borrow().has_answer;
-        if has_answer && is_disconnected() { ConnectionFailure::Local } else { failure }
+        let is_proxy_lost = has_answer
+            && self.has_proxy()
+            && is_unreachable(error)
+            && error.kind() != io::ErrorKind::HostUnreachable;
+        if is_proxy_lost || self.is_interrupted(endpoint) { ConnectionFailure::Local } else { failure }
     }
 
     fn fail_connection(&mut self, connection: ConnectionId, error: &TransportError, cause: String) {
-        let failure = self.classify_failure(error);
+        let failure = self.classify_failure(connection.endpoint, error);
         self.connections.retain(|(id, _)| *id != connection);
         self.events.push_back(Event::Other(Input::Disconnect { connection, failure, cause }));
     }
 
     fn fail_datagram(&mut self, endpoint: Endpoint, error: &io::Error) {
-        self.events.push_back(Event::Other(match is_resource_exhaustion(error) {
-            true => Input::UnsentDatagram(endpoint),
-            false => Input::DatagramError(endpoint),
-        }));
+        self.events.push_back(Event::Other(
+            match is_resource_exhaustion(error) || self.is_interrupted(endpoint) {
+                true => Input::UnsentDatagram(endpoint),
+                false => Input::DatagramError(endpoint),
+            },
+        ));
     }
 
-    fn finish_lookup(&mut self, result: LookupResult) {
-        let LookupResult { endpoint, is_reported, added_replica_count, actions } = result;
+    fn finish_lookup(&mut self, lookup: LookupResult) {
+        let LookupResult { endpoint, is_reported, result, actions } = lookup;
+        // After a temporary failure the name is still being resolved, and the next action repeats the lookup.
+        let is_pending = result.as_ref().is_err_and(is_temporary_lookup_failure);
+        let is_name = matches!(self.directory.get_listed_address(endpoint).host, Host::Name(_));
         self.events
-            .extend(is_reported.then_some(Event::Other(Input::Lookup { endpoint, is_pending: false })));
+            .extend((is_reported || is_name).then_some(Event::Other(Input::Lookup { endpoint, is_pending })));
         let (peer, count) = (endpoint.peer, self.directory.count_replicas(endpoint.peer));
-        let has_more_replicas = added_replica_count.as_ref().is_ok_and(|count| *count > 0);
-        self.events.extend(has_more_replicas.then_some(Event::Other(Input::ReplicaCount { peer, count })));
+        let is_resolved = is_name && result.is_ok();
+        self.events.extend(is_resolved.then_some(Event::Other(Input::ReplicaCount { peer, count })));
         for action in actions {
-            match (&added_replica_count, action) {
-                (Ok(_), action) => self.perform_action(action),
-                (Err(error), Action::SendDatagram { endpoint, .. }) => self.fail_datagram(endpoint, error),
+            match (&result, action) {
+                (Ok(()), action) => self.perform_action(action),
+                (Err(error), Action::SendDatagram { endpoint, .. }) if !is_pending => {
+                    self.fail_datagram(endpoint, error)
+                }
                 (Err(error), Action::Connect { connection }) => {
                     self.contact_log.send_modify(|log| log.record_contact(peer, Contact::Unreachable));
-                    self.fail_connection(
-                        connection,
-                        &io::Error::from(error.kind()).into(),
-                        error.to_string(),
-                    );
+                    let kind = if is_pending { io::ErrorKind::NotFound } else { error.kind() };
+                    self.fail_connection(connection, &io::Error::from(kind).into(), error.to_string());
                 }
                 (Err(_), _) => {}
             }

@@ -59,6 +59,7 @@ impl Session {
         context: &mut Context<'_>,
         get_read_limit: impl Fn(ConnectionId) -> usize,
     ) -> Option<Input<'static>> {
+        self.fail_interrupted_connections();
         self.read_pass.remaining_datagram_count = DATAGRAM_LIMIT;
         self.read_pass.connections = self.connections.iter().map(|(id, _)| *id).collect();
         let event = self.continue_pass(context, get_read_limit);
@@ -99,13 +100,29 @@ impl Session {
 
     fn read_datagram(&mut self, context: &mut Context<'_>) {
         let poll = self.datagram_socket.as_mut().map(|socket| socket.poll_datagram(context));
-        let Some(Poll::Ready((_, datagram))) = poll else {
-            return self.read_pass.remaining_datagram_count = 0;
-        };
-        self.read_pass.remaining_datagram_count -= 1;
-        self.datagram_byte_count += datagram.len() as u64;
-        self.has_received_datagram = true;
-        self.events.push_back(Event::Datagram(datagram));
+        if let Some(Poll::Ready((_, datagram))) = poll {
+            self.read_pass.remaining_datagram_count -= 1;
+            self.datagram_byte_count += datagram.len() as u64;
+            self.has_received_datagram = true;
+            self.events.push_back(Event::Datagram(datagram));
+        } else {
+            self.read_pass.remaining_datagram_count = 0;
+        }
+        if self.read_pass.remaining_datagram_count == 0
+            && self.datagram_socket.as_mut().is_some_and(|socket| socket.take_overflow())
+        {
+            self.report_overflow();
+        }
+    }
+
+    /// The reply of any machine may have been dropped. One that has a connection can answer there, so its flood gains it no time.
+    fn report_overflow(&mut self) {
+        let mut endpoints = self.datagram_endpoints.clone();
+        for (id, _) in self.connections.iter().filter(|(_, connection)| !connection.is_dialing()) {
+            endpoints.remove(&id.endpoint);
+        }
+        self.events
+            .extend(endpoints.into_iter().map(|endpoint| Event::Other(Input::UnsentDatagram(endpoint))));
     }
 
     fn report_bytes(&mut self, connection: Option<ConnectionId>) {

@@ -219,9 +219,13 @@ impl Exchanges {
         let is_in_round = |connection| self.table.find_request(connection).is_some();
         let (connected, failed) = match *input {
             Input::Connected(connection) if is_in_round(connection) => (Some(connection.endpoint.peer), None),
-            Input::Disconnect { connection, failure, .. } if is_in_round(connection) => {
-                (None, Some((connection.endpoint, failure == ConnectionFailure::Unreachable)))
-            }
+            Input::Disconnect { connection, failure, .. } if is_in_round(connection) => (
+                None,
+                Some((
+                    connection.endpoint,
+                    matches!(failure, ConnectionFailure::Unreachable | ConnectionFailure::Local),
+                )),
+            ),
             _ => (None, None),
         };
         self.table.handle_input(&mut self.protocol, now, input);

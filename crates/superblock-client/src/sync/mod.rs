@@ -11,6 +11,7 @@
 //! | `state`, `machines` | the open requests, and how each machine has answered |
 
 mod claims;
+mod first_answer;
 mod machines;
 mod options;
 mod plan;
@@ -33,7 +34,7 @@ pub use superblock_verifier::{
     RememberedAudit, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain, compute_mean_difficulty,
     find_stable_tip,
 };
-use superblock_verifier::{Evidence, StandingClaim, Verifier};
+use superblock_verifier::{Evidence, PeerIndex, StandingClaim, Verifier};
 
 use self::{
     plan::{Plan, build_plan},
@@ -45,6 +46,9 @@ pub use crate::{
     requests::{Action, ConnectionId, Input, StateMachine},
 };
 
+/// The timeouts that end a suspended sync. A whole pass over the driver's sockets lies between two of them.
+const DRAIN_TIMEOUT_COUNT: u8 = 2;
+
 /// One sync.
 #[derive(Debug)]
 pub struct SyncMachine {
@@ -55,6 +59,8 @@ pub struct SyncMachine {
     wake_time: Duration,
     #[cfg(feature = "random-policy")]
     random_policy: Option<random_policy::RandomPolicy>,
+    /// The timeouts since a suspension was noticed. Until the last, the queued claims are read for the next sync.
+    drain_timeout_count: Option<u8>,
     is_finished: bool,
     outcome: Option<SyncOutcome>,
 }
@@ -93,17 +99,32 @@ impl SyncMachine {
             wake_time: Duration::ZERO,
             #[cfg(feature = "random-policy")]
             random_policy: None,
+            drain_timeout_count: None,
             is_finished: false,
             outcome: None,
         }
     }
 
-    /// Adds the `claims` of an earlier sync of the same call, before the first input.
-    pub(crate) fn inherit_claims(&mut self, claims: &[StandingClaim]) {
-        claims.iter().for_each(|claim| self.state.verifier.inherit_claim(claim));
-        if !claims.is_empty() && !self.is_finished {
+    /// Adds the `claims` of an earlier sync of the same call, and draws its first `drawn_count` peers again. This must
+    /// precede the first input.
+    pub(crate) fn inherit_evidence(&mut self, claims: &[StandingClaim], drawn_count: usize) {
+        let verifier = &mut self.state.verifier;
+        claims.iter().for_each(|claim| verifier.inherit_claim(claim));
+        while verifier.evidence().list_drawn_peers().count() < drawn_count && verifier.draw_peer().is_some() {
+        }
+        if drawn_count > 0 && !self.is_finished {
             self.advance(true);
         }
+    }
+
+    /// Records that the current list lacks the candidate at `peer`.
+    pub(crate) fn mark_delisted(&mut self, peer: usize) {
+        self.state.verifier.mark_delisted(PeerIndex(peer));
+    }
+
+    /// Records that the machines of the candidate at `peer` are unknown until an [`Input::ReplicaCount`].
+    pub(crate) fn mark_unresolved(&mut self, peer: usize) {
+        self.state.verifier.mark_unresolved(PeerIndex(peer));
     }
 
     pub(crate) fn evidence(&self) -> &Evidence {
@@ -175,10 +196,19 @@ impl StateMachine for SyncMachine {
         if self.is_finished {
             return;
         }
-        let is_timeout = input == Input::Timeout;
-        let has_news = self.state.handle_input(now, input);
+        let (is_timeout, had_answer) = (input == Input::Timeout, self.state.verifier.has_answer());
+        let mut has_news = self.state.handle_input(now, input);
         if self.state.clock().is_suspended() {
-            return self.finish(Err(UndecidedReason::Suspended));
+            self.drain_timeout_count =
+                Some(self.drain_timeout_count.map_or(0, |count| count + u8::from(is_timeout)));
+            if self.drain_timeout_count == Some(DRAIN_TIMEOUT_COUNT) {
+                self.finish(Err(UndecidedReason::Suspended));
+            }
+            return;
+        }
+        if !had_answer && self.state.verifier.has_answer() {
+            first_answer::replace_failed_requests(&mut self.state);
+            has_news = true;
         }
         // Most wake-ups during a backoff only read the clock.
         if is_timeout
@@ -196,7 +226,10 @@ impl StateMachine for SyncMachine {
     }
 
     fn poll_timeout(&self) -> Duration {
-        self.state.clock().wake_time().min(self.state.options.deadline)
+        match self.drain_timeout_count {
+            Some(_) => self.state.clock().elapsed(),
+            None => self.state.clock().wake_time().min(self.state.options.deadline),
+        }
     }
 
     fn poll_outcome(&mut self) -> Option<SyncOutcome> {

@@ -1,6 +1,15 @@
 //! Hostile peers against the draw and the memory, across syncs.
 
-use std::{collections::BTreeSet, fs, ops::Range, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use superblock_client::{BlockStatus, Client, PeerOutcome, SyncReport};
 use superblock_wire::{Request, Response, datagram::DatagramRequest};
@@ -209,4 +218,53 @@ async fn lighter_claim_from_before_a_restart_is_beaten_without_its_peer() {
         let report = restart_after_claims(&network, true, || {}).await;
         assert_eq!(report.result.map(|verified| verified.tip), Ok(later.tip()));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn claim_that_is_queued_at_a_restart_stands() {
+    for is_suspension in [true, false] {
+        let network = create_network(8);
+        split_network(&network, 0..1, Duration::ZERO);
+        network.set_round_trip(ROUND_TRIP);
+        *network.peers[0].round_trip.lock().unwrap() = Duration::ZERO;
+        network.disable_relays();
+        let client = Arc::new(network.open_client());
+        let (shared_client, clock, is_first) =
+            (Arc::downgrade(&client), network.clock.clone(), AtomicBool::new(true));
+        // The restart precedes the delivery of the peer's only reply.
+        network.peers[0].set_datagram_filter(move |_, reply| {
+            is_first.swap(false, Ordering::Relaxed).then_some(())?;
+            if is_suspension {
+                clock.suspend_for(6)
+            } else {
+                shared_client.upgrade()?.notify_network_change()
+            }
+            Some(reply)
+        });
+        let is_first = AtomicBool::new(true);
+        network.peers[0].set_behavior(move |_| match is_first.swap(false, Ordering::Relaxed) {
+            true => Reaction::Answer,
+            false => Reaction::Ignore,
+        });
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert_eq!(report.stalled_peers, network.network_file.peers[..1], "is_suspension {is_suspension}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_was_drawn_before_a_restart_is_asked_again() {
+    let network = create_network(16);
+    network.set_behavior(|_| Reaction::Ignore);
+    let client = network.open_client();
+    let (report, asked_count) = tokio::join!(client.sync(TIMEOUT), async {
+        let count_asked_peers =
+            || network.peers.iter().filter(|peer| !peer.datagrams.lock().unwrap().is_empty()).count();
+        while count_asked_peers() <= 8 {
+            tokio::time::sleep(ROUND_TRIP).await;
+        }
+        network.set_behavior(|_| Reaction::Answer);
+        client.notify_network_change();
+        count_asked_peers()
+    });
+    assert!(report.unwrap().count_answered_peers() >= asked_count);
 }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use superblock_client::{ClientOptions, Clock, DatagramSocket, PeerAddress};
+use tokio::time::Instant;
 
 use crate::{
     hostile_peers::{FORK_HEIGHT, HONEST_HEIGHT, split_network},
@@ -42,6 +43,48 @@ impl DatagramSocket for DelayedSocket {
         let has_arrived = *self.1.1.lock().unwrap() >= Duration::from_secs(1);
         if has_arrived { self.0.poll_datagram(context) } else { Poll::Pending }
     }
+}
+
+/// Sends nothing before `end_time`, with an error if it `reports_errors`.
+struct OfflineSocket {
+    inner: Box<dyn DatagramSocket>,
+    end_time: Instant,
+    reports_errors: bool,
+}
+
+impl DatagramSocket for OfflineSocket {
+    fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
+        match (Instant::now() < self.end_time, self.reports_errors) {
+            (true, true) => Err(io::ErrorKind::NetworkUnreachable.into()),
+            (true, false) => Ok(()),
+            (false, _) => self.inner.send_datagram(peer, datagram),
+        }
+    }
+
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        self.inner.poll_datagram(context)
+    }
+}
+
+/// Removes the network for `duration` from now on. If that `reports_errors`, it has no route, and otherwise it holds back connects.
+fn start_outage(options: &mut ClientOptions, duration: Duration, reports_errors: bool) {
+    let (environment, end_time) = (&mut options.environment, Instant::now() + duration);
+    if let Some(open_socket) = environment.datagram_socket.take() {
+        environment.datagram_socket = Some(Arc::new(move || {
+            Box::new(OfflineSocket { inner: open_socket(), end_time, reports_errors })
+        }));
+    }
+    let dialer = environment.dialer.take().unwrap();
+    environment.dialer = Some(Arc::new(move |peer| {
+        let (dialer, peer) = (dialer.clone(), peer.clone());
+        Box::pin(async move {
+            if reports_errors && Instant::now() < end_time {
+                return Err(io::ErrorKind::NetworkUnreachable.into());
+            }
+            tokio::time::sleep_until(end_time).await;
+            dialer(&peer).await
+        })
+    }));
 }
 
 /// Returns peers of which only the first serves the heavier chain.
@@ -111,4 +154,28 @@ async fn closing_connections_hide_no_queued_claim() {
         io::ErrorKind::ConnectionReset.into()
     });
     assert_eq!(find_adopted_height(&network, options).await, Some(HONEST_HEIGHT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_before_the_first_answer_counts_against_no_peer() {
+    for (transport, reports_errors, blocks_tcp) in
+        [(0, true, false), (0, false, false), (0, true, true), (1, true, false), (1, false, false)]
+    {
+        for milliseconds in [3500, 5000, 6500, 7500] {
+            let network = create_split_network(8);
+            *network.peers[0].round_trip.lock().unwrap() = Duration::from_secs(1);
+            let mut options = TRANSPORTS[transport](&network);
+            let ports = network.network_file.peers[..usize::from(blocks_tcp)].iter().map(|peer| peer.port);
+            fail_connects(&mut options, ports.collect(), || io::ErrorKind::ConnectionRefused.into());
+            start_outage(&mut options, Duration::from_millis(milliseconds), reports_errors);
+            let height = find_adopted_height(&network, options).await;
+            // Lost datagrams look like an overload, whose backoff can outlast the call.
+            let may_refuse = transport == 0 && !reports_errors;
+            assert_eq!(
+                height.or(may_refuse.then_some(HONEST_HEIGHT)),
+                Some(HONEST_HEIGHT),
+                "transport {transport}, reports_errors {reports_errors}, blocks_tcp {blocks_tcp}, {milliseconds} ms"
+            );
+        }
+    }
 }

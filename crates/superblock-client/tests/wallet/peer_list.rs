@@ -409,3 +409,42 @@ async fn sync_that_a_staller_leaves_undecided_stores_the_list_without_it() {
         listed.expect_peers(1..9).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn claim_of_a_delisted_peer_stands_until_the_call_ends() {
+    let listed = ListedNetwork::new(8);
+    listed.publish_list(5, 8..16);
+    listed.network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 100));
+    listed.network.peers[0].set_behavior(|request| match request {
+        Request::Claim | Request::Details => Reaction::Answer,
+        _ => Reaction::Ignore,
+    });
+    let report = listed.network.open_client().sync(TIMEOUT).await.unwrap();
+    assert_eq!((report.list_version, &report.stalled_peers[..]), (5, &listed.addresses[..1]));
+    listed.expect_peers(8..16).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn delisted_peers_make_no_quorum() {
+    let mut listed = ListedNetwork::new(12);
+    listed.network.sync_options.peer_count = 12;
+    listed.publish_list(5, 12..16);
+    listed.stop_peers(6..16);
+    let report = listed.network.open_client().sync(2 * TIMEOUT).await.unwrap();
+    assert_eq!((report.list_version, report.result.ok()), (5, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn claim_that_arrives_with_a_new_list_stands() {
+    let mut listed = ListedNetwork::new(8);
+    listed.publish_list(5, 8..16);
+    listed.expect_peers(0..8).await;
+    listed.publish_list(6, 17..25);
+    listed.stop_peers(0..16);
+    listed.network.network_file.peers = listed.addresses[16..17].to_vec();
+    listed.network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 100)));
+    listed.network.peers[16].set_prover(&build_main_prover(TIP_HEIGHT + 200));
+    let report = listed.network.open_client().sync(TIMEOUT).await.unwrap();
+    let result = report.result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code());
+    assert_eq!((report.list_version, result), (6, Err("no_ready_peer")));
+}

@@ -9,6 +9,7 @@ use std::{
         atomic::{AtomicUsize, Ordering},
         mpsc,
     },
+    time::{Duration, Instant},
 };
 
 use superblock_client::{Client, ClientOptions, Environment, PeerOutcome, dial_tcp};
@@ -230,13 +231,24 @@ async fn name_with_a_dead_address_answers_at_its_other_one() {
     assert!(network.list_datagrams().len() >= 8);
 }
 
-/// A relay asks the lagging machine, and the seven other peers serve a short fork from that machine's tip.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn relayed_claim_of_a_lagging_machine_does_not_answer_for_the_other_address_of_its_name() {
+    assert_each_machine_is_heard(TIP_HEIGHT - 10).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn relayed_claim_of_the_winner_does_not_answer_for_an_unresolved_name() {
+    assert_each_machine_is_heard(TIP_HEIGHT - 5).await;
+}
+
+/// Seven peers serve a short fork. A relay asks the honest peer's lagging machine, which has that fork up to `lagging_height`.
+#[cfg(target_os = "linux")]
+async fn assert_each_machine_is_heard(lagging_height: u64) {
     let mut network = TestNetwork::new(8);
     network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 10, TIP_HEIGHT - 5)));
-    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 10));
+    network.peers[0].set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 10, lagging_height)));
     network.add_replica(0);
     for index in 0..8 {
         listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), "127.0.0.1");
@@ -280,6 +292,10 @@ async fn name_that_never_resolves_is_a_silent_peer_with_one_lookup_thread() {
         shared.1.lock().unwrap().recv().map(|()| Vec::new()).map_err(io::Error::other)
     });
     options.sync.peer_count = 9;
+    // By default, a resolver that does not answer may be the phone's fault.
+    let report = network.open_with_options(options.clone()).sync(Duration::from_secs(13)).await.unwrap();
+    assert_eq!(report.result.unwrap_err().get_code(), "deadline");
+    options.sync.supporter_count = 12;
     let client = network.open_with_options(options);
     for _ in 0..3 {
         let report = client.sync(TIMEOUT).await.unwrap();
@@ -300,18 +316,41 @@ async fn peer_sends_no_segment_above_the_smallest_path() {
     assert!(socket2::SockRef::from(&accepted).tcp_mss().unwrap() <= 1280 - 60);
 }
 
+/// Returns one honest peer that is listed by name, and seven on a lighter fork.
+async fn create_network_with_honest_name() -> TestNetwork {
+    let mut network = TestNetwork::new(8);
+    network.disable_relays();
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 600, TIP_HEIGHT - 500)));
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
+    for index in 0..8 {
+        let host = if index == 0 { "slow.test" } else { "127.0.0.1" };
+        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), host);
+    }
+    network
+}
+
+#[tokio::test]
+async fn only_a_definite_failure_of_a_lookup_counts_against_its_peer() {
+    for (message, expected_height) in [
+        ("Temporary failure in name resolution", TIP_HEIGHT),
+        ("Name or service not known", TIP_HEIGHT - 500),
+    ] {
+        let network = create_network_with_honest_name().await;
+        let (mut options, end_time) =
+            (build_socket_options(&network, None).0, Instant::now() + Duration::from_secs(12));
+        options.environment.resolver = Arc::new(move |_| match Instant::now() < end_time {
+            true => Err(io::Error::other(format!("failed to lookup address information: {message}"))),
+            false => Ok(vec![Ipv4Addr::LOCALHOST.into()]),
+        });
+        assert_eq!(expect_verified(&network.open_with_options(options)).await.tip.height, expected_height);
+    }
+}
+
 /// A resolver repeats a lost query after 5 s.
 #[tokio::test]
 async fn time_of_a_lookup_does_not_count_against_its_peer() {
-    for delay_seconds in [0, 5] {
-        let mut network = TestNetwork::new(8);
-        network.disable_relays();
-        network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 600, TIP_HEIGHT - 500)));
-        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
-        for index in 0..8 {
-            let host = if index == 0 { "slow.test" } else { "127.0.0.1" };
-            listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), host);
-        }
+    for delay_seconds in [0, 5, 12] {
+        let network = create_network_with_honest_name().await;
         let mut options = build_socket_options(&network, None).0;
         options.environment.resolver = Arc::new(move |_| {
             std::thread::sleep(std::time::Duration::from_secs(delay_seconds));

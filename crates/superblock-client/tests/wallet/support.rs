@@ -106,7 +106,7 @@ pub struct TestNetwork {
     pub network_file: NetworkFile,
     pub clock: Arc<TestClock>,
     pub directory: tempfile::TempDir,
-    sync_options: SyncOptions,
+    pub sync_options: SyncOptions,
 }
 
 impl TestNetwork {

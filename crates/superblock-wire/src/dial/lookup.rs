@@ -12,12 +12,22 @@ use tokio::sync::watch;
 
 use super::is_resource_exhaustion;
 
-/// Resolves a host name. It may block: it runs on a thread of its own, which no caller waits for.
+/// Resolves a host name. It may block: it runs on a thread of its own, which no caller waits for. An error of the
+/// kind `TimedOut` means that no name server has answered, and any other that the name has no address.
 pub type Resolver = Arc<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>;
 
 /// The process id, the resolver's address and the name. A forked child lacks its parent's threads.
 type LookupKey = (u32, usize, String);
 type RunningLookups = BTreeMap<LookupKey, watch::Receiver<Option<io::Result<Vec<IpAddr>>>>>;
+
+/// The text of `EAI_AGAIN` in musl and in the other C libraries. The standard library does not expose that code.
+const TEMPORARY_FAILURE_MESSAGES: [&str; 2] = ["Try again", "Temporary failure in name resolution"];
+
+/// Returns whether `error`, of a [`Resolver`] or of [`resolve_host`](super::resolve_host), shows nothing about the name.
+pub fn is_temporary_lookup_failure(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::TimedOut
+        || TEMPORARY_FAILURE_MESSAGES.iter().any(|message| error.to_string().ends_with(message))
+}
 
 /// Returns the operating system's resolver.
 pub fn get_system_resolver() -> Resolver {
@@ -71,6 +81,9 @@ pub(super) async fn resolve_name(resolver: &Resolver, name: &str) -> io::Result<
         Some(Ok(addresses)) if !addresses.is_empty() => Ok(addresses.clone()),
         Some(Err(cause)) if is_resource_exhaustion(cause) => {
             Err(create_error(io::ErrorKind::QuotaExceeded, cause))
+        }
+        Some(Err(cause)) if is_temporary_lookup_failure(cause) => {
+            Err(create_error(io::ErrorKind::TimedOut, cause))
         }
         Some(Err(cause)) => Err(create_error(io::ErrorKind::NotFound, cause)),
         _ => Err(create_error(io::ErrorKind::NotFound, &"it has no address")),

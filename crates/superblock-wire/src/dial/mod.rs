@@ -13,7 +13,7 @@ use std::{
 
 pub use exhaustion::{get_error_kind, is_resource_exhaustion};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-pub use lookup::{Resolver, get_system_resolver};
+pub use lookup::{Resolver, get_system_resolver, is_temporary_lookup_failure};
 use tokio::{
     net::{TcpSocket, TcpStream},
     time::timeout,
@@ -58,8 +58,20 @@ pub fn bind_udp_socket(target: IpAddr) -> io::Result<UdpSocket> {
 
 /// Returns false if the routing table is known to lack `address`. Connecting a UDP socket sends nothing.
 pub fn has_route(address: IpAddr, port: u16) -> bool {
-    let connect = || bind_udp_socket(address)?.connect((address, port));
-    address.is_loopback() || connect().err().is_none_or(|error| is_resource_exhaustion(&error))
+    address.is_loopback() || has_source_address((address, port).into())
+}
+
+fn has_source_address(target: SocketAddr) -> bool {
+    let connect = || bind_udp_socket(target.ip())?.connect(target);
+    connect().err().is_none_or(|error| is_resource_exhaustion(&error))
+}
+
+/// A connect fails with `EADDRNOTAVAIL` if the device has no source address for `target`, or no free port.
+fn classify_connect_error(error: io::Error, target: SocketAddr) -> io::Error {
+    match error.kind() == io::ErrorKind::AddrNotAvailable && has_source_address(target) {
+        true => io::Error::new(io::ErrorKind::QuotaExceeded, error),
+        false => error,
+    }
 }
 
 /// Alternates the address families, beginning with the resolver's first, as in RFC 8305. Each family
@@ -91,7 +103,7 @@ pub async fn connect_first(
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_nodelay(true)?;
         configure(&socket)?;
-        socket.connect(address).await
+        socket.connect(address).await.map_err(|error| classify_connect_error(error, address))
     })
     .await
 }

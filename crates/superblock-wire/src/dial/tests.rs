@@ -97,3 +97,10 @@ async fn abandoned_lookups_of_one_name_share_one_thread() {
     assert_eq!(result.unwrap_err().to_string(), "cannot resolve dead.test: it has no address");
     assert_eq!(call_count.load(Ordering::Relaxed), 1);
 }
+
+#[test]
+fn a_connect_without_a_free_port_is_resource_exhaustion() {
+    let error =
+        classify_connect_error(io::ErrorKind::AddrNotAvailable.into(), (Ipv4Addr::LOCALHOST, 1).into());
+    assert!(is_resource_exhaustion(&error), "{error:?}");
+}
