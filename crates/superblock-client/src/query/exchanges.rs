@@ -68,6 +68,9 @@ struct Exchange {
     hedge_time: Duration,
     failure_count: usize,
     first_failure_time: Option<Duration>,
+    /// A machine that lacks the round's tip. It gets the round if no other one answers.
+    fallback: Option<Endpoint>,
+    accepts_any_tip: bool,
 }
 
 /// All times are link times.
@@ -170,6 +173,8 @@ impl Exchanges {
             hedge_time: Duration::MAX,
             failure_count: 0,
             first_failure_time: None,
+            fallback: None,
+            accepts_any_tip: false,
         };
         self.exchanges.insert(endpoint.peer, exchange);
         self.protocol.rounds.insert(endpoint.peer, round);
@@ -214,6 +219,38 @@ impl Exchanges {
         self.exchanges.entry(peer).and_modify(|exchange| exchange.state = state);
     }
 
+    /// Ends the round with `state`, unless a machine that lacks its tip can still answer.
+    fn fail_round(&mut self, peer: usize, state: ExchangeState) {
+        self.end_round(peer, state);
+        if let Some(endpoint) = self.get_exchange(peer).fallback {
+            let round = self.protocol.rounds.remove(&peer).expect("each exchange has a round");
+            self.start_round(endpoint, Carrier::Stream, round);
+            self.get_exchange(peer).accepts_any_tip = true;
+        }
+    }
+
+    /// Returns whether the attempt `id` was set aside, because `claim` is not for the round's tip and another
+    /// machine of its peer may have that tip.
+    fn defer_attempt(&mut self, id: RequestId, claim: &Claim) -> bool {
+        let (endpoint @ Endpoint { peer, .. }, now) = (self.protocol.attempts[&id].endpoint, self.get_time());
+        let exchange = &self.exchanges[&peer];
+        let has_other_machine = exchange.tried_replicas.len() < self.candidates[peer].replica_count
+            || self
+                .protocol
+                .attempts
+                .iter()
+                .any(|(other, attempt)| *other != id && attempt.endpoint.peer == peer);
+        let is_deferred = has_other_machine
+            && !exchange.accepts_any_tip
+            && self.protocol.rounds[&peer].tip.is_some_and(|tip| tip != claim.tip.compute_hash());
+        if is_deferred {
+            self.cancel_attempts(|other, _| other == id);
+            let exchange = self.get_exchange(peer);
+            (exchange.fallback, exchange.hedge_time) = (Some(endpoint), now);
+        }
+        is_deferred
+    }
+
     pub(super) fn handle_input(&mut self, now: Duration, input: &Input<'_>) -> Option<Answer> {
         // An idle connection that a node closes belongs to no round.
         let is_in_round = |connection| self.table.find_request(connection).is_some();
@@ -241,7 +278,7 @@ impl Exchanges {
         let answer = self.protocol.reply.take().and_then(|(id, reply)| self.handle_reply(id, reply));
         for id in self.protocol.timeouts.expire_requests() {
             if let Some(attempt) = self.protocol.attempts.get(&id) {
-                self.end_round(attempt.endpoint.peer, ExchangeState::TimedOut);
+                self.fail_round(attempt.endpoint.peer, ExchangeState::TimedOut);
             }
         }
         answer
@@ -262,7 +299,7 @@ impl Exchanges {
             exchange.hedge_time = now;
         }
         if exchange.failure_count >= failure_limit && !has_connection {
-            self.close(peer);
+            self.fail_round(peer, ExchangeState::Closed);
         }
     }
 
@@ -271,6 +308,7 @@ impl Exchanges {
         let endpoint @ Endpoint { peer, .. } = self.protocol.attempts[&id].endpoint;
         self.last_reply_time = Some(self.get_time());
         let (claim, answer) = match reply {
+            Reply::Claim(claim) if self.defer_attempt(id, &claim) => return None,
             Reply::Claim(claim) => (claim, None),
             Reply::Response(claim, pair) => {
                 (claim, Some(Answer { peer, claim, request: pair.0, response: pair.1 }))

@@ -76,3 +76,31 @@ async fn follower_samples_a_peer_that_was_slow_once() {
     };
     tokio::time::timeout(Duration::from_secs(3600), confirmation).await.expect("the peer is never sampled");
 }
+
+/// Returns one key with two machines: a near one that lags by five blocks, and a distant one.
+fn create_lagging_replica() -> TestNetwork {
+    let mut network = TestNetwork::new(1);
+    network.add_replica(0);
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 5));
+    *network.peers[1].round_trip.lock().unwrap() = Duration::from_millis(800);
+    network
+}
+
+#[tokio::test(start_paused = true)]
+async fn machine_with_the_verified_tip_answers_instead_of_a_nearer_lagging_one() {
+    let (network, id) = (create_lagging_replica(), build_transaction("main", TIP_HEIGHT).compute_id());
+    for _ in 0..8 {
+        let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+        assert_eq!(report.get_status(), PaymentStatus::Confirmed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lagging_machine_proves_an_older_payment_if_the_other_one_fails() {
+    for react in [|| Reaction::Ignore, || Reaction::Disconnect] {
+        let (network, id) = (create_lagging_replica(), build_transaction("main", 1000).compute_id());
+        set_inclusion_reaction(&network.peers[1], react);
+        let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+        assert_eq!(report.get_status(), PaymentStatus::Confirmed);
+    }
+}
