@@ -2,11 +2,12 @@
 
 use std::{
     collections::HashMap,
+    hash::Hash,
     net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use superblock_wire::{NetworkGroup, PeerAddress, PublicKey};
 use tokio::time::Instant;
 
@@ -16,11 +17,18 @@ use super::protocol::{GossipAddress, MAXIMUM_ADDRESS_COUNT};
 const CAPACITY: usize = 1024;
 /// The consecutive failures after which a discovered address is removed.
 const MAXIMUM_FAILURE_COUNT: u32 = 8;
+/// The limit on the addresses that the inbound peers of one public network group advertise as their own,
+/// and the age at which a further one replaces such an address.
+const ADVERTISED_LIMIT: usize = 4;
+const ADVERTISED_LIFETIME: Duration = Duration::from_secs(60);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 
+#[derive(Default)]
 struct Entry {
     /// Who supplied a discovered address; `None` for a seed.
     source: Option<Source>,
+    /// When an inbound peer advertised the address.
+    advertisement_time: Option<Instant>,
     failure_count: u32,
     last_failure_time: Option<Instant>,
 }
@@ -38,11 +46,29 @@ impl From<IpAddr> for Source {
     }
 }
 
+fn group_elements<K: Hash + Eq, T>(elements: impl Iterator<Item = (K, T)>) -> impl Iterator<Item = Vec<T>> {
+    let mut groups: HashMap<K, Vec<T>> = HashMap::new();
+    elements.for_each(|(key, element)| groups.entry(key).or_default().push(element));
+    groups.into_values()
+}
+
 /// Returns the elements of the most frequent key.
 pub(super) fn select_largest_group<T>(elements: impl Iterator<Item = (Source, T)>) -> Vec<T> {
-    let mut groups: HashMap<Source, Vec<T>> = HashMap::new();
-    elements.for_each(|(source, element)| groups.entry(source).or_default().push(element));
-    groups.into_values().max_by_key(Vec::len).unwrap_or_default()
+    group_elements(elements).max_by_key(Vec::len).unwrap_or_default()
+}
+
+/// Returns the addresses in random order, with one of each source before the second of any. Each seed is a source.
+fn interleave_sources<'a>(
+    entries: impl Iterator<Item = (&'a PeerAddress, &'a Entry)>,
+) -> Vec<&'a PeerAddress> {
+    let groups = group_elements(entries.map(|(address, entry)| (entry.source.ok_or(address), address)));
+    let mut addresses = Vec::from_iter(groups.flat_map(|mut group| {
+        group.shuffle(&mut rand::rng());
+        group.into_iter().enumerate()
+    }));
+    addresses.shuffle(&mut rand::rng());
+    addresses.sort_by_key(|(index, _)| *index);
+    addresses.into_iter().map(|(_, address)| address).collect()
 }
 
 /// Seeds, which no failure removes, and discovered addresses.
@@ -63,8 +89,7 @@ impl AddressBook {
     pub fn replace_seeds(&mut self, seeds: &[PeerAddress]) {
         self.entries.retain(|_, entry| entry.source.is_some());
         for seed in seeds {
-            self.entries
-                .insert(seed.clone(), Entry { source: None, failure_count: 0, last_failure_time: None });
+            self.entries.insert(seed.clone(), Entry::default());
         }
         self.seed_count = self.list_seeds().count();
     }
@@ -77,14 +102,41 @@ impl AddressBook {
         self.entries.get(address).is_some_and(|entry| entry.source.is_none())
     }
 
-    /// Adds an address from the peer at `source_ip`. A full book evicts from its largest source, so
-    /// one source cannot displace the others' addresses.
+    /// Adds an address from the peer at `source_ip`.
     pub fn insert_discovered(&mut self, gossip: GossipAddress, source_ip: IpAddr) {
-        let address = PeerAddress::new(gossip.key, gossip.socket_address);
-        if gossip.key == self.own_key
-            || self.entries.contains_key(&address)
-            || !is_usable_by(gossip.socket_address, source_ip)
-        {
+        if is_usable_by(gossip.socket_address, source_ip) {
+            let entry = Entry { source: Some(source_ip.into()), ..Entry::default() };
+            self.insert_entry(PeerAddress::new(gossip.key, gossip.socket_address), entry);
+        }
+    }
+
+    /// Adds the address that the inbound peer at `source_ip` states as its own.
+    pub fn insert_advertised(&mut self, gossip: GossipAddress, source_ip: IpAddr, now: Instant) {
+        let (address, source) =
+            (PeerAddress::new(gossip.key, gossip.socket_address), Source::from(source_ip));
+        if self.entries.contains_key(&address) || !is_usable_by(gossip.socket_address, source_ip) {
+            return;
+        }
+        let entries = self.entries.iter().filter(|(_, entry)| entry.source == Some(source));
+        let mut rivals =
+            Vec::from_iter(entries.filter_map(|(address, entry)| Some((entry.advertisement_time?, address))));
+        if rivals.len() >= ADVERTISED_LIMIT && matches!(source, Source::Public(_)) {
+            rivals.sort();
+            let (oldest_time, oldest_address) = (rivals[0].0, rivals[0].1.clone());
+            if now < oldest_time + ADVERTISED_LIFETIME {
+                return;
+            }
+            self.entries.remove(&oldest_address);
+        }
+        self.insert_entry(
+            address,
+            Entry { source: Some(source), advertisement_time: Some(now), ..Entry::default() },
+        );
+    }
+
+    /// A full book evicts from its largest source, so one source cannot displace the others' addresses.
+    fn insert_entry(&mut self, address: PeerAddress, entry: Entry) {
+        if address.key == self.own_key || self.entries.contains_key(&address) {
             return;
         }
         if self.entries.len() >= self.seed_count + CAPACITY {
@@ -93,22 +145,21 @@ impl AddressBook {
             let evicted = select_largest_group(discovered).into_iter().choose(&mut rand::rng()).cloned();
             self.entries.remove(&evicted.expect("a full book holds discovered addresses"));
         }
-        self.entries.insert(
-            address,
-            Entry { source: Some(source_ip.into()), failure_count: 0, last_failure_time: None },
-        );
+        self.entries.insert(address, entry);
     }
 
     /// Returns random addresses without recent failures that the peer at `receiver_ip` can use.
     pub fn sample_addresses(&self, receiver_ip: IpAddr) -> Vec<GossipAddress> {
-        self.entries
-            .iter()
-            .filter(|(_, entry)| entry.failure_count < MAXIMUM_FAILURE_COUNT / 2)
-            .filter_map(|(address, _)| {
+        let entries =
+            self.entries.iter().filter(|(_, entry)| entry.failure_count < MAXIMUM_FAILURE_COUNT / 2);
+        interleave_sources(entries)
+            .into_iter()
+            .filter_map(|address| {
                 Some(GossipAddress { key: address.key, socket_address: address.to_socket_address()? })
             })
             .filter(|gossip| is_usable_by(gossip.socket_address, receiver_ip))
-            .choose_multiple(&mut rand::rng(), MAXIMUM_ADDRESS_COUNT)
+            .take(MAXIMUM_ADDRESS_COUNT)
+            .collect()
     }
 
     /// Returns a random seed, or a random discovered address, that `is_eligible` and whose backoff,
@@ -124,13 +175,10 @@ impl AddressBook {
             let backoff = (INITIAL_BACKOFF * (1 << entry.failure_count.min(16))).min(maximum_backoff);
             entry.last_failure_time.is_none_or(|time| now >= time + backoff)
         };
-        self.entries
-            .iter()
-            .filter(|(address, entry)| {
-                entry.source.is_none() == is_seed && is_due(entry) && is_eligible(address)
-            })
-            .choose(&mut rand::rng())
-            .map(|(address, _)| address.clone())
+        let entries = self.entries.iter().filter(|(address, entry)| {
+            entry.source.is_none() == is_seed && is_due(entry) && is_eligible(address)
+        });
+        interleave_sources(entries).first().copied().cloned()
     }
 
     /// Starts the backoff of `address` at `time`.
@@ -153,7 +201,7 @@ impl AddressBook {
 }
 
 /// Returns whether `address` may be exchanged with the peer at `peer_ip`. A public peer cannot
-/// direct a node to a private address, and only a peer on this host can direct it to loopback.
+/// direct a node to a private or reserved address, and only a peer on this host can direct it to loopback.
 fn is_usable_by(address: SocketAddr, peer_ip: IpAddr) -> bool {
     let ip_address = address.ip().to_canonical();
     let is_public = |ip_address| NetworkGroup::from_ip_address(ip_address).is_some();
@@ -164,9 +212,25 @@ fn is_usable_by(address: SocketAddr, peer_ip: IpAddr) -> bool {
     address.port() != 0
         && !ip_address.is_multicast()
         && !ip_address.is_unspecified()
-        && (is_public(ip_address)
+        && (is_global(ip_address)
+            || (is_public(ip_address) && !is_global(peer_ip))
             || (is_private && !is_public(peer_ip))
             || (ip_address.is_loopback() && peer_ip.to_canonical().is_loopback()))
+}
+
+/// Returns whether the internet routes `ip_address`. Sites use the reserved ranges like private ones.
+fn is_global(ip_address: IpAddr) -> bool {
+    let is_documentation = matches!(ip_address.to_canonical(), IpAddr::V4(ip) if ip.is_documentation() || ip.octets()[..3] == [192, 0, 0]);
+    !is_documentation
+        && match NetworkGroup::from_ip_address(ip_address) {
+            Some(NetworkGroup::Ipv4(prefix)) => {
+                !matches!(prefix, [0 | 224.., _] | [100, 64..=127] | [198, 18 | 19])
+            }
+            Some(NetworkGroup::Ipv6(prefix)) => {
+                matches!(prefix, [0x2000..=0x3ffe, _]) && prefix != [0x2001, 0xdb8]
+            }
+            None => false,
+        }
 }
 
 #[cfg(test)]
@@ -194,6 +258,35 @@ mod tests {
     }
 
     #[test]
+    fn one_source_cannot_fill_a_sample() {
+        let seeds = Vec::from_iter(
+            (2..11).map(|index| PeerAddress::new(PublicKey([index; 32]), ([20, index, 0, 1], 1).into())),
+        );
+        let mut book = AddressBook::new(PublicKey([0; 32]), &seeds);
+        for index in 0..1000 {
+            book.insert_discovered(create_gossip(index, "23.0.0.1:1"), [24, 0, 0, 1].into());
+        }
+        let sample = book.sample_addresses([25, 0, 0, 1].into());
+        assert!(seeds.iter().all(|seed| sample.iter().any(|gossip| gossip.key == seed.key)));
+    }
+
+    #[test]
+    fn inbound_peers_of_one_network_group_add_four_addresses_a_minute() {
+        let (mut book, start_time) = (AddressBook::new(PublicKey([0; 32]), &[]), Instant::now());
+        for (first_index, time) in [(0, start_time), (1000, start_time + ADVERTISED_LIFETIME)] {
+            let gossips = Vec::from_iter(
+                (first_index..first_index + 1000).map(|index| create_gossip(index, "23.0.0.1:1")),
+            );
+            gossips.iter().for_each(|gossip| book.insert_advertised(*gossip, [24, 0, 0, 1].into(), time));
+            let sample = book.sample_addresses([25, 0, 0, 1].into());
+            assert!(
+                sample.len() == 4 && gossips[..4].iter().all(|gossip| sample.contains(gossip)),
+                "{sample:?}"
+            );
+        }
+    }
+
+    #[test]
     fn peers_cannot_direct_a_node_to_a_narrower_network() {
         for (address, peer_ip, expected) in [
             ("20.0.0.1:1", "21.0.0.1", true),
@@ -205,6 +298,14 @@ mod tests {
             ("169.254.0.1:1", "10.0.0.2", false),
             ("0.0.0.0:1", "127.0.0.1", false),
             ("20.0.0.1:0", "21.0.0.1", false),
+            ("100.64.0.1:1", "21.0.0.1", false),
+            ("100.64.0.1:1", "100.64.0.2", true),
+            ("10.0.0.1:1", "100.64.0.2", false),
+            ("198.18.0.1:1", "21.0.0.1", false),
+            ("240.0.0.1:1", "21.0.0.1", false),
+            ("[64:ff9b::100.64.0.1]:1", "21.0.0.1", false),
+            ("[fec0::1]:1", "21.0.0.1", false),
+            ("[2a00::1]:1", "21.0.0.1", true),
         ] {
             assert_eq!(
                 is_usable_by(address.parse().unwrap(), peer_ip.parse().unwrap()),

@@ -294,14 +294,16 @@ impl PeerNetwork {
 
     /// Only outbound peers supply lists of addresses. An inbound peer can add only itself.
     fn learn_addresses(&mut self, hello: &Hello, source_ip: IpAddr, is_outbound: bool) {
-        let own_address = hello.advertised_address.map(|mut gossip| {
+        if is_outbound {
+            hello
+                .addresses
+                .iter()
+                .for_each(|gossip| self.selector.book.insert_discovered(*gossip, source_ip));
+        } else if let Some(mut gossip) = hello.advertised_address {
             if gossip.socket_address.ip().is_unspecified() {
                 gossip.socket_address.set_ip(source_ip);
             }
-            gossip
-        });
-        for gossip in if is_outbound { &hello.addresses[..] } else { own_address.as_slice() } {
-            self.selector.book.insert_discovered(*gossip, source_ip);
+            self.selector.book.insert_advertised(gossip, source_ip, Instant::now());
         }
     }
 
