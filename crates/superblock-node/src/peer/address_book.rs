@@ -33,11 +33,12 @@ struct Entry {
     last_failure_time: Option<Instant>,
 }
 
-/// Who supplied an address: the network group of a public peer, or else the peer's IP address.
+/// Who supplied an address: the network group of a public peer, the IP address of another peer, or the signed list.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Source {
     Public(NetworkGroup),
     Private(IpAddr),
+    SignedList,
 }
 
 impl From<IpAddr> for Source {
@@ -132,6 +133,22 @@ impl AddressBook {
             address,
             Entry { source: Some(source), advertisement_time: Some(now), ..Entry::default() },
         );
+    }
+
+    /// Adds the `peers` of the signed list. Failures remove them like other discovered addresses.
+    pub fn insert_listed(&mut self, peers: &[PeerAddress]) {
+        for peer in peers {
+            self.insert_entry(
+                peer.clone().remove_signing_key(),
+                Entry { source: Some(Source::SignedList), ..Entry::default() },
+            );
+        }
+    }
+
+    /// Returns whether there are seeds, and the last attempt or connection of each has failed.
+    pub fn have_all_seeds_failed(&self) -> bool {
+        self.seed_count > 0
+            && self.entries.values().all(|entry| entry.source.is_some() || entry.failure_count > 0)
     }
 
     /// A full book evicts from its largest source, so one source cannot displace the others' addresses.

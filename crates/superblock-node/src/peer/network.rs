@@ -42,6 +42,8 @@ const SYNCING_TICK: Duration = Duration::from_millis(25);
 const READY_TICK: Duration = Duration::from_millis(250);
 /// A connection that lasted this long resets its address's backoff.
 const STABLE_DURATION: Duration = Duration::from_secs(30);
+/// How often the listed peers return to the address book while no seed answers.
+const LIST_INTERVAL: Duration = Duration::from_secs(2);
 /// The inbound connections that may wait for their `Hello`. A further one replaces the oldest of the source with most.
 const MAXIMUM_OPENING_COUNT: usize = 256;
 
@@ -80,6 +82,7 @@ pub(crate) struct PeerNetwork {
     tasks: JoinSet<ConnectionEvent>,
     inbound_openings: Vec<(IpAddr, AbortHandle)>,
     next_peer_id: u64,
+    next_list_time: Instant,
 }
 
 impl PeerNetwork {
@@ -101,6 +104,7 @@ impl PeerNetwork {
             tasks: JoinSet::new(),
             inbound_openings: Vec::new(),
             next_peer_id: 0,
+            next_list_time: Instant::now(),
             context,
         };
         network.apply_seeds();
@@ -115,6 +119,7 @@ impl PeerNetwork {
         loop {
             operation.record_progress();
             let peers = self.list_peers();
+            self.add_listed_peers(&peers);
             while let Some(address) = self.selector.begin_dial(&peers, Instant::now()) {
                 self.open_outbound(address);
             }
@@ -137,6 +142,19 @@ impl PeerNetwork {
 
     fn list_peers(&self) -> Vec<Arc<Peer>> {
         self.context.chain.handle.list_connections()
+    }
+
+    /// Lets a node whose seeds are gone, as after their keys were replaced, find the peers of the signed list.
+    fn add_listed_peers(&mut self, peers: &[Arc<Peer>]) {
+        let (book, now) = (&mut self.selector.book, Instant::now());
+        if self.config.is_discovery_enabled
+            && now >= self.next_list_time
+            && book.have_all_seeds_failed()
+            && !peers.iter().filter_map(|peer| peer.address.as_ref()).any(|address| book.is_seed(address))
+        {
+            self.next_list_time = now + LIST_INTERVAL;
+            book.insert_listed(&self.context.chain.handle.peer_list().get_signed_peers());
+        }
     }
 
     fn apply_seeds(&mut self) {

@@ -115,6 +115,11 @@ impl PeerListStore {
         }
     }
 
+    /// Returns the peers of the signed list, or none without one.
+    pub(crate) fn get_signed_peers(&self) -> Arc<Vec<PeerAddress>> {
+        self.current.load().as_ref().map(|served| served.peers.clone()).unwrap_or_default()
+    }
+
     fn get_configured_publisher(&self) -> Option<SigningKey> {
         self.config.load().as_ref().map(|config| config.publisher)
     }
