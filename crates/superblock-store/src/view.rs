@@ -100,7 +100,14 @@ impl StoreView {
     /// Starts to read the blocks at `heights` into the page cache. Mappings have no read-ahead, so
     /// call this before reading a long run that may be cold.
     pub fn prefetch_blocks(&self, heights: Range<u64>) {
-        self.segments.iter().for_each(|segment| segment.prefetch_blocks(&heights));
+        self.prefetch_prefix(heights, u64::MAX);
+    }
+
+    /// Like [`Self::prefetch_blocks`], but reads at most `payload_byte_limit` bytes of transactions.
+    pub fn prefetch_prefix(&self, heights: Range<u64>, payload_byte_limit: u64) {
+        self.segments
+            .iter()
+            .fold(payload_byte_limit, |limit, segment| segment.prefetch_prefix(&heights, limit));
     }
 
     /// Returns the state before the block at `height`; for genesis, the state after it.

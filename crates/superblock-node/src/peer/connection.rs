@@ -208,8 +208,11 @@ impl ConnectionDriver {
         let (received_sender, mut received_requests) = mpsc::channel(MAXIMUM_PENDING_REQUESTS);
         let (response_sender, responses) = mpsc::channel(1);
         let answer_requests = async {
-            while let Some(request) = received_requests.recv().await {
-                response_sender.send(respond(request).await).await.ok();
+            // A peer that does not read holds at most this response and the one that is being written.
+            while let Ok(permit) = response_sender.reserve().await
+                && let Some(request) = received_requests.recv().await
+            {
+                permit.send(respond(request).await);
             }
             std::future::pending().await
         };

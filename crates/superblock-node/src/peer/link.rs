@@ -19,6 +19,8 @@ use super::{
 };
 
 const FRAGMENT_LENGTH: usize = 16 * 1024;
+/// A `Hello` needs under 3 KiB. Many connections can be waiting for one.
+const MAXIMUM_HELLO_BYTES: usize = FRAGMENT_LENGTH - 1;
 /// The first byte of an encoded [`Message::Response`].
 const RESPONSE_TAG: u8 = 4;
 
@@ -76,7 +78,7 @@ impl Link {
     /// Sends `hello` and returns the peer's.
     pub async fn exchange_hello(&mut self, hello: Hello) -> Result<Hello, PeerError> {
         self.writer.write_message(&Message::Hello(hello)).await?;
-        match self.reader.read_message().await? {
+        match self.reader.read_fragments(MAXIMUM_HELLO_BYTES, |_| {}).await? {
             Message::Hello(hello) => Ok(hello),
             _ => Err(Violation::MessageOrder.into()),
         }

@@ -1,8 +1,9 @@
 //! Answers a peer's request from one chain and the transaction pool.
 
 use superblock_chain::{ChainView, Hash, ReadError, Transaction, payload::MAXIMUM_PAYLOAD_BYTES};
+use superblock_store::StoreView;
 
-use super::protocol::{HeaderBatch, MAXIMUM_BATCH_LENGTH, PeerRequest, PeerResponse};
+use super::protocol::{HeaderBatch, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, PeerRequest, PeerResponse};
 use crate::chain_service::ChainService;
 
 /// The longest encoding of a transaction's length.
@@ -52,6 +53,20 @@ fn read_bodies(view: &dyn ChainView, blocks: &[(u64, Hash)]) -> Result<Vec<Vec<T
     Ok(bodies)
 }
 
+/// Starts to read about as much as the response to `request` can hold.
+fn prefetch_response(view: &StoreView, request: &PeerRequest) {
+    match request {
+        PeerRequest::Headers(range) => view.prefetch_prefix(range.parent_height..range.last_height, 0),
+        PeerRequest::Bodies(blocks) if !blocks.is_empty() => {
+            let (first_height, last_height) = (blocks[0].0, blocks[blocks.len() - 1].0);
+            let end_height =
+                last_height.saturating_add(1).min(first_height.saturating_add(MAXIMUM_BATCH_LENGTH as u64));
+            view.prefetch_prefix(first_height..end_height, MAXIMUM_MESSAGE_BYTES as u64);
+        }
+        _ => {}
+    }
+}
+
 /// Returns a node's response, and reports corrupt data for repair. It reads the stored chain, which is
 /// longer than the published one while damage prevents a proof.
 pub(super) fn respond_from_node(chain: &ChainService, request: &PeerRequest) -> PeerResponse {
@@ -66,9 +81,7 @@ pub(super) fn respond_from_node(chain: &ChainService, request: &PeerRequest) -> 
         }
         _ => {
             let view = chain.store.view();
-            if let PeerRequest::Headers(range) = request {
-                view.prefetch_blocks(range.parent_height..range.last_height);
-            }
+            prefetch_response(&view, request);
             let response = respond_from_chain(&*view, request)
                 .inspect_err(|error| handle.report_read_error(error))
                 .unwrap_or(PeerResponse::Unavailable);

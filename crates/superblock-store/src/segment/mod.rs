@@ -91,17 +91,26 @@ impl Segment {
 
     /// Starts to read the records and payloads of those `heights` that this segment holds.
     pub(crate) fn prefetch_blocks(&self, heights: &Range<u64>) {
+        self.prefetch_prefix(heights, u64::MAX);
+    }
+
+    /// Limits the payloads to their first `payload_byte_limit` bytes, and returns the unused part of that limit.
+    pub(crate) fn prefetch_prefix(&self, heights: &Range<u64>, payload_byte_limit: u64) -> u64 {
         let descriptor = &self.descriptor;
         let (start, end) =
             (heights.start.max(descriptor.first_height), heights.end.min(descriptor.end_height));
         if start >= end {
-            return;
+            return payload_byte_limit;
         }
         self.prefetch_bytes(descriptor.get_record_offset(start)..descriptor.get_record_offset(end));
-        if let (Ok(first), Ok(last)) = (self.read_stored_record(start), self.read_stored_record(end - 1)) {
-            let end_offset = descriptor.get_payload_offset(&last).saturating_add(last.payload_length.into());
-            self.prefetch_bytes(descriptor.get_payload_offset(&first).min(end_offset)..end_offset);
-        }
+        let (Ok(first), Ok(last)) = (self.read_stored_record(start), self.read_stored_record(end - 1)) else {
+            return payload_byte_limit;
+        };
+        let start_offset = descriptor.get_payload_offset(&first);
+        let end_offset = descriptor.get_payload_offset(&last).saturating_add(last.payload_length.into());
+        let byte_count = end_offset.saturating_sub(start_offset).min(payload_byte_limit);
+        self.prefetch_bytes(start_offset..start_offset + byte_count);
+        payload_byte_limit - byte_count
     }
 
     #[cold]
