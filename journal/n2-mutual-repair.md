@@ -8,12 +8,12 @@ Found by a model that tested the node and wrote none of it.
 A repair also requested the whole segment, so one unreadable block at the source failed it.
 
 **Fix.** Peers are answered from the stored chain. A repair asks any peer, for only the unreadable headers and bodies. It shortens a refused
-request down to one header, and continues with the next peer. The messages are unchanged.
+request down to one header, and continues with the next peer.
 
-**Tests.** `nodes_that_each_lack_another_segment_repair_each_other` and
-`nodes_with_different_damaged_records_and_payloads_in_one_batch_repair_each_other` failed before the fix.
+A batch of headers names its parent, so at first a source also had to read the record before the requested one, and adjacent damaged records still needed a third node.
+A source now states a hash of zero for such a parent. Released nodes treat that as another chain.
 
-**Limit.** A batch of headers names its parent, so a source must also be able to read the record before the requested one.
-Two nodes that each need, within one segment, the header directly after the other's damaged record still need a third node or a backup.
+**Tests.** `nodes_that_each_lack_another_segment_repair_each_other`, `nodes_with_different_damaged_records_and_payloads_in_one_batch_repair_each_other` and
+`nodes_that_each_need_the_header_after_a_damaged_record_of_the_other_repair_each_other` failed before their fixes.
 
 **Cost.** A repair holds its segment's headers in memory, at most 12 MiB, and requests bodies from one peer at a time.

@@ -102,7 +102,7 @@ impl Announcement {
 pub struct HeaderBatch {
     /// The height of the block before the first header.
     pub parent_height: u64,
-    /// The hash of the block before the first header.
+    /// The hash of the block before the first header, or zero in a response whose sender cannot read it.
     pub parent_hash: Hash,
     /// The hash of the last header.
     pub last_hash: Hash,
@@ -114,8 +114,16 @@ pub struct HeaderBatch {
 impl HeaderBatch {
     /// Returns the headers of `view` after `parent_height` up to `last_height`.
     pub fn read(view: &dyn ChainView, parent_height: u64, last_height: u64) -> Result<Self, ReadError> {
+        Self::read_after(view, parent_height, view.read_record(parent_height)?.hash, last_height)
+    }
+
+    pub(super) fn read_after(
+        view: &dyn ChainView,
+        parent_height: u64,
+        parent_hash: Hash,
+        last_height: u64,
+    ) -> Result<Self, ReadError> {
         let last_hash = view.read_record(last_height)?.hash;
-        let parent_hash = view.read_record(parent_height)?.hash;
         let headers = (parent_height..last_height)
             .map(|height| Ok(view.read_record(height + 1)?.to_compact_header()))
             .collect::<Result<_, ReadError>>()?;

@@ -28,7 +28,17 @@ fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResp
             if range.last_hash.is_some_and(|expected_hash| expected_hash != hash) {
                 return Ok(PeerResponse::Unavailable);
             }
-            PeerResponse::Headers(HeaderBatch::read(view, range.parent_height, range.last_height)?)
+            // A peer that repairs its own chain knows the parent.
+            let parent_hash = match read_hash(range.parent_height) {
+                Err(ReadError::Corrupt { .. }) => Hash::ZERO,
+                result => result?,
+            };
+            PeerResponse::Headers(HeaderBatch::read_after(
+                view,
+                range.parent_height,
+                parent_hash,
+                range.last_height,
+            )?)
         }
         PeerRequest::Bodies(blocks) => match read_bodies(view, blocks)? {
             bodies if bodies.is_empty() => PeerResponse::Unavailable,

@@ -93,7 +93,8 @@ impl HeaderPrefix {
             let mut responses =
                 stream::iter(parent_heights).map(request_batch).buffered(PENDING_REQUEST_COUNT);
             while let Some(PeerResponse::Headers(batch)) = responses.next().await {
-                if batch.parent_hash != self.state.tip().hash {
+                let has_parent = batch.parent_hash != Hash::ZERO;
+                if has_parent && batch.parent_hash != self.state.tip().hash {
                     break 'lengths;
                 }
                 let state = self.state.clone();
@@ -104,6 +105,8 @@ impl HeaderPrefix {
                         self.state = state;
                         self.headers.extend(batch.headers);
                     }
+                    // The headers may be valid on another chain.
+                    Err(_) if !has_parent => break 'lengths,
                     Err(error) => {
                         peer.close(Violation::from(error).into());
                         break 'lengths;

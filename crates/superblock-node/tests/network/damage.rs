@@ -275,6 +275,19 @@ async fn nodes_with_different_damaged_records_and_payloads_in_one_batch_repair_e
 }
 
 #[tokio::test]
+async fn nodes_that_each_need_the_header_after_a_damaged_record_of_the_other_repair_each_other() {
+    let chain = create_chain(SEGMENT_BLOCK_COUNT, 0);
+    let setups = [[100, 706], [101, 705]].map(|heights| {
+        let setup = NodeSetup::new(&chain, &[]);
+        heights
+            .into_iter()
+            .for_each(|height| flip_bit_at(&setup.find_segment_path(1), get_record_offset(1, height)));
+        setup
+    });
+    assert_mutual_repair(&chain, setups).await;
+}
+
+#[tokio::test]
 async fn repair_requests_no_body_of_another_chain() {
     let chain = create_chain(2 * SEGMENT_BLOCK_COUNT, 0);
     let setup = NodeSetup::new(&chain, &[]);
