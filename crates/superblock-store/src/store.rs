@@ -128,7 +128,7 @@ impl Store {
     /// Returns an empty branch on the current block at `fork_height`.
     pub fn begin_branch(&self, fork_height: u64) -> Result<Branch, StoreError> {
         self.context.check_health()?;
-        Ok(Branch::new(&self.context, self.view().read_record(fork_height)?))
+        Ok(Branch::new(&self.context, self.view().read_fork_record(fork_height)?))
     }
 
     /// Atomically replaces all blocks above the fork block with `branch`, and returns the new chain
@@ -143,7 +143,7 @@ impl Store {
         sealer.as_mut().map(Sealer::flush).transpose()?;
         self.change_chain(|log, mut view| {
             let height = fork.header.height;
-            if height > view.tip_height() || view.read_record(height)?.hash != fork.hash {
+            if height > view.tip_height() || view.read_fork_record(height)?.hash != fork.hash {
                 return Err(StoreError::StaleBranch { height, hash: fork.hash });
             }
             let commit = Commit { first_height: height + 1, parent_hash: fork.hash, blocks, tip_work };

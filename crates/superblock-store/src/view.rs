@@ -113,9 +113,14 @@ impl StoreView {
     /// Returns the state before the block at `height`; for genesis, the state after it.
     pub fn load_parent_state(&self, height: u64) -> Result<ChainState, ReadError> {
         match height.checked_sub(1) {
-            Some(parent_height) => ChainState::load(self, parent_height),
-            None => Ok(ChainState::new((*self.consensus).clone())),
+            Some(parent_height @ 1..) => ChainState::load(self, parent_height),
+            _ => Ok(ChainState::new((*self.consensus).clone())),
         }
+    }
+
+    /// Returns the record at `height`, on which a branch starts. A lost genesis block prevents no reorg.
+    pub(crate) fn read_fork_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
+        if height == 0 { Ok(*self.consensus.genesis()) } else { self.read_record(height) }
     }
 
     /// Returns the number of sealed segments.

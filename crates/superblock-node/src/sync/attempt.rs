@@ -153,7 +153,7 @@ async fn download_chain(
     peer.validated_header_count.store(0, Relaxed);
     let claim = peer.announcement.borrow().tip;
     let view = context.chain.store.view();
-    let state = ChainState::load(&*view, find_fork_height(&view, peer, claim.height).await?)?;
+    let state = view.load_parent_state(find_fork_height(&view, peer, claim.height).await? + 1)?;
     drop(view);
     let fork = *state.tip();
 

@@ -127,6 +127,18 @@ async fn heavier_chain_replaces_a_branch_whose_lost_segment_no_peer_has() {
 }
 
 #[tokio::test]
+async fn heavier_chain_replaces_a_lost_first_segment_whose_last_block_is_orphaned() {
+    let chain = create_chain(SEGMENT_BLOCK_COUNT, 10);
+    let heavier = mine_branch(&chain, 999, 2, BLOCK_INTERVAL, "heavier");
+    let peer = TestNode::start(&heavier, &[]).await;
+    let setup = NodeSetup::new(&chain, &[peer.address()]);
+    for first_height in [0, 1] {
+        fs::remove_file(setup.find_segment_path(first_height)).unwrap();
+    }
+    wait_for_repairs(&setup.start().await, &heavier, 1).await;
+}
+
+#[tokio::test]
 async fn lost_tip_segment_is_replaced_by_a_heavier_chain_and_not_by_a_lighter_one() {
     let chain = create_chain(3 * SEGMENT_BLOCK_COUNT, 10);
     let setup = NodeSetup::new(&chain, &[]);
