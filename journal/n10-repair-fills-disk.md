@@ -10,4 +10,7 @@ Found by a model that tested the node and wrote none of it.
 
 **Test.** `repair_requests_no_body_of_another_chain` failed before the fix.
 
-**Not changed.** The staging of an outbound peer's heavier fork has no limit in bytes.
+**The same mistake elsewhere.** Each of the 8 outbound peers could stage a heavier fork of any size. Now the forks besides the largest may take no more space than remains free,
+and beyond that the slowest is cancelled. A fixed limit would let a fast hostile peer cancel the honest download on any disk. Test: `further_branches_take_no_more_space_than_remains_free`.
+
+**Limit.** One heavier fork has no bound but the disk, because a reorg may have any depth.

@@ -125,6 +125,11 @@ impl Store {
         self.commit_branch(branch)
     }
 
+    /// Returns the free space for the data directory, if its file system states that.
+    pub fn count_free_bytes(&self) -> Option<u64> {
+        self.context.directory.count_free_bytes()
+    }
+
     /// Returns an empty branch on the current block at `fork_height`.
     pub fn begin_branch(&self, fork_height: u64) -> Result<Branch, StoreError> {
         self.context.check_health()?;

@@ -44,7 +44,9 @@ pub(super) async fn import_blocks(
     let mut next_chunk = chunks.try_next().await;
     while let Ok(Some(blocks)) = next_chunk {
         check_chunk(context, &plan, &blocks, download.is_outbound())?;
-        budget.charge_account(&account, count_bytes(&blocks), Instant::now());
+        budget.charge_account(&account, count_bytes(&blocks), Instant::now(), || {
+            context.chain.store.count_free_bytes()
+        });
         let last_header = blocks[blocks.len() - 1].connected.record.header;
         download.record_staged_work(last_header.work);
         let is_last = last_header.height >= plan.claim.height;

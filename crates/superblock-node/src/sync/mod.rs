@@ -72,7 +72,7 @@ pub(crate) struct SyncContext {
     start_locks: KeyedMutex<(Hash, bool)>,
     downloads: ActiveDownloads,
     inbound_staging: StagingBudget,
-    /// Has no limit: these peers are few, and none may cancel the download of another.
+    /// Limited only by the free space, so that none of these peers cancels the download of another without need.
     outbound_staging: StagingBudget,
     inbound_threads: Arc<Semaphore>,
     outbound_threads: Arc<Semaphore>,
