@@ -11,10 +11,13 @@ or after an outage of 13 s. Cases: `two_stale_nodes_ready_while_behind`, `stale_
 **Fix.**
 - Once a seed's validated headers show more work, seeds' claims last until 12 s after the last newly staged block. A repeated download is no progress.
 - For 60 s after that block, only a ready peer can confirm the lighter tip, also if the seed is disconnected.
+- The commit that ends the second pass of a deep fork renews the claims, if the chain continues.
+- A node whose last records are unreadable withdraws its announced readiness.
 - A node is never ready while validated headers lead its tip by over k blocks and most seeds claim more work. A minority must not suffice: by withholding the
   bodies it would stop the miners for good.
 
-**Tests.** `stale_seed_does_not_confirm_a_node_during_a_slow_download` and `ready_stale_seed_does_not_confirm_a_node_that_is_far_behind_most_seeds` failed before their fixes.
+**Tests.** `stale_seed_does_not_confirm_a_node_during_a_slow_download`, `stale_seed_does_not_confirm_the_first_heavier_prefix_of_a_deep_fork`,
+`node_that_cannot_read_its_last_headers_withdraws_its_announced_readiness` and `ready_stale_seed_does_not_confirm_a_node_that_is_far_behind_most_seeds` failed before their fixes.
 `only_new_blocks_of_a_heavier_chain_renew_the_claim_of_a_seed` and `settled_peers_confirm_a_tip_below_proven_work_only_after_the_minority_timeout` test the bounds.
 
 **Cost.** A seed that withholds the bodies of a heavier chain delays a start by 12 s instead of 5 s, and the restart of a whole network by 60 s.

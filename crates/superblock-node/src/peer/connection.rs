@@ -167,10 +167,13 @@ impl Peer {
     }
 
     /// Takes over the progress of the download that `leader` leads, which obtains this peer's blocks.
-    pub fn copy_progress(&self, leader: &Self) {
+    /// Staged work up to `stored_work` is that of an earlier download.
+    pub fn copy_progress(&self, leader: &Self, stored_work: Work) {
         let (proven_tip, staged_work) = (*leader.proven_tip.lock(), *leader.staged_work.lock());
         *self.proven_tip.lock() = proven_tip;
-        *self.staged_work.lock() = staged_work;
+        if staged_work > stored_work {
+            *self.staged_work.lock() = staged_work;
+        }
         self.validated_header_count.store(leader.validated_header_count.load(Relaxed), Relaxed);
     }
 

@@ -182,7 +182,13 @@ impl PeerNetwork {
         if !is_current(&self.announcement.borrow()) {
             match Announcement::read(&**snapshot.view(), status) {
                 Ok(announcement) => drop(self.announcement.send_replace(announcement)),
-                Err(error) => chain.handle.report_read_error(&error),
+                Err(error) => {
+                    chain.handle.report_read_error(&error);
+                    // The previous announcement must not confirm a peer's tip.
+                    self.announcement.send_if_modified(|old| {
+                        std::mem::replace(&mut old.status, SyncStatus::Behind) != SyncStatus::Behind
+                    });
+                }
             }
         }
         status

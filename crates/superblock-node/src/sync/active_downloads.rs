@@ -259,7 +259,7 @@ impl<'a> QueuePosition<'a> {
                     sources.waiter_ids.insert(self.peer.id);
                     sources.excluded_ids.remove(&self.peer.id);
                 }
-                self.peer.copy_progress(&status.leader);
+                self.peer.copy_progress(&status.leader, self.context.get_stored_work());
                 tokio::time::sleep(COMPARISON_INTERVAL).await;
                 if is_finished() || self.find_shared_index(vec![&status]).await.is_none() {
                     return;

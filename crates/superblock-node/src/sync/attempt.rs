@@ -102,7 +102,7 @@ async fn import_chain(
         return download_chain(context, peer, &download).await;
     };
     *peer.proven_tip.lock() = batch.blocks.last().map(|block| block.record.to_reference());
-    let plan = ImportPlan { fork, claim, proven_tip: fork };
+    let plan = ImportPlan { fork, claim, proven_tip: fork, is_prefix: false };
     import_blocks(context, plan, &download, download.stream_blocks(stream::iter([Ok(batch)]))).await
 }
 
@@ -180,7 +180,7 @@ async fn download_chain(
     };
 
     *peer.proven_tip.lock() = Some(proven_tip.to_reference());
-    let plan = ImportPlan { fork, claim, proven_tip };
+    let plan = ImportPlan { fork, claim, proven_tip, is_prefix: false };
     if checkpoints.is_empty() {
         let batches = stream::iter([Ok(last_batch)]).chain(batches);
         return import_blocks(context, plan, download, download.stream_blocks(batches)).await;
@@ -213,7 +213,13 @@ async fn import_proven_fork(
     let claim = plan.proven_tip.to_reference();
     check_unknown(context, &plan.proven_tip)?;
     let blocks = download.stream_blocks(download.stream_headers(state, claim.height, checkpoints));
-    import_blocks(context, ImportPlan { claim, ..plan }, download, blocks).await
+    import_blocks(
+        context,
+        ImportPlan { claim, is_prefix: claim.height < plan.claim.height, ..plan },
+        download,
+        blocks,
+    )
+    .await
 }
 
 /// Returns the work that headers must show before their blocks are stored.

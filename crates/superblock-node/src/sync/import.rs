@@ -27,6 +27,8 @@ pub(super) struct ImportPlan {
     pub claim: BlockReference,
     /// The last header that was validated in advance.
     pub proven_tip: BlockRecord,
+    /// Whether another import continues the chain after `claim`.
+    pub is_prefix: bool,
 }
 
 /// Imports `chunks`. If they end early, the heavier blocks among them are still committed.
@@ -74,6 +76,10 @@ pub(super) async fn import_blocks(
         }
     }
     let tip = *branch.tip();
+    if plan.is_prefix && download.is_outbound() && tip.header.work > context.get_stored_work() {
+        // The commit reaches the proven work, so only this keeps the claims in force until the next headers arrive.
+        *context.last_partial_commit_time.lock() = Some(Instant::now());
+    }
     let is_committed = branch.count_blocks() > 0 && run_blocking(move || branch.commit(false)).await?;
     if is_committed {
         context.saturation.reset(Instant::now());

@@ -137,6 +137,28 @@ async fn stale_seed_does_not_confirm_a_node_during_a_slow_download() {
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stale_seed_does_not_confirm_the_first_heavier_prefix_of_a_deep_fork() {
+    let old_chain = create_chain(1500, 2000);
+    let (chain, is_delayed) =
+        (mine_branch(&old_chain, 0, 3000, BLOCK_INTERVAL, "heavier"), AtomicBool::new(false));
+    let slow_peer = ScriptedPeer::new(&chain).filter_responses(move |request, response| {
+        match request {
+            PeerRequest::Bodies(_) if !is_delayed.swap(true, Relaxed) => {
+                delay_response(Duration::from_secs(6))
+            }
+            PeerRequest::Headers(range) if range.parent_height == 2 * BATCH_LENGTH => {
+                delay_response(Duration::from_secs(1))
+            }
+            _ => {}
+        }
+        Some(response)
+    });
+    let seeds = [start_stale_seed(&old_chain, SyncStatus::Ready).await, slow_peer.start_listener().await];
+    let node = TestNode::start(&old_chain, &seeds.each_ref()).await;
+    assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+}
+
 #[tokio::test]
 async fn ready_stale_seed_does_not_confirm_a_node_that_is_far_behind_most_seeds() {
     let old_chain = create_chain(100, 100);

@@ -12,7 +12,10 @@ use std::{
 };
 
 use superblock_chain::{MemoryChain, history::count_inner_nodes};
-use superblock_node::{MinerConfig, Problem, peer::protocol::PeerRequest};
+use superblock_node::{
+    MinerConfig, Problem,
+    peer::protocol::{Announcement, Message, PeerRequest, SyncStatus},
+};
 use superblock_store::{Limits, StoreView};
 use superblock_testkit::hostile_peer::{PeerScript, ScriptPlayer};
 
@@ -103,6 +106,18 @@ async fn damage_that_no_client_reads_ends_readiness_until_a_peer_repairs_it() {
         let _peer = TestNode::start(&chain, &[node.address()]).await;
         wait_for_repairs(&node, &chain, 1).await;
     }
+}
+
+#[tokio::test]
+async fn node_that_cannot_read_its_last_headers_withdraws_its_announced_readiness() {
+    let chain = create_chain(SEGMENT_BLOCK_COUNT, 0);
+    let node = TestNode::start(&chain, &[]).await;
+    let mut link = ScriptedPeer::new(&chain).connect(node.address()).await;
+    flip_bit_at(&node.setup.find_segment_path(1), get_record_offset(1, SEGMENT_BLOCK_COUNT - 2));
+    while !matches!(
+        link.reader.read_message().await.expect("an announcement precedes the timeout"),
+        Message::Announcement(Announcement { status: SyncStatus::Behind, .. })
+    ) {}
 }
 
 #[tokio::test]

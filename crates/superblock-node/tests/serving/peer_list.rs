@@ -161,6 +161,24 @@ async fn a_list_of_release_0_3_0_is_served_until_a_named_one_arrives_in_either_d
 }
 
 #[tokio::test]
+async fn node_whose_seeds_are_gone_dials_the_listed_peers() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let listed_node = start_node(directories[0].path(), None).await;
+    let old_seed = PeerAddress {
+        key: create_key_pair(9).public_key(),
+        signing_key: None,
+        ..listed_node.address().clone()
+    };
+    let config =
+        NodeConfig::new(NetworkFile { peers: vec![old_seed], ..create_network() }, directories[1].path());
+    let node = Node::start(NodeConfig { server_limits: create_limits(), ..config }).await.unwrap();
+    let list = PeerList { version: 1, peers: vec![listed_node.address().clone()] };
+    let list = list.sign(create_network().genesis_hash(), &create_key_pair(1)).unwrap();
+    node.handle().peer_list().adopt_list(list.to_toml()).unwrap();
+    wait_until(async || node.handle().list_peers().iter().any(|info| info.peer.is_some())).await;
+}
+
+#[tokio::test]
 async fn a_retired_key_stays_retired_after_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let node = start_node(directory.path(), None).await;

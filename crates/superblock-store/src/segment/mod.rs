@@ -242,3 +242,51 @@ impl Segment {
 pub(crate) fn find_segment(segments: &[Segment], height: u64) -> Option<&Segment> {
     segments.get(segments.partition_point(|segment| segment.descriptor.end_height <= height))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use superblock_chain::{Consensus, MemoryChain, Parameters};
+
+    use super::*;
+    use crate::{Limits, Store, StoreView};
+
+    struct CountingFile(Arc<dyn MappedFile>, Arc<AtomicUsize>);
+
+    impl AsRef<[u8]> for CountingFile {
+        fn as_ref(&self) -> &[u8] {
+            (*self.0).as_ref()
+        }
+    }
+
+    impl MappedFile for CountingFile {
+        fn prefetch_bytes(&self, offsets: Range<usize>) {
+            self.1.fetch_add(offsets.len(), Relaxed);
+        }
+    }
+
+    #[test]
+    fn prefetch_of_several_segments_shares_one_payload_limit() {
+        let (directory, consensus) =
+            (tempfile::tempdir().unwrap(), Consensus::new(Parameters::default()).unwrap());
+        let limits = Limits { tail_byte_count: 0, segment_block_count: 4, ..Limits::default() };
+        let store = Store::open_with_limits(&directory, &consensus, limits).unwrap();
+        let mut chain = MemoryChain::new(consensus);
+        let blocks = (0..16).map(|index| {
+            let (mut state, transactions) = (chain.state().clone(), vec![Transaction(vec![index; 16_000])]);
+            let record = chain.mine_block(state.tip().header.timestamp + 60, transactions.clone());
+            Block {
+                connected: state.connect_header(&record.to_compact_header(), None).unwrap(),
+                transactions,
+            }
+        });
+        let (view, byte_count) = (store.commit(0, blocks).unwrap(), Arc::new(AtomicUsize::new(0)));
+        let segments = view.segments.iter().map(|segment| Segment {
+            file: Arc::new(CountingFile(segment.file.clone(), byte_count.clone())),
+            ..segment.clone()
+        });
+        StoreView::from_segments(view.consensus.clone(), segments.collect()).prefetch_prefix(1..17, 100_000);
+        assert!((100_000..104_000).contains(&byte_count.load(Relaxed)), "{byte_count:?} bytes");
+    }
+}
