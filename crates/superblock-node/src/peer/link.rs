@@ -128,19 +128,38 @@ impl LinkReader {
         length_limit: usize,
         record_fragment: impl Fn(bool),
     ) -> Result<Message, PeerError> {
-        let mut bytes = Vec::new();
+        let mut buffer = MessageBuffer { bytes: Vec::new(), length: 0, length_limit };
         loop {
             let fragment = self.0.read_message(FRAGMENT_LENGTH).await?;
-            check_length("bytes", bytes.len() + fragment.len(), length_limit)?;
-            bytes.extend_from_slice(&fragment);
-            record_fragment(bytes.first() == Some(&RESPONSE_TAG));
+            buffer.append_fragment(&fragment)?;
+            record_fragment(buffer.bytes.first() == Some(&RESPONSE_TAG));
             if fragment.len() < FRAGMENT_LENGTH {
-                let message: Message =
-                    decode(&bytes).map_err(|error| Violation::Encoding(error.to_string()))?;
-                message.check_limits()?;
-                return Ok(message);
+                return Ok(buffer.decode_message()?);
             }
         }
+    }
+}
+
+/// An incomplete message. Fragments beyond `length_limit` are only counted.
+struct MessageBuffer {
+    bytes: Vec<u8>,
+    length: usize,
+    length_limit: usize,
+}
+
+impl MessageBuffer {
+    fn append_fragment(&mut self, fragment: &[u8]) -> Result<(), Violation> {
+        self.length += fragment.len();
+        if self.length <= self.length_limit {
+            self.bytes.extend_from_slice(fragment);
+        }
+        check_length("bytes", self.length, MAXIMUM_MESSAGE_BYTES)
+    }
+
+    fn decode_message(self) -> Result<Message, Violation> {
+        check_length("bytes", self.length, self.length_limit)?;
+        let message: Message = decode(&self.bytes).map_err(|error| Violation::Encoding(error.to_string()))?;
+        message.check_limits().map(|()| message)
     }
 }
 
@@ -159,4 +178,23 @@ impl LinkWriter {
 pub(super) fn split_fragments(bytes: &[u8]) -> Vec<&[u8]> {
     let (full_fragments, last_fragment) = bytes.split_at(bytes.len() - bytes.len() % FRAGMENT_LENGTH);
     full_fragments.chunks(FRAGMENT_LENGTH).chain([last_fragment]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peer::protocol::PeerResponse;
+
+    #[test]
+    fn oversized_hello_is_not_buffered() {
+        let mut buffer = MessageBuffer { bytes: Vec::new(), length: 0, length_limit: MAXIMUM_HELLO_BYTES };
+        (0..17).for_each(|_| buffer.append_fragment(&[0; FRAGMENT_LENGTH]).unwrap());
+        assert_eq!(buffer.bytes.capacity(), 0);
+        assert!(matches!(buffer.decode_message(), Err(Violation::Limit { limit: MAXIMUM_HELLO_BYTES, .. })));
+    }
+
+    #[test]
+    fn responses_start_with_their_tag() {
+        assert_eq!(encode(&Message::Response(PeerResponse::Unavailable))[0], RESPONSE_TAG);
+    }
 }

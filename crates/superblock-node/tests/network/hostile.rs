@@ -17,10 +17,6 @@ use superblock_node::{
     },
 };
 use superblock_testkit::generator::get_unix_time;
-use superblock_wire::{
-    Request, encode,
-    transport::{ByteCounter, connect},
-};
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
 
@@ -237,18 +233,6 @@ async fn protocol_violations_are_penalized() {
         link.writer.write_message(&message).await.ok();
         wait_until("the peer is penalized", || node.count_penalties() == penalty_count).await;
     }
-}
-
-#[tokio::test]
-async fn hello_of_more_than_one_fragment_is_refused_before_it_ends() {
-    let chain = create_chain(10, 0);
-    let node = TestNode::start(&chain, &[]).await;
-    let (stream, request) = (node.address().connect_tcp().await.unwrap(), encode(&Request::JoinPeerNetwork));
-    let (genesis_hash, counter) = (chain.state().consensus().genesis().hash, ByteCounter::default());
-    let (mut connection, _) =
-        connect(stream, &genesis_hash, &node.address().key, &request, 0, counter).await.unwrap();
-    connection.writer.write_message(&[0; 16 * 1024]).await.unwrap();
-    wait_until("the peer is penalized", || node.count_penalties() == 1).await;
 }
 
 #[tokio::test]
