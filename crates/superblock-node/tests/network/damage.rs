@@ -16,8 +16,11 @@ use superblock_node::{
     MinerConfig, Problem,
     peer::protocol::{Announcement, Message, PeerRequest, SyncStatus},
 };
-use superblock_store::{Limits, StoreView};
-use superblock_testkit::hostile_peer::{PeerScript, ScriptPlayer};
+use superblock_store::{Limits, Store, StoreView};
+use superblock_testkit::{
+    branch::read_blocks,
+    hostile_peer::{PeerScript, ScriptPlayer},
+};
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
 
@@ -143,13 +146,20 @@ async fn heavier_chain_replaces_a_branch_whose_lost_segment_no_peer_has() {
 
 #[tokio::test]
 async fn heavier_chain_replaces_a_lost_first_segment_whose_last_block_is_orphaned() {
-    let chain = create_chain(SEGMENT_BLOCK_COUNT, 10);
-    let heavier = mine_branch(&chain, 999, 2, BLOCK_INTERVAL, "heavier");
-    let peer = TestNode::start(&heavier, &[]).await;
-    let setup = NodeSetup::new(&chain, &[peer.address()]);
-    for first_height in [0, 1] {
-        fs::remove_file(setup.find_segment_path(first_height)).unwrap();
+    let (chain, directory) = (create_chain(100, 10), tempfile::tempdir().unwrap());
+    let limits = Limits { tail_byte_count: 8192, ..Limits::default() };
+    let store = Store::open_with_limits(&directory, chain.state().consensus(), limits).unwrap();
+    // Single commits stay in the tail, which is then sealed together with the genesis block.
+    let mut blocks = read_blocks(&chain, 0).unwrap().into_iter();
+    while store.view().segment_count() == 0 {
+        store.commit(store.view().get_tip().height, [blocks.next().unwrap()]).unwrap();
     }
+    let heavier = mine_branch(&chain, store.view().get_tip().height - 1, 2, BLOCK_INTERVAL, "heavier");
+    drop(store);
+    let peer = TestNode::start(&heavier, &[]).await;
+    let setup = NodeSetup::new(&chain, &[peer.address()])
+        .change_config(|config| config.data_directory = directory.path().into());
+    fs::remove_file(setup.find_segment_path(0)).unwrap();
     wait_for_repairs(&setup.start().await, &heavier, 1).await;
 }
 
