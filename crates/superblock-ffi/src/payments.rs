@@ -14,7 +14,8 @@ pub struct Confirmation {
     block: Block,
     /// The Unix time that the miner of `block` stated.
     block_timestamp: u64,
-    /// The number of blocks from `block` to the tip, both included.
+    /// The number of blocks from `block` to the tip, both included. It is lower if they show less than
+    /// half the usual work.
     confirmation_count: u64,
 }
 

@@ -7,7 +7,8 @@ use crate::{
     sends::SentPayment,
 };
 
-/// Tells the wallet to confirm again every payment in a block above `common_block`.
+/// Tells the wallet to confirm again every payment in a block above `common_block`. It is reported once, so a
+/// crash can lose it: after a restart, pass the stored blocks to `check_blocks`.
 #[derive(uniffi::Record)]
 pub struct Reorg {
     /// The earlier tip.
@@ -23,7 +24,7 @@ pub struct VerifiedTip {
     tip: Block,
     /// The Unix time that the miner of `tip` stated.
     tip_timestamp: u64,
-    /// The block k deep.
+    /// The block k deep, or a deeper one after a steep fall of the difficulty.
     stable_tip: Block,
     /// The tip that this client returned last, or else the one that was stored when it opened.
     previous_tip: Option<Block>,

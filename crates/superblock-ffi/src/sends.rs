@@ -22,7 +22,7 @@ pub enum SendStatus {
     NotSent,
     /// It may have left the device, but no peer says that it has it. Or its block has not been checked since a reorg.
     Unknown,
-    /// A peer says that it has it, which nothing proves.
+    /// A peer says that it has it, which nothing proves. Or its block shows too little work for one confirmation.
     Pending,
     /// It is proved to be in the verified chain.
     Confirmed,

@@ -42,7 +42,8 @@ pub struct VerifiedTip {
     pub reorg: Option<Reorg>,
 }
 
-/// Tells the wallet to confirm again every payment in a block above `common_block`.
+/// Tells the wallet to confirm again every payment in a block above `common_block`. It is reported once, so a
+/// crash can lose it: after a restart, pass the stored blocks to `check_blocks`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Reorg {
     /// The earlier tip.
