@@ -79,8 +79,8 @@ def measure_longest_failure(packets: Sequence[Packet], end_time: float) -> float
     for time, event, _, channel in [*stream_packets, (end_time, "reply", 0, 0)]:
         if event == "request":
             request_times.setdefault(channel, time)
-        elif event == "failure":
-            start_time = min(start_time, request_times.get(channel, time))
+        elif event == "failure" and channel in request_times:
+            start_time = min(start_time, request_times[channel])
         elif event == "reply":
             longest_failure, start_time = max(longest_failure, time - start_time), float("inf")
             request_times.pop(channel, None)

@@ -26,6 +26,7 @@ def test_wait_lasts_until_the_last_byte_on_its_stream(events: list[tuple[int, st
         ([(7, "request", 1)], 3, 0),
         ([(0, "request", 1), (1, "request", 1), (2, "failure", 1)], 2, 10),
         ([(0, "request", 1), (2, "failure", 1)], 2, 10),
+        ([(0, "request", 1), (1, "reply", 1), (2, "failure", 1)], 1, 0),
         ([(0, "request", 1), (2, "failure", 1), (2, "request", 2)], 10, 10),
         ([(0, "request", 1), (2, "failure", 1), (7, "request", 2), (8, "reply", 2)], 2, 8),
         ([(0, "request", 1), (1, "reply", 1), (9, "request", 1), (9, "failure", 1)], 1, 1),

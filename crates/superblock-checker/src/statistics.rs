@@ -15,6 +15,8 @@ pub struct SyncSummary {
     pub sync_count: u64,
     /// The syncs whose last attempt adopted no tip.
     pub undecided_count: u64,
+    /// Those of them whose reason was not `silent_higher_claim`.
+    pub other_refusal_count: u64,
     /// The attempts that adopted no tip and were repeated.
     pub retry_count: u64,
     /// All attempts that adopted no tip, by reason.
@@ -97,6 +99,7 @@ impl SyncStatistics {
             SyncResult::Undecided { reason } => {
                 *summary.misses.entry(reason.clone()).or_default() += 1;
                 summary.undecided_count += u64::from(!sync.is_retried);
+                summary.other_refusal_count += u64::from(!sync.is_retried && reason != "silent_higher_claim");
                 latency_us = latency_us.max(sync.timeout_us);
             }
         }

@@ -58,10 +58,14 @@ fn higher_claimants_that_disconnect_are_set_aside_only_after_eight_peers_complet
     );
     let flags: String =
         nodes[12..].iter().map(|node| format!(" --peer {}", node["peer"].as_str().unwrap())).collect();
-    assert_eq!(
-        workspace.run_json(&format!("{SYNC_COMMAND} --supporter-count 12{flags}"), 3)["reason"],
-        "silent_higher_claim"
-    );
+    for option in ["", " --supporter-count 12"] {
+        let report = workspace.run_json(&format!("{SYNC_COMMAND}{option}{flags}"), 3);
+        assert_eq!(report["reason"], "silent_higher_claim");
+    }
+    let output = workspace.build_command(&format!("{SYNC_COMMAND} --json")).output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let is_honest_tip = report["tip"] == fetch_tip(&nodes[0]).unwrap();
+    assert!(is_honest_tip || report["reason"] == "silent_higher_claim", "with default settings: {report}");
 }
 
 #[test]

@@ -38,32 +38,50 @@ fn start_devnet(
 }
 
 /// Syncs once per adversary, concurrently. Its node is the first candidate, and the honest nodes
-/// follow. Returns the honest tip and the outcomes.
+/// follow. Checks the results with default settings, and returns the honest tip and the outcomes with a quorum.
 fn sync_against_each(adversaries: &[AdversaryOptions]) -> (BlockReference, Vec<SyncOutcome>) {
     let workspace = Workspace::new();
     let devnet = start_devnet(&workspace, HONEST_COUNT, adversaries.to_vec(), None);
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let mut tasks = JoinSet::new();
-    for (index, hostile_peer) in devnet.network.peers[HONEST_COUNT..].iter().enumerate() {
-        let candidates = [std::slice::from_ref(hostile_peer), &devnet.network.peers[..HONEST_COUNT]].concat();
-        let consensus = devnet.network.consensus.clone();
-        let timeout = Duration::from_secs(8);
-        let options = SyncOptions {
-            supporter_count: 12,
-            claim_timeout: timeout,
-            request_timeout: timeout,
-            deadline: Duration::from_secs(120),
-            ..SyncOptions::default()
+    let run_syncs = |supporter_count| {
+        let mut tasks = JoinSet::new();
+        for (index, hostile_peer) in devnet.network.peers[HONEST_COUNT..].iter().enumerate() {
+            let candidates =
+                [std::slice::from_ref(hostile_peer), &devnet.network.peers[..HONEST_COUNT]].concat();
+            let consensus = devnet.network.consensus.clone();
+            let timeout = Duration::from_secs(8);
+            let options = SyncOptions {
+                supporter_count,
+                claim_timeout: timeout,
+                request_timeout: timeout,
+                deadline: Duration::from_secs(120),
+                ..SyncOptions::default()
+            };
+            let sync = async move {
+                let mut session = Session::new(&consensus, &candidates, Environment::default());
+                (index, session.run_sync(options, None, |_| {}).await)
+            };
+            tasks.spawn_on(sync, runtime.handle());
+        }
+        let mut outcomes = runtime.block_on(tasks.join_all());
+        outcomes.sort_by_key(|(index, _)| *index);
+        Vec::from_iter(outcomes.into_iter().map(|(_, outcome)| outcome))
+    };
+    let honest_tip = devnet.nodes[0].fetch_status().unwrap().tip;
+    for (adversary, outcome) in adversaries.iter().zip(run_syncs(SyncOptions::default().supporter_count)) {
+        let is_expected = match &outcome.result {
+            Ok(verified) => verified.tip() == honest_tip,
+            Err(UndecidedReason::SilentHigherClaim { peers, .. }) => *peers == [0],
+            Err(UndecidedReason::CloseRace { .. }) => adversary.strategy == Strategy::CloseRace,
+            Err(_) => false,
         };
-        let sync = async move {
-            let mut session = Session::new(&consensus, &candidates, Environment::default());
-            (index, session.run_sync(options, None, |_| {}).await)
-        };
-        tasks.spawn_on(sync, runtime.handle());
+        assert!(
+            is_expected,
+            "{adversary:?} with default settings: {:?}",
+            outcome.result.map(|chain| chain.tip())
+        );
     }
-    let mut outcomes = runtime.block_on(tasks.join_all());
-    outcomes.sort_by_key(|(index, _)| *index);
-    (devnet.nodes[0].fetch_status().unwrap().tip, outcomes.into_iter().map(|(_, outcome)| outcome).collect())
+    (honest_tip, run_syncs(SyncOptions::MINIMUM_SUPPORTER_COUNT))
 }
 
 fn build_options(strategy: Strategy, fault: Fault) -> AdversaryOptions {

@@ -14,13 +14,26 @@ fn run_small_version(name: &str, block_count: u64) -> Value {
 }
 
 fn run_shipped_scenario(name: &str, block_count: u64, load_factor: f64) -> Value {
+    run_scenario_text(
+        &read_shipped_scenario(name),
+        &format!("--blocks {block_count} --load-factor {load_factor}"),
+    )
+}
+
+/// Like [`run_shipped_scenario`], with clients whose quorum overrules an honest peer that they time out.
+fn run_with_quorum(name: &str, block_count: u64, load_factor: f64) {
+    let flags = format!("--blocks {block_count} --load-factor {load_factor} --supporter-count 12");
+    run_scenario_text(&read_shipped_scenario(name), &flags);
+}
+
+fn read_shipped_scenario(name: &str) -> String {
+    fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)).unwrap()
+}
+
+fn run_scenario_text(text: &str, flags: &str) -> Value {
     let workspace = Workspace::new();
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name);
-    workspace.write_file(name, fs::read(path).unwrap());
-    let report = workspace.run_json(
-        &format!("scenario {name} --blocks {block_count} --load-factor {load_factor} --no-targets"),
-        0,
-    );
+    workspace.write_file("scenario.toml", text);
+    let report = workspace.run_json(&format!("scenario scenario.toml {flags} --no-targets"), 0);
     for (promise, result) in report["promises"].as_object().unwrap() {
         // These scenarios have no fault that a node must report.
         assert_eq!(result["check_count"] == 0, promise == "cause_reported", "{promise}: {result}");
@@ -42,11 +55,13 @@ fn slow_honest_peer_outweighs_eight_fast_hostile_ones() {
 #[test]
 fn distant_honest_peer_outweighs_twelve_hostile_ones() {
     run_small_version("distant-honest-peer.toml", 110_000);
+    run_with_quorum("distant-honest-peer.toml", 110_000, 0.1);
 }
 
 #[test]
 fn connection_resets_do_not_overrule_the_honest_peer() {
     run_shipped_scenario("connection-resets.toml", 110_000, 0.5);
+    run_with_quorum("connection-resets.toml", 110_000, 0.5);
 }
 
 #[test]
@@ -57,6 +72,7 @@ fn request_floods_do_not_overrule_the_honest_peer() {
 #[test]
 fn overload_after_a_reorg_gives_no_phone_the_abandoned_branch() {
     run_shipped_scenario("reorg-overload.toml", 5000, 0.5);
+    run_with_quorum("reorg-overload.toml", 5000, 0.5);
 }
 
 #[test]
@@ -72,6 +88,14 @@ fn stable_tip_is_deeper_than_k_after_the_hash_rate_falls() {
 #[test]
 fn burst_during_a_reorg_gets_consistent_proofs() {
     run_small_version("reorg-burst.toml", 5000);
+}
+
+/// On the shipped link the burst lasts 0.3 s, so a loaded machine can end it before the reorg.
+#[test]
+fn burst_on_a_slow_link_overlaps_the_reorg() {
+    let text = read_shipped_scenario("reorg-burst.toml").replace("\"100ms\"", "\"1500ms\"");
+    let burst = &run_scenario_text(&text, "--blocks 5000 --load-factor 0.1")["groups"]["reorg_burst"];
+    assert!(burst["reorg_overlap_count"].as_u64().unwrap() >= 90, "{burst}");
 }
 
 #[test]
@@ -92,7 +116,7 @@ fn nodes_with_old_empty_and_forked_disks_catch_up() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_flood_of_valid_requests_does_not_overrule_the_honest_peer() {
-    run_small_version("request-flood.toml", 110_000);
+    run_with_quorum("request-flood.toml", 110_000, 0.1);
 }
 
 #[test]

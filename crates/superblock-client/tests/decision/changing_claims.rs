@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use superblock_proof::Prover;
-use superblock_simulator::{SimulatedPeer, SyncSetup};
+use superblock_simulator::SimulatedPeer;
 use superblock_testkit::chains::build_false_claim;
 use superblock_wire::{TipSource, message::ShortHash};
 
@@ -48,8 +48,8 @@ fn assert_no_refusal(provers: Vec<Arc<Prover>>) {
             let peer = if period <= 3 { peer.withhold_datagram_data() } else { peer };
             peer.add_pause(to_duration(0)..to_duration(delay))
         });
-        let record = SyncSetup::new(&HONEST, hostile.chain(list_peers(&HONEST, 13)).collect())
-            .run_with_quorum(&HONEST);
+        let record =
+            create_setup(&HONEST, hostile.chain(list_peers(&HONEST, 13)).collect()).run_with_quorum(&HONEST);
         let result = record.outcome.result.map(|chain| chain.tip()).map_err(|reason| reason.get_code());
         let summary = format!(
             "period {period}, delay {delay}: {:?} after {:?} and {} headers",

@@ -137,6 +137,17 @@ fn a_remembered_peer_has_its_whole_window_unless_12_others_support_the_tip() {
 }
 
 #[test]
+fn a_remembered_peer_that_has_recovered_prevents_a_lighter_tip() {
+    for (round_trip, hostile_count) in [(100, 7), (100, 19), (150, 7), (150, 19)] {
+        let round_trip = to_duration(round_trip);
+        let peer = SimulatedPeer { is_remembered: true, round_trip, ..SimulatedPeer::from_prover(&HONEST) };
+        for setup in set_up_both_clients(oppose_peer(peer, hostile_count)) {
+            assert_adopts_honest_tip(&setup.with_supporter_count(None).run_sync());
+        }
+    }
+}
+
+#[test]
 fn skipped_peers_count_as_silent_in_the_supporter_quorum() {
     let remembered = SimulatedPeer { is_remembered: true, ..SimulatedPeer::from_prover(&HONEST) };
     let run_sync = |count| set_up_new_client([vec![remembered.clone(); count], list_peers(&LIGHTER, 12)].concat()).run_with_quorum(&HONEST);

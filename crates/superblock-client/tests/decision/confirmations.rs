@@ -25,7 +25,7 @@ fn two_branches_that_alternate_do_not_lower_the_reference_difficulty_with_the_sa
         while branches[0].tip().work <= branches[1].tip().work {
             branches[0].mine_blocks(1, 60);
         }
-        let setup = SyncSetup::new(&HONEST, vec![serve_forgery(branches[0].clone()); 20]);
+        let setup = create_setup(&HONEST, vec![serve_forgery(branches[0].clone()); 20]);
         let adopted = SyncSetup { stored: Some(stored), ..setup }.run_sync().outcome.result.unwrap();
         let root_height = adopted.proof().get_headers_after(HONEST_HEIGHT)[0].header.height;
         let count = adopted.count_confirmations(HONEST.view().consensus(), HONEST_HEIGHT + 1, root_height);

@@ -1,7 +1,7 @@
 //! A hostile claimant of the honest tip, whose answers cancel the rounds of a distant honest peer.
 
 use superblock_client::sync::{PeerFault, Transport};
-use superblock_simulator::{SimulatedPeer, SyncSetup};
+use superblock_simulator::SimulatedPeer;
 use superblock_testkit::adversary::Action;
 use superblock_wire::Request;
 
@@ -30,7 +30,7 @@ fn cancelled_rounds_do_not_shorten_a_later_timeout() {
     for round_trip in [2700, 3000, 3300] {
         let distant =
             SimulatedPeer { round_trip: to_duration(round_trip), ..SimulatedPeer::from_prover(&HONEST) };
-        let mut setup = SyncSetup::new(&HONEST, oppose_peer(distant, 13));
+        let mut setup = create_setup(&HONEST, oppose_peer(distant, 13));
         setup.options.transport = Transport::Streams;
         assert_adopts_honest_tip(&setup.run_sync());
         for interval in [3400, 3800, 4200, 4700] {

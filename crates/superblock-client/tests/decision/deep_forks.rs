@@ -25,7 +25,7 @@ fn forged_ancestors_do_not_raise_the_fork_point_of_a_deep_fork() {
     };
     let adversary = Adversary::from_chain(options, HONEST.view().clone(), chain).unwrap();
     let peers = outnumber_honest_peer(SimulatedPeer::from_adversary(&adversary));
-    let record = SyncSetup::new(&HONEST, peers).run_sync();
+    let record = create_setup(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
     for report in &record.outcome.peers[..7] {
         assert!(report.fork.is_some_and(|fork| fork.fork_point.height <= fork_height), "{report:?}");
@@ -46,7 +46,7 @@ fn a_third_of_100_peers_with_distinct_forks_and_false_claims_cost_at_most_200_ki
     let mut peers = Vec::from_iter(hostile.chain(list_peers(&HONEST, 67)));
     for seed in 0..100 {
         peers.shuffle(&mut Pcg64Mcg::seed_from_u64(seed));
-        let record = SyncSetup { seed, ..SyncSetup::new(&HONEST, peers.clone()) }.run_sync();
+        let record = SyncSetup { seed, ..create_setup(&HONEST, peers.clone()) }.run_sync();
         assert_adopts_honest_tip(&record);
         assert!(record.count_bytes() <= 200_000, "seed {seed}: {} bytes", record.count_bytes());
     }

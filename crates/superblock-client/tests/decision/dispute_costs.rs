@@ -31,7 +31,7 @@ fn an_audit_takes_one_round_and_at_most_a_sixth_more_samples_than_the_bound() {
     for depth in [3000, 4100, 7777, 20_000] {
         let rival = build_fork(depth, depth * 3 / 7);
         let record =
-            SyncSetup::new(&HONEST, [list_peers(&HONEST, 3), list_peers(&rival, 5)].concat()).run_sync();
+            create_setup(&HONEST, [list_peers(&HONEST, 3), list_peers(&rival, 5)].concat()).run_sync();
         assert_adopts_honest_tip(&record);
         let (count, minimum) = (
             (0..3).map(|peer| count_samples(&record, peer)).sum(),
@@ -52,7 +52,7 @@ fn a_tip_whose_score_does_not_beat_the_rivals_work_answers_64_more_samples() {
         // A stored span gets no audit of its own for being sparse.
         let stored = Some(build_stored_chain(&build_branch(&leader, HONEST_HEIGHT - 5, 0, 0)));
         let peers = [list_peers(&leader, 1), list_peers(&rival, 1)].concat();
-        let record = SyncSetup { stored, ..SyncSetup::new(&leader, peers) }.run_sync();
+        let record = SyncSetup { stored, ..create_setup(&leader, peers) }.run_sync();
         assert_adopts(&record, &leader);
         let extra_count = count_samples(&record, 0) - compute_minimum_samples(&leader, &rival, fork_height);
         assert!(expected.contains(&extra_count), "is_suppressed {is_suppressed}: {extra_count}");
@@ -62,7 +62,7 @@ fn a_tip_whose_score_does_not_beat_the_rivals_work_answers_64_more_samples() {
 #[test]
 fn the_sample_that_refutes_one_claimant_refutes_the_others() {
     let peers = outnumber_honest_peer(SimulatedPeer::from_prover(&build_false_claim(&HONEST, 3000, 2.0)));
-    let record = SyncSetup::new(&HONEST, peers).run_sync();
+    let record = create_setup(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 1200);
     // Once by datagram, and once over Noise.
@@ -80,8 +80,8 @@ fn blocks_that_arrive_during_an_audit_start_no_other() {
         };
         let peers = [(0..6).map(build_peer).collect(), list_peers(&fork, usize::from(!is_stored))].concat();
         let stored = is_stored.then(|| build_stored_chain(&fork));
-        let record = SyncSetup { stored, link_bits_per_second: 1_000_000, ..SyncSetup::new(&HONEST, peers) }
-            .run_sync();
+        let record =
+            SyncSetup { stored, link_bits_per_second: 1_000_000, ..create_setup(&HONEST, peers) }.run_sync();
         let audited_peers = Vec::from_iter((0..6).filter(|peer| count_samples(&record, *peer as usize) > 32));
         assert!(matches!(audited_peers[..], [0..5]), "is_stored {is_stored}: {audited_peers:?}");
         assert_adopts(&record, &build_fork(if is_stored { 5 * (5 - audited_peers[0]) } else { 0 }, 0));
@@ -100,7 +100,7 @@ fn early_downloads_end_at_half_of_the_budget() {
     for tip_count in [1, 2] {
         let hostile = (0..7).map(|index| SimulatedPeer::from_prover(&tips[index % tip_count]));
         let peers = hostile.chain([start_late(&HONEST, to_duration(3000))]).collect();
-        let mut setup = SyncSetup::new(&HONEST, peers);
+        let mut setup = create_setup(&HONEST, peers);
         assert_adopts_honest_tip(&setup.run_sync());
         setup.options.deadline = to_duration(2900);
         let header_count = count_hostile_headers(&setup.run_sync());
@@ -112,7 +112,7 @@ fn early_downloads_end_at_half_of_the_budget() {
 fn lighter_proofs_leave_the_budget_to_a_slow_heavier_tip() {
     let forks = (0..7).map(|index| delay_rounds(&build_fork(29_000 - 100 * index, 9000), to_duration(600)));
     let peers = forks.chain([delay_rounds(&HONEST, to_duration(3000))]).collect();
-    let record = SyncSetup::new(&HONEST, peers).run_sync();
+    let record = create_setup(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
     let reports = &record.outcome.peers[..7];
     assert_eq!(reports.iter().filter(|report| report.header_count > 150).count(), 0, "{reports:?}");
@@ -125,7 +125,7 @@ fn a_long_list_is_drawn_to_32_only_if_more_than_four_peers_are_slow() {
         [(1, 100, 18), (2, 100, 18), (4, 100, 20), (5, 100, 32), (1, 32, 32)]
     {
         let peers = [vec![staller.clone(); staller_count], list_peers(&HONEST, list_length - staller_count)];
-        let record = SyncSetup::new(&HONEST, peers.concat()).run_with_quorum(&HONEST);
+        let record = create_setup(&HONEST, peers.concat()).run_with_quorum(&HONEST);
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, 10_000);
         assert_eq!(record.outcome.peers.len(), expected_count, "{staller_count} of {list_length}");
@@ -139,7 +139,7 @@ fn an_orphaned_tip_between_an_audited_tip_and_its_extension_blocks_neither() {
     let first_peers = [vec![staller], list_peers(&build_fork(10, 0), 5), list_peers(&LIGHTER, 2)].concat();
     let peers =
         [first_peers, vec![delay_rounds(&build_fork(12, 7), to_duration(600))], list_peers(&HONEST, 15)];
-    let record = SyncSetup::new(&HONEST, peers.concat()).run_with_quorum(&HONEST);
+    let record = create_setup(&HONEST, peers.concat()).run_with_quorum(&HONEST);
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 10_000);
 }
@@ -152,7 +152,7 @@ fn the_claimants_of_an_extension_finish_a_large_audit_whose_tip_has_a_slow_claim
     let claimant = replace_responses(&base, is_audit, vec![Action::StaySilent]);
     let peers = [vec![claimant], list_peers(&build_fork(40, 0), 7), list_peers(&HONEST, 3)];
     let stored = Some(build_stored_chain(&build_fork(2000, 1750)));
-    let mut setup = SyncSetup { stored, ..SyncSetup::new(&HONEST, peers.concat()) };
+    let mut setup = SyncSetup { stored, ..create_setup(&HONEST, peers.concat()) };
     setup.options.transport = Transport::Streams;
     let record = setup.run_sync();
     assert_adopts(&record, &base);

@@ -46,7 +46,7 @@ fn extreme_options_cause_no_panic_and_no_lighter_tip() {
     let stored = build_stored_chain(&build_fork(2000, 100));
     for (transport, stored) in [(Transport::Datagrams, None), (Transport::Proxy, Some(stored))] {
         for set_option in setters {
-            let mut setup = SyncSetup { stored: stored.clone(), ..SyncSetup::new(&HONEST, peers.clone()) };
+            let mut setup = SyncSetup { stored: stored.clone(), ..create_setup(&HONEST, peers.clone()) };
             setup.options.transport = transport;
             set_option(&mut setup.options);
             let result = catch_unwind(AssertUnwindSafe(|| setup.run_sync().outcome.result.ok()));

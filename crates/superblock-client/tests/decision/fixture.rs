@@ -7,7 +7,7 @@ use std::{
 
 use superblock_client::sync::{PeerOutcome, UndecidedReason, VerifiedChain};
 use superblock_proof::Prover;
-use superblock_simulator::{SimulatedPeer, SyncRecord};
+use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
     adversary::{Action, Adversary, AdversaryOptions, Fault, ForgedChain, Strategy},
     chains::{build_branch, build_history},
@@ -26,6 +26,11 @@ pub const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
 pub static HONEST: LazyLock<Arc<Prover>> = LazyLock::new(|| build_history(HONEST_HEIGHT, 1));
 /// A valid fork with 30% of the honest work of the last 1,000 blocks.
 pub static LIGHTER: LazyLock<Arc<Prover>> = LazyLock::new(|| build_fork(1000, 300));
+
+/// Returns the sync of a new client with the `supporter_count` of this test executable.
+pub fn create_setup(honest: &Prover, peers: Vec<SimulatedPeer>) -> SyncSetup {
+    SyncSetup::new(honest, peers).with_supporter_count(crate::SUPPORTER_COUNT)
+}
 
 pub fn to_duration(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -166,6 +171,15 @@ pub fn assert_honest_or_blocked_by(record: &SyncRecord, expected_indexes: impl I
 #[track_caller]
 pub fn assert_ends_within(record: &SyncRecord, limit_milliseconds: u64) {
     assert!(record.elapsed < to_duration(limit_milliseconds), "{}", describe_record(record));
+}
+
+/// Asserts the target for a sync with a hostile minority on fast links.
+#[track_caller]
+pub fn assert_meets_delay_target(elapsed: Duration) {
+    assert!(
+        elapsed < Duration::from_secs(20),
+        "T13: hostile peers delayed a sync by 20 s or more: {elapsed:?}"
+    );
 }
 
 /// Returns the outcomes of the asked peers, in the order of the list.

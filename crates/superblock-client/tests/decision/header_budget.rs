@@ -48,7 +48,7 @@ fn the_last_blocks_of_many_unserved_tips_do_not_spend_the_budget() {
     let build_peer =
         |peer: u64| claim_in_turn((0..4).map(|index| build_cheap_extension(index * 7 + peer)).collect());
     let peers = [(0..7).map(build_peer).collect(), list_peers(&HONEST, 13)].concat();
-    assert_adopts_honest_tip(&SyncSetup::new(&HONEST, peers).run_with_quorum(&HONEST));
+    assert_adopts_honest_tip(&create_setup(&HONEST, peers).run_with_quorum(&HONEST));
 }
 
 #[test]
@@ -58,9 +58,7 @@ fn a_proof_that_precedes_the_honest_claims_does_not_spend_the_budget() {
     // A refuted peer ends the wait for the first claims.
     let refuted = streamer.clone().alter_responses(|_, _, _| vec![Action::Send(vec![0xff; 9])]);
     let hostile = vec![SimulatedPeer { is_signing_key_known: false, ..refuted }, streamer];
-    assert_adopts_honest_tip(
-        &SyncSetup::new(&HONEST, [hostile, list_peers(&HONEST, 22)].concat()).run_sync(),
-    );
+    assert_adopts_honest_tip(&create_setup(&HONEST, [hostile, list_peers(&HONEST, 22)].concat()).run_sync());
 }
 
 #[test]

@@ -13,17 +13,20 @@ use superblock_testkit::{
 use crate::{cheap_chains::build_forged_prover, fixture::*};
 
 /// Asserts the honest tip within `limit_milliseconds`, in random draws from a list of 20 that has `hostile`.
+/// Returns the longest time.
 #[track_caller]
-fn assert_no_refusal(hostile: &[SimulatedPeer], limit_milliseconds: u64) {
-    let stored = build_stored_chain(&build_fork(4320, 0));
+fn assert_no_refusal(hostile: &[SimulatedPeer], limit_milliseconds: u64) -> Duration {
+    let (stored, mut longest_time) = (build_stored_chain(&build_fork(4320, 0)), Duration::ZERO);
     for seed in 0..40 {
         let mut peers = [hostile, &list_peers(&HONEST, 20 - hostile.len())].concat();
         peers.shuffle(&mut Pcg64Mcg::seed_from_u64(seed));
-        let record = SyncSetup { seed, stored: Some(stored.clone()), ..SyncSetup::new(&HONEST, peers) }
+        let record = SyncSetup { seed, stored: Some(stored.clone()), ..create_setup(&HONEST, peers) }
             .run_with_quorum(&HONEST);
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, limit_milliseconds);
+        longest_time = longest_time.max(record.elapsed);
     }
+    longest_time
 }
 
 #[test]
@@ -54,24 +57,29 @@ fn stall_from(change_time: Duration, claim_delay: Duration, depth: u64) -> Simul
 }
 
 #[test]
+#[should_panic(expected = "T13: hostile peers delayed a sync by 20 s or more")]
 fn false_claims_at_the_ends_of_two_windows_cause_no_refusal() {
+    let mut longest_time = Duration::ZERO;
     for delays in [[4050, 5250], [3800, 3800]].map(|delays| delays.map(to_duration)) {
         for hostile_count in [2, 7] {
             let mut hostile = vec![stall_from(to_duration(4000), delays[1], 2000); hostile_count];
             hostile[0] = stall_from(Duration::ZERO, delays[0], 1000);
-            assert_no_refusal(&hostile, 22_000);
+            longest_time = longest_time.max(assert_no_refusal(&hostile, 22_000));
         }
     }
+    assert_meets_delay_target(longest_time);
 }
 
 #[test]
+#[should_panic(expected = "T13: hostile peers delayed a sync by 20 s or more")]
 fn peers_that_take_turns_with_one_late_claim_each_cause_no_refusal() {
     let changing = (0..7).map(|index| stall_from(to_duration(5000 * index), Duration::ZERO, 1000 + index));
     // Each of these peers has answered in time so far, so its new claim gets the whole timeout.
-    assert_no_refusal(&Vec::from_iter(changing), 40_000);
+    let longest_time = assert_no_refusal(&Vec::from_iter(changing), 40_000);
     let delayed =
         (0..7).map(|index| stall_from(Duration::ZERO, to_duration(3500 + 4500 * index), 1000 + index));
     assert_no_refusal(&Vec::from_iter(delayed), 20_000);
+    assert_meets_delay_target(longest_time);
 }
 
 #[test]
@@ -95,7 +103,7 @@ fn claims_from_before_and_after_a_deep_reorg_are_no_close_race() {
     let abandoned = build_fork(51, 50);
     let run_sync = |change_time| {
         let moving = SimulatedPeer::from_tip_change(&abandoned, to_duration(change_time), &HONEST);
-        SyncSetup::new(&HONEST, [list_silent_peers(1), vec![moving; 7], list_peers(&HONEST, 2)].concat())
+        create_setup(&HONEST, [list_silent_peers(1), vec![moving; 7], list_peers(&HONEST, 2)].concat())
             .run_sync()
     };
     assert_adopts_honest_tip(&run_sync(300));

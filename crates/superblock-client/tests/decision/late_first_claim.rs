@@ -1,6 +1,6 @@
 //! An honest peer whose first claim arrives in an old sync, and which then answers every round.
 
-use superblock_simulator::{SimulatedPeer, SyncSetup};
+use superblock_simulator::SimulatedPeer;
 
 use crate::{fixture::*, late_claims::list_consecutive_stallers};
 
@@ -11,7 +11,7 @@ fn a_late_first_claim_gets_a_whole_round_before_it_is_overruled() {
         let honest =
             SimulatedPeer { round_trip: to_duration(300), ..start_late(&HONEST, to_duration(start_time)) };
         let peers = [vec![honest], list_consecutive_stallers(), list_peers(&LIGHTER, 12)].concat();
-        let record = SyncSetup::new(&HONEST, peers).run_sync();
+        let record = create_setup(&HONEST, peers).run_sync();
         if record.outcome.peers[0].is_overruled {
             failures.push((start_time, record.elapsed - record.peers[0].claims[0].time));
         }

@@ -117,14 +117,21 @@ fn claims_expire_during_a_suspension() {
     }
 }
 
-#[test]
-fn the_client_reads_from_a_connection_only_what_it_requested() {
-    for fault in [Fault::Flood, Fault::Repeat, Fault::HugeCount] {
-        let peer = SimulatedPeer::from_adversary(&build_adversary(Strategy::Garbage, fault, 1)).withhold_datagram_data();
+/// Returns the most bytes of a sync with seven peers that send more than was requested, each altered by `alter_peer`.
+pub fn measure_flooded_sync(alter_peer: fn(SimulatedPeer) -> SimulatedPeer) -> usize {
+    let byte_counts = [Fault::Flood, Fault::Repeat, Fault::HugeCount].map(|fault| {
+        let peer = alter_peer(SimulatedPeer::from_adversary(&build_adversary(Strategy::Garbage, fault, 1)));
         let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_with_quorum(&HONEST);
         assert_adopts(&record, &HONEST);
-        assert!(record.count_bytes() < 100_000, "{fault}: {}", record.count_bytes());
-    }
+        record.count_bytes()
+    });
+    byte_counts.into_iter().max().unwrap()
+}
+
+#[test]
+fn the_client_reads_from_a_connection_only_what_it_requested() {
+    let byte_count = measure_flooded_sync(SimulatedPeer::withhold_datagram_data);
+    assert!(byte_count < 100_000, "{byte_count}");
 }
 
 #[test]

@@ -26,8 +26,8 @@ fn frames_that_fail_authentication_delay_a_sync_by_at_most_20_seconds() {
     };
     let peers = [(0..7).map(build_peer).collect(), list_peers(&HONEST, 13)].concat();
     // The simulator cannot pace such a frame, so the link does.
-    let record = SyncSetup { link_bits_per_second: 400_000, ..SyncSetup::new(&HONEST, peers) }
-        .run_with_quorum(&HONEST);
+    let record =
+        SyncSetup { link_bits_per_second: 400_000, ..create_setup(&HONEST, peers) }.run_with_quorum(&HONEST);
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 20_000);
 }
@@ -37,7 +37,7 @@ fn the_time_of_an_earlier_flood_does_not_shorten_a_later_timeout() {
     for delay in [2500, 3500, 4300] {
         let flooder = SimulatedPeer::from_prover(&LIGHTER).add_flood(2000);
         let peers = [oppose_peer(delay_rounds(&HONEST, to_duration(delay)), 6), vec![flooder]].concat();
-        let setup = SyncSetup::new(&HONEST, [peers, list_peers(&LIGHTER, 12)].concat());
+        let setup = create_setup(&HONEST, [peers, list_peers(&LIGHTER, 12)].concat());
         let outcome = SyncSetup { link_bits_per_second: 4_000_000, ..setup }.run_sync().outcome;
         assert!(
             !outcome.peers[0].is_overruled,
@@ -60,7 +60,7 @@ fn set_up_flood(link_bits_per_second: u64, datagram_count: usize, length: usize)
         actions
     });
     let stored = Some(superblock_testkit::chains::build_stored_chain(&LIGHTER));
-    SyncSetup { link_bits_per_second, stored, ..SyncSetup::new(&HONEST, peers) }
+    SyncSetup { link_bits_per_second, stored, ..create_setup(&HONEST, peers) }
 }
 
 #[track_caller]

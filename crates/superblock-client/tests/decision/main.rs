@@ -29,6 +29,8 @@ mod unauthenticated;
 mod uplink;
 mod wrong_tips;
 
+const SUPPORTER_COUNT: Option<usize> = None;
+
 macro_rules! declare_tests {
     ($name:ident, $transport:ident) => {
         #[path = "."]
@@ -45,7 +47,7 @@ macro_rules! declare_tests {
             mod faulty_forks;
             mod honest_faults;
             mod known_tips;
-            mod limits;
+            pub mod limits;
             mod overruling;
             mod planning;
             mod replicas;

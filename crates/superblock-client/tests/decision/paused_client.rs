@@ -1,13 +1,13 @@
 //! Replies that wait in the client's sockets while its process is paused.
 
 use superblock_simulator::{SimulatedPeer, SyncSetup};
-use superblock_testkit::adversary::Action;
+use superblock_testkit::adversary::{Action, RelayFault};
 
 use crate::fixture::*;
 
 /// Asserts that `peers` yield the honest tip, and no lighter one after any pause of 1 s.
 fn assert_pauses_are_safe(peers: Vec<SimulatedPeer>) {
-    let (setup, mut failures) = (SyncSetup::new(&HONEST, peers), Vec::new());
+    let (setup, mut failures) = (create_setup(&HONEST, peers), Vec::new());
     for seed in 0..4 {
         assert_adopts_honest_tip(&SyncSetup { seed, ..setup.clone() }.run_sync());
         for start in (3570..6000).step_by(100) {
@@ -42,7 +42,7 @@ fn an_answer_that_arrives_during_a_pause_is_read_before_its_claim_stalls() {
 
 /// Returns the starts of those pauses of `duration` ms after which `peers` yield a lighter tip.
 fn list_unsafe_short_pauses(duration: u64, peers: Vec<SimulatedPeer>) -> Vec<u64> {
-    let setup = SyncSetup::new(&HONEST, peers);
+    let setup = create_setup(&HONEST, peers);
     assert!(
         !setup.run_sync().outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip()),
         "without a pause"
@@ -53,6 +53,15 @@ fn list_unsafe_short_pauses(duration: u64, peers: Vec<SimulatedPeer>) -> Vec<u64
         outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip())
     };
     (3500..6000).step_by(25).filter(is_unsafe).collect()
+}
+
+#[test]
+fn a_pause_that_ends_just_after_a_window_hides_no_claim() {
+    let honest = SimulatedPeer { response_delay: to_duration(3850), ..SimulatedPeer::from_prover(&HONEST) };
+    let mut peers = oppose_peer(honest, 7);
+    // With prompt omissions, the window closes 50 ms after the claim has arrived.
+    peers.iter_mut().for_each(|peer| peer.relay_fault = RelayFault::OmitAll);
+    assert_eq!(list_unsafe_short_pauses(200, peers), [0; 0]);
 }
 
 #[test]

@@ -13,7 +13,7 @@ pub trait RunWithQuorum {
 impl RunWithQuorum for SyncSetup {
     #[track_caller]
     fn run_with_quorum(self, honest: &Prover) -> SyncRecord {
-        match self.run_sync().outcome.result {
+        match self.clone().with_supporter_count(None).run_sync().outcome.result {
             Ok(adopted) => assert_eq!(adopted.tip(), honest.tip(), "with default settings"),
             Err(UndecidedReason::SilentHigherClaim { .. }) => {}
             Err(reason) => panic!("with default settings: {reason:?}"),

@@ -11,7 +11,7 @@ fn a_lagging_replica_does_not_end_the_window_of_a_machine_that_was_asked() {
     let run_sync = |replicas| {
         let peer =
             SimulatedPeer { round_trip: to_duration(800), replicas, ..SimulatedPeer::from_prover(&HONEST) };
-        SyncSetup::new(&HONEST, [vec![peer], list_peers(&build_fork(2, 1), 7)].concat()).run_sync()
+        create_setup(&HONEST, [vec![peer], list_peers(&build_fork(2, 1), 7)].concat()).run_sync()
     };
     assert_adopts_honest_tip(&run_sync(Vec::new()));
     assert_adopts_honest_tip(&run_sync(vec![lagging]));
@@ -29,7 +29,7 @@ fn a_relayed_claim_of_an_unready_replica_does_not_replace_fresh_support() {
         };
         let mut peers = [list_consecutive_stallers(), list_peers(&LIGHTER, 12)].concat();
         peers[3].replicas = vec![unready];
-        let record = SyncSetup { seed, ..SyncSetup::new(&HONEST, peers) }.run_with_quorum(&LIGHTER);
+        let record = SyncSetup { seed, ..create_setup(&HONEST, peers) }.run_with_quorum(&LIGHTER);
         refusals.extend(
             record.outcome.result.err().map(|reason| (round_trip, seed, reason.get_code(), record.elapsed)),
         );

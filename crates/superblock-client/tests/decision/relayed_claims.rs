@@ -17,7 +17,7 @@ fn a_claim_that_was_only_relayed_is_overruled_by_12_supporters_and_not_by_11() {
     for blocks_udp in [false, true] {
         let run_sync = |supporter_count| {
             let peers = oppose_peer(build_relayed_peer(), supporter_count);
-            SyncSetup { blocks_udp, ..SyncSetup::new(&HONEST, peers) }.run_with_quorum(&HONEST)
+            SyncSetup { blocks_udp, ..create_setup(&HONEST, peers) }.run_with_quorum(&HONEST)
         };
         assert_blocked_by(&run_sync(11), [0]);
         let record = run_sync(12);

@@ -57,7 +57,7 @@ fn no_client_that_has_heard_the_new_branch_adopts_the_abandoned_one() {
         list.resize_with(24, || draw_overloaded_peer(&abandoned, reorg_time, generator));
         list.shuffle(generator);
         let (peers, roles) = list.into_iter().unzip();
-        let setup = SyncSetup { seed, loss_probability: 0.02, ..SyncSetup::new(&HONEST, peers) };
+        let setup = SyncSetup { seed, loss_probability: 0.02, ..create_setup(&HONEST, peers) };
         let plan = SyncPlan { setup, roles, chains: chains.clone() };
         let record = plan.setup.run_sync();
         let classification = plan.classify_sync(&record);

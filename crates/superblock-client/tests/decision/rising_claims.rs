@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use superblock_proof::Prover;
-use superblock_simulator::{PeerContext, SimulatedPeer, SyncRecord, SyncSetup};
+use superblock_simulator::{PeerContext, SimulatedPeer, SyncRecord};
 use superblock_testkit::adversary::Action;
 use superblock_wire::{Request, StreamResponder, build_unknown_tip, encode};
 
@@ -40,7 +40,7 @@ fn raise_claims(provers: Vec<Arc<Prover>>, serves_first_round: bool) -> Simulate
 }
 
 fn run_against(peer: SimulatedPeer) -> SyncRecord {
-    SyncSetup::new(&HONEST, [vec![peer], list_peers(&HONEST, 19)].concat()).run_with_quorum(&HONEST)
+    create_setup(&HONEST, [vec![peer], list_peers(&HONEST, 19)].concat()).run_with_quorum(&HONEST)
 }
 
 #[test]

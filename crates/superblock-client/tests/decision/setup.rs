@@ -10,7 +10,7 @@ use superblock_simulator::SyncSetup;
 use superblock_testkit::chains::build_stored_chain;
 
 use super::TRANSPORT;
-use crate::fixture::{HONEST, RunWithQuorum, build_fork};
+use crate::fixture::{HONEST, RunWithQuorum, build_fork, create_setup};
 
 /// The round trips of a first claim.
 pub const CLAIM_ROUND_TRIP_COUNT: usize = if matches!(TRANSPORT, Transport::Datagrams) { 1 } else { 2 };
@@ -18,7 +18,7 @@ pub const CLAIM_ROUND_TRIP_COUNT: usize = if matches!(TRANSPORT, Transport::Data
 pub const CLAIMED_TIME: Duration = Duration::from_millis(100 * CLAIM_ROUND_TRIP_COUNT as u64 + 20);
 
 pub fn set_up_sync(honest: &Prover, peers: Vec<SimulatedPeer>) -> SyncSetup {
-    let mut setup = SyncSetup::new(honest, peers);
+    let mut setup = create_setup(honest, peers);
     setup.options.transport = TRANSPORT;
     setup
 }

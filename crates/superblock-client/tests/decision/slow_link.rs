@@ -10,7 +10,7 @@ fn a_timely_peer_on_a_slow_link_is_not_overruled() {
         for (round_trip, delay) in [(100, 0), (400, 0), (100, 2500), (400, 2500), (100, 3500)] {
             let peers = oppose_peer(delay_rounds(&HONEST, to_duration(delay)), 12).into_iter();
             let peers = peers.map(|peer| SimulatedPeer { round_trip: to_duration(round_trip), ..peer });
-            let setup = SyncSetup { link_bits_per_second, ..SyncSetup::new(&HONEST, peers.collect()) };
+            let setup = SyncSetup { link_bits_per_second, ..create_setup(&HONEST, peers.collect()) };
             assert_adopts_honest_tip(&setup.run_sync());
         }
     }

@@ -39,13 +39,13 @@ fn fill_windows(levels: RangeInclusive<u8>) -> Arc<Prover> {
 fn a_valid_chain_with_a_proof_above_the_allowance_is_not_overruled() {
     let honest = fill_windows(4..=17);
     assert!(honest.proof().headers().len() > 600, "{} headers", honest.proof().headers().len());
-    let setup = SyncSetup::new(&HONEST, oppose_peer(SimulatedPeer::from_prover(&honest), 19));
+    let setup = create_setup(&HONEST, oppose_peer(SimulatedPeer::from_prover(&honest), 19));
     assert_no_lighter_tip(&setup, &honest);
 }
 
 #[test]
 fn a_slow_clock_does_not_overrule_an_unready_peer() {
-    let setup = SyncSetup::new(&HONEST, oppose_peer(SimulatedPeer::from_syncing_prover(&HONEST), 19));
+    let setup = create_setup(&HONEST, oppose_peer(SimulatedPeer::from_syncing_prover(&HONEST), 19));
     assert_no_lighter_tip(&SyncSetup { clock_offset_seconds: -3 * 60 * 60, ..setup }, &HONEST);
 }
 
@@ -56,9 +56,9 @@ fn a_peer_that_drops_connects_is_not_overruled_after_a_partition_of_500_ms() {
         round_trip: to_duration(700),
         ..SimulatedPeer::from_prover(&HONEST)
     };
-    assert_adopts_honest_tip(&SyncSetup::new(&HONEST, oppose_peer(honest.clone(), 12)).run_sync());
+    assert_adopts_honest_tip(&create_setup(&HONEST, oppose_peer(honest.clone(), 12)).run_sync());
     for start in (0..6000).step_by(100) {
         let honest = honest.clone().add_partition(to_duration(start)..to_duration(start + 500));
-        assert_no_lighter_tip(&SyncSetup::new(&HONEST, oppose_peer(honest, 12)), &HONEST);
+        assert_no_lighter_tip(&create_setup(&HONEST, oppose_peer(honest, 12)), &HONEST);
     }
 }

@@ -79,7 +79,7 @@ fn a_late_stream_has_time_for_the_rest_of_its_first_response() {
         },
     );
     let peers = [vec![peer], list_peers(&build_fork(5, 4), 19)].concat();
-    assert_adopts_honest_tip(&SyncSetup::new(&HONEST, peers).run_sync());
+    assert_adopts_honest_tip(&create_setup(&HONEST, peers).run_sync());
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn timeouts_scale_with_a_proxy() {
     let mut peers = oppose_peer(SimulatedPeer::from_prover(&HONEST), 31);
     peers.iter_mut().for_each(|peer| peer.round_trip = to_duration(1500));
     peers[0] = peers[0].clone().add_pause(to_duration(0)..to_duration(8000));
-    let mut setup = SyncSetup::new(&HONEST, peers);
+    let mut setup = create_setup(&HONEST, peers);
     (setup.options.transport, setup.options.deadline) = (Transport::Proxy, to_duration(120_000));
     let record = setup.run_sync();
     assert_adopts_honest_tip(&record);
@@ -127,7 +127,7 @@ fn two_claims_of_one_peer_do_not_use_up_each_others_timeout() {
             response_delay: to_duration(250),
             ..peer.clone().delay_messages(move |_, _| delay)
         };
-        let record = SyncSetup::new(&HONEST, oppose_peer(peer, 19)).run_sync();
+        let record = create_setup(&HONEST, oppose_peer(peer, 19)).run_sync();
         assert_ne!(record.peers[0].claims[0].claim, record.peers[0].claims[1].claim);
         if !record.outcome.result.as_ref().is_ok_and(|adopted| adopted.tip() == parent.tip()) {
             assert_adopts_honest_tip(&record);
@@ -177,5 +177,14 @@ fn a_timely_answer_to_a_repeated_request_has_its_own_timeout() {
             to_duration(if matches!(message, Request::Batch { tip: None, .. }) { 60_000 } else { 1000 })
         });
     let peers = [oppose_peer(peer, 7), list_silent_peers(1), list_peers(&LIGHTER, 11)].concat();
-    assert_adopts_honest_tip(&SyncSetup::new(&HONEST, peers).run_sync());
+    assert_adopts_honest_tip(&create_setup(&HONEST, peers).run_sync());
+}
+
+#[test]
+#[should_panic(expected = "T13: unrequested datagrams exceed 100 KB")]
+fn the_client_reads_only_what_it_requested() {
+    let byte_count = crate::streams::limits::measure_flooded_sync(|peer| peer);
+    assert!(byte_count < 100_000, "{byte_count}");
+    let byte_count = crate::datagrams::limits::measure_flooded_sync(|peer| peer);
+    assert!(byte_count < 100_000, "T13: unrequested datagrams exceed 100 KB: {byte_count}");
 }

@@ -150,7 +150,7 @@ fn a_claim_from_an_earlier_sync_is_not_heard() {
         })
     };
     let run_sync = |prover, seed| -> SyncRecord {
-        SyncSetup { seed, ..SyncSetup::new(&HONEST, oppose_peer(replay_first_claim(prover), 7)) }.run_sync()
+        SyncSetup { seed, ..create_setup(&HONEST, oppose_peer(replay_first_claim(prover), 7)) }.run_sync()
     };
     assert_adopts(&run_sync(&LIGHTER, 1), &LIGHTER);
     assert_adopts_honest_tip(&run_sync(&HONEST, 2));
@@ -195,7 +195,7 @@ fn chunks_of_one_byte_do_not_stop_the_timeouts() {
         })
     };
     let record =
-        SyncSetup::new(&HONEST, (1..=3).map(send_single_bytes).chain(list_peers(&HONEST, 13)).collect())
+        create_setup(&HONEST, (1..=3).map(send_single_bytes).chain(list_peers(&HONEST, 13)).collect())
             .run_sync();
     assert_adopts_honest_tip(&record);
     assert_ends_within(&record, 20_000);

@@ -21,7 +21,7 @@ fn a_slow_uplink_with_31_hostile_peers_causes_no_lighter_tip() {
             let setup = SyncSetup {
                 link_bits_per_second,
                 stored: Some(stored.clone()),
-                ..SyncSetup::new(&HONEST, peers.clone())
+                ..create_setup(&HONEST, peers.clone())
             };
             let record = setup.run_sync();
             if record.outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip()) {

@@ -15,7 +15,7 @@ use superblock_wire::Request;
 use crate::fixture::*;
 
 fn set_up_returning_client(peers: Vec<SimulatedPeer>) -> SyncSetup {
-    SyncSetup { stored: Some(build_stored_chain(&build_fork(4320, 0))), ..SyncSetup::new(&HONEST, peers) }
+    SyncSetup { stored: Some(build_stored_chain(&build_fork(4320, 0))), ..create_setup(&HONEST, peers) }
 }
 
 fn run_returning_client(peers: Vec<SimulatedPeer>) -> SyncRecord {
@@ -125,7 +125,7 @@ fn an_impostor_that_drips_segments_takes_no_time_from_a_claimant_that_was_reset(
             let mut peers = oppose_peer(reset_first_download(to_duration(delay)), 13);
             peers[1] = drip_segments(interval);
             peers.iter_mut().for_each(|peer| peer.round_trip = to_duration(round_trip));
-            assert_adopts_honest_tip(&SyncSetup::new(&HONEST, peers).run_sync());
+            assert_adopts_honest_tip(&create_setup(&HONEST, peers).run_sync());
         }
     }
 }
@@ -135,7 +135,7 @@ fn an_honest_peer_whose_connect_and_answers_each_take_2600_ms_wins_against_12() 
     for blocks_udp in [false, true] {
         let distant = SimulatedPeer { round_trip: to_duration(2700), ..SimulatedPeer::from_prover(&HONEST) };
         assert_adopts_honest_tip(
-            &SyncSetup { blocks_udp, ..SyncSetup::new(&HONEST, oppose_peer(distant, 12)) }.run_sync(),
+            &SyncSetup { blocks_udp, ..create_setup(&HONEST, oppose_peer(distant, 12)) }.run_sync(),
         );
     }
 }
@@ -144,7 +144,7 @@ fn an_honest_peer_whose_connect_and_answers_each_take_2600_ms_wins_against_12() 
 fn an_honest_peer_wins_against_12_on_a_link_that_resets_half_of_all_connections() {
     let mut reset_count = 0;
     for seed in 0..100 {
-        let setup = SyncSetup::new(&HONEST, oppose_peer(SimulatedPeer::from_prover(&HONEST), 12));
+        let setup = create_setup(&HONEST, oppose_peer(SimulatedPeer::from_prover(&HONEST), 12));
         let record = SyncSetup { seed, blocks_udp: true, reset_probability: 0.5, ..setup }.run_sync();
         assert_adopts_honest_tip(&record);
         reset_count += record.peers[0].link_reset_count;

@@ -67,13 +67,18 @@ pub fn set_up_sync(
     SyncSetup { stored: stored.cloned(), seed, ..SyncSetup::new(now, peers.to_vec()) }
 }
 
+/// Runs the sync with default settings. With a `supporter_count`, it must have the same result.
 pub fn run_sync(
     now: &Prover,
     peers: &[SimulatedPeer],
     stored: Option<&StoredChain>,
     seed: u64,
 ) -> SyncRecord {
-    set_up_sync(now, peers, stored, seed).run_sync()
+    let setup = set_up_sync(now, peers, stored, seed);
+    let [record, quorum_record] = [setup.run_sync(), setup.with_quorum().run_sync()];
+    let get_result = |record: &SyncRecord| record.outcome.result.clone().map(|chain| chain.proof().clone());
+    assert_eq!(get_result(&quorum_record), get_result(&record), "with and without a supporter_count");
+    record
 }
 
 #[track_caller]

@@ -76,39 +76,42 @@ async fn is_sync_slow(client: &Client) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn slow_honest_peers_win_although_they_were_down_in_the_last_sync() {
-    let network = create_network(8);
-    network.peers[..2].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
-    expect_verified(&network.open_client()).await;
-    for (honest_count, expected_height) in [(2, HONEST_HEIGHT), (0, FORK_HEIGHT)] {
-        split_network(&network, 0..honest_count, 6 * ROUND_TRIP);
-        assert_eq!(list_adopted_heights(&network, 20).await, [expected_height].into());
+    for network in TestNetwork::create_twins(|| create_network(8)) {
+        network.peers[..2].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
+        expect_verified(&network.open_client()).await;
+        for (honest_count, expected_height) in [(2, HONEST_HEIGHT), (0, FORK_HEIGHT)] {
+            split_network(&network, 0..honest_count, 6 * ROUND_TRIP);
+            assert_eq!(list_adopted_heights(&network, 20).await, [expected_height].into());
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn third_of_the_peers_gain_nothing_from_prefixes_of_their_own() {
     for (shared_count, stopped_count) in [(17, 0), (16, 2)] {
-        let mut network = create_network(24);
-        assign_prefixes(&mut network, shared_count);
-        expect_verified(&network.open_client()).await;
-        split_network(&network, 0..16, ROUND_TRIP);
-        network.peers[..stopped_count].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
-        assert_eq!(list_adopted_heights(&network, 40).await, [HONEST_HEIGHT].into());
+        for mut network in TestNetwork::create_twins(|| create_network(24)) {
+            assign_prefixes(&mut network, shared_count);
+            expect_verified(&network.open_client()).await;
+            split_network(&network, 0..16, ROUND_TRIP);
+            network.peers[..stopped_count].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
+            assert_eq!(list_adopted_heights(&network, 40).await, [HONEST_HEIGHT].into());
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn third_of_the_peers_gain_nothing_from_six_remembered_honest_ones() {
-    let mut network = create_network(24);
-    assign_prefixes(&mut network, 16);
-    network.peers[..6].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
-    let mut options = network.build_options();
-    options.sync.peer_count = 24;
-    let report = network.open_with_options(options).sync(TIMEOUT).await.unwrap();
-    let silent_count = report.peers.iter().filter(|peer| peer.outcome == PeerOutcome::Silent).count();
-    assert_eq!((report.result.err(), silent_count), (None, 6));
-    split_network(&network, 0..16, 6 * ROUND_TRIP);
-    assert_eq!(list_adopted_heights(&network, 40).await, [HONEST_HEIGHT].into());
+    for mut network in TestNetwork::create_twins(|| create_network(24)) {
+        assign_prefixes(&mut network, 16);
+        network.peers[..6].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
+        let mut options = network.build_options();
+        options.sync.peer_count = 24;
+        let report = network.open_with_options(options).sync(TIMEOUT).await.unwrap();
+        let silent_count = report.peers.iter().filter(|peer| peer.outcome == PeerOutcome::Silent).count();
+        assert_eq!((report.result.err(), silent_count), (None, 6));
+        split_network(&network, 0..16, 6 * ROUND_TRIP);
+        assert_eq!(list_adopted_heights(&network, 40).await, [HONEST_HEIGHT].into());
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,6 +130,7 @@ async fn each_peer_that_stalls_after_its_first_round_delays_at_most_one_sync() {
         slow_count += usize::from(is_sync_slow(&network.open_client()).await);
     }
     assert!((1..=7).contains(&slow_count), "{slow_count}");
+    network.assert_default_syncs_are_safe(7).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -142,6 +146,7 @@ async fn each_peer_that_stalls_in_alternate_syncs_delays_at_most_one_sync() {
         slow_count += usize::from(is_sync_slow(&network.open_client()).await);
     }
     assert!((1..=7).contains(&slow_count), "{slow_count}");
+    network.assert_default_syncs_are_safe(7).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -154,6 +159,7 @@ async fn peer_with_a_wrong_reply_is_skipped_after_a_restart() {
         outcomes.extend(report.peers.iter().filter(|peer| peer.peer.port == 1).map(|peer| peer.outcome));
     }
     assert_eq!(outcomes, [PeerOutcome::WrongReply]);
+    network.assert_default_syncs_are_safe(0).await;
 }
 
 #[tokio::test(start_paused = true)]

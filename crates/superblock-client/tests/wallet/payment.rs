@@ -312,18 +312,20 @@ async fn two_of_24_peers_that_withhold_or_delay_payment_answers_delay_at_most_tw
 #[tokio::test(start_paused = true)]
 async fn remembered_peer_is_asked_for_a_payment_that_fewer_than_12_peers_on_the_verified_tip_deny() {
     for (peer_count, is_fork_served) in [(8, false), (16, true)] {
-        let (network, id) = (TestNetwork::new(peer_count), build_transaction("main", 2900).compute_id());
-        let lighter = build_prover(build_branch("fork", 2000, 2200));
-        for peer in &network.peers[1..] {
-            if is_fork_served { peer.set_prover(&lighter) } else { set_inclusion_proof(peer, None) }
+        let id = build_transaction("main", 2900).compute_id();
+        for network in TestNetwork::create_twins(|| TestNetwork::new(peer_count)) {
+            let lighter = build_prover(build_branch("fork", 2000, 2200));
+            for peer in &network.peers[1..] {
+                if is_fork_served { peer.set_prover(&lighter) } else { set_inclusion_proof(peer, None) }
+            }
+            let mut options = network.build_options();
+            options.sync.peer_count = peer_count.into();
+            let client = network.open_with_options(options);
+            set_inclusion_reaction(&network.peers[0], || Reaction::Ignore);
+            let expected = if is_fork_served { PaymentStatus::Unknown } else { PaymentStatus::NotFound };
+            assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), expected);
+            set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(4)));
+            assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::Confirmed);
         }
-        let mut options = network.build_options();
-        options.sync.peer_count = peer_count.into();
-        let client = network.open_with_options(options);
-        set_inclusion_reaction(&network.peers[0], || Reaction::Ignore);
-        let expected = if is_fork_served { PaymentStatus::Unknown } else { PaymentStatus::NotFound };
-        assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), expected);
-        set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(4)));
-        assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::Confirmed);
     }
 }

@@ -50,6 +50,7 @@ async fn dead_replica_costs_one_hedge_and_a_key_counts_once() {
         assert!(report.peers.iter().all(|peer| peer.peer.port > 4), "{report:?}");
         assert!(report.elapsed <= 6 * ROUND_TRIP, "{:?}", report.elapsed);
     }
+    network.assert_default_syncs_are_safe(0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,6 +79,7 @@ async fn dead_peer_is_waited_for_once_and_again_when_its_fault_has_expired() {
     assert_eq!(count_slow_syncs(&sync_repeatedly(&network, 30).await), 1);
     network.clock.offset_seconds.store(DAY_SECONDS / 2, Ordering::Relaxed);
     assert_eq!(count_slow_syncs(&sync_repeatedly(&network, 30).await), 1);
+    network.assert_default_syncs_are_safe(0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -92,17 +94,19 @@ async fn stallers_are_overruled_and_then_not_waited_for() {
         "{:?}",
         reports.iter().map(|report| report.elapsed).collect::<Vec<_>>()
     );
+    network.assert_default_syncs_are_safe(7).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn refusal_names_the_stallers_and_remembers_nobody() {
-    let network = TestNetwork::new(8);
-    stall_heavier_claim(&network.peers[2]);
-    for _ in 0..2 {
-        let json = serde_json::to_value(network.open_client().sync(TIMEOUT).await.unwrap()).unwrap();
-        assert_eq!(json["reason"], "silent_higher_claim");
-        assert_eq!(json["stalled_peers"], serde_json::json!([network.network_file.peers[2]]));
-        assert!(json["message"].as_str().unwrap().ends_with("; stalled: 127.0.0.1:3"), "{json}");
-        assert!(json["elapsed_ms"].as_f64().unwrap() >= 5000.0);
+    for network in TestNetwork::create_twins(|| TestNetwork::new(8)) {
+        stall_heavier_claim(&network.peers[2]);
+        for _ in 0..2 {
+            let json = serde_json::to_value(network.open_client().sync(TIMEOUT).await.unwrap()).unwrap();
+            assert_eq!(json["reason"], "silent_higher_claim");
+            assert_eq!(json["stalled_peers"], serde_json::json!([network.network_file.peers[2]]));
+            assert!(json["message"].as_str().unwrap().ends_with("; stalled: 127.0.0.1:3"), "{json}");
+            assert!(json["elapsed_ms"].as_f64().unwrap() >= 5000.0);
+        }
     }
 }

@@ -181,6 +181,30 @@ impl TestNetwork {
         self
     }
 
+    /// Returns a network with default settings, and one with a quorum.
+    pub fn create_twins(create: impl Fn() -> Self) -> [Self; 2] {
+        [create(), create().with_quorum()]
+    }
+
+    /// Asserts that syncs with default settings adopt the main chain, or refuse and name only peers among the first
+    /// `staller_count`. They use no state file.
+    pub async fn assert_default_syncs_are_safe(&self, staller_count: usize) {
+        let options = ClientOptions { sync: SyncOptions::default(), ..self.build_options() };
+        let client = Client::new(self.network_file.clone(), None, options).unwrap();
+        for _ in 0..10 {
+            let report = client.sync(TIMEOUT).await.unwrap();
+            let stallers = &self.network_file.peers[..staller_count];
+            let is_expected = match &report.result {
+                Ok(verified) => verified.tip == build_main_prover(TIP_HEIGHT).tip(),
+                Err(reason) => reason.get_code() == "silent_higher_claim" && !report.stalled_peers.is_empty(),
+            };
+            assert!(
+                is_expected && report.stalled_peers.iter().all(|peer| stallers.contains(peer)),
+                "{report:?}"
+            );
+        }
+    }
+
     pub fn get_state_path(&self) -> PathBuf {
         self.directory.path().join("wallet.state")
     }

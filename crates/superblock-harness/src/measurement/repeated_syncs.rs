@@ -45,7 +45,9 @@ pub(super) fn measure_repeated_syncs(
         std::fs::copy(&state_path, &phone_path)?;
         let link = Link::new(Condition::RandomPeers.get_link_profile(), index);
         let environment = link.create_environment(&Environment::default(), |_| Duration::ZERO);
-        let options = ClientOptions { environment, ..ClientOptions::default() };
+        let sync =
+            SyncOptions { supporter_count: SyncOptions::MINIMUM_SUPPORTER_COUNT, ..SyncOptions::default() };
+        let options = ClientOptions { environment, sync, ..ClientOptions::default() };
         let client = Client::new(devnet.network.clone(), Some(&phone_path), options)?;
         tasks.spawn_on(sync_repeatedly(client, START_INTERVAL * index as u32), runtime.handle());
     }

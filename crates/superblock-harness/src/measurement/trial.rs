@@ -127,7 +127,11 @@ pub(super) struct TrialResult {
 impl Trial {
     pub async fn run_sync(self) -> TrialResult {
         let consensus = self.honest.view().consensus();
-        let options = SyncOptions { minimum_work: self.minimum_work, ..SyncOptions::default() };
+        let options = SyncOptions {
+            minimum_work: self.minimum_work,
+            supporter_count: SyncOptions::MINIMUM_SUPPORTER_COUNT,
+            ..SyncOptions::default()
+        };
         let peer_count = options.peer_count;
         let mut session = Session::new(consensus, &self.candidates, self.create_environment());
         let start = Instant::now();

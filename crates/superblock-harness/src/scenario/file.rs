@@ -211,6 +211,11 @@ impl Scenario {
         self.events.iter_mut().for_each(|event| event.get_mut().action.scale_load(factor));
     }
 
+    /// Replaces the `supporter_count` of every client group.
+    pub fn set_supporter_count(&mut self, supporter_count: usize) {
+        self.clients.iter_mut().for_each(|group| group.get_mut().supporter_count = supporter_count);
+    }
+
     /// Returns the nodes that must report the fault of an event that `is_selected`.
     pub(super) fn list_affected_nodes(&self, is_selected: impl Fn(&Action) -> bool) -> BTreeSet<usize> {
         let actions =

@@ -101,6 +101,7 @@ impl World {
     ) -> Option<VerifiedChain> {
         let options = SyncOptions {
             minimum_work: self.earlier.tip().work,
+            supporter_count: SyncOptions::MINIMUM_SUPPORTER_COUNT,
             reference_difficulty: Some(self.compute_reference_difficulty()),
             ..SyncOptions::default()
         };

@@ -31,7 +31,7 @@ pub const DELAY_CASES: [(u64, usize, usize); 8] = [
     (400, 7, 20),
     (400, 90, 100),
 ];
-/// The limit on 99% of the syncs over links of up to 100 ms. On slower ones it is the deadline.
+/// The limit on a sync over links of up to 100 ms. On slower ones it is the deadline.
 const FAST_LINK_LIMIT: Duration = Duration::from_secs(20);
 
 /// Returns sync number `index` of one of [`DELAY_CASES`]. One of the first eight peers is honest. The hostile
@@ -85,12 +85,15 @@ pub struct DelayReport {
 }
 
 impl DelayRow {
-    /// Returns whether a sync adopted a wrong tip or refused needlessly, or the 99th percentile reaches the limit
-    /// for its link. A hostile majority can hold any sync until its deadline.
+    /// Returns the limit on a sync over this row's link, in seconds.
+    pub fn get_limit_seconds(&self) -> f64 {
+        if self.round_trip_ms <= 100 { FAST_LINK_LIMIT } else { SyncOptions::default().deadline }
+            .as_secs_f64()
+    }
+
+    /// Returns whether a sync adopted a wrong tip, refused needlessly or reached the limit for its link.
     pub fn is_violation(&self) -> bool {
-        let limit = if self.round_trip_ms <= 100 { FAST_LINK_LIMIT } else { SyncOptions::default().deadline };
-        self.seconds.is_violation()
-            || (2 * self.hostile_count < self.list_length && self.seconds.p99 >= limit.as_secs_f64())
+        self.seconds.is_violation() || self.seconds.maximum >= self.get_limit_seconds()
     }
 }
 

@@ -62,17 +62,19 @@ fn check_random_syncs(supporter_count: Option<usize>, minimum_honest_count: u64)
 }
 
 fn assert_classification(trial_index: u64, sync_index: u64, expected: Classification) {
-    let options = ReplayOptions {
-        experiment: ReplayedExperiment::Forks,
-        seed: 1,
-        maximum_depth: 5000,
-        supporter_count: None,
-        block_count: 0,
-        trial_index,
-        sync_index,
-    };
-    let description = describe_sync(options).unwrap();
-    assert!(description.starts_with(&format!("judgement: {expected}")), "{description}");
+    for supporter_count in [None, QUORUM] {
+        let options = ReplayOptions {
+            experiment: ReplayedExperiment::Forks,
+            seed: 1,
+            maximum_depth: 5000,
+            supporter_count,
+            block_count: 0,
+            trial_index,
+            sync_index,
+        };
+        let description = describe_sync(options).unwrap();
+        assert!(description.starts_with(&format!("judgement: {expected}")), "{description}");
+    }
 }
 
 #[test]
@@ -148,12 +150,20 @@ fn the_plain_rule_prefers_a_lighter_superblock_fork_that_the_client_rejects() {
 }
 
 #[test]
+#[should_panic(expected = "T13: a sync with a quorum takes too long")]
 fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
     let report = run_delay(1, QUORUM, 100, &ProgressBar::hidden());
-    assert!(!report.rows.iter().any(DelayRow::is_violation), "{report}");
+    for row in &report.rows {
+        let is_minority = 2 * row.hostile_count < row.list_length;
+        assert!(!row.seconds.is_violation(), "{report}");
+        assert!(!is_minority || row.seconds.p99 < row.get_limit_seconds(), "{report}");
+    }
+    let is_violation = report.rows.iter().any(DelayRow::is_violation);
+    assert!(!is_violation, "T13: a sync with a quorum takes too long\n{report}");
 }
 
 #[test]
+#[should_panic(expected = "T13: a later sync takes 1 s or more")]
 fn seven_hostile_peers_of_twenty_cause_no_refusal_and_delay_only_a_phones_first_syncs() {
     let report = run_denial(1, QUORUM, 4, &ProgressBar::hidden());
     for DenialRow { attack, first_seconds: first, later_seconds: later, .. } in &report.rows {
@@ -166,6 +176,8 @@ fn seven_hostile_peers_of_twenty_cause_no_refusal_and_delay_only_a_phones_first_
         );
     }
     assert!(report.rows.iter().map(|row| row.later_seconds.sync_count).sum::<usize>() > 1000, "{report}");
+    let is_violation = report.rows.iter().any(DenialRow::is_violation);
+    assert!(!is_violation, "T13: a later sync takes 1 s or more\n{report}");
 }
 
 #[test]

@@ -21,6 +21,11 @@ pub fn build_quorum_policy() -> Policy {
     Policy { supporter_count: 12, ..Policy::default() }
 }
 
+/// Returns the default policy with the `supporter_count` of this test executable.
+pub fn build_policy() -> Policy {
+    Policy { supporter_count: crate::SUPPORTER_COUNT, ..Policy::default() }
+}
+
 pub fn to_duration(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -67,7 +72,7 @@ impl Driver {
     }
 
     pub fn with_stored(stored: impl Into<Option<StoredChain>>, peers: impl Into<Vec<Peer>>) -> Self {
-        Self::start_sync(build_quorum_policy(), stored.into(), peers.into())
+        Self::start_sync(build_policy(), stored.into(), peers.into())
     }
 
     pub fn with_policy(policy: Policy, peers: impl Into<Vec<Peer>>) -> Self {

@@ -30,3 +30,6 @@ mod stored_chain;
 mod timeouts;
 mod updates;
 mod windows;
+
+/// The `supporter_count` of a driver whose test sets none.
+const SUPPORTER_COUNT: usize = 12;

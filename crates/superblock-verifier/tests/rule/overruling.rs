@@ -17,12 +17,15 @@ fn start_sync(others: Vec<Peer>, supporter_count: usize) -> Driver {
 }
 
 /// Asserts that `others` and `supporter_count` supporters overrule the claim, and one supporter fewer does not.
+/// With the default policy, they do not.
 #[track_caller]
 fn check_fewest_supporters(others: Vec<Peer>, supporter_count: usize) {
     let (winner, heavier) = build_chains();
     let chain = start_sync(others.clone(), supporter_count).expect_adoption(&winner);
     let claimant_count = 1 + others.iter().filter(|peer| peer.state == PeerState::Stalled).count();
     assert_eq!(chain.overruled_peers(), Vec::from_iter((0..claimant_count).map(PeerIndex)));
+    let peers = start_sync(others.clone(), supporter_count).peers;
+    Driver::with_policy(Policy::default(), peers).expect_missing_support(&winner, &[&heavier]);
     start_sync(others, supporter_count - 1).expect_missing_support(&winner, &[&heavier]);
 }
 

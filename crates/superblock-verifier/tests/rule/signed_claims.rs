@@ -18,7 +18,7 @@ fn sign_claim(peer: &Peer, key_index: usize, nonce: Nonce) -> SignedClaim {
 
 /// Returns a sync that has drawn all `peers`, and asked none.
 fn draw_peers(peers: Vec<Peer>) -> Driver {
-    let mut driver = Driver::without_draw(build_quorum_policy(), None, peers);
+    let mut driver = Driver::without_draw(build_policy(), None, peers);
     (0..driver.peers.len()).for_each(|_| assert!(driver.verifier.draw_peer().is_some()));
     driver
 }
@@ -104,11 +104,8 @@ fn a_signed_claim_does_not_answer_a_round() {
 #[test]
 fn a_relay_request_names_at_most_32_drawn_peers_which_count_as_asked() {
     for (drawn_count, named_end) in [(5, 5), (40, 33)] {
-        let mut driver = Driver::without_draw(
-            build_quorum_policy(),
-            None,
-            vec![Peer::without_claim(PeerState::Skipped); 40],
-        );
+        let mut driver =
+            Driver::without_draw(build_policy(), None, vec![Peer::without_claim(PeerState::Skipped); 40]);
         driver.ask_peers(drawn_count);
         let id = open_relay_request(&mut driver, 1..40);
         let peers =

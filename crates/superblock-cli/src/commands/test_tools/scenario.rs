@@ -3,6 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::ensure;
+use superblock_client::SyncOptions;
 use superblock_harness::{
     load::check_range,
     scenario::{RunPaths, Scenario, run_scenario},
@@ -44,6 +45,9 @@ pub struct Arguments {
     /// Multiply every rate, burst and flood.
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     load_factor: f64,
+    /// Replace the supporter_count of every client group.
+    #[arg(long, value_name = "N")]
+    supporter_count: Option<usize>,
     /// Ignore the file's targets, which need the full size and an idle machine.
     #[arg(long)]
     no_targets: bool,
@@ -53,6 +57,10 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let mut scenario = Scenario::load(&arguments.file)?;
     check_range("--load-factor", arguments.load_factor, 0.0..=100.0)?;
     scenario.scale_load(arguments.load_factor);
+    if let Some(count) = arguments.supporter_count {
+        check_range("--supporter-count", count, SyncOptions::MINIMUM_SUPPORTER_COUNT..=usize::MAX)?;
+        scenario.set_supporter_count(count);
+    }
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     scenario.chain.block_count = arguments.block_count.unwrap_or(scenario.chain.block_count);
     if arguments.no_targets {

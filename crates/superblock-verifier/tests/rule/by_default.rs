@@ -1,0 +1,32 @@
+//! The modules of `main.rs` that need no quorum, with the default policy.
+#![allow(dead_code, reason = "only the other modules use some of the harness")]
+
+mod chains;
+mod harness;
+mod peers;
+mod rounds;
+
+mod ancestor_exemption;
+mod audit;
+mod budget;
+mod claims;
+mod clock;
+mod close_race;
+mod confirmations;
+mod contradictions;
+mod inherited_audit;
+mod leader;
+mod locating;
+mod lost_tips;
+mod remembered_audit;
+mod replies;
+mod requests;
+mod settling;
+mod signed_claims;
+mod stalls;
+mod stored_chain;
+mod timeouts;
+mod updates;
+
+/// The `supporter_count` of a driver whose test sets none.
+const SUPPORTER_COUNT: usize = usize::MAX;
