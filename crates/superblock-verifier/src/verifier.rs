@@ -33,6 +33,8 @@ struct RequestState {
     nonce: Nonce,
     /// Whether it is the first request for the machine's claim.
     ends_window: bool,
+    /// Whether it has been opened without the datagrams that its machine must get before its window closes.
+    lacks_datagrams: bool,
     /// The peers that a relay is asked for.
     relayed_peers: Vec<PeerIndex>,
     /// The subject of a round.
@@ -67,6 +69,7 @@ pub struct Verifier {
     expired_requests: Vec<(Duration, RequestId)>,
     /// Whether the timers have been restarted for the first answer.
     has_answer: bool,
+    defers_datagrams: bool,
     /// Draws the nonces and the samples.
     generator: StdRng,
 }
@@ -87,6 +90,7 @@ impl Verifier {
             requests: BTreeMap::new(),
             expired_requests: Vec::new(),
             has_answer: false,
+            defers_datagrams: false,
             generator: StdRng::from_seed(seed),
         }
     }
@@ -175,6 +179,7 @@ impl Verifier {
             endpoint,
             nonce: mark_nonce(self.generator.random()),
             ends_window: false,
+            lacks_datagrams: false,
             relayed_peers: Vec::new(),
             tip,
             claim: tip.and_then(|tip| self.evidence.find_claim(PeerIndex(endpoint.peer), tip)),
@@ -194,9 +199,32 @@ impl Verifier {
         let questions = list_claim_questions(
             self.evidence.get_stored_height().filter(|_| kind == ClaimKind::FirstWithUpdate),
         );
-        let id = self.open_request(endpoint, None, questions, self.evidence.policy.get_claim_limit());
-        self.get_request_mut(id).ends_window = kind != ClaimKind::Refresh;
+        let ends_window = kind != ClaimKind::Refresh;
+        let lacks_datagrams = ends_window
+            && self.defers_datagrams
+            && !self.evidence.policy.uses_datagrams
+            && self.evidence.peers[endpoint.peer].candidate.signing_key.is_some();
+        let mut limit = self.evidence.policy.get_claim_limit();
+        if lacks_datagrams {
+            limit = TimeLimit { window: limit.window / 2, attempt_duration: limit.attempt_duration / 2 };
+        }
+        let id = self.open_request(endpoint, None, questions, limit);
+        let state = self.get_request_mut(id);
+        (state.ends_window, state.lacks_datagrams) = (ends_window, lacks_datagrams);
         id
+    }
+
+    /// Records that UDP may work although the policy has none. The first requests for claims then get half of their time,
+    /// and their timeout turns UDP on instead of closing a window.
+    pub fn defer_datagrams(&mut self) {
+        self.defers_datagrams = true;
+    }
+
+    /// Returns whether `id` has timed out in that way, so that a new request must replace it.
+    pub fn needs_datagrams(&self, id: RequestId) -> bool {
+        self.requests[&id].lacks_datagrams
+            && self.evidence.policy.uses_datagrams
+            && self.timeouts.has_expired(id)
     }
 
     /// Opens a request with which `endpoint` relays the claims of up to 32 drawn `peers` whose signing keys are
@@ -438,6 +466,8 @@ impl Verifier {
             let (peer, replica) = (&mut self.evidence.peers[request.endpoint.peer], request.endpoint.replica);
             if let Some(claim) = request.claim {
                 self.evidence.record_expired_round(claim, replica, request.is_tip_unknown);
+            } else if request.lacks_datagrams {
+                self.evidence.policy.uses_datagrams = true;
             } else if request.ends_window && peer.windows[replica] == Window::Open {
                 peer.windows[replica] = Window::Closed;
             }

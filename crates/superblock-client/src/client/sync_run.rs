@@ -81,6 +81,7 @@ impl Client {
         }
         if state.is_udp_blocked && environment.select_transport(options.transport) == Transport::Datagrams {
             (options.transport, options.direct_peer_count) = (Transport::Streams, 1);
+            options.defers_datagrams = true;
             send_udp_probes(&mut session, candidates.len());
         }
 

@@ -31,6 +31,7 @@ pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
         let lacks_only_update = purpose == Purpose::Claim(ClaimKind::FirstWithUpdate)
             && peer.windows[entry.endpoint.replica] == Window::Answered;
         (peer.wrong_reply.is_some() && purpose != Purpose::Relay)
+            || state.verifier.needs_datagrams(id)
             || (lacks_only_update && state.is_overdue(entry, purpose))
     });
     for &endpoint in &plan.awaited_machines {

@@ -91,7 +91,11 @@ impl SyncMachine {
         seed: [u8; 32],
     ) -> Self {
         let mut generator = StdRng::from_seed(seed);
-        let verifier = Verifier::new(consensus, options.to_policy(), candidates, stored, generator.random());
+        let mut verifier =
+            Verifier::new(consensus, options.to_policy(), candidates, stored, generator.random());
+        if options.defers_datagrams {
+            verifier.defer_datagrams();
+        }
         Self {
             state: SyncState::new(verifier, options, unix_time, generator),
             plan: Plan::default(),

@@ -60,6 +60,9 @@ pub struct SyncOptions {
     /// Whether a datagram has been answered on the phone's network before. If not, a connection is tried as
     /// soon as the first datagrams seem lost.
     pub has_used_datagrams: bool,
+    /// Whether [`Transport::Streams`] has been chosen only because UDP was blocked before. A silent machine is then asked by
+    /// datagram too before its window closes.
+    pub defers_datagrams: bool,
     /// Whether this sync repeats one whose refusal [suggests an overload](super::SyncOutcome::suggests_overload). It
     /// then continues that sync's backoff: it asks one peer at first, and waits longer between requests.
     pub follows_overload: bool,
@@ -84,6 +87,7 @@ impl Default for SyncOptions {
             clock_tolerance: Duration::from_secs(policy.clock_tolerance_seconds),
             transport: Transport::default(),
             has_used_datagrams: false,
+            defers_datagrams: false,
             follows_overload: false,
         }
     }

@@ -157,6 +157,24 @@ async fn closing_connections_hide_no_queued_claim() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_peer_without_tcp_is_heard_after_a_network_that_blocked_udp() {
+    for _ in 0..8 {
+        let network = TestNetwork::new(8);
+        network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
+        expect_verified(&network.open_client()).await;
+        // The hostile peers keep ignoring datagrams, so no probe need be answered.
+        split_network(&network, 0..1, Duration::ZERO);
+        network.disable_relays();
+        network.peers[0].set_datagram_filter(|_, reply| Some(reply));
+        let mut options = network.build_options();
+        fail_connects(&mut options, vec![network.network_file.peers[0].port], || {
+            io::ErrorKind::TimedOut.into()
+        });
+        assert_eq!(find_adopted_height(&network, options).await, Some(HONEST_HEIGHT));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_outage_before_the_first_answer_counts_against_no_peer() {
     for (transport, reports_errors, blocks_tcp) in
         [(0, true, false), (0, false, false), (0, true, true), (1, true, false), (1, false, false)]
