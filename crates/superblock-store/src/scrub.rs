@@ -2,10 +2,27 @@
 //!
 //! The scrub reads through the page cache, so it finds damage below a cached page only after its eviction.
 
+use std::sync::PoisonError;
+
 use crate::{
     Store, StoreError,
-    segment::{ScrubPosition, Segment},
+    chain_index::resolve_key,
+    directory::FileStamp,
+    segment::{ScrubPosition, Segment, SegmentKey},
 };
+
+/// Returns those of `segments` that were written after the log with `log_stamp`, by ascending time. A store
+/// writes its log last, so another program has copied or changed them, unless the two times are equal.
+pub(crate) fn list_changed_segments(
+    segments: &[Segment],
+    log_stamp: Option<FileStamp>,
+) -> Vec<(SegmentKey, ScrubPosition)> {
+    let log_time = log_stamp.map(|stamp| stamp.modification_time);
+    let mut changed =
+        Vec::from_iter(segments.iter().filter(|segment| segment.get_modification_time() >= log_time));
+    changed.sort_by_key(|segment| segment.get_modification_time());
+    changed.into_iter().map(|segment| (segment.to_key(), ScrubPosition::default())).collect()
+}
 
 /// The progress of one pass of [`Store::scrub_next`]. The default is the start of the chain.
 #[derive(Clone, Copy, Debug, Default)]
@@ -13,12 +30,14 @@ pub struct ScrubCursor {
     height: u64,
     /// The id of the segment at `height`, with the first entry of it that is not verified yet.
     position: Option<(u64, ScrubPosition)>,
+    /// The number of index files that are verified, and the next bucket of the one after them.
+    index_position: (usize, u64),
 }
 
 impl ScrubCursor {
     /// Returns whether the next step on `view` verifies the log, during which commits wait.
     pub fn is_at_log(&self, view: &crate::StoreView) -> bool {
-        view.find_segment(self.height).is_none()
+        view.find_segment(self.height).is_none() && self.index_position.0 >= view.index.files.len()
     }
 }
 
@@ -49,14 +68,20 @@ impl Store {
     }
 
     /// Verifies the checksums of about `byte_limit` bytes from `cursor` on, and advances it. A pass
-    /// covers the segments by ascending height, and then the log. Damage has the same results as in
-    /// [`Self::check_files`].
+    /// covers the segments by ascending height, the index files, and then the log. Damage has the same results
+    /// as in [`Self::check_files`], and [`Self::index_segments`] replaces a damaged index file.
     ///
     /// # Errors
     /// As for [`Self::check_files`].
     pub fn scrub_next(&self, cursor: &mut ScrubCursor, byte_limit: u64) -> Result<ScrubStep, StoreError> {
         let view = self.view();
         let Some(segment) = view.find_segment(cursor.height) else {
+            let (file_index, bucket_index) = cursor.index_position;
+            if let Some(file) = view.index.files.get(file_index) {
+                let (byte_count, next_index) = file.scrub_buckets(bucket_index, byte_limit);
+                cursor.index_position = next_index.map_or((file_index + 1, 0), |index| (file_index, index));
+                return Ok(ScrubStep { byte_count, is_pass_complete: false });
+            }
             *cursor = ScrubCursor::default();
             let mut log = self.lock_log()?;
             let byte_count = log.verify_content();
@@ -69,9 +94,21 @@ impl Store {
             self.scrub_segment(segment, position.unwrap_or_default(), byte_limit);
         *cursor = match next_position {
             Some(position) => ScrubCursor { position: Some((descriptor.id, position)), ..*cursor },
-            None => ScrubCursor { height: descriptor.end_height, position: None },
+            None => ScrubCursor { height: descriptor.end_height, position: None, ..*cursor },
         };
         Ok(ScrubStep { byte_count, is_pass_complete: false })
+    }
+
+    /// Verifies about `byte_limit` bytes of the segments that another program wrote while the store was closed,
+    /// the latest first. Returns the bytes read, or `None` once all are verified.
+    pub fn scrub_changed_segments(&self, byte_limit: u64) -> Option<u64> {
+        let (view, mut pending) =
+            (self.view(), self.changed_segments.lock().unwrap_or_else(PoisonError::into_inner));
+        let (key, position) = pending.pop()?;
+        let Some(segment) = resolve_key(key, &view.segments) else { return Some(0) };
+        let (byte_count, next_position) = self.scrub_segment(segment, position, byte_limit);
+        pending.extend(next_position.map(|position| (key, position)));
+        Some(byte_count)
     }
 
     /// Returns the bytes read, and the next position unless the segment is finished.

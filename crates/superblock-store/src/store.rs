@@ -20,8 +20,9 @@ use crate::{
     format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
     load::flush_files,
     log::{Log, list_checkpoint_files},
+    scrub::list_changed_segments,
     sealer::Sealer,
-    segment::is_segment_file,
+    segment::{ScrubPosition, SegmentKey, is_segment_file},
     system_directory::SystemDirectory,
 };
 
@@ -34,6 +35,8 @@ pub struct Store {
     log: Mutex<Log>,
     /// Replaced only while `log` is locked, and only after the flush.
     view: RwLock<Arc<StoreView>>,
+    /// What [`Self::scrub_changed_segments`] has yet to verify, the next one last.
+    pub(crate) changed_segments: Mutex<Vec<(SegmentKey, ScrubPosition)>>,
 }
 
 impl Store {
@@ -76,6 +79,7 @@ impl Store {
             result => result?,
         };
         view.check_network(directory.path(), consensus)?;
+        let log_stamp = directory.read_stamp(LOG_FILE_NAME)?;
         let flush_errors = flush_files(&*directory, &file_names);
 
         // The log that was read may exist only in the page cache, even if a flush now succeeds.
@@ -100,7 +104,8 @@ impl Store {
             .filter(|name| !used_names.contains(*name) && (is_segment_file(name) || is_index_file(name)))
             .for_each(|name| directory.remove_unused_file(name));
         let context = Arc::new(Context::new(directory, limits));
-        Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)) })
+        let changed_segments = Mutex::new(list_changed_segments(&view.segments, log_stamp));
+        Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)), changed_segments })
     }
 
     /// Returns a guard that keeps the directory locked, also after this store is dropped.

@@ -114,6 +114,12 @@ fn index_segments(chain: &ChainService) -> Result<(), StoreError> {
 async fn scrub_store(chain: &Arc<ChainService>) {
     // The proof's blocks are spread over the whole chain, so they show extensive damage at once.
     run_job(chain, |chain| Ok(Prover::new(chain.store.view()).map(drop)?)).await;
+    // These are the likeliest to be damaged, so they do not wait for idle time.
+    let scrub_changes = |chain: &ChainService| Ok(chain.store.scrub_changed_segments(SCRUB_STEP_BYTES));
+    while let Some(Some(byte_count)) = run_job(chain, scrub_changes).await {
+        chain.handle.metrics().scrubbed_byte_count.inc_by(byte_count);
+        sleep(Duration::from_secs_f64(byte_count as f64 / FIRST_SCRUB_BYTES_PER_SECOND)).await;
+    }
     let (mut cursor, mut bytes_per_second) = (ScrubCursor::default(), FIRST_SCRUB_BYTES_PER_SECOND);
     loop {
         let start_time = Instant::now();

@@ -183,6 +183,20 @@ impl IndexFile {
         (0..self.bucket_count).map(|bucket_index| self.read_bucket(bucket_index))
     }
 
+    /// Verifies at least one bucket, and about `byte_limit` bytes, from `start_index` on. Returns the bytes
+    /// read, and the index of the next bucket unless the file is finished or damaged.
+    pub(crate) fn scrub_buckets(&self, start_index: u64, byte_limit: u64) -> (u64, Option<u64>) {
+        let stride = get_stride(BUCKET_LENGTH);
+        let end_index = self.bucket_count.min(start_index + byte_limit.div_ceil(stride).max(1));
+        self.file.prefetch_bytes((start_index * stride) as usize..(end_index * stride) as usize);
+        let is_intact = (start_index..end_index).all(|bucket_index| self.read_bucket(bucket_index).is_ok());
+        self.file.release_pages();
+        (
+            end_index.saturating_sub(start_index) * stride,
+            (is_intact && end_index < self.bucket_count).then_some(end_index),
+        )
+    }
+
     /// Returns the segments that have a transaction with the digest of `id`.
     pub(crate) fn find_segments(&self, id: &Hash) -> Result<Vec<SegmentKey>, DamagedBucket> {
         let digest = compute_digest(self.footer.seed, id);

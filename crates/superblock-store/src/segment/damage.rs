@@ -29,6 +29,11 @@ impl Segment {
         self.damage.get_or_init(|| cause);
     }
 
+    /// Returns that time of the file when it was mapped, or `None` if it was missing.
+    pub(crate) fn get_modification_time(&self) -> Option<(i64, i64)> {
+        self.stamp.map(|stamp| stamp.modification_time)
+    }
+
     /// Returns how the file in `directory` differs from the complete file that was mapped.
     pub(crate) fn find_file_change(&self, directory: &dyn Directory) -> Option<String> {
         match directory.read_stamp(&self.descriptor.format_file_name()) {

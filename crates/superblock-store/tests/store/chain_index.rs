@@ -10,6 +10,7 @@ use superblock_store::{
 
 use crate::{
     corruption::{flip_bit, flip_every_byte},
+    file_changes::scrub_store,
     model::{Model, SMALL_LIMITS, build_consensus, list_files, list_segments, open_store},
 };
 
@@ -126,5 +127,18 @@ fn fault_at_every_operation_of_a_merge_changes_no_answer_and_permits_commits() {
         }
         let next_model = model.mine_blocks(1, 3);
         next_model.assert_matches(&next_model.commit_to(&store).unwrap());
+    }
+}
+
+#[test]
+fn scrub_finds_a_damaged_bucket_without_a_lookup() {
+    for byte_limit in [1, 300, 1 << 20] {
+        let (directory, model) = create_indexed_directory();
+        let path = &list_files(&directory, "index")[0];
+        flip_bit(path, 400);
+        let store = open_store(&directory).unwrap();
+        scrub_store(&store, byte_limit);
+        assert!(store.index_segments().unwrap() && !path.exists());
+        model.assert_matches(&store.view());
     }
 }

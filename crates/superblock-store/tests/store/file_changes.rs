@@ -27,7 +27,7 @@ fn flip_bit_silently(path: &Path, offset: usize) {
 }
 
 /// Returns the byte count of each step of one pass.
-fn scrub_store(store: &Store, byte_limit: u64) -> Vec<u64> {
+pub fn scrub_store(store: &Store, byte_limit: u64) -> Vec<u64> {
     let (mut cursor, mut byte_counts) = (ScrubCursor::default(), Vec::new());
     loop {
         let step = store.scrub_next(&mut cursor, byte_limit).unwrap();
@@ -260,4 +260,18 @@ fn the_segments_of_a_backup_repair_a_segment_that_was_merged_since() {
     }
     assert_eq!(store.rewrite_segment(16).unwrap().list_damage(), []);
     model.assert_matches(&StoreView::open(&directory).unwrap());
+}
+
+#[test]
+fn a_segment_that_changed_while_the_store_was_closed_is_scrubbed_first() {
+    let (directory, _) = create_directory();
+    let paths = list_segments(&directory);
+    for path in &paths {
+        fs::File::options().write(true).open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    flip_bit(&paths[3], 500);
+    let store = open_store(&directory).unwrap();
+    let byte_count: u64 = std::iter::from_fn(|| store.scrub_changed_segments(100)).sum();
+    assert_eq!(list_damaged_heights(&store), [33]);
+    assert!(byte_count < paths[3].metadata().unwrap().len(), "{byte_count}");
 }

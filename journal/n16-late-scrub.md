@@ -1,0 +1,17 @@
+# N16: a flipped bit was reported after minutes
+
+Found by a model that ran the [final check](final-check-0.4.md) of release 0.4.0.
+
+**Symptom.** A bit that was flipped in a stopped node's segment was reported after 110 s, against 10 s. It has no case.
+
+**Cause.** The first scrub goes by height, at the lowest priority. Index files were not scrubbed at all.
+
+**Fix, in part.** A starting node first verifies the segments that are newer than its log, the latest first and at normal priority. That covers any
+write by a program. The scrub also reads the index files.
+
+**Still open.** A fault of the disk itself changes no modification time. Finding it within 10 s means reading the whole chain every 10 s, which is
+78 MiB/s for 4 million empty blocks and grows without limit. `a_flipped_bit_that_leaves_the_modification_time_is_reported_within_10_s` is an expected failure.
+
+**Tests.** `a_segment_that_changed_while_the_store_was_closed_is_scrubbed_first`, `scrub_finds_a_damaged_bucket_without_a_lookup`.
+
+**Cost.** The first start after a restore or a copy reads the segments twice, once at normal priority and up to 128 MiB/s.
