@@ -173,7 +173,13 @@ impl NodeHandle {
         transaction: Transaction,
         origin: Origin,
     ) -> Result<Hash, SubmitError> {
-        self.0.pool.insert(transaction, origin, RankClass::default(), || self.load_snapshot().view().clone())
+        let load_view = || self.load_snapshot().view().clone() as _;
+        let result = self.0.pool.insert(transaction, origin, RankClass::default(), load_view);
+        if matches!((&result, origin), (Err(SubmitError::PoolFull { .. }), Origin::Local | Origin::Wallet(_)))
+        {
+            self.0.metrics.pool_refusal_count.inc();
+        }
+        result
     }
 
     /// Passes a connection whose handshake is complete to the peer network, or closes it if

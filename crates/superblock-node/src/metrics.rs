@@ -95,6 +95,10 @@ define_metrics! {
     pool_byte_limit as "pool_shared_limit_bytes": Gauge = Gauge::default(),
     /// Accepted transactions that a limit of the pool evicted.
     pool_eviction_count as "pool_evictions": Counter = Counter::default(),
+    /// Transactions of wallets and of the HTTP API for which the pool had no space.
+    pool_refusal_count as "pool_refusals": Counter = Counter::default(),
+    /// Used percentage of the pool space of the HTTP API.
+    pool_local_percent as "pool_local_percent": Gauge = Gauge::default(),
     /// Transactions in the pool, including its overflow files.
     pool_transaction_count as "pool_transactions": Gauge = Gauge::default(),
     /// Used part of the pool space that wallets and peers share.

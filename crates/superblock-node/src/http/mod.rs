@@ -61,7 +61,7 @@ struct HttpState {
 /// Serves HTTP/1.1 on `listener`. Dropping the future closes the listener and every connection.
 pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: ServerMetrics) {
     let registry = metrics::build_registry(&node, &server_metrics);
-    let traffic = TrafficHistory::new(server_metrics.clone());
+    let traffic = TrafficHistory::new(server_metrics.clone(), node.metrics().pool_refusal_count.clone());
     let state = Arc::new(HttpState { node, server_metrics, start_time: Instant::now(), traffic, registry });
     let router = Router::new()
         .route("/", get(status_page::get_status_page))
@@ -102,6 +102,7 @@ async fn serve_connection(router: Router, stream: TcpStream, slot: ConnectionSlo
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAXIMUM_HEADER_BYTES)
+        .max_header_size(MAXIMUM_HEADER_BYTES)
         .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.await {
         tracing::debug!(%error, "closed an HTTP connection");

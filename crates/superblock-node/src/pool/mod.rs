@@ -77,6 +77,7 @@ pub(crate) struct TransactionPool {
     last_sequence: watch::Sender<u64>,
     transaction_gauge: Gauge,
     byte_gauge: Gauge,
+    local_gauge: Gauge,
 }
 
 impl TransactionPool {
@@ -91,6 +92,7 @@ impl TransactionPool {
             last_sequence: watch::Sender::new(0),
             transaction_gauge: metrics.pool_transaction_count.clone(),
             byte_gauge: metrics.pool_byte_count.clone(),
+            local_gauge: metrics.pool_local_percent.clone(),
         }
     }
 
@@ -105,6 +107,8 @@ impl TransactionPool {
         self.transaction_gauge
             .set((state.queues.count_transactions() + state.overflow_transaction_count) as i64);
         self.byte_gauge.set(state.queues.count_shared_bytes() as i64);
+        let local_byte_count = state.queues.count_group_bytes(source::Group::Local);
+        self.local_gauge.set((100 * local_byte_count / source::LOCAL_BYTE_LIMIT) as i64);
         self.changes.notify_one();
         output
     }

@@ -197,7 +197,7 @@ impl SourceQueues {
             .then_some(byte_limit)
     }
 
-    fn count_group_bytes(&self, group: Group) -> usize {
+    pub fn count_group_bytes(&self, group: Group) -> usize {
         self.group_sizes.get(&group).copied().unwrap_or(0)
     }
 

@@ -10,7 +10,7 @@ use superblock_wire::PublicKey;
 const MEBIBYTE: usize = 1 << 20;
 /// The space that wallets and peers share.
 pub(super) const SHARED_BYTE_LIMIT: usize = 8 * MEBIBYTE;
-const LOCAL_BYTE_LIMIT: usize = 8 * MEBIBYTE;
+pub(super) const LOCAL_BYTE_LIMIT: usize = 8 * MEBIBYTE;
 pub(super) const RECOVERED_BYTE_LIMIT: usize = 16 * MEBIBYTE;
 pub(super) const TOTAL_BYTE_LIMIT: usize = SHARED_BYTE_LIMIT + LOCAL_BYTE_LIMIT + RECOVERED_BYTE_LIMIT;
 

@@ -83,7 +83,7 @@ define_problems! {
     ReloadFailed as "reload_failed": Warning,
 }
 
-/// The last end of a fault or a warning.
+/// The last end of a problem other than [`Problem::Connecting`], which every start has.
 #[derive(Clone)]
 pub(crate) struct ClearedProblem {
     pub message: String,
@@ -146,8 +146,7 @@ impl ProblemSet {
             let is_changed = previous_message.is_some() != message.is_some();
             if is_changed {
                 let report_count = self.record_metrics(problem, message.is_some());
-                if let Some(message) = previous_message.filter(|_| problem.get_severity() != Severity::Stage)
-                {
+                if let Some(message) = previous_message.filter(|_| problem != Problem::Connecting) {
                     let cleared = ClearedProblem { message, end_time: Instant::now(), report_count };
                     self.cleared_problems.lock().insert(problem, cleared);
                 }

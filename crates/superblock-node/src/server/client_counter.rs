@@ -10,6 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use superblock_wire::{Request, encode};
 
 /// A client is forgotten this long after its last datagram, which exceeds a wallet's default timeout.
 const CLIENT_LIFETIME: Duration = Duration::from_secs(60);
@@ -33,29 +34,45 @@ impl ClientCounter {
         (hash.trailing_zeros() >= zero_bit_count).then(|| (hash, 1 << zero_bit_count))
     }
 
-    pub fn record_datagram(&self, address: SocketAddr, session: u32, now: Instant) {
-        for (sampled, is_counted) in [
-            (self.sample_key((address, session)), true),
-            (self.sample_key(address.ip().to_canonical()), false),
-        ] {
-            let Some((hash, weight)) = sampled else { continue };
-            let mut sample = self.sample.lock();
-            if sample.insert(hash, now).is_none() && is_counted {
-                self.client_count.inc_by(weight);
-            }
-            if sample.len() > SAMPLE_LIMIT {
-                let zero_bit_count = self.zero_bit_count.fetch_add(1, Relaxed) + 1;
-                sample.retain(|hash, _| hash.trailing_zeros() >= zero_bit_count);
-            }
+    /// Adds `key` to the sample. Returns the number of keys that it represents if it is new, and otherwise 0.
+    fn insert_key(&self, key: impl Hash, now: Instant) -> u64 {
+        let Some((hash, weight)) = self.sample_key(key) else { return 0 };
+        let mut sample = self.sample.lock();
+        let is_new = sample.insert(hash, now).is_none();
+        if sample.len() > SAMPLE_LIMIT {
+            let zero_bit_count = self.zero_bit_count.fetch_add(1, Relaxed) + 1;
+            sample.retain(|hash, _| hash.trailing_zeros() >= zero_bit_count);
         }
+        if is_new { weight } else { 0 }
     }
 
-    /// A connection from an address that has just sent a datagram belongs to a call that is counted already.
-    pub fn record_connection(&self, ip_address: IpAddr) {
-        if let Some((hash, weight)) = self.sample_key(ip_address.to_canonical())
-            && !self.sample.lock().contains_key(&hash)
-        {
-            self.client_count.inc_by(weight);
+    /// Records that a claim request by datagram has been answered.
+    pub fn record_datagram(&self, address: SocketAddr, session: u32, now: Instant) {
+        self.client_count.inc_by(self.insert_key((address, session), now));
+        self.insert_key(address.ip().to_canonical(), now);
+    }
+
+    /// Keeps the session of another node from being counted when it is answered.
+    pub fn exclude_session(&self, address: SocketAddr, session: u32, now: Instant) {
+        self.insert_key((address, session), now);
+    }
+
+    /// Records the first `request` of a connection. Unless it starts a sync, a connection from an address that has
+    /// just been answered by datagram belongs to a call that is counted already.
+    pub fn record_connection(&self, ip_address: IpAddr, request: &Request) {
+        match request {
+            // Nodes that compare their lists begin with it, and wallets with a batch.
+            Request::Details => {}
+            Request::Batch { tip: None, requests } if requests[..] != [encode(&Request::Claim)] => {
+                self.client_count.inc();
+            }
+            _ => {
+                if let Some((hash, weight)) = self.sample_key(ip_address.to_canonical())
+                    && !self.sample.lock().contains_key(&hash)
+                {
+                    self.client_count.inc_by(weight);
+                }
+            }
         }
     }
 
@@ -77,10 +94,10 @@ mod tests {
         let (counter, now) = (ClientCounter::default(), Instant::now());
         let address = SocketAddr::from(([10, 0, 0, 1], 9));
         (0..16).for_each(|index| counter.record_datagram(address, index % 2, now));
-        counter.record_connection(address.ip());
+        counter.record_connection(address.ip(), &Request::Claim);
         assert_eq!(counter.client_count.get(), 2);
         counter.remove_expired(now + CLIENT_LIFETIME);
-        counter.record_connection(address.ip());
+        counter.record_connection(address.ip(), &Request::Claim);
         assert_eq!(counter.client_count.get(), 3);
     }
 

@@ -129,10 +129,7 @@ async fn serve_connection(
         return Ok(());
     }
 
-    // Nodes that compare their lists begin with `Details`, and wallets with a batch.
-    if request != Request::Details {
-        server.metrics.clients().record_connection(slot.remote_address().ip());
-    }
+    server.metrics.clients().record_connection(slot.remote_address().ip(), &request);
     let mut session = Session {
         server,
         source: get_source(slot.remote_address()),

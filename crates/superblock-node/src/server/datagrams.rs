@@ -65,9 +65,9 @@ impl DatagramService {
                     self.server.socket_load.record_invalid(source, datagram);
                     return self.server.metrics.record_datagrams(DatagramOutcome::Invalid, 1);
                 };
-                if matches!(request, DatagramRequest::Claim { .. }) && PeerRequest::decode(datagram).is_none()
+                if matches!(request, DatagramRequest::Claim { .. }) && PeerRequest::decode(datagram).is_some()
                 {
-                    self.server.metrics.clients().record_datagram(
+                    self.server.metrics.clients().exclude_session(
                         path.client,
                         request.get_tag().session,
                         now,
@@ -160,7 +160,8 @@ impl DatagramService {
             cost += index.map_or(Duration::ZERO, |index| self.socket.queue_datagrams(bytes, paths[index]));
             bytes.clear();
         };
-        self.responder.respond(&source, self.start_time.elapsed(), &requests, |index, reply| {
+        let now = Instant::now();
+        self.responder.respond(&source, now - self.start_time, &requests, |index, reply| {
             let is_first = current_index != Some(index);
             if is_first {
                 send_replies(&mut bytes, current_index.replace(index));
@@ -176,6 +177,8 @@ impl DatagramService {
                     {
                         metrics.record_events(Event::MissingStripe, 1);
                     }
+                    let (client, request) = &requests[index];
+                    metrics.clients().record_datagram(*client, request.get_tag().session, now);
                     DatagramOutcome::Claim
                 }
                 DatagramReply::Data { .. } => DatagramOutcome::Data,

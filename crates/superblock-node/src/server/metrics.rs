@@ -61,10 +61,11 @@ pub(super) enum Event {
     DiskWait,
     DroppedDatagram,
     DroppedSyn,
+    TimerDelay,
 }
 
 /// The name and help of each counter, in the order of the variants of [`Event`].
-const EVENT_DESCRIPTIONS: [(&str, &str); 10] = [
+const EVENT_DESCRIPTIONS: [(&str, &str); 11] = [
     ("datagram_reply_bytes", "Bytes of sent datagrams"),
     ("claim_signatures", "Signed batches of claims"),
     ("missing_stripes", "Claims that were sent without the requested stripe"),
@@ -75,6 +76,10 @@ const EVENT_DESCRIPTIONS: [(&str, &str); 10] = [
     ("disk_waits", "Long turns of the scheduler with a major page fault"),
     ("kernel_dropped_datagrams", "Datagrams that the full receive buffer or the flood filter dropped"),
     ("kernel_dropped_connections", "Connection attempts that the full backlog or the flood filter dropped"),
+    (
+        "timer_delay_milliseconds",
+        "Time by which a periodic timer of the server was late, for lack of CPU time",
+    ),
 ];
 
 fn get_request_label(request: &Request) -> &'static str {
@@ -265,6 +270,11 @@ impl ServerMetrics {
                 + self.get_refusal_counter(Refusal::Overload).get()
                 + self.0.table.evicted_count.get(),
         }
+    }
+
+    /// Returns the total time by which the monitor's timer was late.
+    pub(crate) fn get_timer_delay(&self) -> Duration {
+        Duration::from_millis(self.0.event_counters[Event::TimerDelay as usize].get())
     }
 
     fn get_refusal_counter(&self, refusal: Refusal) -> Counter {

@@ -11,6 +11,8 @@ use superblock_wire::{PeerAddress, PublicKey};
 use super::{Server, metrics::Event};
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
+/// A timer can be this late on a machine with idle cores.
+const TIMER_TOLERANCE: Duration = Duration::from_millis(10);
 
 /// The peers that wallets ask, as the relay knows them.
 #[derive(Clone, Default)]
@@ -69,7 +71,10 @@ pub(super) async fn monitor_server(server: Arc<Server>, datagram_socket: OwnedFd
     let [mut datagram_drops, mut listener_drops] =
         [datagram_socket, listener].map(|socket| DropCounter { socket, total_count: 0 });
     loop {
+        let start_time = Instant::now();
         tokio::time::sleep(MONITOR_INTERVAL).await;
+        let delay = start_time.elapsed().saturating_sub(MONITOR_INTERVAL + TIMER_TOLERANCE);
+        server.metrics.record_events(Event::TimerDelay, delay.as_millis() as usize);
         operation.record_progress();
         server.metrics.record_events(Event::DroppedDatagram, datagram_drops.take_count());
         // A listener also counts stray resets, which every wallet sends.

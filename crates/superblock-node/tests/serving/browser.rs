@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use futures_util::future::join_all;
-use superblock_chain::{ChainView, Consensus, Parameters};
+use superblock_chain::{ChainView, Consensus, Parameters, Transaction};
 use superblock_node::{Node, NodeConfig, NodeHandle, PeerConfig, Problem, http, server::*};
 use superblock_wire::{NetworkFile, PeerAddress, Request};
 
@@ -179,6 +179,7 @@ async fn a_peer_has_one_row_with_its_state() {
         browser.wait_for_text("#peers td", "both").await;
         browser.wait_for_text("#peers .healthy", "in sync").await;
         assert_eq!(browser.read_text("#summary div:nth-child(3) .value"), "1");
+        browser.wait_for_text("#summary", &format!("{} connections", node.handle().list_peers().len())).await;
         peer.handle().set_draining(true);
         browser.wait_for_text("#peers .warning", "not ready").await;
         peer.shut_down().await.unwrap();
@@ -188,6 +189,9 @@ async fn a_peer_has_one_row_with_its_state() {
         browser.wait_for_text("#peers", "last connected 2 h ago, last attempt failed").await;
         browser.set_width(320);
         assert_eq!(browser.evaluate_expression(HAS_OVERFLOW), false);
+        browser.wait_for_text(".banner", "no_peers").await;
+        node.handle().replace_seeds(Vec::new());
+        browser.wait_for_text("#problems", "no_peers").await;
     }
 }
 
@@ -241,4 +245,28 @@ async fn datagrams_that_the_kernel_drops_count_as_overload() {
     set_tip_age(&fixture.node, 0);
     browser.open_page(fixture.http_address);
     wait_for_unhealthy(&browser, "Overloaded", "The kernel dropped").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn a_refused_post_is_reported_with_the_full_pool() {
+    let (fixture, browser) = open_healthy_page(create_limits());
+    let create_payment = |index: u32| Transaction(index.to_be_bytes().repeat(4096));
+    let accepted_count =
+        (0..).take_while(|index| fixture.node.submit_transaction(create_payment(*index)).is_ok()).count();
+    wait_for_unhealthy(&browser, "Ready, with warnings", "refused 1 transaction").await;
+    let summary = browser.read_text("#summary div:nth-child(4)");
+    assert!(summary.contains(&accepted_count.to_string()) && summary.contains("pool 99% full"), "{summary}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn a_block_page_follows_the_tip_and_a_reorg() {
+    let (fixture, browser) = open_healthy_page(create_limits());
+    browser.click_element("#summary a");
+    browser.wait_for_text("#block h2", &format!("Block {BLOCK_COUNT}")).await;
+    fixture.publish_reorg(0, 0);
+    browser.wait_for_text("#block nav", "Next").await;
+    fixture.publish_reorg(1, 6);
+    wait_for_unhealthy(&browser, "Cannot show the block", "is not in the chain").await;
 }

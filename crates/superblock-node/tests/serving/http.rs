@@ -1,12 +1,15 @@
 //! The HTTP routes.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use superblock_chain::{ChainView, Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
-use superblock_node::Problem;
+use superblock_node::{Problem, server::ServerLimits};
 use superblock_proof::Proof;
+use superblock_wire::{encode, message::encode_batch};
 use ureq::http::{Request, Response, header};
 
-use crate::fixture::*;
+use crate::{datagrams::Client, fixture::*};
 
 fn parse_json(response: Response<Vec<u8>>, expected_status: u16) -> Value {
     assert_eq!(response.status(), expected_status, "{}", String::from_utf8_lossy(response.body()));
@@ -160,4 +163,43 @@ async fn each_error_names_its_cause() {
         let reply = parse_json(fixture.send_http(request, vec![0; body_length]).await, expected_status);
         assert!(reply["error"].as_str().unwrap().contains(expected_text), "{reply}");
     }
+}
+
+#[tokio::test]
+async fn request_headers_are_limited_to_32_kib() {
+    let fixture = Fixture::start(create_limits());
+    for (byte_count, expected_status) in [(32_000, 200), (34_000, 431)] {
+        let request = Request::get("/health").header("padding", "x".repeat(byte_count));
+        assert_eq!(fixture.send_http(request, Vec::new()).await.status(), expected_status);
+    }
+}
+
+#[tokio::test]
+async fn a_client_whose_request_is_dropped_is_not_counted() {
+    let fixture = Fixture::start(ServerLimits { datagram_queue_timeout: Duration::ZERO, ..create_limits() });
+    let request = superblock_wire::datagram::DatagramRequest::Claim {
+        tag: crate::datagrams::TAG,
+        nonce: [1; 16],
+        stripe: None,
+    };
+    Client::connect(&fixture).await.socket.send(&request.encode()).await.unwrap();
+    wait_until(async || fixture.read_metric("superblock_datagrams_total{outcome=\"dropped\"}").await > 0.0)
+        .await;
+    assert_eq!(fixture.read_counter("clients").await, 0);
+}
+
+#[tokio::test]
+async fn syncs_by_tcp_are_counted_beside_one_by_udp_from_the_same_address() {
+    let fixture = Fixture::start(create_limits());
+    Client::connect(&fixture).await.request_claim(None).await;
+    // The last connection is a query of a call that has been counted.
+    for request in [
+        superblock_wire::Request::Details,
+        superblock_wire::Request::Details,
+        superblock_wire::Request::Claim,
+    ] {
+        let batch = encode_batch(None, &mut vec![encode(&request)]);
+        fixture.send_first_request(fixture.connect_tcp().await, &batch).await.unwrap();
+    }
+    assert_eq!(fixture.read_counter("clients").await, 3);
 }

@@ -37,12 +37,12 @@ pub(in crate::http) async fn get_block_page(
     match result {
         Ok(block) => {
             let content = render_block(&block, snapshot.tip().height, node.clock().read_time().as_secs());
-            render_page(&format!("Block {}", block.reference.height), network_name, false, content)
+            render_page(&format!("Block {}", block.reference.height), network_name, content)
         }
         Err(ApiError { status, message }) => {
             let content =
-                html! { section .banner.warning { h2 { "Cannot show the block" } p { (message) } } };
-            (status, render_page("Cannot show the block", network_name, false, content)).into_response()
+                html! { section #error .banner.warning { h2 { "Cannot show the block" } p { (message) } } };
+            (status, render_page("Cannot show the block", network_name, content)).into_response()
         }
     }
 }

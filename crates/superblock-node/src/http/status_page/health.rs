@@ -1,12 +1,14 @@
 //! Judges the node for an operator, which is stricter than its readiness.
 
+use std::time::Duration;
+
 use maud::{Markup, html};
 use superblock_chain::ChainView;
 
 use super::{
     format::{Severity, format_age, format_count, format_timestamp},
     peers::PeerTable,
-    traffic::RECENT_DURATION,
+    traffic::{RECENT_DURATION, RecentActivity},
 };
 use crate::{
     NodeHandle, Snapshot,
@@ -19,6 +21,8 @@ const STALE_INTERVAL_COUNT: u64 = 30;
 const OVERLOAD_PERCENT: f64 = 5.0;
 /// The used share of the pool from which it is about to evict, as in `deploy/alerts.yml`.
 const FULL_POOL_PERCENT: i64 = 90;
+/// The recent delay of the server's timer from which the node lacks CPU time.
+const TIMER_DELAY_LIMIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Health {
     severity: Severity,
@@ -26,8 +30,11 @@ pub(super) struct Health {
     messages: Vec<String>,
 }
 
+/// Returns the used share of the fuller part of the pool: that of wallets and peers, or that of the HTTP API.
 pub(super) fn compute_pool_percent(node: &NodeHandle) -> i64 {
-    100 * node.metrics().pool_byte_count.get() / node.metrics().pool_byte_limit.get()
+    let metrics = node.metrics();
+    (100 * metrics.pool_byte_count.get() / metrics.pool_byte_limit.get())
+        .max(metrics.pool_local_percent.get())
 }
 
 impl Health {
@@ -36,7 +43,7 @@ impl Health {
         snapshot: &Snapshot,
         peers: &PeerTable,
         list: &ListStatus,
-        recent_counts: RequestCounts,
+        activity: &RecentActivity,
         now: u64,
     ) -> Self {
         let problems = node.problems();
@@ -47,12 +54,13 @@ impl Health {
         }
         health.messages = problems.describe_problems();
         health.check_tip_age(snapshot, now);
-        health.check_refusals(recent_counts);
+        health.check_refusals(activity.counts);
+        health.check_resources(activity);
         health.check_relay(list);
         if let percent @ FULL_POOL_PERCENT.. = compute_pool_percent(node) {
-            health
-                .messages
-                .push(format!("The transaction pool is {percent}% full. A full pool evicts transactions."));
+            health.messages.push(format!(
+                "The transaction pool is {percent}% full. A full pool evicts or refuses transactions."
+            ));
         }
         let (unreachable_count, seed_count) = (peers.unreachable_seed_count, peers.seed_count);
         if 2 * unreachable_count > seed_count {
@@ -104,6 +112,20 @@ impl Health {
             );
         }
         self.messages.push(message);
+    }
+
+    fn check_resources(&mut self, RecentActivity { timer_delay, pool_refusal_count, .. }: &RecentActivity) {
+        let period = format!("in the last {} s", RECENT_DURATION.as_secs());
+        if *pool_refusal_count > 0 {
+            let noun = if *pool_refusal_count == 1 { "transaction" } else { "transactions" };
+            let count = format_count(*pool_refusal_count);
+            self.messages
+                .push(format!("The node refused {count} {noun} {period}: its pool or its disk was full."));
+        }
+        if *timer_delay >= TIMER_DELAY_LIMIT {
+            let seconds = timer_delay.as_secs();
+            self.messages.push(format!("The server waited for CPU time for at least {seconds} s {period}."));
+        }
     }
 
     fn check_relay(&mut self, list: &ListStatus) {

@@ -19,8 +19,8 @@ pub(super) use self::{blocks::get_block_page, overview::get_status_page, traffic
 /// The reload interval of a browser that does not run scripts.
 const RELOAD_SECONDS: u32 = 10;
 
-/// Returns a whole page. If `is_refreshed`, it replaces the children of its `main` periodically.
-fn render_page(title: &str, network_name: &str, is_refreshed: bool, content: Markup) -> Response {
+/// Returns a whole page, which replaces the children of its `main` periodically.
+fn render_page(title: &str, network_name: &str, content: Markup) -> Response {
     let nonce = format!("{:032x}", rand::random::<u128>());
     let page = html! {
         (DOCTYPE)
@@ -28,7 +28,7 @@ fn render_page(title: &str, network_name: &str, is_refreshed: bool, content: Mar
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                @if is_refreshed { noscript { meta http-equiv="refresh" content=(RELOAD_SECONDS); } }
+                noscript { meta http-equiv="refresh" content=(RELOAD_SECONDS); }
                 title { (title) " · " (network_name) " node" }
                 link rel="icon" href="data:,";
                 style { (PreEscaped(include_str!("page.css"))) }
@@ -47,7 +47,7 @@ fn render_page(title: &str, network_name: &str, is_refreshed: bool, content: Mar
                     "superblock " (env!("CARGO_PKG_VERSION")) " · " a href="v1/proof" download { "proof file" }
                     " · " a href="v1/status" { "status" } " · " a href="metrics" { "metrics" }
                 }
-                @if is_refreshed { script nonce=(nonce) { (PreEscaped(include_str!("refresh.js"))) } }
+                script nonce=(nonce) { (PreEscaped(include_str!("refresh.js"))) }
             }
         }
     };

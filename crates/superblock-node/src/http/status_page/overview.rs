@@ -28,9 +28,10 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
     let (node, snapshot) = (&state.node, state.node.load_snapshot());
     let (consensus, proof, tip) = (snapshot.view().consensus(), snapshot.prover().proof(), snapshot.tip());
     let now = node.clock().read_time().as_secs();
-    let (list, counts) = (state.server_metrics.get_list_status(), state.traffic.count_recent_requests());
+    let (list, activity) = (state.server_metrics.get_list_status(), state.traffic.measure_recent_activity());
+    let counts = activity.counts;
     let peers = PeerTable::new(node, &list, tip, now);
-    let health = Health::assess_node(node, &snapshot, &peers, &list, counts, now);
+    let health = Health::assess_node(node, &snapshot, &peers, &list, &activity, now);
     let (refused_count, queued_count) =
         (counts.count_unanswered(), node.metrics().pool_transaction_count.get());
     let figures = [
@@ -64,7 +65,7 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
         (render_proof(proof))
         (render_node_details(&state, &snapshot, &list))
     };
-    render_page(&health.headline, &consensus.parameters().name, true, content)
+    render_page(&health.headline, &consensus.parameters().name, content)
 }
 
 /// Lists the consecutive headers at the end of `proof`.

@@ -134,10 +134,15 @@ impl PeerTable {
         let count_rows = |severity| self.rows.iter().filter(|row| row.severity == severity).count();
         let unreachable_count = count_rows(Severity::Fault);
         let disconnected_count = self.rows.len() - self.count_connected() - unreachable_count;
+        // `peer_count` of the API counts each direction.
+        let directions = self.rows.iter().filter_map(|row| Some(row.connection?.0));
+        let connection_count =
+            self.count_connected() + directions.filter(|direction| *direction == "both").count();
         html! {
             (count_rows(Severity::Healthy)) " in sync"
             @if unreachable_count > 0 { ", " span.fault { (unreachable_count) " unreachable" } }
             @if disconnected_count > 0 { ", " span.warning { (disconnected_count) " disconnected" } }
+            @if connection_count > self.count_connected() { ", " (connection_count) " connections" }
         }
     }
 

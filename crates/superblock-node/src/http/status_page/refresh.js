@@ -1,4 +1,4 @@
-// Refreshes the status page in place, and reports a node that does not answer.
+// Refreshes a page in place, and reports a node that does not answer.
 "use strict";
 
 const REFRESH_INTERVAL_MS = 2000;
@@ -13,6 +13,14 @@ function getElement(page, selector) {
   const element = page.querySelector(selector);
   if (!(element instanceof HTMLElement)) throw new Error(`the reply lacks ${selector}`);
   return element;
+}
+
+/**
+ * @param {Document} page
+ * @returns {string}
+ */
+function listSectionIds(page) {
+  return Array.from(page.querySelectorAll("main > section"), (section) => section.id).join();
 }
 
 let responseTime = new Date();
@@ -36,11 +44,16 @@ function showOutage(cause) {
  */
 async function refreshSections() {
   const response = await fetch(location.href, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
-  for (const section of document.querySelectorAll("main > section")) {
-    const replacement = getElement(page, `#${section.id}`);
-    if (!section.isEqualNode(replacement)) section.replaceWith(replacement);
+  // The page of a missing block has an error status too.
+  if (!response.ok && !page.querySelector("main > #error")) throw new Error(`HTTP status ${response.status}`);
+  if (listSectionIds(page) !== listSectionIds(document)) {
+    getElement(document, "main").replaceWith(getElement(page, "main"));
+  } else {
+    for (const section of document.querySelectorAll("main > section")) {
+      const replacement = getElement(page, `#${section.id}`);
+      if (!section.isEqualNode(replacement)) section.replaceWith(replacement);
+    }
   }
   document.title = page.title;
   responseTime = new Date();

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use cpu_time::ProcessTime;
 use maud::{Markup, html};
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, sleep};
 
 use super::format::{format_count, render_table};
@@ -21,10 +22,26 @@ struct Sample {
     time: Instant,
     cpu_time: ProcessTime,
     counts: RequestCounts,
+    timer_delay: Duration,
+    pool_refusal_count: u64,
 }
 
-fn take_sample(metrics: &ServerMetrics) -> Sample {
-    Sample { time: Instant::now(), cpu_time: ProcessTime::now(), counts: metrics.count_requests() }
+/// What happened in the last [`RECENT_DURATION`].
+pub(super) struct RecentActivity {
+    pub counts: RequestCounts,
+    /// The time by which the server's timer was late.
+    pub timer_delay: Duration,
+    pub pool_refusal_count: u64,
+}
+
+fn take_sample(metrics: &ServerMetrics, pool_refusals: &Counter) -> Sample {
+    Sample {
+        time: Instant::now(),
+        cpu_time: ProcessTime::now(),
+        counts: metrics.count_requests(),
+        timer_delay: metrics.get_timer_delay(),
+        pool_refusal_count: pool_refusals.get(),
+    }
 }
 
 /// Returns the least of 1, 2, 5, 10, 20 and so on that is not below `rate`.
@@ -39,13 +56,14 @@ fn format_rate(rate: f64) -> String {
 
 pub(in crate::http) struct TrafficHistory {
     metrics: ServerMetrics,
+    pool_refusals: Counter,
     /// Oldest first, and never empty.
     samples: Mutex<VecDeque<Sample>>,
 }
 
 impl TrafficHistory {
-    pub fn new(metrics: ServerMetrics) -> Self {
-        Self { samples: Mutex::new([take_sample(&metrics)].into()), metrics }
+    pub fn new(metrics: ServerMetrics, pool_refusals: Counter) -> Self {
+        Self { samples: Mutex::new([take_sample(&metrics, &pool_refusals)].into()), metrics, pool_refusals }
     }
 
     /// Samples the counters until the future is dropped.
@@ -53,7 +71,7 @@ impl TrafficHistory {
         loop {
             sleep(SAMPLE_INTERVAL).await;
             let mut samples = self.samples.lock();
-            samples.push_back(take_sample(&self.metrics));
+            samples.push_back(take_sample(&self.metrics, &self.pool_refusals));
             if samples.len() > INTERVAL_COUNT + 1 {
                 samples.pop_front();
             }
@@ -66,9 +84,13 @@ impl TrafficHistory {
         *samples.iter().rfind(|sample| sample.time.elapsed() >= RECENT_DURATION).unwrap_or(&samples[0])
     }
 
-    pub(super) fn count_recent_requests(&self) -> RequestCounts {
-        let start = self.get_recent_start();
-        self.metrics.count_requests() - start.counts
+    pub(super) fn measure_recent_activity(&self) -> RecentActivity {
+        let (start, end) = (self.get_recent_start(), take_sample(&self.metrics, &self.pool_refusals));
+        RecentActivity {
+            counts: end.counts - start.counts,
+            timer_delay: end.timer_delay - start.timer_delay,
+            pool_refusal_count: end.pool_refusal_count - start.pool_refusal_count,
+        }
     }
 
     /// Returns the process's recent CPU time per second.
