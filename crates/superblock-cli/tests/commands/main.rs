@@ -11,6 +11,7 @@ mod hostile_node;
 mod key_rotation;
 mod list_network;
 mod machine_faults;
+mod manual;
 mod node;
 mod node_floods;
 mod node_operations;

@@ -1,6 +1,10 @@
 //! A node process under signals, a blocked log, a wrong clock and a restore.
 
-use std::{fs, io, os::unix::net::UnixStream, process::Stdio};
+use std::{
+    fs, io,
+    os::unix::{fs::FileExt, net::UnixStream},
+    process::Stdio,
+};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -212,23 +216,6 @@ fn identity_never_changes_unannounced() {
 }
 
 #[test]
-fn documented_backup_restores_the_chain_and_the_key() {
-    let workspace = create_workspace();
-    let (_process, node) = start_node(&workspace, "history");
-    let manual = include_str!("../../../../docs/operations.md");
-    let script = manual.split("```sh\n").find(|block| block.starts_with("mkdir -m 700 backup"));
-    let script = script.unwrap().split("```").next().unwrap().replace("/var/lib/superblock", "history");
-    let script = script.replace("/etc/superblock", "history");
-    let script = script.replace("\nsuperblock ", concat!("\n'", env!("CARGO_BIN_EXE_superblock"), "' "));
-    let output =
-        std::process::Command::new("sh").args(["-ec", &script]).current_dir(workspace.get_path("")).output();
-    assert!(output.as_ref().unwrap().status.success(), "{output:?}");
-    let (_process, restored) = start_node(&workspace, "backup");
-    assert_eq!((get_key(&restored), &restored["tip"]), (get_key(&node), &node["tip"]));
-    assert!(has_metric(&restored, "superblock_problem{code=\"identity_changed\"} 0"));
-}
-
-#[test]
 fn oversized_files_are_refused_without_being_read() {
     let workspace = create_workspace();
     workspace.create_file("large").set_len(1 << 30).unwrap();
@@ -240,4 +227,47 @@ fn oversized_files_are_refused_without_being_read() {
     ] {
         workspace.assert_error(command_line, &["cannot read large", "limit of 4194304 bytes"]);
     }
+}
+
+#[test]
+fn the_status_page_reports_a_node_that_gets_little_cpu_time() {
+    let workspace = create_workspace();
+    let (process, node) = start_node(&workspace, "history");
+    // The node runs for a tenth of the time, and never pauses long enough to count as stalled.
+    let page = (0..40).find_map(|_| {
+        process.send_signal(Signal::STOP);
+        std::thread::sleep(std::time::Duration::from_millis(900));
+        process.send_signal(Signal::CONT);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        String::from_utf8(fetch_body(&node, "/").unwrap())
+            .ok()
+            .filter(|page| page.contains("waited for CPU time"))
+    });
+    assert!(!page.expect("the page names the lack of CPU time").contains("<h2>Healthy</h2>"));
+}
+
+/// Only a read finds a fault of the disk itself, and the scrub takes 20 s for this chain.
+#[test]
+#[should_panic(expected = "N16: ")]
+fn a_flipped_bit_that_leaves_the_modification_time_is_reported_within_10_s() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 400000 --output-directory history", 0);
+    let (process, node) = start_node(&workspace, "history");
+    wait_until("the first scrub ends", || {
+        (!has_metric(&node, "superblock_scrub_passes_total 0")).then_some(())
+    });
+    let paths = fs::read_dir(workspace.get_path("history")).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.filter(|path| path.extension().is_some_and(|name| name == "segment")).max().unwrap();
+    let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
+    let metadata = file.metadata().unwrap();
+    // The node must not see the modification time in between.
+    process.send_signal(Signal::STOP);
+    file.read_exact_at(&mut byte, metadata.len() - 1).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], metadata.len() - 1).unwrap();
+    file.set_modified(metadata.modified().unwrap()).unwrap();
+    process.send_signal(Signal::CONT);
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    let is_unreported = has_metric(&node, "superblock_repairs_total 0")
+        && has_metric(&node, "superblock_problem{code=\"corrupt_history\"} 0");
+    assert!(!is_unreported, "N16: the flipped bit was not reported");
 }

@@ -1,0 +1,304 @@
+//! Runs the commands of `docs/operations.md` as they are written, and checks each result through a wallet.
+//!
+//! Each machine is a directory with two loopback ports. The test acts as `systemctl`, and the commands that
+//! need root do nothing.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    os::unix::fs::{FileExt, symlink},
+    process::Command,
+};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use superblock_testkit::port::ReservedPort;
+
+use crate::support::{Process, Workspace, fetch_status, fetch_tip, wait_until};
+
+const MANUAL: &str = include_str!("../../../../docs/operations.md");
+const UNIT: &str = include_str!("../../../../deploy/superblock.service");
+const SETTINGS: &str = include_str!("../../../../deploy/node.toml");
+/// The addresses that the manual gives its three machines.
+const ADDRESSES: [&str; 3] = ["192.0.2.1:7400", "node-b.example:7400", "node-c.example:7400"];
+const PRELUDE: &str = "useradd() { :; }; chown() { :; }; sysctl() { :; }\n";
+const SIGN_PREFIX: &str = "superblock peer-list sign";
+
+struct Machine {
+    /// For peers, and for HTTP.
+    ports: [ReservedPort; 2],
+    key: String,
+    service: Option<(Process, Value)>,
+}
+
+struct Deployment {
+    machines: [Machine; 3],
+    /// The manual's blocks of commands that have not run yet.
+    pending_blocks: BTreeSet<&'static str>,
+    workspace: Workspace,
+}
+
+fn list_blocks() -> impl Iterator<Item = &'static str> {
+    MANUAL.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap().trim())
+}
+
+impl Deployment {
+    fn new() -> Self {
+        let workspace = Workspace::new();
+        for index in 0..ADDRESSES.len() {
+            for directory in ["etc/sysctl.d", "etc/systemd/system", "var/lib", "usr/local/bin"] {
+                fs::create_dir_all(workspace.get_path(format!("{index}/{directory}"))).unwrap();
+            }
+            let path = workspace.get_path(format!("{index}/usr/local/bin/superblock"));
+            symlink(env!("CARGO_BIN_EXE_superblock"), path).unwrap();
+        }
+        let machines = [0; 3].map(|_| Machine {
+            ports: [0; 2].map(|_| ReservedPort::reserve().unwrap()),
+            key: String::new(),
+            service: None,
+        });
+        let pending_blocks = list_blocks().filter(|block| !block.starts_with("cargo install")).collect();
+        Self { machines, pending_blocks, workspace }
+    }
+
+    /// Returns `text` with the paths and the ports of the machine at `index`, and a short history.
+    fn adapt_text(&self, index: usize, text: &str) -> String {
+        let root = self.workspace.get_path(index.to_string());
+        let [peer_address, http_address] = self.machines[index].ports.each_ref().map(ReservedPort::address);
+        let mut text = text
+            .replace("0.0.0.0:7400", &peer_address.to_string())
+            .replace("127.0.0.1:7401", &http_address.to_string())
+            .replace("--blocks 4000000", "--blocks 4000")
+            .replace(" -o superblock", "");
+        for prefix in ["/etc/", "/var/lib/", "/usr/local/"] {
+            text = text.replace(prefix, &format!("{}{prefix}", root.display()));
+        }
+        for ((address, machine), number) in ADDRESSES.iter().zip(&self.machines).zip(1..) {
+            text = text.replace(address, &machine.ports[0].address().to_string());
+            text = text.replace(&format!("$KEY_{number}"), &machine.key);
+        }
+        text
+    }
+
+    /// Returns the only block that starts with `prefix`, which then counts as run.
+    fn take_block(&mut self, prefix: &str) -> &'static str {
+        let [block] = Vec::from_iter(list_blocks().filter(|block| block.starts_with(prefix)))[..] else {
+            panic!("expected one block that starts with {prefix:?}")
+        };
+        self.pending_blocks.remove(block);
+        block
+    }
+
+    fn run_block(&mut self, index: usize, prefix: &str) -> String {
+        let block = self.take_block(prefix);
+        self.run_script(index, block)
+    }
+
+    /// Runs each command of `script` on the machine at `index`, and returns the output of the last.
+    fn run_script(&mut self, index: usize, script: &str) -> String {
+        let mut stdout = String::new();
+        for line in self.adapt_text(index, script).replace("\\\n", " ").lines().map(str::trim) {
+            if let Some(action) = line.strip_prefix("systemctl ") {
+                self.control_service(index, action.strip_suffix(" superblock").unwrap());
+                continue;
+            }
+            let search_path =
+                self.adapt_text(index, "/usr/local/bin") + ":" + &std::env::var("PATH").unwrap();
+            let mut command = Command::new("sh");
+            command.args(["-ec", &format!("{PRELUDE}{line}")]).env("PATH", search_path).env("no_proxy", "*");
+            let output = command.current_dir(self.workspace.get_path("")).output().unwrap();
+            stdout = String::from_utf8(output.stdout).unwrap();
+            assert!(output.status.success(), "{line}\n{stdout}\n{}", String::from_utf8_lossy(&output.stderr));
+        }
+        stdout.trim().to_owned()
+    }
+
+    fn control_service(&mut self, index: usize, action: &str) {
+        let unit = self.workspace.read_file(&format!("{index}/etc/systemd/system/superblock.service"));
+        let unit = self.adapt_text(index, str::from_utf8(&unit).unwrap());
+        let service = &mut self.machines[index].service;
+        assert!(["reload", "stop", "restart", "start", "enable --now"].contains(&action), "{action}");
+        if action == "reload" {
+            return service.as_ref().unwrap().0.send_signal(Signal::HUP);
+        }
+        if let Some((mut process, _)) = service.take() {
+            assert!(process.stop_with_signal(Signal::TERM).success());
+        }
+        if action != "stop" {
+            let mut words = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap().split(' ');
+            let mut command = Command::new(words.next().unwrap());
+            *service = Some(Process::spawn_server(command.args(words).env("RUST_LOG", "error")));
+        }
+    }
+
+    fn get_node(&self, index: usize) -> &Value {
+        &self.machines[index].service.as_ref().unwrap().1
+    }
+
+    /// Only the first machine mines.
+    fn start_node(&mut self, index: usize) {
+        let mining = if index == 0 { "mine = true\nmining_interval = \"1s\"" } else { "" };
+        self.workspace
+            .write_file("node.toml", self.adapt_text(index, SETTINGS).replace("mine = false", mining));
+        self.workspace.write_file("superblock.service", UNIT);
+        self.run_block(index, "cp network.toml node.toml");
+    }
+
+    fn wait_until_ready(&self, index: usize) -> Value {
+        wait_until("the node is ready", || fetch_tip(self.get_node(index)))
+    }
+
+    fn change_setting(&mut self, index: usize, old_line: &str, new_line: &str) {
+        let name = format!("{index}/etc/superblock/node.toml");
+        let text = String::from_utf8(self.workspace.read_file(&name)).unwrap();
+        assert!(text.contains(old_line), "{old_line}");
+        self.workspace.write_file(&name, text.replace(old_line, new_line));
+        self.control_service(index, "reload");
+    }
+
+    /// Gives `file_name` to each running node.
+    fn distribute_file(&mut self, file_name: &str) {
+        for index in 0..ADDRESSES.len() {
+            if self.machines[index].service.is_some() {
+                self.run_script(
+                    index,
+                    &format!("cp {file_name} /etc/superblock/\nsystemctl reload superblock"),
+                );
+            }
+        }
+    }
+
+    /// Signs a list with the manual's command, in which each of `edits` replaces a text, and publishes it.
+    fn publish_list(&mut self, edits: &[(&str, &str)]) -> u64 {
+        let block = self.take_block(SIGN_PREFIX).to_owned();
+        let script = edits.iter().fold(block, |script, (old, new)| script.replace(old, new));
+        let result: Value = serde_json::from_str(&self.run_script(0, &(script + " --json"))).unwrap();
+        self.distribute_file("peers.toml");
+        result["version"].as_u64().unwrap()
+    }
+
+    /// Returns the report of one sync of the wallet with the network file `wallet_name`.
+    fn run_sync(&self, wallet_name: &str) -> Value {
+        let command_line = format!("sync --json --network {wallet_name} --state {wallet_name}.state");
+        serde_json::from_slice(&self.workspace.build_command(&command_line).output().unwrap().stdout).unwrap()
+    }
+
+    /// Waits until that wallet has `list_version`, and then expects a verified sync with exactly the machines at `indexes`.
+    fn expect_peers(&self, wallet_name: &str, list_version: u64, indexes: [usize; 2]) {
+        let tips = indexes.map(|index| self.wait_until_ready(index));
+        wait_until("the wallet has the list", || {
+            (self.run_sync(wallet_name)["list_version"] == list_version).then_some(())
+        });
+        let report = self.run_sync(wallet_name);
+        assert_eq!(report["status"], "verified", "{report}");
+        assert!(
+            tips.iter().all(|tip| tip["height"].as_u64() <= report["tip"]["height"].as_u64()),
+            "{report}"
+        );
+        let peers = report["peers"].as_array().unwrap().iter().filter(|peer| !peer["tip"].is_null());
+        let keys = BTreeSet::from_iter(peers.map(|peer| &peer["peer"].as_str().unwrap()[..128]));
+        assert_eq!(keys, BTreeSet::from(indexes.map(|index| &*self.machines[index].key)), "{report}");
+    }
+
+    fn wait_for_reason(&self, index: usize, reason: &str, is_expected: bool) {
+        wait_until(reason, || {
+            ((fetch_status(self.get_node(index))["reason"] == reason) == is_expected).then_some(())
+        });
+    }
+}
+
+fn start_network(deployment: &mut Deployment) {
+    for index in 0..ADDRESSES.len() {
+        deployment.machines[index].key = deployment.run_block(index, "useradd");
+        deployment.run_block(index, "echo net.core");
+    }
+    deployment.run_block(0, "superblock generate");
+    (0..2).for_each(|index| deployment.start_node(index));
+    for index in 0..2 {
+        deployment.wait_until_ready(index);
+    }
+    deployment.run_block(1, "curl --fail");
+    deployment
+        .run_block(0, "superblock network-file --network network.toml --output network.toml --publisher");
+    deployment.distribute_file("network.toml");
+    deployment.run_script(0, "cp network.toml app.toml");
+    deployment.expect_peers("app.toml", 0, [0, 1]);
+}
+
+/// Replaces the second node's key with the third's, after a rollback of the first attempt. Returns the list's version.
+fn replace_keys(deployment: &mut Deployment) -> u64 {
+    deployment.start_node(2);
+    let version = deployment.publish_list(&[]);
+    deployment.change_setting(0, "# peer_list", "peer_list");
+    deployment.expect_peers("app.toml", version, [0, 2]);
+    let version = deployment.publish_list(&[("$KEY_3@node-c", "$KEY_2@node-b")]);
+    deployment.expect_peers("app.toml", version, [0, 1]);
+
+    let rotation_flags = "--key-file next.key --previous-key-file publisher.key";
+    assert!(MANUAL.contains(rotation_flags));
+    deployment.run_script(0, "superblock key generate next.key");
+    let version = deployment.publish_list(&[("--key-file publisher.key", rotation_flags)]);
+    deployment.expect_peers("app.toml", version, [0, 2]);
+    deployment.run_block(0, "superblock network-file --network network.toml --output network.toml \\");
+    deployment.distribute_file("network.toml");
+    deployment.control_service(1, "stop");
+    let version = deployment.publish_list(&[("publisher.key", "next.key")]);
+    for wallet_name in ["app.toml", "network.toml"] {
+        deployment.expect_peers(wallet_name, version, [0, 2]);
+    }
+    version
+}
+
+fn upgrade_node(deployment: &mut Deployment, list_version: u64) {
+    deployment.change_setting(2, "drain = false", "drain = true");
+    deployment.wait_for_reason(2, "draining", true);
+    let report = deployment.run_sync("app.toml");
+    let mut peers = report["peers"].as_array().unwrap().iter();
+    let drained = peers.find(|peer| peer["peer"].as_str().unwrap().starts_with(&deployment.machines[2].key));
+    assert_eq!(drained.unwrap()["outcome"], "syncing", "{report}");
+    deployment.change_setting(2, "drain = true", "drain = false");
+    symlink(env!("CARGO_BIN_EXE_superblock"), deployment.workspace.get_path("superblock")).unwrap();
+    deployment.run_block(2, "install superblock");
+    deployment.expect_peers("app.toml", list_version, [0, 2]);
+}
+
+fn restore_node(deployment: &mut Deployment, list_version: u64) {
+    deployment.run_block(0, "mkdir -m 700 backup");
+    // Without its peer and its `peer_list`, the node can have the blocks and the list only from the backup.
+    deployment.control_service(2, "stop");
+    deployment.change_setting(0, "\npeer_list", "\n# peer_list");
+    deployment.run_script(0, "rm /etc/superblock/node.key");
+    deployment.run_block(0, "systemctl stop");
+    assert_eq!(fetch_status(deployment.get_node(0))["peer_list_version"], list_version);
+
+    let entries = fs::read_dir(deployment.workspace.get_path("0/var/lib/superblock")).unwrap();
+    let path = entries.map(|entry| entry.unwrap().path()).max_by_key(|path| path.metadata().unwrap().len());
+    fs::File::options().write(true).open(path.unwrap()).unwrap().write_all_at(&[0x55; 8], 500_000).unwrap();
+    deployment.wait_for_reason(0, "corrupt_history", true);
+    deployment.run_block(0, "find backup");
+    deployment.wait_for_reason(0, "corrupt_history", false);
+    deployment.control_service(2, "start");
+    deployment.expect_peers("app.toml", list_version, [0, 2]);
+}
+
+fn replace_stolen_key(deployment: &mut Deployment) {
+    deployment.run_script(0, "rm peers.toml publisher.key");
+    deployment
+        .run_block(0, "superblock network-file --network network.toml --output network.toml --publisher");
+    let version = deployment.publish_list(&[]);
+    deployment.change_setting(0, "# peer_list", "peer_list");
+    deployment.distribute_file("network.toml");
+    deployment.run_script(0, "cp network.toml app.toml");
+    deployment.expect_peers("app.toml", version, [0, 2]);
+}
+
+#[test]
+fn each_procedure_of_the_manual_works_as_written() {
+    let deployment = &mut Deployment::new();
+    start_network(deployment);
+    let list_version = replace_keys(deployment);
+    upgrade_node(deployment, list_version);
+    restore_node(deployment, list_version);
+    replace_stolen_key(deployment);
+    assert_eq!(deployment.pending_blocks, BTreeSet::new());
+}
