@@ -7,7 +7,8 @@ Found by a model that tested the operator's tools and wrote none of them.
 **Cause.** It read the log as a starting node does, which discards a torn frame and tolerates one damaged copy.
 
 **Fix.** `verify_log` requires both copies of every frame and no other bytes. It reads up to 8 times, because a running node may be appending.
-A log that is cut exactly between two frames equals an earlier backup, and still passes.
+A log that is cut exactly between two frames equals an earlier backup, and still passes:
+`a_backup_whose_log_is_cut_between_two_commits_has_a_defect` is an expected failure. A recorded length would be copied at another moment than the log.
 
 **Test.** `a_backup_with_a_truncated_or_damaged_log_has_a_defect`.
 

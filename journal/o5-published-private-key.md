@@ -8,7 +8,8 @@ Found by a model that tested the operator's tools and wrote none of them.
 
 **Fix.** Such a key must be the canonical form of a point of prime order. New private keys have the top bit set, which X25519 ignores, so none passes.
 One in 32 earlier private keys does, so the commands also compare the key with `*.key` and `*/*.key` in the working directory.
-Such a key whose file is elsewhere is still accepted.
+Such a key whose file is elsewhere is still accepted, since nothing tells it from a public key:
+`an_earlier_private_key_that_is_also_a_valid_public_key_is_refused_without_its_file` is an expected failure.
 
 **Rejected.** Refusing every key of 64 digits breaks released scripts. A new format of key files would stop a downgraded node.
 

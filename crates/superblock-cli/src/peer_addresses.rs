@@ -22,7 +22,7 @@ pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
     let text = format!("{peer_count} {}", if peer_count == 1 { "peer" } else { "peers" });
     if (1..RECOMMENDED_PEER_COUNT).contains(&peer_count) {
         tracing::warn!(
-            "the file lists only {text}; wallets need {RECOMMENDED_PEER_COUNT} to overrule stalling peers reliably"
+            "the file lists only {text}; wallets need {RECOMMENDED_PEER_COUNT}, because with fewer a stalling one is drawn more often"
         );
     }
     if address_count == peer_count { text } else { format!("{text} at {address_count} addresses") }

@@ -61,16 +61,32 @@ fn a_key_outside_the_data_directory_is_named_or_checked() {
     assert_defect(workspace, "--key-file publisher.key", "publisher.key", &network.get_address(0)[..64]);
 }
 
-#[test]
-fn a_backup_with_a_truncated_or_damaged_log_has_a_defect() {
+/// Returns a stopped network with a valid backup, whose log has several commits.
+fn create_mined_backup() -> ListNetwork {
     let mut network = ListNetwork::start(1, "--mine --mining-interval 10ms");
     wait_until("the node has mined", || {
         fetch_tip(&network.nodes[0].1)?["height"].as_u64().filter(|height| *height > 4010)
     });
     assert!(network.nodes[0].0.stop_with_signal(Signal::TERM).success());
-    let workspace = &network.workspace;
-    create_backup(workspace);
-    workspace.run_command(VERIFY_COMMAND, 0);
+    create_backup(&network.workspace);
+    network.workspace.run_command(VERIFY_COMMAND, 0);
+    network
+}
+
+#[test]
+#[should_panic(expected = "O12: ")]
+fn a_backup_whose_log_is_cut_between_two_commits_has_a_defect() {
+    let workspace = &create_mined_backup().workspace;
+    let bytes = workspace.read_file("backup/chain.log");
+    let mut copy_offsets = (0..bytes.len()).rev().filter(|offset| bytes[*offset..].starts_with(b"SBLG"));
+    workspace.write_file("backup/chain.log", &bytes[..copy_offsets.nth(1).unwrap()]);
+    let output = workspace.build_command(VERIFY_COMMAND).output().unwrap();
+    assert!(!output.status.success(), "O12: the truncated log passed");
+}
+
+#[test]
+fn a_backup_with_a_truncated_or_damaged_log_has_a_defect() {
+    let workspace = &create_mined_backup().workspace;
     let mut bytes = workspace.read_file("backup/chain.log");
     let last_copy_offset = bytes.windows(4).rposition(|window| window == b"SBLG").unwrap();
     for length in [bytes.len() - 1, last_copy_offset, last_copy_offset - 1] {

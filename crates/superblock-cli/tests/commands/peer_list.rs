@@ -340,3 +340,17 @@ fn a_reload_reports_a_damaged_list_with_the_version_of_the_node() {
     process.send_signal(Signal::HUP);
     wait_until("the node warns", || fetch_status(node).to_string().contains("reload_failed").then_some(()));
 }
+
+#[test]
+#[should_panic(expected = "O5: ")]
+fn an_earlier_private_key_that_is_also_a_valid_public_key_is_refused_without_its_file() {
+    let workspace = Workspace::new();
+    create_network(&workspace);
+    let key = KeyPair::generate().public_key();
+    workspace.write_file("secret", key.to_string());
+    workspace.run_command("key show secret", 0);
+    let command =
+        format!("network-file --network network.toml --output public.toml --peer {key}@a.example:1");
+    let output = workspace.build_command(&command).output().unwrap();
+    assert!(!output.status.success(), "O5: the private key was published");
+}
