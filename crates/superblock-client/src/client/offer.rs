@@ -41,6 +41,8 @@ pub(super) struct Offer {
     pub(super) is_transmitted: bool,
     /// Whether the state has the transactions, so that one that is missing there has been withdrawn.
     pub(super) is_stored: bool,
+    /// The peers that a newer list has removed during the call.
+    pub(super) delisted_peers: BTreeSet<usize>,
 }
 
 impl Offer {
@@ -53,6 +55,7 @@ impl Offer {
             asked_peers: BTreeSet::new(),
             is_transmitted: false,
             is_stored: true,
+            delisted_peers: BTreeSet::new(),
         }
     }
 
@@ -85,6 +88,12 @@ struct OfferRun<'a> {
     /// Known once more than half of a group have accepted.
     late_delay: Option<Duration>,
     timed_out_peers: Vec<usize>,
+    /// The time that a group's uploads take on the slowest supported link.
+    upload_duration: Duration,
+    /// The peers whose upload is unanswered, each with its start.
+    upload_times: BTreeMap<usize, Duration>,
+    /// The durations of the answered uploads of the current group.
+    answer_durations: Vec<Duration>,
 }
 
 impl OfferRun<'_> {
@@ -116,9 +125,15 @@ impl OfferRun<'_> {
         }
         self.start_times.retain(|&peer, _| {
             match (exchanges.get_state(peer), self.offer.list_unanswered(peer)) {
-                (ExchangeState::Idle(_), []) => exchanges.close(peer),
+                (ExchangeState::Idle(_), []) => {
+                    let start_time = self.upload_times.get(&peer);
+                    self.answer_durations
+                        .extend(start_time.map(|time| exchanges.get_time().saturating_sub(*time)));
+                    exchanges.close(peer);
+                }
                 (ExchangeState::Idle(_), transactions) => {
-                    exchanges.offer_transactions(peer, transactions);
+                    exchanges.offer_transactions(peer, transactions, self.upload_duration);
+                    self.upload_times.insert(peer, exchanges.get_time());
                     self.offer.is_transmitted = true;
                 }
                 (ExchangeState::TimedOut, _) => self.timed_out_peers.push(peer),
@@ -126,6 +141,27 @@ impl OfferRun<'_> {
             }
             exchanges.get_state(peer) == ExchangeState::Busy
         });
+        self.upload_times.retain(|peer, _| self.start_times.contains_key(peer));
+    }
+
+    /// The uploads share the link, so once half of them are answered, the others need at most as long again.
+    fn end_stalled_uploads(&mut self, exchanges: &mut Exchanges) {
+        let Some(longest) =
+            self.answer_durations.iter().max().filter(|_| 2 * self.answer_durations.len() >= self.group_size)
+        else {
+            return;
+        };
+        let limit = exchanges.get_timeout() + 2 * *longest;
+        for (peer, _) in self
+            .upload_times
+            .extract_if(.., |_, time| exchanges.get_time() >= *time + limit)
+            .collect::<Vec<_>>()
+        {
+            exchanges.close(peer);
+            self.start_times.remove(&peer);
+            self.timed_out_peers.push(peer);
+        }
+        self.upload_times.values().for_each(|time| exchanges.set_timer(*time + limit));
     }
 }
 
@@ -142,9 +178,11 @@ impl QueryHandler for OfferRun<'_> {
 
     fn advance(&mut self, exchanges: &mut Exchanges) {
         self.transmit_transactions(exchanges);
+        self.end_stalled_uploads(exchanges);
         let (accepted_count, now) = (self.offer.count_acceptances(), exchanges.get_time());
         if 2 * accepted_count <= self.group_size {
             if self.start_times.is_empty() {
+                self.answer_durations.clear();
                 self.contact_peers(exchanges, self.group_size);
             }
             return;
@@ -182,7 +220,8 @@ impl Queries<'_> {
         let group_size = options.peer_count.max(1).min(list_length);
         let unreliable_peers =
             if offer.awaits_every_peer { BTreeSet::new() } else { self.unreliable_peers.clone() };
-        let mut peers: Vec<_> = (0..list_length).collect();
+        let mut peers: Vec<_> =
+            (0..list_length).filter(|peer| !offer.delisted_peers.contains(peer)).collect();
         peers.sort_by_key(|peer| unreliable_peers.contains(peer));
         peers.truncate(MAXIMUM_GROUP_COUNT * group_size);
         peers.retain(|peer| !offer.list_unanswered(*peer).is_empty());
@@ -197,9 +236,11 @@ impl Queries<'_> {
             start_times: BTreeMap::new(),
             late_delay: None,
             timed_out_peers: Vec::new(),
+            upload_duration: BYTE_DURATION * (byte_count * group_size) as u32,
+            upload_times: BTreeMap::new(),
+            answer_durations: Vec::new(),
         };
-        let timeout = SEND_TIMEOUT + BYTE_DURATION * (byte_count * group_size) as u32;
-        self.run_handler(timeout, MAXIMUM_RESPONSE_BYTES, &mut run).await?;
+        self.run_handler(SEND_TIMEOUT, MAXIMUM_RESPONSE_BYTES, &mut run).await?;
         // Otherwise the device's own network may be at fault.
         if 2 * run.offer.receipts.len() > group_size {
             self.slow_peers.extend(run.timed_out_peers);

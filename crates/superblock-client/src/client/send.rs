@@ -1,10 +1,15 @@
 //! Sending a transaction. It needs no sync.
 
-use std::{pin::pin, time::Duration};
+use std::{future::pending, pin::pin, time::Duration};
 
 use superblock_chain::{Hash, Transaction};
+use superblock_wire::PeerList;
 
-use super::{Client, MAXIMUM_SUSPENSION_RESTARTS, offer::Offer, queries::Queries};
+use super::{
+    Client, MAXIMUM_SUSPENSION_RESTARTS,
+    offer::Offer,
+    queries::{QUERY_TIMEOUT, Queries},
+};
 use crate::{
     ClientError, Refusal, SendReport, SendStatus,
     environment::create_generator,
@@ -103,28 +108,56 @@ impl Client {
         start: Duration,
         timeout: Duration,
     ) {
-        let state = self.read_state(timeout).await;
-        let drawn = draw_peers(&self.select_list(&state).peers, &mut create_generator());
+        let mut state = self.read_state(timeout).await;
+        let list = self.select_list(&state);
+        let mut drawn = draw_peers(&list.peers, &mut create_generator());
+        let mut has_other_peers =
+            list.version > 0 && self.network.peers.iter().any(|peer| !list.peers.contains(peer));
         let (mut deadline, mut restart_count) = (start.saturating_add(timeout), 0);
         let session = loop {
             let mut session = Session::new(&self.network.consensus, &drawn, self.options.environment.clone());
             let (monitor, portal_probe) = (session.create_monitor(), session.probe_portal());
             let mut queries = Queries::new(self, &mut session, &[], deadline).with_memory(&state.peer_memory);
             let network_change = pin!(self.network_change.notified());
+            let list_fallback = async {
+                self.sleep_until(deadline - QUERY_TIMEOUT.min(timeout / 4)).await;
+                if monitor.has_answer() {
+                    pending().await
+                }
+            };
             let result = tokio::select! {
                 biased;
                 () = network_change => None,
                 result = queries.run_offer(offer) => Some(result),
                 never = portal_probe => match never {},
                 () = monitor.wait_for_failure() => Some(Ok(())),
+                () = list_fallback, if has_other_peers => Some(Ok(())),
             };
-            self.save_slow_peers(&mut queries).await;
+            if !queries.slow_peers.is_empty() {
+                self.save_changes(move |state| queries.record_slow_peers(&mut state.peer_memory)).await;
+            }
             report.byte_count += session.count_bytes();
+            let group_size = self.options.sync.peer_count.min(session.list_candidates().len());
             match result {
                 None => {}
                 Some(Err(Suspended)) if restart_count < MAXIMUM_SUSPENSION_RESTARTS => {
                     restart_count += 1;
                     deadline = self.renew_deadline(deadline, timeout);
+                }
+                Some(Ok(())) if has_other_peers && 2 * offer.count_acceptances() <= group_size => {
+                    has_other_peers = false;
+                    report.byte_count += self.fetch_shipped_list(&mut state, &list, deadline).await;
+                    let PeerList { version, peers } = self.select_list(&state);
+                    if version == list.version {
+                        break session;
+                    }
+                    // The earlier peers keep their indexes, under which `offer` has their receipts.
+                    let keys =
+                        session.list_candidates().into_iter().map(|candidate| candidate.key).enumerate();
+                    let delisted = keys.filter(|(_, key)| peers.iter().all(|peer| peer.key != *key));
+                    offer.delisted_peers = delisted.map(|(index, _)| index).collect();
+                    let added = draw_peers(&peers, &mut create_generator());
+                    drawn.extend(added.into_iter().filter(|peer| !list.peers.contains(peer)));
                 }
                 Some(_) => break session,
             }
@@ -144,6 +177,20 @@ impl Client {
             .filter(|_| offer.receipts.is_empty() && restart_count == 0);
     }
 
+    /// Asks the peers of the network file for a newer list than the stored `list`, as an undecided sync does: an
+    /// updated app can ship the only live ones. Returns the bytes that this took.
+    async fn fetch_shipped_list(&self, state: &mut State, list: &PeerList, deadline: Duration) -> u64 {
+        let mut session = Session::new(&self.network.consensus, &[], self.options.environment.clone());
+        let (base, monitor) = (state.clone(), session.create_monitor());
+        let mut queries = Queries::new(self, &mut session, &[], deadline);
+        tokio::select! {
+            _ = queries.update_list(state, list, false) => {}
+            () = monitor.wait_for_failure() => {}
+        }
+        self.save_changes(|current| current.merge_changes(&base, state)).await;
+        session.count_bytes()
+    }
+
     /// Waits for a running call only if there is no state file.
     async fn read_state(&self, timeout: Duration) -> State {
         let timeout = match self.state_file.as_ref().map(|file| file.read_contents()) {
@@ -154,13 +201,12 @@ impl Client {
         self.lock_state_cache(timeout).await.map(|state_cache| state_cache.state.clone()).unwrap_or_default()
     }
 
-    /// Does nothing during another call, and ignores errors: the next send then waits for these peers again.
-    async fn save_slow_peers(&self, queries: &mut Queries<'_>) {
-        if !queries.slow_peers.is_empty()
-            && let Ok(mut state_cache) = self.get_state_cache().try_lock()
+    /// Does nothing during another call, and ignores errors: the next send then learns the same again.
+    async fn save_changes(&self, change: impl FnOnce(&mut State)) {
+        if let Ok(mut state_cache) = self.get_state_cache().try_lock()
             && state_cache.load_state(self.state_file.as_deref()).is_ok()
         {
-            queries.record_slow_peers(&mut state_cache.state.peer_memory);
+            change(&mut state_cache.state);
             let _ = self.save_state(&mut state_cache).await;
         }
     }

@@ -124,6 +124,10 @@ impl Directory {
         None
     }
 
+    pub(super) fn has_pending_lookup(&self) -> bool {
+        !self.lookups.is_empty()
+    }
+
     pub(super) fn cancel_lookups(&mut self) {
         self.lookups.clear();
     }

@@ -81,6 +81,9 @@ impl Session {
         while let Poll::Ready(result) = self.directory.poll_lookups(context) {
             self.finish_lookup(result);
         }
+        let is_pending = self.directory.has_pending_lookup();
+        self.contact_log
+            .send_if_modified(|log| mem::replace(&mut log.has_pending_lookup, is_pending) != is_pending);
         let pending = self.directory.take_pending_lookups();
         self.events
             .extend(pending.map(|endpoint| Event::Other(Input::Lookup { endpoint, is_pending: true })));

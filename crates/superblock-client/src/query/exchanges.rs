@@ -108,6 +108,16 @@ impl Exchanges {
         self.get_time() + (self.limits.timeout / HEDGES_PER_TIMEOUT).max(2 * round_trip)
     }
 
+    /// Returns the time for a round without an upload.
+    pub(crate) fn get_timeout(&self) -> Duration {
+        self.limits.timeout
+    }
+
+    /// An upload must not go to a second machine, and so share the link with itself, any sooner.
+    fn get_round_hedge_time(&self, peer: usize) -> Duration {
+        self.get_hedge_time() + self.protocol.rounds[&peer].upload_duration / HEDGES_PER_TIMEOUT
+    }
+
     /// Makes the handler advance at `time` at the latest. Each input clears the timer.
     pub(crate) fn set_timer(&mut self, time: Duration) {
         self.timer = self.timer.min(time);
@@ -139,12 +149,18 @@ impl Exchanges {
         self.start_round(self.exchanges[&peer].endpoint, Carrier::Stream, round);
     }
 
-    /// Starts a round in which the idle `peer` gets `transactions`.
-    pub(crate) fn offer_transactions(&mut self, peer: usize, transactions: &[Transaction]) {
+    /// Starts a round in which the idle `peer` gets `transactions`, with `upload_duration` more time.
+    pub(crate) fn offer_transactions(
+        &mut self,
+        peer: usize,
+        transactions: &[Transaction],
+        upload_duration: Duration,
+    ) {
         let round = Round {
             tip: None,
             requests: vec![Request::OfferTransaction; transactions.len()].into(),
             transactions: transactions.iter().map(|transaction| transaction.0.clone()).collect(),
+            upload_duration,
         };
         self.start_round(self.exchanges[&peer].endpoint, Carrier::Stream, round);
     }
@@ -184,14 +200,15 @@ impl Exchanges {
     fn start_attempt(&mut self, attempt @ Attempt { endpoint, stage }: Attempt) {
         // A machine that does not even connect is soon followed by the next one.
         let connect_delay = self.table.get_retransmission_timeout();
-        let (now, late_time) = (self.get_time(), self.get_hedge_time());
+        let (now, late_time) = (self.get_time(), self.get_round_hedge_time(endpoint.peer));
+        let timeout = self.limits.timeout + self.protocol.rounds[&endpoint.peer].upload_duration;
         let exchange = self.get_exchange(endpoint.peer);
         exchange.tried_replicas.push(endpoint.replica);
         exchange.hedge_time = match stage {
             Stage::AwaitingClaim => late_time.min(now + connect_delay * exchange.tried_replicas.len() as u32),
             _ => late_time,
         };
-        let (carrier, timeout) = (exchange.carrier, self.limits.timeout);
+        let carrier = exchange.carrier;
         let form = (carrier == Carrier::Datagram)
             .then(|| DatagramForm { nonce: create_generator().random(), data: None });
         let limit = TimeLimit { window: timeout, attempt_duration: timeout };
@@ -270,7 +287,7 @@ impl Exchanges {
             self.candidates[peer].replica_count = count;
         }
         if let Some(peer) = connected {
-            self.get_exchange(peer).hedge_time = self.get_hedge_time();
+            self.get_exchange(peer).hedge_time = self.get_round_hedge_time(peer);
         }
         if let Some((endpoint, is_unreachable)) = failed {
             self.record_failure(endpoint, is_unreachable);
@@ -318,7 +335,7 @@ impl Exchanges {
                 return None;
             }
         };
-        self.get_exchange(peer).hedge_time = self.get_hedge_time();
+        self.get_exchange(peer).hedge_time = self.get_round_hedge_time(peer);
         if self.protocol.rounds[&peer].requests.is_empty() {
             self.protocol.timeouts.record_answer(id);
             self.get_exchange(peer).endpoint = endpoint;

@@ -3,7 +3,10 @@
 //! A connection's first message has no forward secrecy, so it only selects a tip and asks for its claim.
 //! Every request, and so every transaction and id, follows the handshake.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use superblock_chain::Hash;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
@@ -27,6 +30,8 @@ pub(super) struct Round {
     pub(super) requests: VecDeque<Request>,
     /// One for each request if those are [`Request::OfferTransaction`], and otherwise none.
     pub(super) transactions: VecDeque<Vec<u8>>,
+    /// Added to the timeout, for the upload of `transactions`.
+    pub(super) upload_duration: Duration,
 }
 
 /// What the connection of an [`Attempt`] is doing.

@@ -448,3 +448,25 @@ async fn claim_that_arrives_with_a_new_list_stands() {
     let result = report.result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code());
     assert_eq!((report.list_version, result), (6, Err("no_ready_peer")));
 }
+
+#[tokio::test(start_paused = true)]
+async fn send_fetches_a_newer_list_from_the_shipped_peers_if_the_stored_ones_are_gone() {
+    let mut listed = ListedNetwork::new(8);
+    listed.publish_list(1, 0..8);
+    for _ in 0..2 {
+        listed.expect_peers(0..8).await;
+    }
+    listed.stop_peers(0..8);
+    listed.publish_list(2, 16..24);
+    listed.network.network_file.peers = listed.addresses[8..16].to_vec();
+    for asked_peer_count in [16, 8] {
+        let report = listed.network.open_client().send(b"pay 5", TIMEOUT).await.unwrap();
+        assert_eq!(
+            (report.accepted_peer_count, report.asked_peer_count),
+            (8, asked_peer_count),
+            "{report:?}"
+        );
+    }
+    // The shipped peers are not in the newer list.
+    assert!(listed.network.peers[8..16].iter().all(|peer| peer.transactions.lock().unwrap().is_empty()));
+}

@@ -1,6 +1,10 @@
 //! Sending a transaction.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use superblock_chain::{Hash, Transaction};
 use superblock_client::{SendRefusal, compute_transaction_id};
@@ -107,4 +111,68 @@ async fn hung_peer_of_a_short_list_delays_only_the_first_send() {
         let report = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
         assert_eq!((report.accepted_peer_count, report.elapsed > Duration::from_secs(1)), (7, is_slow));
     }
+}
+
+/// Makes the first 4 peers that are asked ignore the requests that `is_ignored` selects.
+fn silence_first_peers(network: &TestNetwork, is_ignored: fn(&Request) -> bool) {
+    let silent_peers = Arc::new(Mutex::new(BTreeSet::new()));
+    for (index, peer) in network.peers.iter().enumerate() {
+        let silent_peers = silent_peers.clone();
+        peer.set_behavior(move |request| {
+            let mut silent_peers = silent_peers.lock().unwrap();
+            if silent_peers.len() < 4 {
+                silent_peers.insert(index);
+            }
+            if silent_peers.contains(&index) && is_ignored(request) {
+                Reaction::Ignore
+            } else {
+                Reaction::Answer
+            }
+        });
+    }
+}
+
+/// A peer is silent from the start, or from the upload on.
+const IGNORED_REQUESTS: [fn(&Request) -> bool; 2] =
+    [|_| true, |request| *request == Request::OfferTransaction];
+
+#[tokio::test(start_paused = true)]
+async fn large_send_asks_further_peers_if_half_are_silent() {
+    for is_ignored in IGNORED_REQUESTS {
+        let network = TestNetwork::new(20);
+        network.set_round_trip(Duration::from_millis(100));
+        silence_first_peers(&network, is_ignored);
+        let report = network.open_client().send(&[7; 16 * 1024], TIMEOUT).await.unwrap();
+        assert!(report.accepted_peer_count > 4 && report.elapsed < Duration::from_secs(10), "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_resend_with_a_silent_peer_does_not_use_up_the_timeout_of_a_sync() {
+    for is_ignored in IGNORED_REQUESTS {
+        let network = TestNetwork::new(8);
+        network.set_round_trip(Duration::from_millis(100));
+        let client = network.open_client();
+        for _ in 0..2 {
+            let _ = client.send(&[7; 16 * 1024], TIMEOUT).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(200)).await;
+        network.peers[0].set_behavior(
+            move |request| if is_ignored(request) { Reaction::Ignore } else { Reaction::Answer },
+        );
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert!(report.sends[0].attempt_count == 3 && report.elapsed < Duration::from_secs(20), "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_send_awaits_slow_uploads_although_three_peers_accept_at_once() {
+    let network = TestNetwork::new(8);
+    for (peer, seconds) in network.peers[3..].iter().zip(20..) {
+        peer.set_behavior(move |request| match request {
+            Request::OfferTransaction => Reaction::AnswerAfter(Duration::from_secs(seconds)),
+            _ => Reaction::Answer,
+        });
+    }
+    assert_eq!(network.open_client().send(&[7; 16 * 1024], TIMEOUT).await.unwrap().accepted_peer_count, 8);
 }

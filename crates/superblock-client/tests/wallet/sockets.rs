@@ -361,3 +361,17 @@ async fn time_of_a_lookup_does_not_count_against_its_peer() {
         assert_eq!(height, TIP_HEIGHT, "delay_seconds {delay_seconds}, datagram_count {datagram_count}");
     }
 }
+
+/// A resolver repeats a lost query after 5 s.
+#[tokio::test]
+async fn send_waits_for_a_slow_lookup() {
+    let mut network = TestNetwork::new(1);
+    listen_as(&mut network, 0, bind_sockets("127.0.0.1").await.unwrap(), "slow.test");
+    let mut options = build_socket_options(&network, None).0;
+    options.environment.resolver = Arc::new(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(5500));
+        Ok(vec![Ipv4Addr::LOCALHOST.into()])
+    });
+    let report = network.open_with_options(options).send(b"payment", TIMEOUT).await.unwrap();
+    assert_eq!(report.accepted_peer_count, 1, "{report:?}");
+}
