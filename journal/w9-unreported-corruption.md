@@ -7,7 +7,9 @@ Found by a model that tested the wallet and wrote none of it.
 **Cause.** Both treated a corrupt file as an empty one, and only the process that replaced it knew of the corruption.
 
 **Fix.** Both fail and keep the file. A write copies a corrupt file instead of renaming it, and stores the notice until a sync or a send reports it.
+An open client restores the sends that it had read, also after another process has replaced the file, except one whose first attempt had not ended:
+that may have been reported as `not_sent`.
 
-**Tests.** `corrupt_state_fails_a_list_and_a_withdrawal_until_a_sync_reports_it`, `corruption_that_a_cancelled_send_has_replaced_is_reported_once`, `test_corrupt_state_fails_a_list_until_a_sync_reports_it`, `test_async_calls_complete_and_cancel`.
+**Tests.** `corrupt_state_fails_a_list_and_a_withdrawal_until_a_sync_reports_it`, `corruption_that_a_cancelled_send_has_replaced_is_reported_once`, `open_client_restores_the_sends_of_a_corrupt_state_that_another_one_has_replaced`, `open_client_does_not_restore_a_send_that_another_one_has_reported_as_not_sent`, `test_corrupt_state_fails_a_list_until_a_sync_reports_it`, `test_async_calls_complete_and_cancel`.
 
 **Cost.** Replacing a corrupt file needs space for its copy.

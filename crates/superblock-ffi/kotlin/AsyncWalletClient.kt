@@ -1,5 +1,6 @@
 package superblock
 
+import kotlinx.coroutines.CancellationException
 import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.DelicateCoroutinesApi
 import kotlinx.coroutines.Dispatchers
@@ -22,7 +23,18 @@ class AsyncWalletClient(
     suspend fun send(
         transaction: ByteArray,
         timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
-    ): SendResult = runCall { client.send(transaction, timeoutMs, it) }
+    ): SendResult {
+        var status: SendStatus? = null
+        try {
+            return runCall { cancellation -> client.send(transaction, timeoutMs, cancellation).also { status = it.status } }
+        } catch (error: CancellationException) {
+            // A cancelled send must stay stored, also if the call had just discarded it.
+            if (status == SendStatus.NOT_SENT) {
+                runCall { cancellation -> client.send(transaction, timeoutMs, cancellation.apply { cancel() }) }
+            }
+            throw error
+        }
+    }
 
     /** See [WalletClient.listSends]. */
     suspend fun listSends(): List<SentPayment> = runCall { client.listSends() }

@@ -2,6 +2,7 @@
 // Arguments: NETWORK_FILE STATE_FILE SILENT_PEER
 
 import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.cancel
 import kotlinx.coroutines.cancelAndJoin
 import kotlinx.coroutines.flow.first
@@ -90,6 +91,12 @@ fun main(arguments: Array<String>) =
                 AsyncWalletClient(client).send(transaction)
             }.join()
             checkEqual(listOf(computeTransactionId(transaction) to SendStatus.UNKNOWN), client.listSends().map { it.id to it.status })
+
+            // The blocked thread cannot resume the coroutine, so the cancellation discards its result.
+            val send = launch(start = CoroutineStart.UNDISPATCHED) { AsyncWalletClient(client).send(byteArrayOf(1), timeoutMs = 0u) }
+            Thread.sleep(1000)
+            send.cancelAndJoin()
+            checkEqual(2, client.listSends().size)
 
             File(statePath).writeText("corrupt")
             check(runCatching { client.listSends() }.exceptionOrNull() is WalletException.StateFile)

@@ -2,19 +2,21 @@
 
 import asyncio
 import socket
+import threading
 from pathlib import Path
 
 import pytest
 from superblock import (
     AsyncWalletClient,
     Cancellation,
+    SendResult,
     SendStatus,
     WalletClient,
     WalletError,
     WalletOptions,
     compute_transaction_id,
 )
-from support import Devnet, format_peer
+from support import Devnet, format_peer, wait_until
 
 
 def test_send_with_a_requested_cancellation_is_stored(devnet: Devnet, state_path: str) -> None:
@@ -38,6 +40,28 @@ def test_send_of_a_cancelled_task_is_stored(devnet: Devnet, state_path: str, sil
             assert [send.status for send in client.list_sends()] == [SendStatus.UNKNOWN] * (index + 1)
 
     asyncio.run(cancel_sends())
+
+
+def test_send_whose_task_is_cancelled_after_it_was_discarded_is_stored(devnet: Devnet, state_path: str) -> None:
+    has_returned = threading.Event()
+
+    class SignallingClient(WalletClient):
+        def send(self, transaction: bytes, timeout_ms: int = 0, cancellation: Cancellation | None = None) -> SendResult:
+            result = super().send(transaction, timeout_ms, cancellation)
+            assert result.status == SendStatus.NOT_SENT
+            has_returned.set()
+            return result
+
+    async def cancel_send(client: WalletClient) -> None:
+        task = asyncio.create_task(AsyncWalletClient(client).send(b"pay 5", timeout_ms=0))
+        await asyncio.sleep(0)
+        wait_until(has_returned.is_set)
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+        assert [send.status for send in client.list_sends()] == [SendStatus.UNKNOWN]
+
+    asyncio.run(cancel_send(SignallingClient(devnet.network_path, state_path)))
 
 
 def test_failed_write_is_an_error_only_for_a_new_transaction(devnet: Devnet, state_path: str) -> None:

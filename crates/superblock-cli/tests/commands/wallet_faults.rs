@@ -115,8 +115,12 @@ fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Va
 fn check_send(workspace: &Workspace, Trial { name, report, has_error }: &Trial, list: &Value) {
     assert!(find_send(list, "unmined").is_some(), "{name}: {list}");
     let id = compute_transaction_id(name.as_bytes());
-    let status = &workspace.run_json(&format!("confirm {NETWORK} --transaction {id}"), 3)["payment_status"];
-    let (has_left, is_stored) = (status != "not_found", find_send(list, name).is_some());
+    let has_left = wait_until("the node answers", || {
+        let status =
+            &workspace.run_json(&format!("confirm {NETWORK} --transaction {id}"), 3)["payment_status"];
+        (status != "unknown").then(|| status != "not_found")
+    });
+    let is_stored = find_send(list, name).is_some();
     if *has_error || report["payment_status"] == "not_sent" {
         assert!(!has_left && !is_stored, "{name} may be paid again, but has left or is stored: {report}");
     } else if has_left || (!report.is_null() && report["save_error"].is_null()) {

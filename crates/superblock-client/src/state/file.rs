@@ -68,6 +68,7 @@ struct UnsavedChanges {
 /// sends survive the loss of the file.
 #[derive(Clone, Debug)]
 struct Cache {
+    /// Empty if the file lacks some of this, so that the next save writes it.
     bytes: Vec<u8>,
     state: State,
     sends: Sends,
@@ -91,11 +92,16 @@ impl StateFile {
         let read =
             File::open(&self.path).and_then(|file| file.take(MAXIMUM_READ_BYTES).read_to_end(&mut bytes));
         memory.corruption = None;
-        match read {
+        let contents = match read {
             Ok(_) => self.decode_with_cache(bytes, memory),
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(FileContents::Missing),
             Err(cause) => Err(self.create_access_error(cause)),
+        }?;
+        if let Some(cache) = memory.cache.as_mut().filter(|_| !matches!(contents, FileContents::Valid(_))) {
+            cache.bytes.clear();
+            cache.sends.evict_discardable_sends();
         }
+        Ok(contents)
     }
 
     fn get_locks(&self) -> &Locks {
@@ -109,14 +115,23 @@ impl StateFile {
         self.get_locks().memory.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn decode_with_cache(&self, bytes: Vec<u8>, memory: &mut Memory) -> Result<FileContents, ClientError> {
+    fn decode_with_cache(
+        &self,
+        mut bytes: Vec<u8>,
+        memory: &mut Memory,
+    ) -> Result<FileContents, ClientError> {
         let cache = &mut memory.cache;
-        if let Some(Cache { state, .. }) = cache.as_ref().filter(|cache| cache.bytes == bytes) {
+        if let Some(Cache { state, .. }) =
+            cache.as_ref().filter(|cache| !bytes.is_empty() && cache.bytes == bytes)
+        {
             return Ok(FileContents::Valid(state.clone().into()));
         }
         let path = self.path.clone();
         match decode_state(&bytes, &self.consensus) {
-            Ok((state, sends)) => {
+            Ok((state, mut sends)) => {
+                if cache.as_ref().is_some_and(|cache| sends.restore_lost_sends(&cache.sends)) {
+                    bytes.clear();
+                }
                 Ok(FileContents::Valid(cache.insert(Cache { bytes, state, sends }).state.clone().into()))
             }
             Err(FormatError::Corrupt(cause)) => {
@@ -177,7 +192,8 @@ impl StateFile {
     }
 
     pub(crate) fn has_unsaved_changes(&self) -> bool {
-        self.lock_memory().unsaved.is_some()
+        let memory = self.lock_memory();
+        memory.unsaved.is_some() || memory.cache.as_ref().is_some_and(|cache| cache.bytes.is_empty())
     }
 
     /// Stores `state` with the changes that other processes have made since the file held `base`, and
@@ -205,7 +221,7 @@ impl StateFile {
             let lock_timeout = LOCK_TIMEOUT * 2_u32.pow(conflict_count);
             let replacement = Replacement::begin(&self.path, lock_timeout).map_err(create_error)?;
             let mut memory = self.lock_memory();
-            let contents = self.read_into_memory(&mut memory)?;
+            self.read_into_memory(&mut memory)?;
             if memory.corruption.is_some() {
                 self.copy_corrupt_file().map_err(create_error)?;
             }
@@ -215,8 +231,7 @@ impl StateFile {
             let result = update(&mut state, &mut ledger.sends);
             ledger.replace_chain(state.chain.as_ref(), None);
             let bytes = encode_state(&state, &ledger.sends, &self.consensus);
-            let is_unchanged = matches!(contents, FileContents::Valid(_))
-                && memory.cache.as_ref().is_some_and(|cache| cache.bytes == bytes);
+            let is_unchanged = memory.cache.as_ref().is_some_and(|cache| cache.bytes == bytes);
             let result = match if is_unchanged { Ok(()) } else { replacement.commit(&bytes) } {
                 Ok(()) => Ok(result),
                 Err(CommitError::Conflict) => continue,

@@ -1,6 +1,6 @@
 //! The transactions that this wallet has sent, from before their bytes leave until they are stable.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use superblock_chain::{Hash, payload::MAXIMUM_TRANSACTION_BYTES};
@@ -171,10 +171,37 @@ impl Sends {
         self.find_index(id).is_some_and(|index| self.entries[index].is_discardable)
     }
 
-    /// The corrupt file can have held any send, and further attempts of these.
+    /// The corrupt file can have held any send.
     pub(super) fn record_corruption(&mut self, description: String) {
         (self.has_lost_ids, self.state_recovery) = (true, Some(description));
-        self.entries.iter_mut().for_each(|send| send.is_discardable = false);
+    }
+
+    /// For a copy of a lost file. Another process may since have reported a discardable send as not sent, or have
+    /// transmitted it.
+    pub(super) fn evict_discardable_sends(&mut self) {
+        for send in self.entries.extract_if(.., |send| send.is_discardable) {
+            self.evicted_ids.insert(send.payment.id);
+        }
+    }
+
+    /// Takes the `earlier` sends that a corruption has removed, as far as they fit. Returns whether there were any.
+    pub(super) fn restore_lost_sends(&mut self, earlier: &Self) -> bool {
+        if !self.has_lost_ids {
+            return false;
+        }
+        let (ids, mut has_restored) =
+            (HashSet::<_>::from_iter(self.entries.iter().map(|send| send.payment.id)), false);
+        for send in earlier.iter().filter(|send| !send.is_discardable && !ids.contains(&send.payment.id)) {
+            if !self.evicted_ids.may_contain(send.payment.id)
+                && self.reserve_capacity(send.payment.id, send.bytes.len()).is_ok()
+            {
+                let mut send = send.clone();
+                send.revoke_proof_above(0);
+                self.entries.push(send);
+                has_restored = true;
+            }
+        }
+        has_restored
     }
 
     /// Records an attempt to send the transaction with `id` and `bytes`. A failure changes nothing.

@@ -160,3 +160,42 @@ async fn saved_file_keeps_its_owner_and_group() {
     let metadata = fs::metadata(network.get_state_path()).unwrap();
     assert_eq!((metadata.uid(), metadata.gid()), (1234, 5678));
 }
+
+#[tokio::test(start_paused = true)]
+async fn open_client_restores_the_sends_of_a_corrupt_state_that_another_one_has_replaced() {
+    let network = TestNetwork::new(8);
+    let app = network.open_client();
+    let id = app.send(PAYMENT, TIMEOUT).await.unwrap().id;
+    corrupt_state(&network);
+    let other_id = network.open_client().send(b"other", TIMEOUT).await.unwrap().id;
+    expect_verified(&app).await;
+    for client in [app, network.open_client()] {
+        assert_eq!(Vec::from_iter(client.list_sends().unwrap().iter().map(|send| send.id)), [other_id, id]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_client_does_not_restore_a_send_that_another_one_has_reported_as_not_sent() {
+    for is_deleted in [false, true] {
+        let network = TestNetwork::new(8);
+        let (app, extension) = (network.open_client(), network.open_client());
+        network.set_round_trip(Duration::from_secs(1));
+        let (report, ()) = tokio::join!(extension.send(PAYMENT, Duration::from_millis(500)), async {
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(app.list_sends().unwrap().len(), 1);
+        });
+        assert_eq!(report.unwrap().status, NotSent);
+        network.set_round_trip(Duration::ZERO);
+        if is_deleted {
+            fs::remove_file(network.get_state_path())
+        } else {
+            fs::write(network.get_state_path(), "corrupt")
+        }
+        .unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(
+            (app.sync(TIMEOUT).await.unwrap().sends, count_holders(&network, PAYMENT)),
+            (Vec::new(), 0)
+        );
+    }
+}

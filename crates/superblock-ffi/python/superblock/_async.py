@@ -1,14 +1,18 @@
 """The client's calls for asyncio."""
 
+from contextlib import suppress
 from functools import partial
 
+from ._errors import WalletError
 from ._threads import DEFAULT_TIMEOUT_MS, run_async
 from .superblock import (
     BlockId,
     BlocksResult,
+    Cancellation,
     PaymentResult,
     PaymentsResult,
     SendResult,
+    SendStatus,
     SentPayment,
     SyncResult,
     WalletClient,
@@ -27,7 +31,16 @@ class AsyncWalletClient:
 
     async def send(self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> SendResult:
         """Stores `transaction` and sends it to several peers. Sending it again is safe."""
-        return await run_async(partial(self.client.send, transaction, timeout_ms))
+
+        def store_again(result: SendResult) -> None:
+            """A cancelled send must stay stored, also if the call had just discarded it."""
+            if result.status == SendStatus.NOT_SENT:
+                cancellation = Cancellation()
+                cancellation.cancel()
+                with suppress(WalletError):
+                    self.client.send(transaction, timeout_ms, cancellation)
+
+        return await run_async(partial(self.client.send, transaction, timeout_ms), store_again)
 
     async def list_sends(self) -> list[SentPayment]:
         """Returns the stored sends, without using the network."""

@@ -29,8 +29,11 @@ def run_interruptibly(call: Callable[[Cancellation], Result], parent: Cancellati
             cancellation.cancel()
 
 
-async def run_async(call: Callable[[Cancellation], Result]) -> Result:
-    """Returns the result of `call`. Cancelling the task cancels it, and waits until it has ended."""
+async def run_async(call: Callable[[Cancellation], Result], undo: Callable[[Result], None] | None = None) -> Result:
+    """Returns the result of `call`. Cancelling the task cancels it, and waits until it has ended.
+
+    `undo` gets a result that the cancellation discards.
+    """
     cancellation = Cancellation()
     # Waiting followers would exhaust the loop's default executor.
     executor = ThreadPoolExecutor(thread_name_prefix="superblock")
@@ -41,6 +44,8 @@ async def run_async(call: Callable[[Cancellation], Result]) -> Result:
     except asyncio.CancelledError:
         cancellation.cancel()
         await asyncio.shield(asyncio.gather(future, return_exceptions=True))
+        if undo and not future.exception():
+            undo(future.result())
         raise
     finally:
         cancellation.cancel()
