@@ -1,5 +1,8 @@
 """A send survives a cancellation and a failed write, and a corrupt state is reported."""
 
+# The generated methods accept any `object` as `cancellation`.
+# mypy: disable-error-code="override"
+
 import asyncio
 import socket
 import threading
