@@ -15,11 +15,15 @@ fn every_phone_adopts_the_honest_tip_and_no_file_remains() {
     let peers = syncs["one_honest_peer"]["peers"].as_array().unwrap();
     let hostile_peers: Vec<_> = peers.iter().filter(|peer| peer["outcome"] == "lighter").collect();
     assert_eq!(hostile_peers.len(), 7);
+    // The fork starts after height 10,000, and the client locates it to a quarter of its depth, so at or above
+    // 6,667. The report names the last proof header at or below that. Their gaps are random, and can exceed 4,000.
+    let heights: Vec<u64> = serde_json::from_value(report["proof_heights"].clone()).unwrap();
+    let expected_heights = &heights[heights.partition_point(|height| *height <= 6667) - 1
+        ..heights.partition_point(|height| *height <= 10_000)];
     for peer in hostile_peers {
         assert_eq!(peer["tip"], report["control_tip"]);
-        // The fork starts after height 10,000, and the report names a proof header at or below that.
         let fork_height = peer["fork"]["fork_point"]["height"].as_u64().unwrap();
-        assert!((2500..=10_000).contains(&fork_height), "{peer}");
+        assert!(expected_heights.contains(&fork_height), "{expected_heights:?}: {peer}");
     }
     assert_eq!(fs::read_dir(workspace.get_path("")).unwrap().count(), 0);
 }

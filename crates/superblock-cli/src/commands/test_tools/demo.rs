@@ -9,9 +9,9 @@ use std::{
 use anyhow::Context;
 use indicatif::HumanCount;
 use serde_json::json;
-use superblock_chain::ChainView;
 use superblock_client::{Client, ClientOptions, SyncReport, sync::SyncOptions};
 use superblock_harness::devnet::{Devnet, DevnetOptions};
+use superblock_proof::Prover;
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Strategy},
@@ -69,7 +69,9 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         .print_text(format_args!("1. Mining {} blocks with a varying hash rate", HumanCount(block_count)))?;
     let mut devnet = Devnet::prepare(&options, &interrupt)?;
     let generation_time = start.elapsed();
-    let honest_tip = StoreView::open(devnet.history_directory())?.read_tip()?.to_reference();
+    let prover = Prover::new(StoreView::open(devnet.history_directory())?)?;
+    let honest_tip = prover.tip();
+    let proof_heights = Vec::from_iter(prover.proof().headers().iter().map(|header| header.header.height));
     output.print_text(format_args!(
         "Done in {generation_time:.1?}. The honest tip is {}.\n",
         honest_tip.hash
@@ -131,6 +133,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let report = json!({
         "status": status,
         "honest_tip": honest_tip,
+        "proof_heights": proof_heights,
         "node_count": node_count,
         "hostile_count": HOSTILE_COUNT,
         "strategy": strategy,
