@@ -1,0 +1,36 @@
+# C1 to C6: weakened tests
+
+Found by a model that read the tests' history and wrote none of the product.
+
+**Symptom.** Limits had risen and workloads had fallen after failing runs, so the tests passed while the targets were missed.
+
+**Fix.** Each test has its earlier limit and workload. One that the client misses is an expected failure. It first asserts the looser limit,
+so a further regression fails with another message.
+
+| id | test | result |
+|---|---|---|
+| C1 | `a_pause_that_ends_just_after_a_window_hides_no_claim` | passes |
+| C2 | `hostile_peers_delay_no_sync_beyond_the_limit_of_its_link`: the maximum, also with a hostile majority. `simulate delay` exits with 1 again. | fails, T13 |
+| C2 | 20 s in `false_claims_at_the_ends_of_two_windows_...`, `peers_that_take_turns_...` and both `stallers_...` of `late_claims.rs` | fail, T13 |
+| C2 | 1 s for a later close race in `seven_hostile_peers_of_twenty_cause_no_refusal_...` | fails, T13 |
+| C3 | Both pool floods send the second and third batch of payments from one address. | pass on 4 nodes; not run on 24 |
+| C4 | `a_remembered_peer_that_has_recovered_prevents_a_lighter_tip`, with 19 hostile peers | passes with default settings |
+| C4 | `the_client_reads_only_what_it_requested`: 100 KB | passes by TCP; 317 KB of unrequested datagrams, T13 |
+
+The delays follow from promise 1: each peer that has not failed keeps its timeouts, so seven that claim in turn cost over 5 s each. A phone cannot refuse a datagram
+before it has arrived. No fix was tried for either.
+
+**C5.** The audit's change had two parts. Probing for longer only adds evidence. Timing a reset from the oldest unanswered request matches the client's timer.
+But the reset of an idle stream also started a wait, which could excuse a peer that had missed nothing. It no longer does (`test_reset_is_no_timeout`).
+A peer that has answered needs no timing now, since the audit excuses no overruled claim.
+
+**C6.** `distant-honest-peer` and `connection-resets` allow no refusal. `starved-request-flood` allows only `silent_higher_claim`, for at most a third of the phones;
+320 of 1,463 refused at 110,000 blocks on 3 shared cores. All of the burst of `reorg-burst` must overlap the reorg. That target needs an idle machine, so
+`burst_on_a_slow_link_overlaps_the_reorg` requires it on a slower link.
+
+**Two rules, two runs.** When the default lost its quorum, the tests that assert "never overruled" could no longer fail. The client's decision tests now run
+with both settings, and so do the verifier's that need no quorum, and the four scenarios that have one. `hostile-third-default.toml` is the twin of `hostile-third.toml`.
+The decision tests take twice as long.
+
+**A test that failed now and then.** The demo's test required a fork point of at least 2,500. The report names a proof header, the history ends at the present time, and so
+the headers' heights are random: one of 30 runs had none between 4,236 and 10,000. The test now requires one of the proof's actual headers, from the last one at or below 6,667.
