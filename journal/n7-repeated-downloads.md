@@ -25,4 +25,5 @@ One full block at 1 Mbit/s takes 2.6 s.
 A block with transactions that only inbound peers have arrives 200 ms later.
 
 **Limits.** A single block can arrive twice: if an outbound peer announces it over 200 ms after an inbound one, or if it takes over 3 s.
-A peer that lies about its hashes still gets a download of its own.
+A peer that lies about its hashes still gets a download of its own, and each inbound peer sends the first pass of a deep fork that no outbound peer has.
+A node with an uplink of 1 Mbit/s serves its new full block to several peers at once, so the first had it after 14 s instead of 2 s.

@@ -208,7 +208,12 @@ impl<'a> QueuePosition<'a> {
             _ => other < *registration.priority.lock(),
         };
         let mut candidates = self.context.downloads.statuses.borrow().clone();
-        candidates.retain(|(priority, _)| has_priority(*priority));
+        // An inbound peer depends on another's headers only once it has proved more work itself.
+        let has_proof = self.peer.proven_tip.lock().is_some();
+        candidates.retain(|(priority, status)| {
+            has_priority(*priority)
+                && (!priority.is_inbound || has_proof || !status.progress.lock().awaited_blocks.is_empty())
+        });
         candidates.sort_by_key(|(priority, _)| *priority);
         let index =
             self.find_shared_index(Vec::from_iter(candidates.iter().map(|(_, status)| &**status))).await?;
