@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use superblock_chain::{BlockRecord, ChainState, ChainView, Hash, ReadError};
+use superblock_chain::{BlockRecord, ChainState, ChainView, Hash, ReadError, Work};
 use superblock_store::{Block, Branch, Defect, Store, StoreError, StoreView};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -97,7 +97,7 @@ impl StagedBranch {
 
 /// Returns the height of the last common block. It is above `common_height` when another peer
 /// delivered a prefix of the same branch first. An unreadable block counts as different.
-fn find_fork_height(old_view: &StoreView, new_view: &StoreView, mut common_height: u64) -> u64 {
+pub(crate) fn find_fork_height(old_view: &StoreView, new_view: &StoreView, mut common_height: u64) -> u64 {
     let mut last_candidate = old_view.tip_height();
     while common_height < last_candidate {
         let height = (common_height + 1).midpoint(last_candidate);
@@ -166,17 +166,29 @@ impl ChainService {
     }
 
     /// Removes the blocks dated after `latest_timestamp`, and queues their transactions again.
-    pub fn rewind_chain(&self, latest_timestamp: u64) -> Result<(), StoreError> {
+    /// `keep_chain` must first succeed for the old chain.
+    pub fn rewind_chain(
+        &self,
+        latest_timestamp: u64,
+        keep_chain: impl FnOnce(&StoreView) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
         let _guard = self.commit_lock.lock();
         let old_view = self.store.view();
         let mut height = old_view.tip_height();
         while height > 0 && old_view.read_record(height)?.header.timestamp > latest_timestamp {
             height -= 1;
         }
+        keep_chain(&old_view)?;
         tracing::warn!(block_count = old_view.tip_height() - height, "removing blocks from the future");
         self.publish_view(self.store.commit(height, [])?, Some(height), false);
         self.requeue_transactions(&old_view, height);
         Ok(())
+    }
+
+    /// Runs `job` if the stored chain has at least `work`, and returns whether it has. The chain cannot change meanwhile.
+    pub fn run_if_reached(&self, work: Work, job: impl FnOnce()) -> bool {
+        let _guard = self.commit_lock.lock();
+        (self.store.view().get_tip().work >= work).then(job).is_some()
     }
 
     /// Returns the transactions of the readable blocks of `old_view` above `fork_height` to the pool.

@@ -16,22 +16,31 @@ use super::{
 };
 use crate::{
     MAXIMUM_CLOCK_DRIFT, NodeHandle, PeerConfig, Snapshot,
+    chain_service::contains_block,
     peer::{
         Peer, PeerError,
         protocol::{Announcement, SyncStatus},
     },
-    sync::SyncContext,
+    sync::{SyncContext, remove_future_blocks},
 };
 
 /// How far ahead of the local clock a block is that no agreeing clock accepts.
 const MAXIMUM_TIP_LEAD: Duration = MAXIMUM_CLOCK_DRIFT.saturating_add(CLOCK_TOLERANCE);
+/// The time between attempts to remove future blocks.
+const REWIND_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Records the announcement of the peer with `key`, if that is a seed.
 pub(crate) fn record_announcement(handle: &NodeHandle, key: PublicKey, announcement: &Announcement) {
     let latest_timestamp = (handle.clock().read_time() + MAXIMUM_TIP_LEAD).as_secs();
     let has_future_tip =
         announcement.recent.headers.last().is_some_and(|tip| tip.timestamp > latest_timestamp);
-    let claim = SeedClaim { work: announcement.tip.work, status: announcement.status, has_future_tip };
+    let claim = SeedClaim {
+        work: announcement.tip.work,
+        status: announcement.status,
+        has_future_tip,
+        height: announcement.tip.height,
+        hash: announcement.tip.hash,
+    };
     handle.lock_seed_reports().record_claim(key, claim, handle.load_snapshot().tip().work, Instant::now());
     let is_seed = handle.lock_seed_reports().is_seed(&key);
     if !has_future_tip && (is_seed || handle.peer_list().get_peers().iter().any(|peer| peer.key == key)) {
@@ -65,11 +74,19 @@ pub(crate) struct ReadinessMonitor {
     /// The most work that validated headers have shown.
     validated_work: Work,
     rewind_task: Option<JoinHandle<()>>,
+    next_rewind_time: Instant,
 }
 
 impl ReadinessMonitor {
     pub fn new(context: Arc<SyncContext>, config: PeerConfig) -> Self {
-        Self { context, config, tracker: ReadinessTracker::default(), validated_work: 0, rewind_task: None }
+        Self {
+            context,
+            config,
+            tracker: ReadinessTracker::default(),
+            validated_work: 0,
+            rewind_task: None,
+            next_rewind_time: Instant::now(),
+        }
     }
 
     /// Decides and publishes the readiness for `snapshot`, and returns the status to announce.
@@ -137,7 +154,7 @@ impl ReadinessMonitor {
     }
 
     /// A stored chain from a wrong clock is heavier than the network's, and wallets refuse it. Once the
-    /// seeds show that the clock is right now, its future blocks are removed.
+    /// seeds show that the clock is right now, and continue another chain, its future blocks are set aside.
     fn check_tip_timestamp(&mut self, snapshot: &Snapshot) {
         let handle = &self.context.chain.handle;
         let local = handle.clock().take_sample();
@@ -149,17 +166,24 @@ impl ReadinessMonitor {
             return;
         }
         handle.survey_requests().notify_waiters();
-        if self.rewind_task.as_ref().is_none_or(JoinHandle::is_finished)
-            && handle.lock_seed_reports().rejects_future_chain(local)
+        if local.instant >= self.next_rewind_time
+            && self.rewind_task.as_ref().is_none_or(JoinHandle::is_finished)
+            && handle
+                .lock_seed_reports()
+                .rejects_future_chain(local, |height, hash| contains_block(snapshot.view(), height, hash))
         {
-            let chain = self.context.chain.clone();
+            let context = self.context.clone();
+            self.next_rewind_time = local.instant + REWIND_INTERVAL;
             self.rewind_task = Some(tokio::task::spawn_blocking(move || {
-                match chain.rewind_chain(local.unix_seconds + MAXIMUM_CLOCK_DRIFT.as_secs()) {
+                match remove_future_blocks(&context, local.unix_seconds + MAXIMUM_CLOCK_DRIFT.as_secs()) {
                     // New connections compare their claims with the new tip.
-                    Ok(()) => {
-                        chain.handle.list_connections().iter().for_each(|peer| peer.close(PeerError::Evicted))
-                    }
-                    Err(error) => chain.report_error(&error),
+                    Ok(()) => context
+                        .chain
+                        .handle
+                        .list_connections()
+                        .iter()
+                        .for_each(|peer| peer.close(PeerError::Evicted)),
+                    Err(error) => tracing::warn!(%error, "cannot remove the blocks from the future"),
                 }
             }));
         }

@@ -6,7 +6,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use superblock_chain::Work;
+use superblock_chain::{Hash, Work};
 use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
@@ -49,6 +49,8 @@ impl TimeSample {
 /// What a seed announced.
 #[derive(Clone, Copy)]
 pub(crate) struct SeedClaim {
+    pub height: u64,
+    pub hash: Hash,
     pub work: Work,
     pub status: SyncStatus,
     /// Whether no clock that agrees with the local one accepts the tip's timestamp.
@@ -228,10 +230,16 @@ impl SeedReports {
     }
 
     /// Returns whether the network runs on a chain without future blocks, by a clock like the local one.
-    pub fn rejects_future_chain(&self, local: TimeSample) -> bool {
+    /// A seed whose tip `is_stored` may only be lagging, and deferring the later blocks.
+    pub fn rejects_future_chain(&self, local: TimeSample, is_stored: impl Fn(u64, Hash) -> bool) -> bool {
         let claims = || self.list_claims(REPORT_LIFETIME, local.instant).map(|(_, claim)| claim);
-        let ready_count =
-            claims().filter(|claim| claim.status == SyncStatus::Ready && !claim.has_future_tip).count();
+        let ready_count = claims()
+            .filter(|claim| {
+                claim.status == SyncStatus::Ready
+                    && !claim.has_future_tip
+                    && !is_stored(claim.height, claim.hash)
+            })
+            .count();
         self.has_survey(local.instant)
             && self.classify_clock(local) == ClockStatus::Confirmed
             && ready_count > claims().filter(|claim| claim.has_future_tip).count()

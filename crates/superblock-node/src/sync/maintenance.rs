@@ -9,13 +9,14 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{SyncContext, repair::repair_segments};
+use super::{SyncContext, future_chains::restore_kept_chains, repair::repair_segments};
 use crate::{Problem, blocking::run_blocking, chain_service::ChainService, priority::run_on_idle_time};
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);
 /// The end of a merge also starts an update, because no index file covers the merged segment.
 const INDEX_INTERVAL: Duration = Duration::from_secs(60);
+const FUTURE_CHAIN_INTERVAL: Duration = Duration::from_secs(2);
 const POOL_INTERVAL: Duration = Duration::from_secs(1);
 const PROOF_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
@@ -51,7 +52,15 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
             while run_job(chain, load_overflow_file).await == Some(true) {}
         }
     };
+    let future_chain_loop = async {
+        loop {
+            let context = context.clone();
+            run_blocking(move || restore_kept_chains(&context)).await;
+            sleep(FUTURE_CHAIN_INTERVAL).await;
+        }
+    };
     tokio::join!(
+        future_chain_loop,
         repair_segments(&context, corrupt_heights),
         scrub_store(chain),
         merge_loop,

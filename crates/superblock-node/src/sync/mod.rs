@@ -7,6 +7,7 @@ mod active_downloads;
 mod attempt;
 mod download;
 mod fork;
+mod future_chains;
 mod hedging;
 mod import;
 mod keyed_mutex;
@@ -20,6 +21,7 @@ mod validate;
 
 use std::{
     convert::Infallible,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -35,11 +37,11 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-pub(crate) use self::maintenance::maintain_store;
 use self::{
     active_downloads::ActiveDownloads, keyed_mutex::KeyedMutex, saturation::SaturationTimer,
     staging::StagingBudget,
 };
+pub(crate) use self::{future_chains::remove_future_blocks, maintenance::maintain_store};
 use crate::{
     NodeConfig,
     blocking::run_blocking,
@@ -61,6 +63,7 @@ const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct SyncContext {
     pub chain: Arc<ChainService>,
     pub minimum_work: Work,
+    data_directory: PathBuf,
     /// When a part of a longer heavier chain was last flushed.
     pub last_partial_commit_time: Mutex<Option<Instant>>,
     /// Suspends new downloads while one is limited by this machine and not by its peers.
@@ -112,6 +115,7 @@ impl SyncContext {
         Self {
             chain,
             minimum_work: config.network.minimum_work,
+            data_directory: config.data_directory.clone(),
             last_partial_commit_time: Mutex::default(),
             saturation: SaturationTimer::new(Instant::now()),
             unproven_payload_bytes: AtomicU64::new(0),

@@ -166,6 +166,31 @@ async fn chain_from_a_wrong_clock_is_not_vouched_for_and_is_removed_once_the_see
 }
 
 #[tokio::test]
+async fn valid_blocks_outlast_a_slow_clock_on_the_node_and_all_its_seeds() {
+    let old_chain = create_chain(100, 600);
+    let (chain, offset_seconds) = (extend_chain(&old_chain, 600), -8 * HOUR_SECONDS);
+    let seeds = start_seeds(&old_chain, [offset_seconds; 2]).await;
+    let setup = NodeSetup::new(&chain, &list_addresses(&seeds));
+    let node = setup.change_config(|config| config.clock_offset_seconds = offset_seconds).start().await;
+    node.wait_for_fault(Problem::FutureTip).await;
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    assert_eq!(node.get_tip(), get_tip(&chain), "lagging seeds remove no block");
+
+    let fork = mine_branch(&chain, 150, 200, BLOCK_INTERVAL / 2, "fork");
+    join_all(seeds.iter().map(|seed| seed.submit_chain(&fork))).await;
+    node.wait_for_chain(&fork).await;
+    let node = node.stop().await.start().await;
+    seeds.iter().chain([&node]).for_each(|node| node.set_clock_offset(0));
+    for node in seeds.iter().chain([&node]) {
+        node.wait_for_chain(&chain).await;
+    }
+    wait_until("the copy is deleted", || {
+        list_files(&node.setup.config.data_directory).iter().all(|(path, _)| !path.is_dir())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn ready_node_that_falls_behind_its_seeds_reports_it() {
     // Its clock is within the tolerance, but too slow for these blocks.
     let trunk = mine_future_chain(&create_chain(100, 0), 6000);

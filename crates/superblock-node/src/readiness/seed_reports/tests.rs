@@ -36,7 +36,8 @@ impl Fixture {
     }
 
     fn record_claims(&mut self, indexes: Range<u8>, work: Work, has_future_tip: bool) {
-        let claim = SeedClaim { work, status: SyncStatus::Ready, has_future_tip };
+        let claim =
+            SeedClaim { height: 0, hash: Hash::ZERO, work, status: SyncStatus::Ready, has_future_tip };
         for index in indexes {
             self.reports.record_claim(PublicKey([index; 32]), claim, TIP_WORK, self.start + self.elapsed);
         }
@@ -144,7 +145,13 @@ fn only_a_claim_that_stays_unreached_opposes_the_tip() {
 fn unready_seed_supports_only_a_tip_that_it_has_reached() {
     let Fixture { mut reports, start, .. } = Fixture::new(1);
     for (work, supporting_count) in [(TIP_WORK - 1, 0), (TIP_WORK, 1)] {
-        let claim = SeedClaim { work, status: SyncStatus::Behind, has_future_tip: false };
+        let claim = SeedClaim {
+            height: 0,
+            hash: Hash::ZERO,
+            work,
+            status: SyncStatus::Behind,
+            has_future_tip: false,
+        };
         reports.record_claim(PublicKey([0; 32]), claim, TIP_WORK, start);
         assert_eq!(reports.count_tip_votes(TIP_WORK, start), Votes { supporting_count, opposing_count: 0 });
     }
@@ -155,10 +162,10 @@ fn future_chain_is_rejected_only_by_a_surveyed_majority_with_the_local_time() {
     let mut fixture = Fixture::new(3);
     fixture.record_times(0..3, 0);
     fixture.record_claims(0..3, TIP_WORK, false);
-    assert!(!fixture.reports.rejects_future_chain(fixture.read_clock(0)));
+    assert!(!fixture.reports.rejects_future_chain(fixture.read_clock(0), |_, _| false));
     fixture.record_survey();
-    assert!(fixture.reports.rejects_future_chain(fixture.read_clock(0)));
-    assert!(!fixture.reports.rejects_future_chain(fixture.read_clock(-DAY_SECONDS)));
+    assert!(fixture.reports.rejects_future_chain(fixture.read_clock(0), |_, _| false));
+    assert!(!fixture.reports.rejects_future_chain(fixture.read_clock(-DAY_SECONDS), |_, _| false));
     fixture.record_claims(1..3, TIP_WORK, true);
-    assert!(!fixture.reports.rejects_future_chain(fixture.read_clock(0)));
+    assert!(!fixture.reports.rejects_future_chain(fixture.read_clock(0), |_, _| false));
 }

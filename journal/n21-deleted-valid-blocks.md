@@ -1,0 +1,16 @@
+# N21: a slow clock deleted valid blocks
+
+Found by a model that checked clients' histories and wrote none of the node.
+
+**Symptom.** Three seeds started with a clock 8 hours slow, and two of them lagged by two days. The third deleted 78 blocks, one of them with over 40 confirmations, and no node had them afterwards.
+Case: `history-6`.
+
+**Cause.** The lagging seeds deferred the blocks beyond their clock and became ready. The third took that as proof that its blocks came from a wrong clock, and removed them without a copy.
+
+**Fix.** A seed whose tip is on the node's own chain is no evidence. That is not enough, because lagging seeds can mine, and the two situations are then identical.
+So before it removes blocks, the node shares its chain into a `future-chain-*` directory. It restores that chain when the clock reaches its tip, and deletes the copy once the stored chain has as much work.
+
+**Test.** `valid_blocks_outlast_a_slow_clock_on_the_node_and_all_its_seeds` failed without either half of the fix.
+
+**Cost.** A node keeps a chain from a wrong clock, and stays unready, until its seeds mine on another, and while it cannot write the copy. The copy consists of hard links, and keeps merged segments on the disk.
+While all clocks are slow and the seeds mine, the node still serves less work than it had.
