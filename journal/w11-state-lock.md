@@ -12,3 +12,7 @@ all others and only then reads, so a stale writer's rename fails and it starts a
 **Tests.** `concurrent_sends_of_several_clients_are_all_stored`, `lock_of_a_suspended_process_does_not_fail_a_send`, `writer_that_has_lost_its_lock_cannot_overwrite_its_successor`, `copy_of_the_descriptor_does_not_keep_the_lock`.
 
 **Cost.** Each write lists the state's directory, and holds one more descriptor.
+
+**Second finding.** A model that tested these fixes and wrote none of them found that with flushes of 2.5 s one process interrupted another until its send failed, and that a strict timeout
+did not cover the queue. A temporary file's name now has its writer's conflicts, each of which doubles the time that others wait. A strict call stops waiting at its timeout, with `save_error`,
+or an error for a new send. Tests: `writer_that_has_had_conflicts_keeps_its_lock_longer`, `strict_timeout_ends_the_wait_for_another_writer`.

@@ -11,3 +11,6 @@ Found by a model that tested the wallet and wrote none of it.
 **Tests.** `check_blocks_reveals_no_stored_send_and_keeps_no_orphaned_one_confirmed`.
 
 **Cost.** A wallet that only calls `check_blocks` resends nothing.
+
+**Second finding.** A model that tested these fixes and wrote none of them found that a send stayed `unknown` although the call proved its block. Such proofs now apply.
+Test: `check_blocks_confirms_a_send_again_whose_block_it_proves`.

@@ -13,3 +13,6 @@ proved a status, so its migration revokes each one whose block is no header of t
 **Tests.** `deep_reorg_reaches_a_send_that_an_interrupted_sync_found_stable`, `imported_chain_keeps_no_status_of_the_chain_that_it_replaces`, `version_3_opens_with_every_send_and_its_falsely_stable_one_is_corrected`, `stable_send_needs_no_check_while_the_chain_grows`, `faulty_sync_loses_no_send_and_keeps_no_false_status`.
 
 **Cost.** Format 4, which older code refuses. After the upgrade, older confirmed sends are `unknown` until the first sync has opened their blocks.
+
+**Second finding.** A model that tested these fixes and wrote none of them found that a full state of format 3 refused sends until its first sync, because revoked sends were not evicted. Those
+that format 3 had as stable now are, after all others. Test: `full_state_of_version_3_accepts_sends_before_its_first_sync`.

@@ -12,3 +12,7 @@ exception: a send whose first attempt has not ended, or was cancelled, waits for
 **Tests.** `orphaned_send_is_reported_and_resent_although_the_state_cannot_be_saved`, `faulty_sync_loses_no_send_and_keeps_no_false_status`.
 
 **Cost.** A new process on a full disk starts with the file's backoffs, so it can resend earlier than needed.
+
+**Second finding.** A model that tested these fixes and wrote none of them found that the exception held for ever after a kill. It now ends 3 s after the first attempt's timeout, and a later
+result is `unknown`, never `not_sent`. That assumes that the wall clock is not set forward and back meanwhile. Tests: `cancelled_send_is_resent_after_its_timeout_although_the_state_cannot_be_saved`,
+`send_that_outlasts_its_timeout_is_not_discarded`.

@@ -46,7 +46,10 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
     let client = arguments.client.open_client()?;
     if let Some(bytes) = bytes {
         let report = client.send(&bytes, arguments.client.timeout).await?;
-        output.print_result(&report, describe_report(&report))?;
+        // Exit status 1 would say that nothing was sent.
+        if let Err(error) = output.print_result(&report, describe_report(&report)) {
+            tracing::warn!("{error:#}. Transaction {}: {}.", report.id, describe_send_status(report.status));
+        }
         return Ok(if report.accepted_peer_count > 0 { ExitStatus::Success } else { ExitStatus::Undecided });
     }
     if let Some(id) = withdraw {

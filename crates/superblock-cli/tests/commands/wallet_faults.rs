@@ -160,3 +160,23 @@ fn faulty_withdrawal_succeeds_only_if_it_is_stored() {
         assert_ne!(repeat["payment_status"], "not_sent", "{name}");
     });
 }
+
+#[test]
+fn accepted_send_succeeds_although_it_has_no_thread_or_no_output() {
+    let workspace = Workspace::new();
+    let (_devnet, _) = workspace.start_server(&format!("{DEVNET} --no-mine"));
+    workspace.write_file("payment", "pay 5");
+    let command_line = format!("send {NETWORK} --state state --file payment");
+    // No thread can get a stack of this size.
+    let output = workspace
+        .build_command(&command_line)
+        .env("RUST_MIN_STACK", (1_u64 << 60).to_string())
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(0), "{output:?}");
+
+    let (_, writer) = std::io::pipe().unwrap();
+    let output = workspace.build_command(&command_line).stdout(writer).output().unwrap();
+    assert_eq!(output.status.code(), Some(0), "{output:?}");
+    assert!(String::from_utf8(output.stderr).unwrap().contains("Pending"));
+}

@@ -5,8 +5,8 @@ use std::time::Duration;
 use superblock_proof::Proof;
 
 use super::{
-    Call, Client, StateCache, call_evidence::CallEvidence, queries::Queries, search_results::SearchResults,
-    stored_sends::CheckedSends,
+    Call, Client, StateCache, blocking_write::run_write, call_evidence::CallEvidence, queries::Queries,
+    search_results::SearchResults,
 };
 use crate::{
     ClientError, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
@@ -70,8 +70,9 @@ impl Client {
             .with_evidence(evidence);
         let verified = outcome.result.as_ref().ok();
         let checked_sends = self.select_checked_sends(verified, state.chain.as_ref());
-        let tracked_sends = if call.hides_sends { CheckedSends::new() } else { checked_sends.clone() };
-        let payments: Vec<_> = call.payments.iter().copied().chain(tracked_sends.clone()).collect();
+        let tracked_sends =
+            checked_sends.iter().filter(|_| !call.hides_sends).map(|(id, block)| (*id, *block));
+        let payments: Vec<_> = call.payments.iter().copied().chain(tracked_sends).collect();
         let call = Call { payments: &payments, ..call };
         let queried = async {
             report.set_result(match &outcome.result {
@@ -87,8 +88,11 @@ impl Client {
                 search_results = queries.run_search(verified, call).await?;
             }
             let has_answer = outcome.peers.iter().any(|peer| peer.tip.is_some());
-            if has_answer && !tracked_sends.is_empty() {
-                queries.track_sends(&tracked_sends, verified, &search_results).await?;
+            if has_answer && !checked_sends.is_empty() {
+                self.apply_search_results(&checked_sends, verified, &search_results);
+                if !call.hides_sends {
+                    queries.resend_transactions().await?;
+                }
             }
             queries.update_list(&mut state, &list, outcome.result.is_ok()).await
         }
@@ -107,12 +111,10 @@ impl Client {
 
         let chain = verified.map(VerifiedChain::chain);
         state_cache.state = State { chain: chain.cloned().or(state.chain), ..state };
-        let state_recovery = self.stage_update(|ledger| ledger.sends.state_recovery.take());
-        state_cache.state_recovery = state_recovery.or(state_cache.state_recovery.take());
         if self.needs_save(state_cache) {
             self.report_progress(Progress { phase: Phase::Saving, ..progress });
         }
-        report.save_error = self.save_state(state_cache).await.err();
+        report.save_error = self.save_state(state_cache, deadline).await.err();
         report.sends = self.describe_sends(&checked_sends, verified);
         let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
         if queried.is_err() || age > MAXIMUM_RESULT_AGE {
@@ -134,14 +136,18 @@ impl Client {
         self.state_file.as_ref().is_some_and(|state_file| has_new_state || state_file.has_unsaved_changes())
     }
 
-    pub(super) async fn save_state(&self, state_cache: &mut StateCache) -> Result<(), String> {
+    pub(super) async fn save_state(
+        &self,
+        state_cache: &mut StateCache,
+        deadline: Duration,
+    ) -> Result<(), String> {
         let Some(state_file) = self.state_file.clone().filter(|_| self.needs_save(state_cache)) else {
             return Ok(());
         };
         let (state, base) = (state_cache.state.clone(), state_cache.file_state.clone().unwrap_or_default());
-        let write = tokio::task::spawn_blocking(move || state_file.save_state(state, &base));
-        state_cache.state =
-            write.await.map_err(|error| error.to_string())?.map_err(|error| error.to_string())?;
+        let wait_deadline = self.compute_wait_deadline(deadline);
+        let write = run_write(move || state_file.save_state(state, &base, wait_deadline));
+        state_cache.state = write.await.map_err(|error| error.to_string())?;
         state_cache.file_state = Some(state_cache.state.clone());
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The wallet API.
 
 mod attempt;
+mod blocking_write;
 mod call_evidence;
 mod explanation;
 mod follow;
@@ -271,7 +272,7 @@ impl Client {
             }
             // Nothing is awaited from here on, so a cancelled call consumes no notice.
             state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
-            report.state_recovery = state_cache.state_recovery.take();
+            report.state_recovery = self.take_state_recovery(deadline).or(state_cache.state_recovery.take());
             report.byte_count = byte_count;
             report.elapsed = self.get_time().saturating_sub(start);
             return Ok((report, search_results));

@@ -17,9 +17,12 @@ use crate::{
     peers::draw_peers,
     query::Suspended,
     report::draw_retry_delay,
-    state::{FileContents, State},
+    state::{FileContents, Sends, State},
     sync::Endpoint,
 };
+
+/// A first attempt can return "not sent" until so long after its timeout.
+const DISCARD_MARGIN_SECONDS: u64 = 3;
 
 /// Returns the id of the transaction with `bytes`, without the network.
 pub fn compute_transaction_id(bytes: &[u8]) -> Hash {
@@ -40,64 +43,65 @@ impl Client {
         let transaction = Transaction(bytes.to_vec());
         transaction.check_size().map_err(ClientError::Transaction)?;
         let (id, start) = (transaction.compute_id(), self.get_time());
-        let mut save_error = self.begin_attempt(&transaction).await?;
+        let (deadline, unix_time) = (start.saturating_add(timeout), self.get_unix_time());
+        let discard_deadline =
+            unix_time.saturating_add(timeout.as_secs()).saturating_add(DISCARD_MARGIN_SECONDS);
+        let stored_bytes = bytes.to_vec();
+        let store = move |sends: &mut Sends| {
+            sends.begin_attempt(id, stored_bytes.clone(), unix_time, Some(discard_deadline))
+        };
+        // An error permits another payment, so it is none if an earlier attempt has left, or a later call can make one.
+        let mut save_error = match self.update_sends(deadline, store).await.flatten() {
+            Err(error) if !self.stage_update(|ledger| ledger.sends.has_record(id)) => return Err(error),
+            result => result.err(),
+        };
         let mut offer = Offer::new(vec![transaction], false);
         let mut may_transmit = true;
         if save_error.is_some() {
             self.stage_update(|ledger| {
                 offer.is_stored = ledger.sends.iter().any(|send| send.payment.id == id);
-                may_transmit = !ledger.sends.is_discardable(id);
+                may_transmit = !ledger.sends.is_discardable(id, unix_time);
             });
         }
         let mut report = SendReport::new(id);
         if may_transmit {
             self.deliver_offer(&mut offer, &mut report, start, timeout).await;
         }
-        if save_error.is_none() && !offer.is_transmitted && self.discard_send(bytes) {
+        if save_error.is_none()
+            && !offer.is_transmitted
+            && self.discard_send(bytes, deadline, discard_deadline)
+        {
             report.status = SendStatus::NotSent;
         } else {
-            (report.status, report.state_recovery) = self.stage_update(|ledger| {
-                let sends = &mut ledger.sends;
-                (
-                    sends.finish_attempt(id, save_error.is_none(), report.accepted_peer_count > 0),
-                    sends.state_recovery.clone(),
-                )
-            });
-            let is_reported = report.state_recovery.is_some();
-            let flush = self.update_sends(move |sends| drop(sends.state_recovery.take_if(|_| is_reported)));
-            save_error = save_error.or(flush.await.err());
+            let (is_saved, is_accepted) = (save_error.is_none(), report.accepted_peer_count > 0);
+            report.status =
+                self.stage_update(|ledger| ledger.sends.finish_attempt(id, is_saved, is_accepted));
+            save_error = save_error.or(self.update_sends(deadline, |_| ()).await.err());
         }
+        report.state_recovery = self.take_state_recovery(deadline);
         report.save_error = save_error.map(|error| error.to_string());
         report.retry_after = (report.accepted_peer_count == 0).then(draw_retry_delay);
         report.elapsed = self.get_time().saturating_sub(start);
         Ok(report)
     }
 
-    /// Stores an attempt of `transaction`. An error permits another payment, so a failure is returned as a value
-    /// if an earlier attempt has left, or a later call can make one.
-    async fn begin_attempt(&self, transaction: &Transaction) -> Result<Option<ClientError>, ClientError> {
-        let (id, bytes, unix_time) = (transaction.compute_id(), transaction.0.clone(), self.get_unix_time());
-        match self
-            .update_sends(move |sends| sends.begin_attempt(id, bytes.clone(), unix_time))
-            .await
-            .flatten()
-        {
-            Err(error) if !self.stage_update(|ledger| ledger.sends.has_record(id)) => Err(error),
-            result => Ok(result.err()),
-        }
-    }
-
-    /// Returns whether the transaction with `bytes` has been removed durably. It blocks, because a call that is
-    /// cancelled must leave the transaction stored.
-    fn discard_send(&self, bytes: &[u8]) -> bool {
+    /// Returns whether the transaction with `bytes` has been removed durably by the Unix time `discard_deadline`.
+    /// It blocks, because a call that is cancelled must leave the transaction stored.
+    fn discard_send(&self, bytes: &[u8], deadline: Duration, discard_deadline: u64) -> bool {
         let (id, unix_time) = (compute_transaction_id(bytes), self.get_unix_time());
-        self.update_sends_blocking(|sends| sends.discard_send(id)).unwrap_or_else(|_| {
-            // The removal may be visible without being durable, so the transaction must be stored again.
-            let _ = self.update_sends_blocking(|sends| {
-                (!sends.has_record(id)).then(|| sends.begin_attempt(id, bytes.to_vec(), unix_time))
-            });
-            false
-        })
+        match self
+            .update_sends_blocking(deadline, |sends| unix_time <= discard_deadline && sends.discard_send(id))
+        {
+            Ok(false) => false,
+            Ok(true) if self.get_unix_time() <= discard_deadline => true,
+            // The removal is not durable, or another process has had time to transmit the transaction.
+            _ => {
+                let _ = self.update_sends_blocking(deadline, |sends| {
+                    (!sends.has_record(id)).then(|| sends.begin_attempt(id, bytes.to_vec(), unix_time, None))
+                });
+                false
+            }
+        }
     }
 
     /// Runs `offer` for a call that began at the clock reading `start`, and fills in what the peers answered.
@@ -134,7 +138,8 @@ impl Client {
                 () = list_fallback, if has_other_peers => Some(Ok(())),
             };
             if !queries.slow_peers.is_empty() {
-                self.save_changes(move |state| queries.record_slow_peers(&mut state.peer_memory)).await;
+                self.save_changes(deadline, move |state| queries.record_slow_peers(&mut state.peer_memory))
+                    .await;
             }
             report.byte_count += session.count_bytes();
             let group_size = self.options.sync.peer_count.min(session.list_candidates().len());
@@ -187,7 +192,7 @@ impl Client {
             _ = queries.update_list(state, list, false) => {}
             () = monitor.wait_for_failure() => {}
         }
-        self.save_changes(|current| current.merge_changes(&base, state)).await;
+        self.save_changes(deadline, |current| current.merge_changes(&base, state)).await;
         session.count_bytes()
     }
 
@@ -202,12 +207,12 @@ impl Client {
     }
 
     /// Does nothing during another call, and ignores errors: the next send then learns the same again.
-    async fn save_changes(&self, change: impl FnOnce(&mut State)) {
+    async fn save_changes(&self, deadline: Duration, change: impl FnOnce(&mut State)) {
         if let Ok(mut state_cache) = self.get_state_cache().try_lock()
             && state_cache.load_state(self.state_file.as_deref()).is_ok()
         {
             change(&mut state_cache.state);
-            let _ = self.save_state(&mut state_cache).await;
+            let _ = self.save_state(&mut state_cache, deadline).await;
         }
     }
 }

@@ -2,12 +2,15 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, PoisonError},
+    sync::PoisonError,
+    time::{Duration, Instant},
 };
 
 use superblock_chain::{Hash, Transaction};
 
-use super::{Client, offer::Offer, queries::Queries, search_results::SearchResults};
+use super::{
+    Client, blocking_write::run_write, offer::Offer, queries::Queries, search_results::SearchResults,
+};
 use crate::{
     BlockId, BlockStatus, ClientError, PaymentStatus, SendStatus, SentPayment,
     query::Suspended,
@@ -21,24 +24,11 @@ const MAXIMUM_RESEND_BYTES: usize = 16 * 1024;
 /// From this backoff step on, a resend awaits every drawn peer: the fast ones may be dropping the transaction.
 const FULL_WINDOW_STEP: u32 = 3;
 
+/// A call with a strict timeout waits at least so long for other writers.
+const MINIMUM_WRITE_WAIT: Duration = Duration::from_millis(250);
+
 /// Each id that a call checks, with its stored block.
 pub(super) type CheckedSends = BTreeMap<Hash, Option<BlockId>>;
-
-/// A write for a blocking thread, which a runtime that shuts down may never start. Dropping any clone waits for
-/// the write or performs it, so a cancelled call has stored its change.
-struct PendingWrite<R, F: FnOnce() -> R>(Arc<Mutex<Option<F>>>);
-
-impl<R, F: FnOnce() -> R> PendingWrite<R, F> {
-    fn perform_once(&self) -> Option<R> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).take().map(|write| write())
-    }
-}
-
-impl<R, F: FnOnce() -> R> Drop for PendingWrite<R, F> {
-    fn drop(&mut self) {
-        self.perform_once();
-    }
-}
 
 impl Client {
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.
@@ -56,7 +46,7 @@ impl Client {
     /// corrupt.
     pub async fn withdraw_send(&self, transaction_id: Hash) -> Result<Option<SentPayment>, ClientError> {
         self.list_sends()?;
-        self.update_sends(move |sends| sends.withdraw_send(transaction_id)).await
+        self.update_sends(Duration::MAX, move |sends| sends.withdraw_send(transaction_id)).await
     }
 
     /// Applies `update` in memory, whether or not the state file is usable. The next write stores the change.
@@ -67,30 +57,43 @@ impl Client {
         }
     }
 
+    /// Returns when a write stops waiting for others, in a call that ends at the clock reading `deadline`.
+    pub(super) fn compute_wait_deadline(&self, deadline: Duration) -> Option<Instant> {
+        let duration = deadline.saturating_sub(self.get_time()).max(MINIMUM_WRITE_WAIT);
+        Instant::now().checked_add(duration).filter(|_| self.options.is_timeout_strict)
+    }
+
     /// Applies `update` atomically and durably, even if the call is cancelled. It does not wait for a running call.
     pub(super) async fn update_sends<R: Send + 'static>(
         &self,
+        deadline: Duration,
         update: impl Fn(&mut Sends) -> R + Send + 'static,
     ) -> Result<R, ClientError> {
-        let Some(state_file) = &self.state_file else { return self.update_sends_blocking(update) };
-        let shared_file = state_file.clone();
-        let write = PendingWrite(Arc::new(Mutex::new(Some(move || shared_file.update_sends(update)))));
-        let shared_write = PendingWrite(write.0.clone());
-        let result = tokio::task::spawn_blocking(move || shared_write.perform_once()).await;
-        result
-            .map_err(|cause| state_file.create_access_error(cause.into()))?
-            .expect("`write` is not dropped yet")
+        let Some(state_file) = self.state_file.clone() else {
+            return self.update_sends_blocking(deadline, update);
+        };
+        let wait_deadline = self.compute_wait_deadline(deadline);
+        run_write(move || state_file.update_sends(wait_deadline, update)).await
     }
 
     /// Like [`Self::update_sends`], for a change whose result no cancellation may discard.
     pub(super) fn update_sends_blocking<R>(
         &self,
+        deadline: Duration,
         update: impl Fn(&mut Sends) -> R,
     ) -> Result<R, ClientError> {
         match &self.state_file {
-            Some(state_file) => state_file.update_sends(update),
+            Some(state_file) => state_file.update_sends(self.compute_wait_deadline(deadline), update),
             None => Ok(self.stage_update(|ledger| update(&mut ledger.sends))),
         }
+    }
+
+    /// Returns the stored notice of a corruption. The call must return it without awaiting anything. If the notice
+    /// cannot be erased, the next call repeats it.
+    pub(super) fn take_state_recovery(&self, deadline: Duration) -> Option<String> {
+        let state_recovery = self.stage_update(|ledger| ledger.sends.state_recovery.clone())?;
+        let _ = self.update_sends_blocking(deadline, |sends| sends.state_recovery = None);
+        Some(state_recovery)
     }
 
     /// Moves the sends to the `verified` chain of a sync that began with `stored`, unless another process has
@@ -115,6 +118,27 @@ impl Client {
             let active_sends = ledger.sends.iter().filter(|send| send.is_active());
             active_sends.map(|send| (send.payment.id, send.get_last_block())).collect()
         })
+    }
+
+    /// Applies the `search_results` of the `verified` chain to the `checked` sends.
+    pub(super) fn apply_search_results(
+        &self,
+        checked: &CheckedSends,
+        verified: Option<&VerifiedChain>,
+        search_results: &SearchResults,
+    ) {
+        self.stage_update(|ledger| {
+            // Another process may have stored a newer chain or block since the search began.
+            if verified.is_some_and(|verified| ledger.get_tip_hash() == Some(verified.tip().hash)) {
+                let is_unchanged =
+                    |send: &&mut StoredSend| checked.get(&send.payment.id) == Some(&send.get_last_block());
+                ledger
+                    .sends
+                    .iter_mut()
+                    .filter(is_unchanged)
+                    .for_each(|send| apply_search_results(send, search_results));
+            }
+        });
     }
 
     /// Returns the `checked` sends. A block among them is on the `verified` chain and on every newer stored one.
@@ -162,13 +186,15 @@ fn apply_search_results(send: &mut StoredSend, search_results: &SearchResults) {
     sent.confirmation_count = payment.confirmation.map(|found| found.confirmation_count);
     sent.is_stable =
         payment.confirmation.is_some_and(|found| found.block.height <= search_results.stable_height);
-    send.is_discardable &= block.is_none();
+    send.discard_deadline.take_if(|_| block.is_some());
 }
 
 /// Records an attempt of each due send, those with the fewest attempts first, and returns their offer.
 fn begin_resends(sends: &mut Sends, unix_time: u64) -> Option<Offer> {
-    let mut due: Vec<_> =
-        sends.iter_mut().filter(|send| send.is_resend_due(unix_time) && !send.is_discardable).collect();
+    let mut due: Vec<_> = sends
+        .iter_mut()
+        .filter(|send| send.is_resend_due(unix_time) && !send.is_discardable(unix_time))
+        .collect();
     due.sort_by_key(|send| send.backoff_step);
     let (mut transactions, mut byte_count, mut awaits_every_peer) = (Vec::new(), 0, false);
     for send in due.into_iter().take(MAXIMUM_RESEND_COUNT) {
@@ -184,43 +210,29 @@ fn begin_resends(sends: &mut Sends, unix_time: u64) -> Option<Offer> {
 }
 
 impl Queries<'_> {
-    /// Applies the `search_results` of the `verified` chain to the `checked` sends, and resends the due ones. The
-    /// call's last write stores what remains unsaved, or reports the failure.
-    pub(super) async fn track_sends(
-        &mut self,
-        checked: &CheckedSends,
-        verified: Option<&VerifiedChain>,
-        search_results: &SearchResults,
-    ) -> Result<(), Suspended> {
+    /// Resends the due sends. The call's last write stores what remains unsaved, or reports the failure.
+    pub(super) async fn resend_transactions(&mut self) -> Result<(), Suspended> {
         let (client, unix_time) = (self.client, self.client.get_unix_time());
-        client.stage_update(|ledger| {
-            // Another process may have stored a newer chain or block since the search began.
-            if verified.is_some_and(|verified| ledger.get_tip_hash() == Some(verified.tip().hash)) {
-                let is_unchanged =
-                    |send: &&mut StoredSend| checked.get(&send.payment.id) == Some(&send.get_last_block());
-                ledger
-                    .sends
-                    .iter_mut()
-                    .filter(is_unchanged)
-                    .for_each(|send| apply_search_results(send, search_results));
-            }
-        });
         if client.get_time() >= self.deadline {
             return Ok(());
         }
-        let is_blocked = move |send: &StoredSend| send.is_discardable && send.is_resend_due(unix_time);
+        let is_blocked =
+            move |send: &StoredSend| send.is_discardable(unix_time) && send.is_resend_due(unix_time);
         if client.stage_update(|ledger| ledger.sends.iter().any(is_blocked)) {
             let retain_sends = move |sends: &mut Sends| {
-                sends.iter_mut().filter(|send| is_blocked(send)).for_each(|send| send.is_discardable = false);
+                sends
+                    .iter_mut()
+                    .filter(|send| is_blocked(send))
+                    .for_each(|send| send.discard_deadline = None);
             };
-            let _ = client.update_sends(retain_sends).await;
+            let _ = client.update_sends(self.deadline, retain_sends).await;
         }
         let Some(mut offer) = client.stage_update(|ledger| begin_resends(&mut ledger.sends, unix_time))
         else {
             return Ok(());
         };
         // A process that is killed during the offer keeps its statuses and backoffs.
-        let _ = client.update_sends(|_| ()).await;
+        let _ = client.update_sends(self.deadline, |_| ()).await;
         self.run_offer(&mut offer).await?;
         let accepted_ids = offer.list_accepted_ids();
         client.stage_update(|ledger| {

@@ -4,8 +4,8 @@ use std::{
     fs::{self, File},
     io::{self, Read},
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard, PoisonError},
-    time::Duration,
+    sync::{Mutex, MutexGuard, PoisonError, TryLockError},
+    time::Instant,
 };
 
 use superblock_chain::Consensus;
@@ -14,17 +14,13 @@ use superblock_wire::follow_links;
 use super::{
     SendLedger, Sends, State,
     chain_fields::FormatError,
-    format::{FORMAT_VERSION, decode_state, encode_state},
-    replacement::{CommitError, Replacement, remove_if_present},
+    format::{FORMAT_VERSION, decode_state, encode_state, is_same_version},
+    replacement::{CommitError, MAXIMUM_CONFLICT_COUNT, Replacement, remove_if_present, wait_for_retry},
 };
 use crate::{ClientError, ProcessLocal};
 
 /// A longer file is read only this far, and so fails its checksum.
 const MAXIMUM_READ_BYTES: u64 = 4 << 20;
-/// The lock is held for one write. A process that holds it longer has probably been suspended. The time doubles
-/// with each conflict, so that writers on a slow disk stop interrupting each other.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-const MAXIMUM_CONFLICT_COUNT: u32 = 6;
 
 pub(crate) enum FileContents {
     Missing,
@@ -42,7 +38,7 @@ pub(crate) struct StateFile {
 
 #[derive(Debug, Default)]
 struct Locks {
-    /// The writers of this client wait here, without a timeout, and not for the lock file.
+    /// The writers of this client wait here, and not for the lock file.
     writer: Mutex<()>,
     /// It stays locked during a read, so that it never returns to older contents.
     memory: Mutex<Memory>,
@@ -68,8 +64,9 @@ struct UnsavedChanges {
 /// sends survive the loss of the file.
 #[derive(Clone, Debug)]
 struct Cache {
-    /// Empty if the file lacks some of this, so that the next save writes it.
     bytes: Vec<u8>,
+    /// Whether the file has lost some of `sends`.
+    needs_save: bool,
     state: State,
     sends: Sends,
 }
@@ -93,13 +90,18 @@ impl StateFile {
             File::open(&self.path).and_then(|file| file.take(MAXIMUM_READ_BYTES).read_to_end(&mut bytes));
         memory.corruption = None;
         let contents = match read {
-            Ok(_) => self.decode_with_cache(bytes, memory),
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(FileContents::Missing),
-            Err(cause) => Err(self.create_access_error(cause)),
-        }?;
-        if let Some(cache) = memory.cache.as_mut().filter(|_| !matches!(contents, FileContents::Valid(_))) {
-            cache.bytes.clear();
+            Ok(_) => self.decode_with_cache(&bytes, memory)?,
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => FileContents::Missing,
+            Err(cause) => return Err(self.create_access_error(cause)),
+        };
+        let is_lost = !matches!(contents, FileContents::Valid(_));
+        if let Some(cache) = memory.cache.as_mut().filter(|_| is_lost) {
             cache.sends.evict_discardable_sends();
+            if !is_same_version(&cache.bytes, &bytes) && cache.sends.disable_resends() {
+                cache.sends.state_recovery =
+                    Some(format!("state file {} was deleted or damaged", self.path.display()));
+            }
+            cache.needs_save = true;
         }
         Ok(contents)
     }
@@ -111,28 +113,36 @@ impl StateFile {
         })
     }
 
+    fn lock_writer(&self, wait_deadline: Option<Instant>) -> io::Result<MutexGuard<'_, ()>> {
+        let writer = &self.get_locks().writer;
+        while wait_deadline.is_some() {
+            match writer.try_lock() {
+                Ok(guard) => return Ok(guard),
+                Err(TryLockError::Poisoned(error)) => return Ok(error.into_inner()),
+                Err(TryLockError::WouldBlock) => wait_for_retry(wait_deadline)?,
+            }
+        }
+        Ok(writer.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
     fn lock_memory(&self) -> MutexGuard<'_, Memory> {
         self.get_locks().memory.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn decode_with_cache(
-        &self,
-        mut bytes: Vec<u8>,
-        memory: &mut Memory,
-    ) -> Result<FileContents, ClientError> {
+    fn decode_with_cache(&self, bytes: &[u8], memory: &mut Memory) -> Result<FileContents, ClientError> {
         let cache = &mut memory.cache;
-        if let Some(Cache { state, .. }) =
-            cache.as_ref().filter(|cache| !bytes.is_empty() && cache.bytes == bytes)
-        {
+        if let Some(Cache { state, .. }) = cache.as_ref().filter(|cache| cache.bytes == bytes) {
             return Ok(FileContents::Valid(state.clone().into()));
         }
         let path = self.path.clone();
-        match decode_state(&bytes, &self.consensus) {
+        match decode_state(bytes, &self.consensus) {
             Ok((state, mut sends)) => {
-                if cache.as_ref().is_some_and(|cache| sends.restore_lost_sends(&cache.sends)) {
-                    bytes.clear();
+                let needs_save = cache.as_ref().is_some_and(|cache| sends.restore_lost_sends(&cache.sends));
+                if needs_save {
+                    sends.state_recovery = Some(self.describe_corruption("another process has replaced it"));
                 }
-                Ok(FileContents::Valid(cache.insert(Cache { bytes, state, sends }).state.clone().into()))
+                *cache = Some(Cache { bytes: bytes.to_vec(), needs_save, state: state.clone(), sends });
+                Ok(FileContents::Valid(state.into()))
             }
             Err(FormatError::Corrupt(cause)) => {
                 Ok(FileContents::Corrupt(self.describe_corruption(memory.corruption.insert(cause))))
@@ -193,13 +203,18 @@ impl StateFile {
 
     pub(crate) fn has_unsaved_changes(&self) -> bool {
         let memory = self.lock_memory();
-        memory.unsaved.is_some() || memory.cache.as_ref().is_some_and(|cache| cache.bytes.is_empty())
+        memory.unsaved.is_some() || memory.cache.as_ref().is_some_and(|cache| cache.needs_save)
     }
 
     /// Stores `state` with the changes that other processes have made since the file held `base`, and
     /// returns what it stored.
-    pub(crate) fn save_state(&self, state: State, base: &State) -> Result<State, ClientError> {
-        self.update_contents(|current, _| {
+    pub(crate) fn save_state(
+        &self,
+        state: State,
+        base: &State,
+        wait_deadline: Option<Instant>,
+    ) -> Result<State, ClientError> {
+        self.update_contents(wait_deadline, |current, _| {
             let mut merged = state.clone();
             merged.merge_changes(base, current);
             current.clone_from(&merged);
@@ -208,18 +223,26 @@ impl StateFile {
     }
 
     /// Applies `update` to the file's current sends, so that no process can undo another's change.
-    pub(crate) fn update_sends<R>(&self, update: impl Fn(&mut Sends) -> R) -> Result<R, ClientError> {
-        self.update_contents(|_, sends| update(sends))
+    pub(crate) fn update_sends<R>(
+        &self,
+        wait_deadline: Option<Instant>,
+        update: impl Fn(&mut Sends) -> R,
+    ) -> Result<R, ClientError> {
+        self.update_contents(wait_deadline, |_, sends| update(sends))
     }
 
     /// Applies the unsaved changes and `update` to the last valid contents, and replaces the file atomically.
     /// After an error, later reads show the update if the file may have it.
-    fn update_contents<R>(&self, update: impl Fn(&mut State, &mut Sends) -> R) -> Result<R, ClientError> {
+    fn update_contents<R>(
+        &self,
+        wait_deadline: Option<Instant>,
+        update: impl Fn(&mut State, &mut Sends) -> R,
+    ) -> Result<R, ClientError> {
         let create_error = |cause| self.create_access_error(cause);
-        let _writer = self.get_locks().writer.lock().unwrap_or_else(PoisonError::into_inner);
+        let _writer = self.lock_writer(wait_deadline).map_err(create_error)?;
         for conflict_count in 0..MAXIMUM_CONFLICT_COUNT {
-            let lock_timeout = LOCK_TIMEOUT * 2_u32.pow(conflict_count);
-            let replacement = Replacement::begin(&self.path, lock_timeout).map_err(create_error)?;
+            let replacement =
+                Replacement::begin(&self.path, conflict_count, wait_deadline).map_err(create_error)?;
             let mut memory = self.lock_memory();
             self.read_into_memory(&mut memory)?;
             if memory.corruption.is_some() {
@@ -231,15 +254,18 @@ impl StateFile {
             let result = update(&mut state, &mut ledger.sends);
             ledger.replace_chain(state.chain.as_ref(), None);
             let bytes = encode_state(&state, &ledger.sends, &self.consensus);
-            let is_unchanged = memory.cache.as_ref().is_some_and(|cache| cache.bytes == bytes);
+            let is_unchanged =
+                memory.cache.as_ref().is_some_and(|cache| !cache.needs_save && cache.bytes == bytes);
             let result = match if is_unchanged { Ok(()) } else { replacement.commit(&bytes) } {
                 Ok(()) => Ok(result),
                 Err(CommitError::Conflict) => continue,
                 Err(CommitError::Unwritten(cause)) => return Err(create_error(cause)),
                 Err(CommitError::Unflushed(cause)) => Err(create_error(cause)),
             };
-            *memory =
-                Memory { cache: Some(Cache { bytes, state, sends: ledger.sends }), ..Memory::default() };
+            *memory = Memory {
+                cache: Some(Cache { bytes, needs_save: false, state, sends: ledger.sends }),
+                ..Memory::default()
+            };
             return result;
         }
         Err(create_error(io::Error::other(format!(

@@ -62,6 +62,14 @@ pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State
     }
 }
 
+/// Returns whether `corrupt_bytes` are a damaged copy of `valid_bytes`, and not of a later write.
+pub(super) fn is_same_version(valid_bytes: &[u8], corrupt_bytes: &[u8]) -> bool {
+    let parts = valid_bytes.split_last_chunk::<32>().zip(corrupt_bytes.split_last_chunk::<32>());
+    parts.is_some_and(|((content, hash), (other_content, other_hash))| {
+        content == other_content || hash == other_hash
+    })
+}
+
 fn convert_body<S>(body: Body<S>, consensus: &Consensus) -> Result<(State, S), FormatError> {
     let Body { genesis_hash, chain, peer_memory, peer_list, is_udp_blocked, sends } = body;
     check_network(genesis_hash, consensus)?;

@@ -110,6 +110,7 @@ pub(super) fn convert_version_3((state, old_sends): (State, Vec<Version3Send>)) 
             })
         });
         send.revoke_proof_above(proof.map_or(0, |proof| proof.tip().header.height));
+        send.was_stable = payment.is_stable;
         send
     };
     let sends = Sends::from_version_3(old_sends.into_iter().map(convert_send).collect());

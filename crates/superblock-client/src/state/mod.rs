@@ -73,7 +73,7 @@ impl State {
 /// No later sync adopts less work, so `chain` must come from a trusted source.
 pub fn import_chain(path: &Path, consensus: &Consensus, chain: StoredChain) -> Result<(), ClientError> {
     let state = State { chain: Some(chain), ..State::default() };
-    StateFile::open(path, consensus.clone())?.save_state(state, &State::default()).map(drop)
+    StateFile::open(path, consensus.clone())?.save_state(state, &State::default(), None).map(drop)
 }
 
 #[cfg(test)]

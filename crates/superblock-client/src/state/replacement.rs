@@ -5,7 +5,7 @@
 //! only makes such conflicts rare, so it can be taken from a holder that makes no progress.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     fs::{self, File, OpenOptions},
     io::{self, Write},
     path::{Path, PathBuf},
@@ -18,8 +18,12 @@ use superblock_wire::copy_file_access;
 
 use crate::environment::create_generator;
 
+/// The lock is held for one write. A process that holds it longer has probably been suspended. The time doubles
+/// with each conflict of the holder or the waiter, so that writers on a slow disk stop interrupting each other.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const MAXIMUM_CONFLICT_COUNT: u32 = 6;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// The hexadecimal digits in the name of a temporary file.
+/// The hexadecimal digits in the name of a temporary file. The first is the number of its writer's conflicts.
 const TOKEN_LENGTH: usize = 16;
 
 pub(super) enum CommitError {
@@ -34,10 +38,11 @@ pub(super) enum CommitError {
 struct Lock(File);
 
 impl Lock {
-    /// Replaces the lock file of `path` if one writer has held it for `timeout`.
-    fn acquire(path: &Path, timeout: Duration) -> io::Result<Self> {
+    /// Replaces the lock file of `path` if one writer has held it for too long.
+    fn acquire(path: &Path, conflict_count: u32, wait_deadline: Option<Instant>) -> io::Result<Self> {
         let lock_path = path.with_added_extension("lock");
         let (mut start, mut holder_files) = (Instant::now(), None);
+        let mut timeout = Duration::ZERO;
         loop {
             let file = OpenOptions::new().append(true).create(true).open(&lock_path);
             // Another user may own it.
@@ -46,10 +51,12 @@ impl Lock {
             match FileExt::try_lock(&file) {
                 Ok(()) => return Ok(Self(file)),
                 Err(TryLockError::Error(cause)) => return Err(cause),
-                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
+                Err(TryLockError::WouldBlock) => wait_for_retry(wait_deadline)?,
             }
-            if holder_files.is_none() || start.elapsed() > timeout {
-                let current_files = Some(list_temporary_files(path)?);
+            if start.elapsed() >= timeout {
+                let files = list_temporary_files(path)?;
+                timeout = LOCK_TIMEOUT * (1 << files.values().copied().fold(conflict_count, u32::max));
+                let current_files = Some(files);
                 if current_files == holder_files {
                     remove_if_present(&lock_path)?;
                 }
@@ -75,13 +82,17 @@ pub(super) struct Replacement<'a> {
 
 impl<'a> Replacement<'a> {
     /// The caller must read the file at the absolute `path` only after this.
-    pub(super) fn begin(path: &'a Path, lock_timeout: Duration) -> io::Result<Self> {
-        let lock = Lock::acquire(path, lock_timeout)?;
-        let token: u64 = create_generator().random();
+    pub(super) fn begin(
+        path: &'a Path,
+        conflict_count: u32,
+        wait_deadline: Option<Instant>,
+    ) -> io::Result<Self> {
+        let lock = Lock::acquire(path, conflict_count, wait_deadline)?;
+        let token = u64::from(conflict_count) << 60 | create_generator().random::<u64>() >> 4;
         let temporary_path = path.with_added_extension(format!("tmp{token:0TOKEN_LENGTH$x}"));
         let temporary_file = File::create_new(&temporary_path)?;
         let replacement = Self { path, temporary_path, temporary_file, _lock: lock };
-        for other_path in list_temporary_files(path)? {
+        for other_path in list_temporary_files(path)?.into_keys() {
             if other_path != replacement.temporary_path {
                 remove_if_present(&other_path)?;
             }
@@ -117,10 +128,22 @@ impl Drop for Replacement<'_> {
     }
 }
 
-/// Includes the name without a token, which the writers of formats 1 to 3 used.
-fn list_temporary_files(path: &Path) -> io::Result<BTreeSet<PathBuf>> {
+/// Sleeps until the next attempt to take a lock.
+pub(super) fn wait_for_retry(wait_deadline: Option<Instant>) -> io::Result<()> {
+    if wait_deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+        return Err(io::Error::new(
+            io::ErrorKind::TimedOut,
+            "other writes have used up the call's strict timeout",
+        ));
+    }
+    std::thread::sleep(LOCK_POLL_INTERVAL);
+    Ok(())
+}
+
+/// Returns each with its writer's conflicts. Includes the name without a token, which the writers of formats 1 to 3 used.
+fn list_temporary_files(path: &Path) -> io::Result<BTreeMap<PathBuf, u32>> {
     let prefix = path.with_added_extension("tmp");
-    let mut paths = BTreeSet::new();
+    let mut paths = BTreeMap::new();
     for entry in fs::read_dir(path.parent().unwrap_or(path))? {
         let entry_path = entry?.path();
         let token =
@@ -128,7 +151,8 @@ fn list_temporary_files(path: &Path) -> io::Result<BTreeSet<PathBuf>> {
         if token.is_some_and(|token| {
             matches!(token.len(), 0 | TOKEN_LENGTH) && token.iter().all(u8::is_ascii_hexdigit)
         }) {
-            paths.insert(entry_path);
+            let conflict_count = token.and_then(|token| char::from(*token.first()?).to_digit(16));
+            paths.insert(entry_path, conflict_count.unwrap_or(0).min(MAXIMUM_CONFLICT_COUNT));
         }
     }
     Ok(paths)
@@ -149,7 +173,7 @@ mod tests {
         let path = directory.path().join("wallet.state");
         let other_path = path.with_added_extension("tmp.backup");
         fs::write(&other_path, "other").unwrap();
-        let [suspended, successor] = [(); 2].map(|()| Replacement::begin(&path, Duration::ZERO).unwrap());
+        let [suspended, successor] = [(); 2].map(|()| Replacement::begin(&path, 0, None).unwrap());
         assert!(successor.commit(b"new").is_ok());
         assert!(matches!(suspended.commit(b"stale"), Err(CommitError::Conflict)));
         assert_eq!(fs::read(&path).unwrap(), b"new");
@@ -157,10 +181,19 @@ mod tests {
     }
 
     #[test]
+    fn writer_that_has_had_conflicts_keeps_its_lock_longer() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("wallet.state");
+        let slow_writer = Replacement::begin(&path, 3, None).unwrap();
+        assert!(Replacement::begin(&path, 0, Some(Instant::now() + LOCK_TIMEOUT * 3 / 2)).is_err());
+        assert!(slow_writer.commit(b"new").is_ok());
+    }
+
+    #[test]
     fn copy_of_the_descriptor_does_not_keep_the_lock() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("wallet.state");
-        let _inherited_file = Lock::acquire(&path, Duration::ZERO).unwrap().0.try_clone().unwrap();
+        let _inherited_file = Lock::acquire(&path, 0, None).unwrap().0.try_clone().unwrap();
         FileExt::try_lock(&File::open(path.with_added_extension("lock")).unwrap()).unwrap();
     }
 }

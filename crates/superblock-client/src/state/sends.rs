@@ -28,8 +28,13 @@ pub(crate) struct StoredSend {
     pub(super) attempt_time: u64,
     /// The block that an earlier chain proved, while it is unknown whether the current chain contains it.
     pub(crate) unchecked_block: Option<BlockId>,
-    /// Whether its first attempt may still end as "not sent". No other attempt starts until the file denies that.
-    pub(crate) is_discardable: bool,
+    /// The Unix time until which its first attempt may still end as "not sent". No other attempt starts before
+    /// that, unless this has been cleared in the file.
+    pub(crate) discard_deadline: Option<u64>,
+    /// Whether format 3 had `unchecked_block` as stable. A full state drops it if it has no other choice.
+    pub(super) was_stable: bool,
+    /// Whether a lost file may have had its withdrawal. It is resent only after the app has sent it again.
+    pub(super) is_resend_disabled: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,8 +56,14 @@ impl StoredSend {
             backoff_step: 0,
             attempt_time: 0,
             unchecked_block: None,
-            is_discardable: false,
+            discard_deadline: None,
+            was_stable: false,
+            is_resend_disabled: false,
         }
+    }
+
+    pub(crate) fn is_discardable(&self, unix_time: u64) -> bool {
+        self.discard_deadline.is_some_and(|deadline| unix_time <= deadline)
     }
 
     /// Returns the block that holds it, or that held it on an earlier chain.
@@ -63,7 +74,7 @@ impl StoredSend {
     fn clear_block(&mut self, status: SendStatus) {
         let SentPayment { id, attempt_count, .. } = self.payment;
         self.payment = SentPayment { status, attempt_count, ..SentPayment::new(id) };
-        self.unchecked_block = None;
+        (self.unchecked_block, self.was_stable) = (None, false);
     }
 
     /// Makes its resend due at once.
@@ -96,12 +107,13 @@ impl StoredSend {
         let (attempt_count, changed_count) = (self.payment.attempt_count, changed.payment.attempt_count);
         if takes_status {
             (self.payment, self.unchecked_block) = (changed.payment, changed.unchecked_block);
+            self.was_stable = changed.was_stable;
         }
         if changed_count > attempt_count || (takes_status && changed_count == attempt_count) {
             (self.backoff_step, self.attempt_time) = (changed.backoff_step, changed.attempt_time);
         }
         self.payment.attempt_count = attempt_count.max(changed_count);
-        self.is_discardable &= changed.is_discardable;
+        self.discard_deadline = changed.discard_deadline.and(self.discard_deadline);
     }
 
     /// Returns whether calls still check it.
@@ -117,6 +129,7 @@ impl StoredSend {
         };
         let backoff = first_backoff.saturating_mul(2_u64.saturating_pow(self.backoff_step) / 2);
         self.is_active()
+            && !self.is_resend_disabled
             && self.get_last_block().is_none()
             && unix_time.abs_diff(self.attempt_time) >= backoff.min(MAXIMUM_BACKOFF_SECONDS)
     }
@@ -124,7 +137,7 @@ impl StoredSend {
     pub(crate) fn record_attempt(&mut self, unix_time: u64) {
         self.payment.attempt_count = self.payment.attempt_count.saturating_add(1);
         (self.backoff_step, self.attempt_time) = (self.backoff_step.saturating_add(1), unix_time);
-        self.is_discardable = false;
+        self.discard_deadline = None;
     }
 
     /// An orphaned send keeps its status until the next search, so that the app sees it.
@@ -167,8 +180,8 @@ impl Sends {
         self.find_index(id).is_some() || self.evicted_ids.may_contain(id)
     }
 
-    pub(crate) fn is_discardable(&self, id: Hash) -> bool {
-        self.find_index(id).is_some_and(|index| self.entries[index].is_discardable)
+    pub(crate) fn is_discardable(&self, id: Hash, unix_time: u64) -> bool {
+        self.find_index(id).is_some_and(|index| self.entries[index].is_discardable(unix_time))
     }
 
     /// The corrupt file can have held any send.
@@ -179,9 +192,16 @@ impl Sends {
     /// For a copy of a lost file. Another process may since have reported a discardable send as not sent, or have
     /// transmitted it.
     pub(super) fn evict_discardable_sends(&mut self) {
-        for send in self.entries.extract_if(.., |send| send.is_discardable) {
+        for send in self.entries.extract_if(.., |send| send.discard_deadline.is_some()) {
             self.evicted_ids.insert(send.payment.id);
         }
+    }
+
+    /// For a copy of a lost file that may be outdated. Returns whether a send was still being resent.
+    pub(super) fn disable_resends(&mut self) -> bool {
+        let has_resends = self.iter().any(|send| send.is_active() && !send.is_resend_disabled);
+        self.iter_mut().for_each(|send| send.is_resend_disabled = true);
+        has_resends
     }
 
     /// Takes the `earlier` sends that a corruption has removed, as far as they fit. Returns whether there were any.
@@ -191,11 +211,13 @@ impl Sends {
         }
         let (ids, mut has_restored) =
             (HashSet::<_>::from_iter(self.entries.iter().map(|send| send.payment.id)), false);
-        for send in earlier.iter().filter(|send| !send.is_discardable && !ids.contains(&send.payment.id)) {
+        for send in
+            earlier.iter().filter(|send| send.discard_deadline.is_none() && !ids.contains(&send.payment.id))
+        {
             if !self.evicted_ids.may_contain(send.payment.id)
                 && self.reserve_capacity(send.payment.id, send.bytes.len()).is_ok()
             {
-                let mut send = send.clone();
+                let mut send = StoredSend { is_resend_disabled: true, ..send.clone() };
                 send.revoke_proof_above(0);
                 self.entries.push(send);
                 has_restored = true;
@@ -210,6 +232,7 @@ impl Sends {
         id: Hash,
         bytes: Vec<u8>,
         unix_time: u64,
+        discard_deadline: Option<u64>,
     ) -> Result<(), ClientError> {
         let is_first_attempt = !self.has_record(id) && !self.has_lost_ids;
         if self.iter().all(|send| send.payment.id != id) {
@@ -221,7 +244,8 @@ impl Sends {
         });
         let send = &mut self.entries[index];
         send.record_attempt(unix_time);
-        (send.bytes, send.is_discardable) = (bytes, is_first_attempt);
+        (send.bytes, send.is_resend_disabled) = (bytes, false);
+        send.discard_deadline = discard_deadline.filter(|_| is_first_attempt);
         Ok(())
     }
 
@@ -229,7 +253,9 @@ impl Sends {
     fn reserve_capacity(&mut self, id: Hash, byte_count: usize) -> Result<(), ClientError> {
         let mut total_byte_count =
             byte_count + self.entries.iter().map(|send| send.bytes.len()).sum::<usize>();
-        let mut candidates = self.entries.iter().filter(|send| !send.is_active() && send.payment.id != id);
+        let inactive = self.entries.iter().filter(|send| !send.is_active());
+        let unchecked = self.iter().filter(|send| send.was_stable && send.unchecked_block.is_some());
+        let mut candidates = inactive.chain(unchecked).filter(|send| send.payment.id != id);
         let mut ids = Vec::new();
         while self.entries.len() - ids.len() >= MAXIMUM_SEND_COUNT || total_byte_count > MAXIMUM_SEND_BYTES {
             let oldest = candidates.next().ok_or(ClientError::TooManySends {
@@ -239,6 +265,7 @@ impl Sends {
             total_byte_count -= oldest.bytes.len();
             ids.push(oldest.payment.id);
         }
+        drop(candidates);
         self.entries.retain(|send| !ids.contains(&send.payment.id));
         ids.into_iter().for_each(|id| self.evicted_ids.insert(id));
         Ok(())
@@ -248,7 +275,8 @@ impl Sends {
     /// Returns false if another attempt may have left.
     pub(crate) fn discard_send(&mut self, id: Hash) -> bool {
         let index = self.find_index(id).filter(|&index| {
-            self.entries[index].is_discardable && self.entries[index].payment.status == SendStatus::Unknown
+            self.entries[index].discard_deadline.is_some()
+                && self.entries[index].payment.status == SendStatus::Unknown
         });
         index.map(|index| self.entries.remove(index)).is_some()
     }
@@ -258,7 +286,7 @@ impl Sends {
         let Some(send) = self.iter_mut().find(|send| send.payment.id == id) else {
             return if is_accepted { SendStatus::Pending } else { SendStatus::Unknown };
         };
-        send.is_discardable &= !is_saved;
+        send.discard_deadline.take_if(|_| is_saved);
         if is_accepted {
             send.record_acceptance();
         }

@@ -50,7 +50,7 @@ fn released_state_opens_and_every_field_survives_a_save() {
     state.peer_memory.record_list_failure(PublicKey([1; 32]), 5);
     (state.peer_list, state.is_udp_blocked) = (Some(SignedList { version: 9, bytes: vec![1, 2] }), true);
     let mut sends = Sends::default();
-    sends.begin_attempt(tip.hash, vec![3], 5).unwrap();
+    sends.begin_attempt(tip.hash, vec![3], 5, Some(9)).unwrap();
     assert_eq!(
         decode_state(&encode_state(&state, &sends, &consensus), &consensus).ok(),
         Some((state, sends))
@@ -78,21 +78,36 @@ fn merge_takes_only_a_changed_and_heavier_chain_or_newer_list() {
 #[test]
 fn full_state_evicts_only_stable_or_withdrawn_sends() {
     let (mut sends, bytes) = (Sends::default(), vec![0; 16 * 1024]);
-    (0..128).for_each(|index| sends.begin_attempt(Hash([index; 32]), bytes.clone(), 0).unwrap());
-    let error = sends.begin_attempt(Hash([200; 32]), vec![0], 0).unwrap_err();
+    (0..128).for_each(|index| sends.begin_attempt(Hash([index; 32]), bytes.clone(), 0, Some(9)).unwrap());
+    let error = sends.begin_attempt(Hash([200; 32]), vec![0], 0, Some(9)).unwrap_err();
     assert!(matches!(error, ClientError::TooManySends { .. }), "{error}");
-    sends.begin_attempt(Hash([0; 32]), bytes.clone(), 0).unwrap();
+    sends.begin_attempt(Hash([0; 32]), bytes.clone(), 0, Some(9)).unwrap();
     sends.withdraw_send(Hash([1; 32])).unwrap();
     sends.iter_mut().nth(1).unwrap().payment.is_stable = true;
-    (200..202).for_each(|index| sends.begin_attempt(Hash([index; 32]), bytes.clone(), 0).unwrap());
+    (200..202).for_each(|index| sends.begin_attempt(Hash([index; 32]), bytes.clone(), 0, Some(9)).unwrap());
     assert!(sends.iter().map(|send| send.payment.id.0[0]).eq([0].into_iter().chain(3..128).chain(200..202)));
 }
 
 #[test]
 fn send_with_a_concurrent_attempt_is_never_discarded() {
     let (mut sends, id) = (Sends::default(), Hash::ZERO);
-    (0..2).for_each(|_| sends.begin_attempt(id, vec![0], 0).unwrap());
+    (0..2).for_each(|_| sends.begin_attempt(id, vec![0], 0, Some(9)).unwrap());
     assert!(!sends.discard_send(id));
     assert_eq!(sends.finish_attempt(id, true, false), SendStatus::Unknown);
     assert_eq!(sends.iter().count(), 1);
+}
+
+#[test]
+fn full_state_of_version_3_accepts_sends_before_its_first_sync() {
+    let build_send = |index| {
+        let (id, block) = (Hash([index; 32]), Some(crate::BlockId { height: 7, hash: Hash::ZERO }));
+        let payment = crate::SentPayment { block, is_stable: index > 0, ..crate::SentPayment::new(id) };
+        (payment, vec![0_u8; 16 * 1024], 1_u32, 0_u64)
+    };
+    let bytes = superblock_wire::encode(&Vec::from_iter((0..128).map(build_send)));
+    let (_, mut sends) =
+        migration::convert_version_3((State::default(), superblock_wire::decode(&bytes).unwrap()));
+    sends.begin_attempt(Hash([200; 32]), vec![0], 0, Some(9)).unwrap();
+    assert!(sends.iter().map(|send| send.payment.id.0[0]).eq([0].into_iter().chain(2..128).chain([200])));
+    assert!(sends.has_record(Hash([1; 32])) && !sends.discard_send(Hash([200; 32])));
 }

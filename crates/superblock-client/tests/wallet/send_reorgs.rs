@@ -222,3 +222,14 @@ async fn version_3_opens_with_every_send_and_its_falsely_stable_one_is_corrected
     assert_eq!(network.open_client().send(b"withdrawn", Duration::ZERO).await.unwrap().status, Unknown);
     assert_eq!(network.open_client().send(b"new", Duration::ZERO).await.unwrap().status, NotSent);
 }
+
+#[tokio::test(start_paused = true)]
+async fn check_blocks_confirms_a_send_again_whose_block_it_proves() {
+    let (network, _) = confirm_send(TIP_HEIGHT - 10).await;
+    let client = network.open_client();
+    let block = client.list_sends().unwrap()[0].block.unwrap();
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 9, TIP_HEIGHT + 1500)));
+    assert_eq!(list_statuses(&client.check_blocks(&[], TIMEOUT).await.unwrap().sync.sends), [Unknown]);
+    let report = client.check_blocks(&[block], TIMEOUT).await.unwrap();
+    assert_eq!([list_statuses(&report.sync.sends), list_stored_statuses(&client)], [[Confirmed]; 2]);
+}

@@ -3,7 +3,7 @@
 use std::{fs, time::Duration};
 
 use futures_util::{FutureExt, future::join_all};
-use superblock_client::{Client, SendStatus::*, compute_transaction_id};
+use superblock_client::{Client, ClientOptions, SendStatus::*, compute_transaction_id};
 use tokio::time::sleep;
 
 use crate::{send::count_holders, stored_sends::clear_pools, support::*};
@@ -168,7 +168,7 @@ async fn open_client_restores_the_sends_of_a_corrupt_state_that_another_one_has_
     let id = app.send(PAYMENT, TIMEOUT).await.unwrap().id;
     corrupt_state(&network);
     let other_id = network.open_client().send(b"other", TIMEOUT).await.unwrap().id;
-    expect_verified(&app).await;
+    assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
     for client in [app, network.open_client()] {
         assert_eq!(Vec::from_iter(client.list_sends().unwrap().iter().map(|send| send.id)), [other_id, id]);
     }
@@ -198,4 +198,95 @@ async fn open_client_does_not_restore_a_send_that_another_one_has_reported_as_no
             (Vec::new(), 0)
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_state_does_not_revive_a_send_that_another_client_has_withdrawn() {
+    for contents in [None, Some(""), Some("corrupt")] {
+        let network = TestNetwork::new(8);
+        let app = network.open_client();
+        let id = app.send(PAYMENT, TIMEOUT).await.unwrap().id;
+        network.open_client().withdraw_send(id).await.unwrap().unwrap();
+        clear_pools(&network);
+        let path = network.get_state_path();
+        contents.map_or_else(|| fs::remove_file(&path), |contents| fs::write(&path, contents)).unwrap();
+        sleep(Duration::from_secs(100)).await;
+        assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+        assert_eq!(count_holders(&network, PAYMENT), 0);
+
+        // A repeat makes calls resend it again.
+        let _ = app.send(PAYMENT, Duration::ZERO).await.unwrap();
+        sleep(Duration::from_secs(100)).await;
+        expect_verified(&app).await;
+        assert_eq!(count_holders(&network, PAYMENT), 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_has_read_the_contents_of_a_corrupt_state_goes_on_resending() {
+    let network = TestNetwork::new(8);
+    let app = network.open_client();
+    let _ = app.send(PAYMENT, TIMEOUT).await.unwrap();
+    clear_pools(&network);
+    corrupt_state(&network);
+    sleep(Duration::from_secs(100)).await;
+    assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+    assert_eq!(count_holders(&network, PAYMENT), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn corruption_is_reported_after_a_sync_that_was_suspended_and_then_cancelled() {
+    let network = TestNetwork::new(8);
+    fs::write(network.get_state_path(), "corrupt").unwrap();
+    network.set_behavior(|_| Reaction::Ignore);
+    let client = network.open_client();
+    let (result, ()) =
+        tokio::join!(tokio::time::timeout(Duration::from_secs(3), client.sync(TIMEOUT)), async {
+            sleep(Duration::from_secs(1)).await;
+            network.clock.suspend_for(6);
+        });
+    assert!(result.is_err());
+    network.set_behavior(|_| Reaction::Answer);
+    assert!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_send_is_resent_after_its_timeout_although_the_state_cannot_be_saved() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(100));
+    let client = network.open_client();
+    tokio::time::timeout(Duration::from_millis(50), client.send(PAYMENT, TIMEOUT)).await.unwrap_err();
+    network.set_state_writable(false);
+    // Until then, its first attempt could still be running in another process, and return "not sent".
+    for expected_count in [0, 8] {
+        sleep(Duration::from_secs(30)).await;
+        assert!(network.open_client().sync(TIMEOUT).await.unwrap().result.is_ok());
+        assert_eq!(count_holders(&network, PAYMENT), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_that_outlasts_its_timeout_is_not_discarded() {
+    let network = TestNetwork::new(8);
+    network.set_behavior(|_| Reaction::Ignore);
+    let client =
+        network.open_with_options(ClientOptions { is_timeout_strict: true, ..network.build_options() });
+    let (report, ()) = tokio::join!(client.send(PAYMENT, TIMEOUT), async {
+        sleep(Duration::from_secs(1)).await;
+        network.clock.suspend_for(100);
+    });
+    assert_eq!((report.unwrap().status, client.list_sends().unwrap().len()), (Unknown, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn strict_timeout_ends_the_wait_for_another_writer() {
+    let network = TestNetwork::new(8);
+    let lock = fs::File::create(network.get_state_path().with_added_extension("lock")).unwrap();
+    fs4::FileExt::lock(&lock).unwrap();
+    let client =
+        network.open_with_options(ClientOptions { is_timeout_strict: true, ..network.build_options() });
+    let report = client.sync(Duration::from_millis(100)).await.unwrap();
+    assert!(report.result.is_ok() && report.save_error.unwrap().contains("timeout"));
+    assert!(client.send(PAYMENT, Duration::from_millis(100)).await.is_err());
+    assert_eq!(client.list_sends().unwrap(), []);
 }
