@@ -228,7 +228,7 @@ async fn check_blocks_confirms_a_send_again_whose_block_it_proves() {
     let (network, _) = confirm_send(TIP_HEIGHT - 10).await;
     let client = network.open_client();
     let block = client.list_sends().unwrap()[0].block.unwrap();
-    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 9, TIP_HEIGHT + 1500)));
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 9, TIP_HEIGHT + 1000)));
     assert_eq!(list_statuses(&client.check_blocks(&[], TIMEOUT).await.unwrap().sync.sends), [Unknown]);
     let report = client.check_blocks(&[block], TIMEOUT).await.unwrap();
     assert_eq!([list_statuses(&report.sync.sends), list_stored_statuses(&client)], [[Confirmed]; 2]);
