@@ -1,4 +1,4 @@
-//! The modules of `main.rs` that need no quorum, with the default policy.
+//! The default policy: its own tests, and the modules of `main.rs` that need no quorum.
 #![allow(dead_code, reason = "only the other modules use some of the harness")]
 
 mod chains;
@@ -15,15 +15,18 @@ mod close_race;
 mod confirmations;
 mod contradictions;
 mod inherited_audit;
+mod known_tips;
 mod leader;
 mod locating;
 mod lost_tips;
+mod machine_windows;
 mod remembered_audit;
 mod replies;
 mod requests;
 mod settling;
 mod signed_claims;
 mod stalls;
+mod standing_claims;
 mod stored_chain;
 mod timeouts;
 mod updates;

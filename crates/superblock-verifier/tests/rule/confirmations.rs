@@ -210,3 +210,11 @@ fn only_a_block_more_than_a_sixteenth_harder_delays_the_fall_of_the_reference() 
         assert_eq!(adopt_chain(miner, 500, 20).chain().reference_difficulty, expected);
     }
 }
+
+#[test]
+fn the_mean_difficulty_is_the_minimum_work_over_the_blocks_that_are_due() {
+    let consensus = build_honest(1).view().consensus().clone();
+    let (start, interval) = (consensus.parameters().genesis_timestamp, consensus.parameters().block_interval);
+    let compute_mean = |time| superblock_verifier::compute_mean_difficulty(&consensus, 1000, time);
+    assert_eq!([start, start + 10 * interval].map(compute_mean), [1000, 100]);
+}
