@@ -1,11 +1,6 @@
 //! The signed list of peers.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    future::pending,
-    time::Duration,
-};
+use std::{collections::BTreeMap, convert::Infallible, future::pending, time::Duration};
 
 use superblock_wire::{
     Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, PublicKey, Request, Response, SignedPeerList,
@@ -41,13 +36,6 @@ struct ListRequirement {
     /// It or a successor has signed.
     publisher: SigningKey,
     minimum_version: u64,
-}
-
-/// An asked peer whose version nobody delivered.
-struct ListFailure {
-    peer: usize,
-    /// Whether it answered the request, with no list or an unusable one.
-    has_responded: bool,
 }
 
 impl Client {
@@ -150,17 +138,32 @@ impl Queries<'_> {
         let is_slow_download = self.is_named_by_majority(state, &answers)
             && (answers.len() <= SOURCES_PER_VERSION
                 || list.peers.iter().any(|peer| state.peer_memory.has_list_failure(&peer.key, unix_time)));
-        if is_slow_download {
-            sources.truncate(1);
-        }
-        let timeout = if is_slow_download { QUERY_TIMEOUT } else { SHORT_QUERY_TIMEOUT };
-        for ListFailure { peer, has_responded } in self.fetch_list(state, &sources, &answers, timeout).await?
-        {
-            if has_responded || !is_slow_download {
-                state.peer_memory.record_list_failure(self.get_key(peer), unix_time);
-            }
+        let failed_peers = if !is_slow_download {
+            self.fetch_list(state, &sources, &answers, SHORT_QUERY_TIMEOUT).await?
+        } else if let Some(source) = self.find_reachable_source(&sources).await? {
+            self.fetch_list(state, &[source], &answers, QUERY_TIMEOUT).await?
+        } else {
+            sources.iter().map(|(endpoint, _)| endpoint.peer).collect()
+        };
+        for peer in failed_peers {
+            state.peer_memory.record_list_failure(self.get_key(peer), unix_time);
         }
         Ok(())
+    }
+
+    /// Returns the first of `sources` that answers on a connection. More time does not help where TCP is blocked.
+    async fn find_reachable_source(&mut self, sources: &[Source]) -> Result<Option<Source>, Suspended> {
+        let queries =
+            sources.iter().map(|(endpoint, _)| self.create_query(*endpoint, None, Request::Details));
+        let (queries, mut reachable_source) = (Vec::from_iter(queries), None);
+        let on_response = |peer, _: &Claim, _| {
+            reachable_source = sources.iter().find(|(endpoint, _)| endpoint.peer == peer).copied();
+            Step::FinishAll
+        };
+        if !queries.is_empty() {
+            self.run_queries(queries, SHORT_QUERY_TIMEOUT, MAXIMUM_RESPONSE_BYTES, on_response).await?;
+        }
+        Ok(reachable_source)
     }
 
     /// Returns whether most of `answers` name a list that would replace the stored one.
@@ -190,26 +193,22 @@ impl Queries<'_> {
     }
 
     /// Asks `sources` for a newer list. Before it stores one, it asks every peer among `answers` that named a
-    /// still higher version, so that no peer can pass off a superseded list.
+    /// still higher version, so that no peer can pass off a superseded list. Returns the asked peers whose
+    /// version nobody delivered.
     async fn fetch_list(
         &mut self,
         state: &mut State,
         sources: &[Source],
         answers: &[Source],
         timeout: Duration,
-    ) -> Result<Vec<ListFailure>, Suspended> {
+    ) -> Result<Vec<usize>, Suspended> {
         let requirement = sources.first().and_then(|_| self.client.get_list_requirement(state));
         let Some(mut requirement) = requirement else { return Ok(Vec::new()) };
         let accepts_any_version = requirement.minimum_version == 1;
-        let (mut asked, mut responders) = (sources.to_vec(), BTreeSet::new());
-        if let Some(first_list) =
-            self.request_lists(sources, &mut requirement, &mut responders, timeout).await?
-        {
+        let mut asked = sources.to_vec();
+        if let Some(first_list) = self.request_lists(sources, &mut requirement, timeout).await? {
             let others: Vec<_> = answers.iter().filter(|answer| !sources.contains(answer)).copied().collect();
-            let list = self
-                .request_lists(&others, &mut requirement, &mut responders, timeout)
-                .await?
-                .unwrap_or(first_list);
+            let list = self.request_lists(&others, &mut requirement, timeout).await?.unwrap_or(first_list);
             asked.extend(others);
             // Such a list can be older than the shipped peers, so a majority's word against it suffices.
             let newer_count = answers.iter().filter(|(_, version)| *version > list.version).count();
@@ -218,17 +217,15 @@ impl Queries<'_> {
             }
         }
         asked.retain(|(_, version)| *version >= requirement.minimum_version);
-        let peers = asked.iter().map(|(endpoint, _)| endpoint.peer);
-        Ok(peers.map(|peer| ListFailure { peer, has_responded: responders.contains(&peer) }).collect())
+        Ok(asked.iter().map(|(endpoint, _)| endpoint.peer).collect())
     }
 
     /// Returns the newest list of `sources` that meets `requirement`, and raises that above it. A list
-    /// with a lower version than its peer named is ignored. Each peer that responds is added to `responders`.
+    /// with a lower version than its peer named is ignored.
     async fn request_lists(
         &mut self,
         sources: &[Source],
         requirement: &mut ListRequirement,
-        responders: &mut BTreeSet<usize>,
         timeout: Duration,
     ) -> Result<Option<SignedList>, Suspended> {
         let (mut queries, mut awaited_versions) = (Vec::new(), BTreeMap::new());
@@ -241,7 +238,6 @@ impl Queries<'_> {
         let (genesis_hash, mut newest_list) = (self.client.network.genesis_hash(), None);
         let shipped_publisher = self.client.get_publisher();
         let on_response = |peer, _: &Claim, response| {
-            responders.insert(peer);
             if let Some(named_version) = awaited_versions.remove(&peer)
                 && let Response::PeerList(Some(bytes)) = response
                 && let Ok(signed) = SignedPeerList::parse(&bytes)

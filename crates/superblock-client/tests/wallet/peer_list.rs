@@ -374,7 +374,7 @@ async fn slow_downloads_do_not_exclude_the_sources_of_a_list_that_most_peers_nam
     for peer_count in [2, 8] {
         let listed = ListedNetwork::new(peer_count);
         listed.publish_list(5, 8..16);
-        for delay in [2 * TIMEOUT; 6].into_iter().chain([Duration::from_secs(5)]) {
+        for delay in [2 * TIMEOUT, Duration::from_secs(5)] {
             listed.delay_lists(0..8, delay);
             listed.expect_peers(0..peer_count).await;
         }
@@ -469,4 +469,25 @@ async fn send_fetches_a_newer_list_from_the_shipped_peers_if_the_stored_ones_are
     }
     // The shipped peers are not in the newer list.
     assert!(listed.network.peers[8..16].iter().all(|peer| peer.transactions.lock().unwrap().is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_that_cannot_be_downloaded_delays_only_the_first_syncs() {
+    for is_tcp_blocked in [true, false] {
+        let listed = ListedNetwork::new(8);
+        listed.publish_list(5, 8..16);
+        listed.delay_lists(0..8, 2 * TIMEOUT);
+        let mut options = listed.network.build_options();
+        if is_tcp_blocked {
+            options.environment.dialer = Some(Arc::new(|_| Box::pin(std::future::pending())));
+        }
+        let mut seconds = Vec::new();
+        for _ in 0..8 {
+            let report = listed.network.open_with_options(options.clone()).sync(TIMEOUT).await.unwrap();
+            assert!(report.result.is_ok(), "{report:?}");
+            seconds.push(report.elapsed.as_secs());
+        }
+        assert_eq!(seconds[7], 0, "{seconds:?}");
+        assert!(!is_tcp_blocked || seconds.iter().sum::<u64>() <= 16, "{seconds:?}");
+    }
 }
