@@ -8,6 +8,9 @@ Found by a model that tested the operator's tools and wrote none of them.
 
 **Fix.** It refuses a new rotation to that key. Later lists that keep an existing rotation are signed as before.
 
-**Test.** `swapped_key_files_in_a_first_rotation_are_refused`.
+Another model then found that the swapped order passed once the network file named the new key. So a rotation must also start at the signer
+of the replaced list. With no such list and the new key in the network file, nothing shows which key is the older.
 
-**Cost.** A rotation that is added late needs a network file with the previous key.
+**Tests.** `swapped_key_files_in_a_first_rotation_are_refused`, `no_first_rotation_is_signed_while_the_network_file_and_the_list_have_different_keys`.
+
+**Cost.** A rotation that is added late needs a network file with the previous key, and an empty `--output`.

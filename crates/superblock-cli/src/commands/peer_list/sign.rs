@@ -120,14 +120,13 @@ fn build_rotations(
         ensure!(key_pair.signing_key() != key, "--previous-key-file and --key-file hold the same key");
         ensure!(
             network.publisher != Some(key),
-            "the network file's publisher is --key-file already, so the rotation would retire --previous-key-file for \
-             ever; the two may be swapped. If they are right, give a --network that names the previous key"
+            "a new rotation must start at the network file's publisher, but that is --key-file. Either the key files are \
+             swapped, or --network names the new key already: then give the network file that the apps have, and keep \
+             the retiring key as --previous-key-file"
         );
         rotations.push(KeyRotation::sign(&network.genesis_hash(), key_pair, &key));
     }
-    // A rotation can be added afterwards to a list that has none.
-    let is_first_key = last_key == Some(key) && retired_keys.is_empty();
-    if let Some(last_key) = last_key.filter(|_| !is_first_key) {
+    if let Some(last_key) = last_key {
         ensure!(
             retiring_key_pair.map_or(key, KeyPair::signing_key) == last_key,
             "the list in --output is signed by {last_key}, and apps follow only a rotation from that key; give it as \
