@@ -12,9 +12,14 @@ Found by a model that tested the wallet and wrote none of it.
 seed's tip. The node names each distinct tip, and merges those that do not fit into one without an ancestor. A second request over Noise would have cost a
 round trip or a further response for every claim, so the signal is a two-byte encoding of `Details`, which released nodes decode.
 
+**Found in the fix**, by a model that tested it and wrote none of it. The tips of the seeds that a node had left accumulated and were merged, so one honest node
+that caught up for 8 blocks made 15 of 15 syncs refuse. Those tips now only fill the remaining space, and a named block excuses at most 16 blocks of work.
+A node with a slow clock ignored its seed's tip as a future one, and 5 of 5 syncs adopted the fork. It now names that tip while it reports `clock_skew`.
+
 **Limit.** An announcement has the hashes of its tip and of the block 8 below it, and of none in between. A fork of those 8 blocks looks like a peer that lags, and is adopted.
 
-**Tests.** The modules `known_tips` of the client's `decision` tests, of the wire's tests and of the node's `network` tests, and `only_verified_progress_renews_an_announcement`.
+**Tests.** The modules `known_tips` of the client's `decision` tests, of the wire's tests and of the node's `network` tests, `only_verified_progress_renews_an_announcement` and
+`old_tips_of_disconnected_seeds_are_not_merged_and_hide_no_current_one`.
 
 **Cost.** A hostile peer can cause a refusal with a false known tip, as it can by stalling. So can a hostile seed of an honest node, while that node is unready and
 until 5 minutes after its last download. An unready node with known tips signs each claim by itself. A claim request over Noise has one more byte.

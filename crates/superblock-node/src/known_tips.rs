@@ -1,16 +1,18 @@
 //! The tips that a node knows of and cannot serve yet. An unready node names them with its claim, so that a wallet adopts
 //! no lighter fork meanwhile. This module performs no I/O and reads no clock.
 
-use std::{collections::HashMap, time::Duration};
+use std::{cmp::Reverse, collections::HashMap, time::Duration};
 
 use superblock_chain::{BlockReference, Work};
-use superblock_wire::{KnownTip, PublicKey, message::shorten_hash};
+use superblock_wire::{KnownTip, MAXIMUM_KNOWN_TIPS_BYTES, PublicKey, encode, message::shorten_hash};
 use tokio::time::Instant;
 
-use crate::peer::protocol::Announcement;
+use crate::peer::protocol::{Announcement, SyncStatus};
 
 /// How long a peer's tip is named without verified progress. A false announcement can make wallets refuse for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(300);
+/// The announcement of a connected peer is recorded again within this time.
+const CURRENT_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(1);
 
 /// The heaviest tip from one source.
 #[derive(Clone, Copy)]
@@ -19,6 +21,8 @@ struct Entry {
     /// The time and the work of the oldest tip from that source that the node had not reached when `tip` arrived. A raised
     /// announcement does not renew it.
     oldest_unreached: (Instant, Work),
+    /// When the source last announced that it was ready.
+    ready_time: Option<Instant>,
 }
 
 /// The highest counters of one source's downloads, so that a repeated download is no progress.
@@ -50,7 +54,10 @@ impl KnownTips {
     /// Records the last of a peer's validated headers.
     pub fn record_validated_tip(&mut self, tip: BlockReference, now: Instant) {
         if self.entries.get(&None).is_none_or(|entry| tip.work > entry.tip.work) {
-            self.entries.insert(None, Entry { tip: describe_block(tip), oldest_unreached: (now, tip.work) });
+            self.entries.insert(
+                None,
+                Entry { tip: describe_block(tip), oldest_unreached: (now, tip.work), ready_time: None },
+            );
         }
     }
 
@@ -60,7 +67,12 @@ impl KnownTips {
         let tip =
             KnownTip { work, ancestor: Some((recent.parent_height, shorten_hash(&recent.parent_hash))) };
         let stored_work = self.stored_tip.map_or(0, |tip| tip.work);
-        let entry = self.entries.entry(Some(key)).or_insert(Entry { tip, oldest_unreached: (now, work) });
+        let entry = self.entries.entry(Some(key)).or_insert(Entry {
+            tip,
+            oldest_unreached: (now, work),
+            ready_time: None,
+        });
+        entry.ready_time = entry.ready_time.max((announcement.status == SyncStatus::Ready).then_some(now));
         if work > entry.tip.work {
             entry.tip = tip;
         }
@@ -93,13 +105,36 @@ impl KnownTips {
         self.last_progress_time = self.last_progress_time.max(Some(time));
     }
 
-    /// Returns the tips that have not expired at `now`, including those that the node has reached.
-    pub fn list_tips(&self, now: Instant) -> Vec<KnownTip> {
-        let entries = self.entries.values().filter(|Entry { oldest_unreached: (time, _), .. }| {
-            now < self.last_progress_time.map_or(*time, |progress_time| progress_time.max(*time))
-                + PROGRESS_TIMEOUT
-        });
-        entries.map(|entry| entry.tip).chain(self.stored_tip).collect()
+    /// Returns the tips to name at `now` with a claim of `claimed_work`.
+    ///
+    /// The stored tip, the heaviest one and the current announcements of ready peers are always among them. The others only
+    /// fill the remaining space: the peers that the node has left have announced many old tips of one chain, and no wallet
+    /// can afford the audit for an entry that merges those.
+    pub fn list_tips(&self, claimed_work: Work, now: Instant) -> Vec<KnownTip> {
+        let mut entries = Vec::from_iter(self.entries.values().filter(|entry| {
+            let renewal_time =
+                entry.oldest_unreached.0.max(self.last_progress_time.unwrap_or(entry.oldest_unreached.0));
+            entry.tip.work > claimed_work && now < renewal_time + PROGRESS_TIMEOUT
+        }));
+        entries.sort_by_key(|entry| Reverse(entry.tip.work));
+        let is_current =
+            |entry: &Entry| entry.ready_time.is_some_and(|time| now <= time + CURRENT_ANNOUNCEMENT_AGE);
+        let (required, optional): (Vec<_>, Vec<_>) =
+            entries.into_iter().enumerate().partition(|(rank, entry)| *rank == 0 || is_current(entry));
+        let mut tips = Vec::from_iter(self.stored_tip.filter(|tip| tip.work > claimed_work));
+        for (is_required, entries) in [(true, required), (false, optional)] {
+            for (_, entry) in entries {
+                if !tips.contains(&entry.tip) {
+                    tips.push(entry.tip);
+                    if !is_required && encode(&tips).len() > MAXIMUM_KNOWN_TIPS_BYTES {
+                        tips.pop();
+                    }
+                }
+            }
+        }
+        // A connection can claim an older tip than `claimed_work`.
+        tips.extend(self.stored_tip.filter(|tip| tip.work <= claimed_work));
+        tips
     }
 }
 
@@ -117,10 +152,27 @@ mod tests {
     }
 
     #[test]
+    fn old_tips_of_disconnected_seeds_are_not_merged_and_hide_no_current_one() {
+        let (mut tips, start) = (KnownTips::default(), Instant::now());
+        let announce_tip = |tips: &mut KnownTips, index: u8, work, now| {
+            let announcement = Announcement { status: SyncStatus::Ready, ..create_announcement(work) };
+            tips.record_announcement(PublicKey([index; 32]), &announcement, now);
+        };
+        let list_works =
+            |tips: &KnownTips, now| Vec::from_iter(tips.list_tips(0, now).iter().map(|tip| tip.work));
+        let now = start + 2 * CURRENT_ANNOUNCEMENT_AGE;
+        (1..=12).for_each(|index| announce_tip(&mut tips, index, 1000 + Work::from(index), start));
+        assert_eq!(list_works(&tips, now), [1012, 1011, 1010, 1009]);
+        (21..=25).for_each(|index| announce_tip(&mut tips, index, index.into(), now));
+        assert_eq!(list_works(&tips, now), [1012, 25, 24, 23, 22, 21]);
+    }
+
+    #[test]
     fn only_verified_progress_renews_an_announcement() {
         let (mut tips, start) = (KnownTips::default(), Instant::now());
         let get_time = |timeout_count| start + PROGRESS_TIMEOUT * timeout_count;
-        let find_highest_work = |tips: &KnownTips, now| tips.list_tips(now).iter().map(|tip| tip.work).max();
+        let find_highest_work =
+            |tips: &KnownTips, now| tips.list_tips(0, now).iter().map(|tip| tip.work).max();
         tips.record_stored_tip(create_announcement(100).tip);
         tips.record_announcement(SEED, &create_announcement(1000), start);
         assert_eq!(find_highest_work(&tips, start), Some(1000));

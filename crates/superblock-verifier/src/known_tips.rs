@@ -6,10 +6,13 @@ use superblock_wire::KnownTip;
 
 use crate::{ClaimRecord, Evidence, PeerIndex, Requirement, TipIndex, tip::NamedBlock};
 
+/// A known tip is at most 8 blocks above its ancestor. Twice their work allows for a rising difficulty.
+const MAXIMUM_LEAD_BLOCK_COUNT: Work = 16;
+
 /// What a tip lacks against one [`KnownTip`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KnownTipGap {
-    /// It has less work, and the known tip's ancestor is not among its last k blocks.
+    /// It has less work, and is not within a few blocks of the known tip.
     Work,
     /// The opening of the block at this height.
     Block(u64),
@@ -60,7 +63,11 @@ impl Evidence {
             named.0 >= self.consensus.get_stable_height(tip.block.height)
                 && tip.check_ancestor(named) == Some(true)
         };
-        if known.ancestor.is_some_and(is_recent) {
+        // A hostile seed could name a lighter fork's block with any work, and so displace a true tip.
+        let maximum_lead =
+            self.consensus.compute_block_work(tip.header()).saturating_mul(MAXIMUM_LEAD_BLOCK_COUNT);
+        if known.ancestor.is_some_and(is_recent) && known.work.saturating_sub(tip.block.work) <= maximum_lead
+        {
             return None;
         }
         if tip.block.work < known.work {

@@ -83,6 +83,12 @@ fn the_tips_of_hostile_seeds_do_not_displace_the_honest_one() {
 }
 
 #[test]
+fn a_false_ancestor_does_not_excuse_a_much_lighter_fork() {
+    let peer = create_catching_up_peer(0, vec![KnownTip { work: HONEST.tip().work + 1, ..announce_tip(&LIGHTER) }]);
+    run_both_clients(oppose_peer(peer, 7)).iter().for_each(|record| assert_blocked_by(record, [0]));
+}
+
+#[test]
 fn a_fork_with_inflated_work_is_audited_against_the_known_tip() {
     let mut chain = ForgedChain::new(HONEST.view().clone(), HONEST_HEIGHT - 200, false).unwrap();
     chain.append_padding(40, 60, None);

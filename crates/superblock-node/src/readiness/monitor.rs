@@ -43,7 +43,8 @@ pub(crate) fn record_announcement(handle: &NodeHandle, key: PublicKey, announcem
     };
     handle.lock_seed_reports().record_claim(key, claim, handle.load_snapshot().tip().work, Instant::now());
     let is_seed = handle.lock_seed_reports().is_seed(&key);
-    if !has_future_tip && (is_seed || handle.peer_list().get_peers().iter().any(|peer| peer.key == key)) {
+    let is_plausible = !has_future_tip || handle.problems().contains(Problem::ClockSkew);
+    if is_plausible && (is_seed || handle.peer_list().get_peers().iter().any(|peer| peer.key == key)) {
         handle.lock_known_tips().record_announcement(key, announcement, Instant::now());
     }
 }
@@ -51,8 +52,13 @@ pub(crate) fn record_announcement(handle: &NodeHandle, key: PublicKey, announcem
 /// Records the stored tip and the progress of the downloads, which keeps the known tips from expiring.
 fn record_downloads(context: &SyncContext, peers: &[Arc<Peer>]) {
     let (stored_tip, now) = (context.chain.store.view().get_tip(), Instant::now());
+    let has_wrong_clock = context.chain.handle.problems().contains(Problem::ClockSkew);
     let mut known_tips = context.chain.handle.lock_known_tips();
     known_tips.record_stored_tip(stored_tip);
+    if has_wrong_clock {
+        // The node defers valid blocks, so a lack of progress shows nothing about its seeds.
+        known_tips.record_progress(now);
+    }
     context.last_partial_commit_time.lock().inspect(|time| known_tips.record_progress(*time));
     for peer in peers {
         peer.proven_tip.lock().inspect(|tip| known_tips.record_validated_tip(*tip, now));

@@ -115,7 +115,7 @@ impl TipSource for NodeSource {
     }
 
     fn list_known_tips(&self) -> Vec<KnownTip> {
-        self.server.node.lock_known_tips().list_tips(tokio::time::Instant::now())
+        self.server.node.lock_known_tips().list_tips(self.snapshot.tip().work, tokio::time::Instant::now())
     }
 
     fn get_list_version(&self) -> u64 {

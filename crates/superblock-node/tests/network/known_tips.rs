@@ -1,13 +1,17 @@
 //! The tips that an unready node names to a wallet.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use superblock_chain::{ChainView, MemoryChain, Work};
 use superblock_wire::{
     KnownTip,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Tag},
     mark_nonce,
 };
-use tokio::{net::UdpSocket, time::timeout};
+use tokio::{
+    net::UdpSocket,
+    time::{sleep, timeout},
+};
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
 
@@ -20,6 +24,30 @@ async fn fetch_known_tips(node: &TestNode) -> Vec<KnownTip> {
         Some(DatagramReply::Claim { signed, .. }) => signed.known_tips().to_vec(),
         reply => panic!("expected a claim, got {reply:?}"),
     }
+}
+
+async fn wait_for_known_work(node: &TestNode, work: Work) -> Vec<KnownTip> {
+    let poll_node = async {
+        loop {
+            let known_tips = fetch_known_tips(node).await;
+            if known_tips.iter().any(|tip| tip.work >= work) {
+                return known_tips;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, poll_node).await.expect("the node names a tip with that work")
+}
+
+#[tokio::test]
+async fn node_with_a_slow_clock_names_the_tip_that_it_defers() {
+    let chain = create_chain(2000, 0);
+    let seed = TestNode::start(&chain, &[]).await;
+    let node = TestNode::start(&MemoryChain::new(chain.consensus().clone()), &[]).await;
+    node.node.handle().clock().set_offset(-86_400);
+    node.node.handle().replace_seeds(vec![seed.address().clone()]);
+    wait_for_known_work(&node, get_tip(&chain).work).await;
+    assert!(node.get_tip().height < 2000);
 }
 
 #[tokio::test]
@@ -46,13 +74,9 @@ async fn unready_node_names_the_tip_of_a_seed_and_not_that_of_a_stranger() {
         .start_session(node.address())
         .await;
     wait_until("both peers are connected", || node.node.handle().list_peers().len() == 2).await;
-    let known_tips = timeout(TIMEOUT, async {
-        loop {
-            if let known_tips @ [_, ..] = &fetch_known_tips(&node).await[..] {
-                return known_tips.to_vec();
-            }
-        }
-    });
-    let summaries = known_tips.await.unwrap().into_iter().map(|tip| (tip.work, tip.ancestor.unwrap().0));
+    let summaries = wait_for_known_work(&node, get_tip(&heavier).work)
+        .await
+        .into_iter()
+        .map(|tip| (tip.work, tip.ancestor.unwrap().0));
     assert_eq!(Vec::from_iter(summaries), [(get_tip(&heavier).work, 142)]);
 }
