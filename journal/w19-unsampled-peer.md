@@ -6,7 +6,7 @@ Found by a model that tested the network and wrote none of it.
 
 **Cause.** The sample of three took remembered peers last, so it never had one.
 
-**Fix.** The sample is uniform among the peers on the verified tip. Memory only orders it. `confirm` still skips a remembered peer once 12 others have denied a payment for the verified tip.
+**Fix.** Memory only orders the sample. `confirm` still skips a remembered peer once 12 others have denied a payment for the verified tip.
 
 **Test.** `follower_samples_a_peer_that_was_slow_once`.
 

@@ -71,6 +71,7 @@ struct Timer {
     created_at: Duration,
     first_sent_at: Option<Duration>,
     missing_datagram_count: u32,
+    uses_datagrams: bool,
 
     /// The time until which a connection attempt counts: `Duration::MAX` while one is pending.
     attempt_end: Duration,
@@ -179,6 +180,7 @@ impl Timeouts {
             created_at: self.clock.run_time(),
             first_sent_at: None,
             missing_datagram_count: if uses_datagrams { ATTEMPT_DATAGRAM_COUNT } else { 0 },
+            uses_datagrams,
             restarted_duration: None,
             attempt_end: Duration::ZERO,
             retry_run_time: None,
@@ -243,9 +245,11 @@ impl Timeouts {
         });
     }
 
-    /// Records that the client lacked a resource for a datagram to `endpoint`. Its full attempts need one more.
+    /// Records that the client lacked a resource for a datagram to `endpoint`. Its full attempts need one more, where UDP applies.
     pub fn record_unsent_datagram(&mut self, endpoint: Endpoint) {
-        for timer in self.timers.values_mut().filter(|timer| timer.endpoint == endpoint) {
+        for timer in
+            self.timers.values_mut().filter(|timer| timer.endpoint == endpoint && timer.uses_datagrams)
+        {
             timer.missing_datagram_count = (timer.missing_datagram_count + 1).min(ATTEMPT_DATAGRAM_COUNT);
             timer.counted_duration = Duration::ZERO;
         }
@@ -268,7 +272,7 @@ impl Timeouts {
 
     /// Records that UDP does not apply to `id`: its datagram could not be sent, or the reply was unusable.
     pub fn record_datagram_failure(&mut self, id: RequestId) {
-        self.update_timer(id, |timer, _| timer.missing_datagram_count = 0);
+        self.update_timer(id, |timer, _| (timer.missing_datagram_count, timer.uses_datagrams) = (0, false));
     }
 
     /// Records that `id` has been queued on a connection that carries no other request. After a long interruption, its

@@ -100,6 +100,15 @@ impl SyncState {
     /// Returns whether half of a widened sample is known not to serve `tip`. A stall of any other tip could not let
     /// supporters overrule it. Unheard peers count for `tip`, because under overload the hostile ones are heard first.
     pub(super) fn is_minority_tip(&self, tip: TipIndex) -> bool {
+        *self
+            .minority_cache
+            .lock()
+            .expect("no holder of the lock can panic")
+            .entry(tip)
+            .or_insert_with(|| self.has_minority_support(tip))
+    }
+
+    fn has_minority_support(&self, tip: TipIndex) -> bool {
         let evidence = self.evidence();
         // Many claims share few tips, and each comparison of two tips reads all claims.
         let (mut is_serving, mut results) =

@@ -49,6 +49,11 @@ pub use crate::{
 /// The timeouts that end a suspended sync. A whole pass over the driver's sockets lies between two of them.
 const DRAIN_TIMEOUT_COUNT: u8 = 2;
 
+/// A plan's cost grows with the square of the open requests, and their failures with their number. So beyond this many,
+/// the inputs of each [`BATCH_INTERVAL`] share one plan.
+const UNBATCHED_REQUEST_COUNT: usize = 128;
+const BATCH_INTERVAL: Duration = Duration::from_millis(125);
+
 /// One sync.
 #[derive(Debug)]
 pub struct SyncMachine {
@@ -57,6 +62,9 @@ pub struct SyncMachine {
     retry_policy: RetryPolicy,
     /// The link time at which something is due.
     wake_time: Duration,
+    /// The run time of the last step, and whether an input since then needs a new plan.
+    advanced_at: Duration,
+    has_batched_news: bool,
     #[cfg(feature = "random-policy")]
     random_policy: Option<random_policy::RandomPolicy>,
     /// The timeouts since a suspension was noticed. Until the last, the queued claims are read for the next sync.
@@ -101,6 +109,8 @@ impl SyncMachine {
             plan: Plan::default(),
             retry_policy: RetryPolicy::default(),
             wake_time: Duration::ZERO,
+            advanced_at: Duration::ZERO,
+            has_batched_news: false,
             #[cfg(feature = "random-policy")]
             random_policy: None,
             drain_timeout_count: None,
@@ -157,6 +167,7 @@ impl SyncMachine {
     /// Sends what is due, or ends the sync. Unless `has_news`, the last plan still holds.
     fn advance(&mut self, has_news: bool) {
         self.state.verifier.expire_requests();
+        self.state.minority_cache = Default::default();
         self.state.update_machines();
         match self.run_policy(has_news) {
             Some(result) => self.finish(result),
@@ -174,6 +185,7 @@ impl SyncMachine {
         }
         if has_news {
             self.plan = build_plan(&mut self.state);
+            self.state.minority_cache = Default::default();
             if let Some(result) = self.plan.result.take() {
                 return Some(result);
             }
@@ -222,6 +234,17 @@ impl StateMachine for SyncMachine {
         {
             return self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time);
         }
+        self.has_batched_news |= has_news;
+        let batch_delay = (self.advanced_at + BATCH_INTERVAL).saturating_sub(self.state.clock().run_time());
+        if self.state.table.entries().len() > UNBATCHED_REQUEST_COUNT
+            && !batch_delay.is_zero()
+            && now < self.state.options.deadline
+        {
+            let batch_end = self.state.now() + batch_delay;
+            return self.state.verifier.timeouts_mut().clock_mut().set_timer(batch_end);
+        }
+        self.advanced_at = self.state.clock().run_time();
+        let has_news = std::mem::take(&mut self.has_batched_news);
         self.advance(has_news || self.state.now() >= self.wake_time);
     }
 

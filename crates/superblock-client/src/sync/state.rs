@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Mutex,
     time::Duration,
 };
 
@@ -71,6 +72,8 @@ pub(super) struct SyncState {
     start_unix_time: u64,
     purposes: BTreeMap<RequestId, (Endpoint, Purpose)>,
     pub(super) machines: BTreeMap<Endpoint, MachineStatus>,
+    /// The results of [`Self::is_minority_tip`] for the present evidence. Each open round needs its tip's.
+    pub(super) minority_cache: Mutex<BTreeMap<TipIndex, bool>>,
 }
 
 impl SyncState {
@@ -91,6 +94,7 @@ impl SyncState {
             start_unix_time: unix_time,
             purposes: BTreeMap::new(),
             machines: BTreeMap::new(),
+            minority_cache: Mutex::default(),
         }
     }
 

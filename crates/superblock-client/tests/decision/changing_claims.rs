@@ -1,13 +1,16 @@
 //! Seven hostile peers of 20 that claim another tip in each reply.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use superblock_proof::Prover;
-use superblock_simulator::SimulatedPeer;
-use superblock_testkit::chains::build_false_claim;
+use superblock_simulator::{SimulatedPeer, SyncSetup};
+use superblock_testkit::{adversary::RelayFault, chains::build_false_claim};
 use superblock_wire::{TipSource, message::ShortHash};
 
 use crate::fixture::*;
@@ -72,4 +75,24 @@ fn changing_forks_of_one_block_cause_no_refusal() {
 #[test]
 fn changing_false_claims_cause_no_refusal() {
     assert_no_refusal((0..140).map(|index| build_false_claim(&HONEST, 3000 + 10 * index, 2.0)).collect());
+}
+
+#[test]
+fn failures_of_hundreds_of_rounds_share_their_plans() {
+    let build_machine = |index: u64| SimulatedPeer {
+        accepts_streams: false,
+        relay_fault: RelayFault::OmitAll,
+        round_trip: to_duration(1 + index % 7),
+        ..stop_after_claim(&build_false_claim(&HONEST, 3000 + 10 * index, 2.0))
+    };
+    let hostile = (0..7).map(|peer| SimulatedPeer {
+        replicas: (1..8).map(|replica| build_machine(8 * peer + replica)).collect(),
+        ..build_machine(8 * peer)
+    });
+    let setup = SyncSetup::new(&HONEST, hostile.chain(list_peers(&HONEST, 13)).collect());
+    let record = setup.run_with_quorum(&HONEST);
+    assert_adopts_honest_tip(&record);
+    let exchanges = record.peers[..7].iter().flat_map(|peer| &peer.exchanges);
+    let step_count = BTreeSet::from_iter(exchanges.map(|exchange| exchange.start_time)).len();
+    assert!(step_count <= 150, "{step_count} steps have sent requests in {:?}", record.elapsed);
 }

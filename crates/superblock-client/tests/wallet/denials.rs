@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_client::PaymentStatus;
+use superblock_client::{Follower, PaymentStatus};
 
 use crate::{
     payment::{set_inclusion_proof, set_inclusion_reaction},
@@ -10,6 +10,15 @@ use crate::{
 };
 
 const INTERVAL: Duration = Duration::from_secs(5);
+
+async fn wait_for_confirmation(follower: &mut Follower<'_>) {
+    let confirmation = async {
+        while follower.wait_for_payments().await.unwrap().payments[0].status != PaymentStatus::Confirmed {}
+    };
+    tokio::time::timeout(Duration::from_secs(3600), confirmation)
+        .await
+        .expect("no peer with the proof is sampled");
+}
 
 /// `peers[0]` has the heaviest chain, and the other seven a lighter fork.
 fn create_forked_network() -> TestNetwork {
@@ -71,10 +80,7 @@ async fn follower_samples_a_peer_that_was_slow_once() {
     assert_eq!(follower.wait_for_payments().await.unwrap().payments[0].status, PaymentStatus::NotFound);
     set_inclusion_reaction(&network.peers[0], || Reaction::Answer);
     network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
-    let confirmation = async {
-        while follower.wait_for_payments().await.unwrap().payments[0].status != PaymentStatus::Confirmed {}
-    };
-    tokio::time::timeout(Duration::from_secs(3600), confirmation).await.expect("the peer is never sampled");
+    wait_for_confirmation(&mut follower).await;
 }
 
 /// Returns one key with two machines: a near one that lags by five blocks, and a distant one.
@@ -103,4 +109,17 @@ async fn lagging_machine_proves_an_older_payment_if_the_other_one_fails() {
         let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
         assert_eq!(report.get_status(), PaymentStatus::Confirmed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_peers_on_the_verified_tip_cannot_hide_what_lagging_ones_prove() {
+    let (network, id) = (TestNetwork::new(8), build_transaction("main", TIP_HEIGHT + 1).compute_id());
+    network.peers[..3].iter().for_each(|peer| set_inclusion_proof(peer, None));
+    let client = network.open_client();
+    let mut follower = client.follow(INTERVAL, TIMEOUT);
+    follower.get_watchlist().watch_payment(id, None);
+    assert_eq!(follower.wait_for_payments().await.unwrap().payments[0].status, PaymentStatus::NotFound);
+    network.set_prover(&build_main_prover(TIP_HEIGHT + 9));
+    network.peers[..3].iter().for_each(|peer| peer.set_prover(&build_main_prover(TIP_HEIGHT + 10)));
+    wait_for_confirmation(&mut follower).await;
 }

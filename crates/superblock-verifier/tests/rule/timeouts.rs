@@ -309,3 +309,18 @@ fn a_retry_is_due_on_time_although_a_read_has_set_the_link_time_back() {
     apply_events(&mut timeouts, id, &[Failure(Reset, 0)]);
     assert_eq!(timeouts.get_retry_time(id), timeouts.clock().now() + to_duration(100));
 }
+
+#[test]
+fn an_unsent_datagram_delays_no_request_to_which_udp_does_not_apply() {
+    let (mut timeouts, endpoint) = (Timeouts::default(), Endpoint { peer: 0, replica: 0 });
+    let limit = TimeLimit { window: to_duration(100), attempt_duration: to_duration(100) };
+    let ids =
+        [false, true, true].map(|uses_datagrams| timeouts.open_request(endpoint, limit, uses_datagrams));
+    ids.iter().for_each(|id| timeouts.record_attempt(*id));
+    timeouts.record_datagram_failure(ids[1]);
+    (0..3).for_each(|_| timeouts.record_datagram(ids[2]));
+    timeouts.record_unsent_datagram(endpoint);
+    timeouts.clock_mut().set_timer(to_duration(400));
+    timeouts.clock_mut().advance_to(to_duration(400));
+    assert_eq!(timeouts.expire_requests(), ids[..2]);
+}

@@ -105,7 +105,11 @@ impl Queries<'_> {
                 })
             };
             queries.shuffle(&mut create_generator());
-            queries.sort_by_key(lacks_tip);
+            // Only a peer on the verified tip has every block, but such peers must not fill the sample.
+            if let Some(index) = queries.iter().position(|query| !lacks_tip(query)) {
+                let query = queries.remove(index);
+                queries.insert(0, query);
+            }
             unsampled = queries.split_off(SAMPLE_SIZE.min(queries.len()));
             // Memory orders a sample, and excludes nobody from it.
             queries.sort_by_key(is_unreliable);
