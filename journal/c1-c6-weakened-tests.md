@@ -13,6 +13,8 @@ so a further regression fails with another message.
 | C2 | `hostile_peers_delay_no_sync_beyond_the_limit_of_its_link`: the maximum, also with a hostile majority. `simulate delay` exits with 1 again. | fails, T13 |
 | C2 | 20 s in `false_claims_at_the_ends_of_two_windows_...`, `peers_that_take_turns_...` and both `stallers_...` of `late_claims.rs` | fail, T13 |
 | C2 | 1 s for a later close race in `seven_hostile_peers_of_twenty_cause_no_refusal_...` | fails, T13 |
+| C3 | The phases of `power_losses_a_fork_and_hostile_sources_cause_no_collapse` | passes |
+| C3 | The population tests' first loads, in `overloads_and_faults_at_the_target_capacity_cause_no_collapse`. They were set before the model had the costs of real nodes. | four of five fail, C7a |
 | C3 | Both pool floods send the second and third batch of payments from one address. | pass on 4 nodes; not run on 24 |
 | C4 | `a_remembered_peer_that_has_recovered_prevents_a_lighter_tip`, with 19 hostile peers | passes with default settings |
 | C4 | `the_client_reads_only_what_it_requested`: 100 KB | passes by TCP; 317 KB of unrequested datagrams, T13 |
@@ -27,6 +29,9 @@ A peer that has answered needs no timing now, since the audit excuses no overrul
 **C6.** `distant-honest-peer` and `connection-resets` allow no refusal. `starved-request-flood` allows only `silent_higher_claim`, for at most a third of the phones;
 320 of 1,463 refused at 110,000 blocks on 3 shared cores. All of the burst of `reorg-burst` must overlap the reorg. That target needs an idle machine, so
 `burst_on_a_slow_link_overlaps_the_reorg` requires it on a slower link.
+
+**Mutants.** Of 166 mutants in the verifier's lines that changed after a475eb0, 50 passed its own tests: only the client's tests covered known tips, standing claims and the new timer rules.
+`known_tips.rs`, `standing_claims.rs` and `machine_windows.rs` catch all 50. The pass of `scripts/check-removals` was not repeated.
 
 **Two rules, two runs.** When the default lost its quorum, the tests that assert "never overruled" could no longer fail. The client's decision tests now run
 with both settings, and so do the verifier's that need no quorum, and the four scenarios that have one. `hostile-third-default.toml` is the twin of `hostile-third.toml`.

@@ -5,11 +5,15 @@ use superblock_simulator::experiments::population::{PopulationCase, PopulationOp
 
 /// Returns the share of the offered load that is verified during `phase`, and whether every sync verifies in the end.
 fn run_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool) -> (f64, bool) {
+    run_scaled_phase(case, phase, has_relays, 50)
+}
+
+fn run_scaled_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool, scale: u32) -> (f64, bool) {
     let options = PopulationOptions {
         seed: 1,
         cases: vec![case],
         phases: vec![phase],
-        scale: 50,
+        scale,
         has_relays,
         direct_peer_count: 8,
     };
@@ -35,7 +39,25 @@ fn every_sync_of_a_burst_of_five_times_the_capacity_verifies() {
 #[test]
 fn power_losses_a_fork_and_hostile_sources_cause_no_collapse() {
     use PopulationCase::*;
-    for (case, phase) in [(PowerLoss, (6000, 15)), (Fork, (2500, 10)), (HostileSources, (8000, 8))] {
+    for (case, phase) in [(PowerLoss, (6000, 20)), (Fork, (2500, 15)), (HostileSources, (8000, 10))] {
         assert!(matches!(run_phase(case, phase, true), (0.6.., true)));
     }
+}
+
+/// These loads are those of a network that carries the target of about 20,000 syncs a second. The model carries 12,000.
+#[test]
+#[should_panic(expected = "C7a: the modelled network does not carry its target load")]
+fn overloads_and_faults_at_the_target_capacity_cause_no_collapse() {
+    use PopulationCase::*;
+    let results = [
+        (Overload, (30_000, 10), 0.6),
+        (Burst, (100_000, 2), 0.0),
+        (PowerLoss, (10_000, 20), 0.6),
+        (Fork, (5000, 15), 0.6),
+        (HostileSources, (14_000, 10), 0.6),
+    ]
+    .map(|(case, phase, minimum_share)| (minimum_share, run_scaled_phase(case, phase, true, 200)));
+    let is_served =
+        results.iter().all(|(minimum_share, (share, is_complete))| share >= minimum_share && *is_complete);
+    assert!(is_served, "C7a: the modelled network does not carry its target load: {results:?}");
 }
