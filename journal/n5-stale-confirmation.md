@@ -11,6 +11,8 @@ or after an outage of 13 s. Cases: `two_stale_nodes_ready_while_behind`, `stale_
 **Fix.**
 - Once a seed's validated headers show more work, seeds' claims last until 12 s after the last newly staged block. A repeated download is no progress.
 - For 60 s after that block, only a ready peer can confirm the lighter tip, also if the seed is disconnected.
+- The same holds before any proof, until 60 s after the last new header, while most seeds claim more work. A third test had found the gap at 500 kbit/s.
+  Test: `settled_peers_do_not_confirm_an_outvoted_tip_while_headers_arrive`.
 - The commit that ends the second pass of a deep fork renews the claims, if the chain continues.
 - A node whose last records are unreadable withdraws its announced readiness.
 - A node is never ready while validated headers lead its tip by over k blocks and most seeds claim more work. A minority must not suffice: by withholding the

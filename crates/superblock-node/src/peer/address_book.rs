@@ -99,6 +99,17 @@ impl AddressBook {
         self.entries.iter().filter(|(_, entry)| entry.source.is_none()).map(|(address, _)| address)
     }
 
+    /// Returns whether two addresses are one peer. Each machine with this node's key is a peer of its own,
+    /// or two stale replicas would hear only each other.
+    pub fn is_same_peer(&self, address: &PeerAddress, other: &PeerAddress) -> bool {
+        address.key == other.key && (address.key != self.own_key || address == other)
+    }
+
+    /// Returns whether `address` has this node's key and a name, which may lead to several replicas.
+    pub fn is_replica_name(&self, address: &PeerAddress) -> bool {
+        address.key == self.own_key && address.to_socket_address().is_none()
+    }
+
     pub fn is_seed(&self, address: &PeerAddress) -> bool {
         self.entries.get(address).is_some_and(|entry| entry.source.is_none())
     }

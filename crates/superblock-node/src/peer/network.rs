@@ -270,7 +270,11 @@ impl PeerNetwork {
                     }
                 }
                 match result {
-                    Ok(opened) if self.own_key_seeds.has_marker(&opened.hello) => {}
+                    Ok(opened) if self.own_key_seeds.has_marker(&opened.hello) => {
+                        if let Endpoint::Outbound(address) = &endpoint {
+                            self.selector.book.record_disconnection(address, false, Instant::now());
+                        }
+                    }
                     Ok(opened) => self.start_session(endpoint, *opened),
                     Err(error) => self.record_failure(&endpoint, &error, Duration::ZERO),
                 }

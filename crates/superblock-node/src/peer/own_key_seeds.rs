@@ -1,9 +1,10 @@
 //! Distinguishes this node from its replicas among the seeds that have its key.
 //!
 //! A node with other seeds needs their confirmation in any case, so it ignores those with its key. Otherwise
-//! it dials them. A seed is *local* if no replica answers there, and it resolves to a socket of this node:
-//! the listening one, the advertised one, or one whose `Hello` had this process's random *marker*.
-//! Any other may be a replica with more work, even while it is unreachable.
+//! it dials them. A seed is *local* if no replica has answered there, and it resolves only to sockets of this node:
+//! the listening one, the advertised one, or one whose `Hello` had this process's random *marker*. A name may also have
+//! addresses of the other IP version, on which the node need not listen. Any other seed may be a replica with more work,
+//! even while it is unreachable.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -12,6 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use superblock_wire::{PeerAddress, PublicKey};
 
 use super::protocol::{GossipAddress, Hello};
@@ -21,8 +23,9 @@ pub(super) const LOCAL_SEED_DIAL_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 struct SeedState {
-    /// Whether the latest lookup included a socket that was known to be this node's.
-    has_own_socket: bool,
+    /// Whether the latest lookup gave sockets that were known to be this node's, and no others of their IP version.
+    has_only_own_sockets: bool,
+    has_replica: bool,
     is_local: bool,
 }
 
@@ -57,9 +60,13 @@ impl OwnKeySeeds {
 
     /// Returns the sockets to dial among `targets`, to which `seed` resolved: other machines', if there are any.
     pub fn select_targets(&self, seed: &PeerAddress, targets: Vec<SocketAddr>) -> Vec<SocketAddr> {
-        let (own_targets, other_targets): (Vec<_>, Vec<_>) =
+        let (own_targets, mut other_targets): (Vec<_>, Vec<_>) =
             targets.into_iter().partition(|target| self.own_sockets.lock().contains(target));
-        self.states.lock().entry(seed.clone()).or_default().has_own_socket = !own_targets.is_empty();
+        let has_own_version =
+            |target: &SocketAddr| own_targets.iter().any(|own| own.is_ipv4() == target.is_ipv4());
+        self.states.lock().entry(seed.clone()).or_default().has_only_own_sockets =
+            !own_targets.is_empty() && !other_targets.iter().any(has_own_version);
+        other_targets.shuffle(&mut rand::rng());
         if other_targets.is_empty() { own_targets } else { other_targets }
     }
 
@@ -73,7 +80,8 @@ impl OwnKeySeeds {
         self.own_sockets.lock().extend(own_socket);
         let is_replica = answer.is_some() && own_socket.is_none();
         if let Some(state) = self.states.lock().get_mut(seed) {
-            state.is_local = state.has_own_socket && !is_replica;
+            state.has_replica |= is_replica;
+            state.is_local = state.has_only_own_sockets && !state.has_replica;
         }
     }
 
@@ -90,23 +98,25 @@ mod tests {
     use crate::peer::protocol::Announcement;
 
     #[test]
-    fn name_of_two_machines_is_local_only_while_the_replica_does_not_answer() {
-        let [listen_address, own_socket, replica_socket] =
-            ["0.0.0.0:1", "20.0.0.1:1", "20.0.0.2:1"].map(|text| text.parse().unwrap());
-        let seeds = OwnKeySeeds::new(PublicKey([1; 32]), listen_address, listen_address);
-        let seed = format!("{}@node.example:1", seeds.key).parse().unwrap();
+    fn name_is_local_only_if_its_other_address_cannot_be_a_replica() {
+        let [listen_address, own_socket, ipv4_socket, ipv6_socket] =
+            ["0.0.0.0:1", "20.0.0.1:1", "20.0.0.2:1", "[2a00::1]:1"].map(|text| text.parse().unwrap());
         let announcement = Announcement::from_genesis(&Consensus::new(Parameters::default()).unwrap());
         let replica_hello = Hello { advertised_address: None, addresses: Vec::new(), announcement };
-        let own_hello = Hello { addresses: vec![seeds.marker], ..replica_hello.clone() };
-        for (expected_target, hello, expected_is_local) in [
-            (own_socket, Some(&own_hello), false),
-            (replica_socket, Some(&replica_hello), false),
-            (replica_socket, None, true),
-            (replica_socket, Some(&replica_hello), false),
-        ] {
-            assert_eq!(seeds.select_targets(&seed, vec![own_socket, replica_socket])[0], expected_target);
-            seeds.record_dial(&seed, hello.map(|hello| (expected_target, hello)));
-            assert_eq!(seeds.is_local(&seed), expected_is_local);
+        for other_socket in [ipv4_socket, ipv6_socket] {
+            let seeds = OwnKeySeeds::new(PublicKey([1; 32]), listen_address, listen_address);
+            let seed = format!("{}@node.example:1", seeds.key).parse().unwrap();
+            let own_hello = Hello { addresses: vec![seeds.marker], ..replica_hello.clone() };
+            for (target, hello, expected_is_local) in [
+                (own_socket, Some(&own_hello), false),
+                (other_socket, None, other_socket == ipv6_socket),
+                (other_socket, Some(&replica_hello), false),
+                (other_socket, None, false),
+            ] {
+                assert!(seeds.select_targets(&seed, vec![own_socket, other_socket]).contains(&target));
+                seeds.record_dial(&seed, hello.map(|hello| (target, hello)));
+                assert_eq!(seeds.is_local(&seed), expected_is_local);
+            }
         }
     }
 }

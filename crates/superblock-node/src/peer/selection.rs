@@ -63,6 +63,10 @@ impl PeerSelector {
     /// Returns the next address to dial and records the attempt. Seeds come first until they hold
     /// half of the outbound slots, so that gossiped addresses cannot eclipse the node.
     pub fn begin_dial(&mut self, peers: &[Arc<Peer>], now: Instant) -> Option<PeerAddress> {
+        if let Some(address) = self.rotate_replica_name(peers, now) {
+            self.dials.insert(address.clone(), now);
+            return Some(address);
+        }
         let recent_dials = self.dials.iter().filter(|(_, time)| now < **time + SLOW_DIAL_DURATION);
         let slots: Vec<_> = peers
             .iter()
@@ -87,6 +91,23 @@ impl PeerSelector {
         Some(address)
     }
 
+    /// Returns a connected name of replicas that is due for a new connection, which may reach another of them.
+    fn rotate_replica_name(&mut self, peers: &[Arc<Peer>], now: Instant) -> Option<PeerAddress> {
+        let idle_addresses = peers
+            .iter()
+            .filter(|peer| !peer.is_leader.load(Relaxed))
+            .filter_map(|peer| peer.address.as_ref());
+        let address = idle_addresses
+            .filter(|address| {
+                now >= self.next_rotation_time
+                    && self.book.is_replica_name(address)
+                    && !self.dials.contains_key(address)
+            })
+            .choose(&mut rand::rng())?;
+        self.next_rotation_time = now + draw_rotation_delay(&self.config);
+        Some(address.clone())
+    }
+
     /// Records that the peer at `address` ended an established connection. A lost seed is replaced
     /// with a discovered peer: a full seed admits one node by evicting another, so replacing it with
     /// another seed would continue without end.
@@ -99,15 +120,16 @@ impl PeerSelector {
         let get_group =
             |address: &PeerAddress| NetworkGroup::from_ip_address(address.to_socket_address()?.ip());
         let group = get_group(address).filter(|_| !is_seed);
-        let conflicts =
-            |key: PublicKey, other_group| key == address.key || (group.is_some() && group == other_group);
+        let conflicts = |other: &PeerAddress, other_group| {
+            self.book.is_same_peer(address, other) || (group.is_some() && group == other_group)
+        };
         let conflicts_with_peer = |peer: &Arc<Peer>| {
             let peer_group = || NetworkGroup::from_ip_address(peer.socket_address.ip());
-            peer.address.as_ref().is_some_and(|other| conflicts(other.key, peer_group()))
+            peer.address.as_ref().is_some_and(|other| conflicts(other, peer_group()))
         };
         // A gossiped address that pairs a seed's key with a silent host must not block that seed.
         let conflicts_with_dial = |other: &PeerAddress| {
-            (!is_seed || self.book.is_seed(other)) && conflicts(other.key, get_group(other))
+            (!is_seed || self.book.is_seed(other)) && conflicts(other, get_group(other))
         };
         !self.is_banned(Identity::Outbound(address.key), now)
             && !peers.iter().any(conflicts_with_peer)
@@ -128,7 +150,9 @@ impl PeerSelector {
         let rivals: Vec<_> =
             peers.iter().filter(|peer| peer.is_outbound() == new_peer.is_outbound()).collect();
         if let Some(address) = &new_peer.address {
-            let duplicate = rivals.iter().find(|peer| peer.get_key() == Some(address.key));
+            let duplicate = rivals.iter().find(|peer| {
+                peer.address.as_ref().is_some_and(|other| self.book.is_same_peer(address, other))
+            });
             if duplicate.is_some() || rivals.len() < self.config.outbound_limit {
                 return duplicate.copied();
             }

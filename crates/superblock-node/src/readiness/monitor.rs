@@ -203,9 +203,9 @@ impl ReadinessMonitor {
         let (consensus, tip) = (snapshot.view().consensus(), snapshot.prover().sealed_tip().header);
         let margin = consensus.compute_block_work(&tip).saturating_mul(consensus.suffix_length().into());
         let reports = self.context.chain.handle.lock_seed_reports();
-        let Votes { supporting_count, opposing_count } = reports.count_tip_votes(tip.work, Instant::now());
-        (self.validated_work > tip.work.saturating_add(margin) && opposing_count > supporting_count + 1)
-            .then_some(self.validated_work)
+        (self.validated_work > tip.work.saturating_add(margin)
+            && reports.is_outvoted(tip.work, MAXIMUM_LAG, Instant::now()))
+        .then_some(self.validated_work)
     }
 
     /// Unless `is_far_behind`, one seed that supports the tip keeps the node ready, however many others claim more work.
@@ -263,7 +263,10 @@ impl ReadinessMonitor {
         };
         let tip_timestamp = snapshot.prover().sealed_tip().header.timestamp;
         let tip_age = handle.clock().read_time().as_secs().saturating_sub(tip_timestamp);
+        let is_outvoted =
+            handle.lock_seed_reports().is_outvoted(snapshot.tip().work, Duration::ZERO, Instant::now());
         Observation {
+            is_outvoted,
             is_ready: snapshot.is_ready(),
             tip_work: snapshot.tip().work,
             is_tip_recent: tip_age <= snapshot.view().consensus().maximum_timestamp_step(),

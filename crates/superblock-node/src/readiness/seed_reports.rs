@@ -229,6 +229,12 @@ impl SeedReports {
         self.compare_tips(tip_work, REPORT_LIFETIME, MAXIMUM_LAG, now)
     }
 
+    /// Returns whether the seeds that have claimed more than `tip_work` for `lag` outnumber the node and the other heard seeds.
+    pub fn is_outvoted(&self, tip_work: Work, lag: Duration, now: Instant) -> bool {
+        let votes = self.compare_tips(tip_work, REPORT_LIFETIME, lag, now);
+        votes.opposing_count > votes.supporting_count + 1
+    }
+
     /// Returns whether the network runs on a chain without future blocks, by a clock like the local one.
     /// A seed whose tip `is_stored` may only be lagging, and deferring the later blocks.
     pub fn rejects_future_chain(&self, local: TimeSample, is_stored: impl Fn(u64, Hash) -> bool) -> bool {

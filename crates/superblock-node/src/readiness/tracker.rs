@@ -4,7 +4,7 @@
 //! of them may lie in both directions, so a claim of more work delays readiness for a bounded time,
 //! and a claim of no more work suffices only if enough other evidence agrees. A seed's claim lasts
 //! while new blocks of a heavier chain arrive. All other keys share one grace, since keys cost nothing.
-//! After a seed's headers have shown more work, `Settled` peers confirm nothing until `minority_timeout` has passed
+//! After a seed's headers have shown more work, or while most seeds claim more, `Settled` peers confirm nothing until `minority_timeout` has passed
 //! without progress. No peer confirms a tip that is far behind most seeds.
 //!
 //! One outbound peer must claim no more work than the node has. The node is then ready:
@@ -119,6 +119,8 @@ pub(crate) struct Observation {
     pub last_partial_commit_time: Option<Instant>,
     /// The work of validated headers that lead the tip by over k blocks, if most seeds claim more work too.
     pub distant_work: Option<Work>,
+    /// Whether most seeds that were heard claim more work.
+    pub is_outvoted: bool,
     pub peers: Vec<PeerObservation>,
 }
 
@@ -133,6 +135,9 @@ pub(crate) struct ReadinessTracker {
     /// The highest `staged_work` by seed key, so that repeating a download is no progress.
     staged_works: HashMap<Option<PublicKey>, Work>,
     last_progress_time: Option<Instant>,
+    /// The highest `validated_header_count` of any seed, and when it last rose.
+    header_count: u64,
+    last_header_time: Option<Instant>,
     /// The highest `proven_work` of any seed, which outlasts a failed attempt and a reconnect.
     proven_work: Work,
 }
@@ -169,22 +174,32 @@ impl ReadinessTracker {
         if seed_count == 0 { None } else { self.check_support(rules, state, now) }
     }
 
-    /// Returns the work that a seed has proved, while no ready peer confirms the lighter tip.
+    /// Returns the work that a seed has proved or most seeds claim, while no ready peer confirms the lighter tip.
     fn find_awaited_work(&self, rules: &ReadinessRules, state: &Observation, now: Instant) -> Option<Work> {
         let start_time =
             self.connected_since.max(self.last_progress_time).max(state.last_partial_commit_time)?;
         let is_ready_supporter = |peer: &PeerObservation| {
             peer.key.is_some() && peer.status == SyncStatus::Ready && peer.claimed_work <= state.tip_work
         };
-        let is_awaited = self.proven_work > state.tip_work
+        let seed_claims =
+            state.peers.iter().filter(|peer| peer.is_seed && !peer.is_deferred && state.is_outvoted);
+        let awaited_work = seed_claims.map(|peer| peer.claimed_work).fold(self.proven_work, Work::max);
+        let start_time = self
+            .last_header_time
+            .filter(|_| state.is_outvoted)
+            .map_or(start_time, |time| time.max(start_time));
+        let is_awaited = awaited_work > state.tip_work
             && now < start_time + rules.minority_timeout
             && !state.peers.iter().any(is_ready_supporter);
-        is_awaited.then_some(self.proven_work)
+        is_awaited.then_some(awaited_work)
     }
 
     fn record_progress(&mut self, state: &Observation, now: Instant) {
         for peer in &state.peers {
             if peer.is_seed {
+                if peer.validated_header_count > self.header_count {
+                    (self.header_count, self.last_header_time) = (peer.validated_header_count, Some(now));
+                }
                 self.proven_work = self.proven_work.max(peer.proven_work).max(peer.staged_work);
             }
             let staged_work = self.staged_works.entry(peer.get_seed_key()).or_default();

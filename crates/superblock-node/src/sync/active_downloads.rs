@@ -20,7 +20,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::SyncContext;
+use super::{
+    SyncContext,
+    hedging::{ACTIVITY_BYTE_COUNT, MAXIMUM_SILENCE},
+};
 use crate::{
     chain_service::contains_block,
     peer::{
@@ -31,6 +34,8 @@ use crate::{
 
 /// The time without a response after which a download that awaits no body is not making progress.
 const STALL_DURATION: Duration = Duration::from_secs(3);
+/// Replaces [`STALL_DURATION`] while bytes arrive.
+const RECEIVING_STALL_DURATION: Duration = Duration::from_secs(12);
 /// The time between two comparisons of a peer's chain with the downloads.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -74,6 +79,14 @@ struct Progress {
     /// The height and hash of the first block of each unanswered request for bodies.
     awaited_blocks: BTreeMap<u64, Hash>,
     last_block: Option<(BlockReference, Instant)>,
+    /// The bytes that the sources had sent when data last arrived, and that time.
+    reception: Option<(u64, Instant)>,
+}
+
+impl Progress {
+    fn is_receiving(&self) -> bool {
+        self.reception.is_some_and(|(_, time)| time.elapsed() < MAXIMUM_SILENCE)
+    }
 }
 
 /// What the other attempts know of a download.
@@ -84,12 +97,27 @@ pub(super) struct DownloadStatus {
 }
 
 impl DownloadStatus {
+    /// Records that the sources have sent `byte_count` bytes in all.
+    pub fn record_reception(&self, byte_count: u64) {
+        let reception = &mut self.progress.lock().reception;
+        if byte_count >= reception.map_or(0, |(old_count, _)| old_count) + ACTIVITY_BYTE_COUNT {
+            *reception = Some((byte_count, Instant::now()));
+        }
+    }
+
+    /// Returns whether the first headers are arriving.
+    pub fn is_starting(&self) -> bool {
+        let progress = self.progress.lock();
+        progress.last_block.is_none() && progress.is_receiving()
+    }
+
     /// Returns the height and hash of the block at which the download is, unless it makes no progress.
     fn find_position(&self, context: &SyncContext) -> Option<(u64, Hash)> {
         let progress = self.progress.lock();
         let Some((&height, &hash)) = progress.awaited_blocks.first_key_value() else {
             let (block, time) = progress.last_block?;
-            return (time.elapsed() < STALL_DURATION).then_some((block.height, block.hash));
+            let limit = if progress.is_receiving() { RECEIVING_STALL_DURATION } else { STALL_DURATION };
+            return (time.elapsed() < limit).then_some((block.height, block.hash));
         };
         drop(progress);
         // A false fork point makes a download repeat stored blocks.

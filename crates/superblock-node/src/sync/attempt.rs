@@ -33,6 +33,8 @@ use crate::{
 
 /// How long an attempt delays the others for the same tip.
 const STAGGER_DELAY: Duration = Duration::from_secs(1);
+/// The delays of an attempt whose first headers are still arriving.
+const MAXIMUM_STAGGER_COUNT: u32 = 4;
 /// How long an inbound peer's attempt lets an outbound peer announce the same blocks. An outbound
 /// attempt never defers to an inbound one, so both would download them.
 const INBOUND_DELAY: Duration = Duration::from_millis(200);
@@ -77,7 +79,7 @@ async fn run_in_turn(
         });
         tokio::select! {
             outcome = &mut attempt => return outcome,
-            () = sleep(STAGGER_DELAY) => drop(guard),
+            () = wait_for_start(&registration) => drop(guard),
         }
         attempt.await
     };
@@ -85,6 +87,16 @@ async fn run_in_turn(
         biased;
         outcome = run_attempt => outcome,
         download = position.wait_for_shared_download(&registration) => ControlFlow::Continue(download),
+    }
+}
+
+/// Returns when the next attempt for the same tip may start.
+async fn wait_for_start(registration: &Registration<'_>) {
+    for _ in 0..MAXIMUM_STAGGER_COUNT {
+        sleep(STAGGER_DELAY).await;
+        if !registration.status.is_starting() {
+            return;
+        }
     }
 }
 

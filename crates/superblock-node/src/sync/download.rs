@@ -25,6 +25,7 @@ use tokio::time::sleep;
 use super::{
     SyncContext, SyncError,
     active_downloads::Registration,
+    header_window::HeaderWindow,
     saturation::measure_duration,
     sources::{Delivery, Sources},
     validate::{ValidatedBatch, validate_batch},
@@ -91,9 +92,19 @@ impl<'a> Download<'a> {
         last_height: u64,
         checkpoints: Vec<Hash>,
     ) -> impl Stream<Item = Result<ValidatedBatch, SyncError>> + Send + '_ {
+        let (window, mut range_count) = (Arc::new(HeaderWindow::new()), 0);
         let responses = self
             .stream_ranges(state.tip().header.height, last_height, checkpoints)
-            .map_ok(move |range| async move { Ok((range, self.fetch_headers(range).await?)) })
+            .map_ok(move |range| {
+                let (window, index) = (window.clone(), range_count);
+                range_count += 1;
+                async move {
+                    let request_count = window.wait_for_slot(index).await;
+                    let (source, batch, duration) = self.fetch_headers(range).await?;
+                    window.record_response(&batch, request_count, duration);
+                    Ok((range, (source, batch)))
+                }
+            })
             .try_buffered(self.get_window());
         stream::try_unfold((Box::pin(responses), Some(state)), move |(mut responses, state)| async move {
             let Some(state) = state else { return Ok(None) };
@@ -131,10 +142,15 @@ impl<'a> Download<'a> {
         })
     }
 
-    async fn fetch_headers(&self, range: HeaderRange) -> Result<(Arc<Peer>, HeaderBatch), SyncError> {
+    async fn fetch_headers(
+        &self,
+        range: HeaderRange,
+    ) -> Result<(Arc<Peer>, HeaderBatch, Duration), SyncError> {
         let required_height = range.last_hash.map(|_| range.last_height);
         match self.sources.fetch_response(PeerRequest::Headers(range), required_height).await? {
-            Delivery { source, response: PeerResponse::Headers(batch), .. } => Ok((source, batch)),
+            Delivery { source, response: PeerResponse::Headers(batch), duration } => {
+                Ok((source, batch, duration))
+            }
             _ => Err(SyncError::Undelivered),
         }
     }
@@ -172,7 +188,7 @@ impl<'a> Download<'a> {
             } else {
                 self.sources.exclude_source(&source);
             }
-            (source, batch) = self.fetch_headers(range).await?;
+            (source, batch, _) = self.fetch_headers(range).await?;
         }
     }
 

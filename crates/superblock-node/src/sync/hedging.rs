@@ -9,9 +9,9 @@ use tokio::time::Instant;
 
 /// The bounds on the silence before a repetition. The upper one applies once a response has begun.
 const MINIMUM_SILENCE: Duration = Duration::from_millis(200);
-const MAXIMUM_SILENCE: Duration = Duration::from_secs(2);
+pub(super) const MAXIMUM_SILENCE: Duration = Duration::from_secs(2);
 /// Fewer bytes may be only keepalive messages and announcements.
-const ACTIVITY_BYTE_COUNT: u64 = 1024;
+pub(super) const ACTIVITY_BYTE_COUNT: u64 = 1024;
 /// The time before a repetition while bytes arrive, with credit, and the least time without it.
 const SLOW_DELAY: Duration = Duration::from_secs(3);
 const UNBUDGETED_DELAY: Duration = Duration::from_secs(12);

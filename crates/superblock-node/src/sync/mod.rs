@@ -8,6 +8,7 @@ mod attempt;
 mod download;
 mod fork;
 mod future_chains;
+mod header_window;
 mod hedging;
 mod import;
 mod keyed_mutex;

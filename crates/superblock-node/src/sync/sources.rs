@@ -82,6 +82,7 @@ impl<'a> Sources<'a> {
                 peer_byte_count - std::mem::replace(&mut record.counted_byte_count, peer_byte_count);
             !record.peer.is_closed()
         });
+        self.status.record_reception(*byte_count);
         *byte_count
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_node::Problem;
-use superblock_wire::PeerAddress;
+use superblock_wire::{KeyPair, PeerAddress};
 use tokio::{net::TcpSocket, time::sleep};
 
 use crate::fixture::*;
@@ -53,4 +53,19 @@ async fn node_whose_only_seed_is_its_own_host_name_is_ready_without_peers() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn replica_follows_a_primary_beside_a_stale_replica() {
+    let old_chain = create_chain(100, 100);
+    let (chain, key_pair) = (extend_chain(&old_chain, 100), KeyPair::generate());
+    let start_machine = |chain, seeds: &[&PeerAddress]| {
+        NodeSetup::new(chain, seeds).change_config(|config| config.key_pair = key_pair.clone()).start()
+    };
+    let stale_replica = start_machine(&old_chain, &[]).await;
+    let replica = start_machine(&old_chain, &[stale_replica.address()]).await;
+    replica.wait_for_chain(&old_chain).await;
+    let primary = start_machine(&chain, &[]).await;
+    replica.node.handle().replace_seeds(vec![stale_replica.address().clone(), primary.address().clone()]);
+    replica.wait_for_chain(&chain).await;
 }

@@ -71,6 +71,23 @@ async fn fork_of_full_blocks_crosses_a_slow_link_once_although_its_leader_discon
 }
 
 #[tokio::test]
+async fn headers_cross_a_very_slow_link_once() {
+    const BLOCK_COUNT: u64 = 8000;
+    let old_chain = create_chain(100, BLOCK_COUNT);
+    let mut chain = old_chain.clone();
+    for height in 0..BLOCK_COUNT {
+        chain.mine_block(
+            chain.state().tip().header.timestamp + BLOCK_INTERVAL,
+            vec![build_transaction("", height)],
+        );
+    }
+    let seeds = LinkedSeeds::start(&chain, 8, create_link(200), Duration::ZERO).await;
+    TestNode::start(&old_chain, &seeds.list_addresses()).await.wait_for_chain(&chain).await;
+    let header_count = seeds.header_count.load(Relaxed) as u64;
+    assert!(header_count <= BLOCK_COUNT * 3 / 2, "{header_count} headers for {BLOCK_COUNT} blocks");
+}
+
+#[tokio::test]
 async fn response_may_take_longer_than_the_timeout_while_its_fragments_arrive() {
     let old_chain = create_chain(100, 1);
     let chain = extend_with_full_blocks(&old_chain, 1);

@@ -31,6 +31,7 @@ fn create_observation(peers: &[PeerObservation]) -> Observation {
         is_awaiting_survey: false,
         last_partial_commit_time: None,
         distant_work: None,
+        is_outvoted: false,
         peers: peers.to_vec(),
     }
 }
@@ -181,4 +182,16 @@ fn settled_peers_confirm_a_tip_below_proven_work_only_after_the_minority_timeout
         create_observation(&peers)
     });
     assert_eq!(ready_time, Some(RULES.minority_timeout + SETTLED_GRACE));
+}
+
+#[test]
+fn settled_peers_do_not_confirm_an_outvoted_tip_while_headers_arrive() {
+    let download_duration = Duration::from_secs(100);
+    let ready_time = find_ready_time(|elapsed, _| {
+        let validated_header_count = elapsed.min(download_duration).as_secs();
+        let claimant = PeerObservation { validated_header_count, ..create_seed(3, 2000, SyncStatus::Ready) };
+        let peers = [create_quorum(SyncStatus::Settled), vec![claimant]].concat();
+        Observation { is_outvoted: true, ..create_observation(&peers) }
+    });
+    assert_eq!(ready_time, Some(download_duration + RULES.minority_timeout + SETTLED_GRACE));
 }
