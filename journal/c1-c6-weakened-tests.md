@@ -39,3 +39,7 @@ The decision tests take twice as long.
 
 **A test that failed now and then.** The demo's test required a fork point of at least 2,500. The report names a proof header, the history ends at the present time, and so
 the headers' heights are random: one of 30 runs had none between 4,236 and 10,000. The test now requires one of the proof's actual headers, from the last one at or below 6,667.
+
+**Release checks**, at 4 million blocks on 3 shared cores, with the dev profile. `connection-resets+quorum` passed. In `hostile-third-default`, 212 of 509 phones refused, all with
+`silent_higher_claim`. `reorg-burst` missed its overlap, because the load generator started the burst 2 s late. The whole script was not run. It cannot pass while
+`measure-adversaries` misses its targets (T13).
