@@ -71,24 +71,82 @@ Each entry records one decision with its options, measurements and wrong guesses
 
 | entry | bug |
 |---|---|
+| [t1-forgotten-claims](t1-forgotten-claims.md) | T1: a restarted sync forgot its claims |
 | [t2-unread-claims](t2-unread-claims.md) | T2: unread claims timed out |
 | [t3-local-failures](t3-local-failures.md) | T3: exhausted descriptors timed a peer out |
+| [t4-overruled-claim](t4-overruled-claim.md) | T4: an honest claim was overruled |
+| [t5-skipped-peer](t5-skipped-peer.md) | T5: an honest peer was skipped |
+| [t6-lagging-replica](t6-lagging-replica.md) | T6: a lagging replica answered for its peer |
+| [t7-catching-up-peer](t7-catching-up-peer.md) | T7: a peer that was catching up did not prevent a lighter fork |
+| [t8-overloaded-honest-peer](t8-overloaded-honest-peer.md) | T8: an overloaded honest node went unheard |
 | [t9-nested-toml](t9-nested-toml.md) | T9: nested TOML overflowed the stack |
+| [t10-dripped-bytes](t10-dripped-bytes.md) | T10: dripped bytes stopped the clock |
+| [t11-stale-claims](t11-stale-claims.md) | T11: ever older claims spent the header budget |
+| [t12-many-claims](t12-many-claims.md) | T12: many cheap claims took 42 s of CPU time |
+| [t15-short-window](t15-short-window.md) | T15: one recorded window lasted 3.14 s (not reproduced) |
 | [t16-unheard-honest-peer](t16-unheard-honest-peer.md) | T16: an unheard honest peer (open) |
-| [o4-replaced-device](o4-replaced-device.md) | O4: a device was replaced |
-| [o10-lost-group](o10-lost-group.md) | O10: a replaced file lost its group |
+| [t17-stable-tip-of-a-file](t17-stable-tip-of-a-file.md) | T17: `verify` ignored the work above its stable tip |
+| [t18-outage-at-the-start](t18-outage-at-the-start.md) | T18: time without a network before the first answer counted against peers |
+| [t19-lost-route](t19-lost-route.md) | T19: a lost route or a lack of ports still timed a peer out |
+| [t20-queued-claims](t20-queued-claims.md) | T20: a restart discarded queued claims and drawn peers |
+| [t21-claims-of-queries](t21-claims-of-queries.md) | T21: the claim that came with a new list was discarded |
+| [t22-delisted-quorum](t22-delisted-quorum.md) | T22: delisted peers made the quorum |
+| [t23-unserved-lighter-claim](t23-unserved-lighter-claim.md) | T23: a lighter honest claim refused a sync |
+| [t25-remembered-udp-block](t25-remembered-udp-block.md) | T25: the memory of blocked UDP decided who was heard |
+| [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
+| [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
+| [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |
+| [w4-send-above-tip](w4-send-above-tip.md) | W4: a send stayed confirmed above the verified tip |
+| [w5-stale-status-stored](w5-stale-status-stored.md) | W5: a suspended app stored an orphaned block |
+| [w6-denials-from-a-fork](w6-denials-from-a-fork.md) | W6: peers on a fork made a mined payment `not_found` |
+| [w7-pool-to-block](w7-pool-to-block.md) | W7: `not_found` while a payment moved from the pool to a block |
+| [w8-not-sent-after-eviction](w8-not-sent-after-eviction.md) | W8: a mined transaction was not_sent |
+| [w9-unreported-corruption](w9-unreported-corruption.md) | W9: a corrupt state listed no sends |
+| [w10-cancelled-send](w10-cancelled-send.md) | W10: a cancelled send was not stored |
+| [w11-state-lock](w11-state-lock.md) | W11: the state's lock failed sends |
+| [w12-fork-during-call](w12-fork-during-call.md) | W12: a child that was forked during a call could never sync |
+| [w13-python-exit](w13-python-exit.md) | W13: Python aborted at exit |
+| [w14-check-blocks-ids](w14-check-blocks-ids.md) | W14: check_blocks revealed stored sends |
+| [w15-send-gives-up](w15-send-gives-up.md) | W15: a send gave up where a sync worked |
+| [w16-unpolled-peer](w16-unpolled-peer.md) | W16: a follower stopped polling a peer that came back unready |
+| [w17-indexer-truncated-reply](w17-indexer-truncated-reply.md) | W17: the example indexer exited on a truncated reply |
+| [w18-unchecked-block](w18-unchecked-block.md) | W18: an orphaned send stayed confirmed while TCP was blocked |
+| [w19-unsampled-peer](w19-unsampled-peer.md) | W19: one slow answer kept a peer out of every sample |
+| [w20-lagging-replica-answers](w20-lagging-replica-answers.md) | W20: a lagging machine answered for its peer's payments |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
-| [n10-repair-fills-disk](n10-repair-fills-disk.md) | N10: a repair source filled the disk |
-| [n15-paused-miner](n15-paused-miner.md) | N15: a paused miner used its stale tip |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |
 | [n4-staging-lock](n4-staging-lock.md) | N4: stalled downloads held the staging lock |
 | [n5-stale-confirmation](n5-stale-confirmation.md) | N5: stale nodes confirmed each other |
 | [n6-lost-transactions](n6-lost-transactions.md) | N6, N19: accepted transactions were lost |
+| [n7-repeated-downloads](n7-repeated-downloads.md) | N7: slow downloads were repeated |
 | [n8-endless-merge](n8-endless-merge.md) | N8: a merge that never ended |
 | [n9-unrecovered-segments](n9-unrecovered-segments.md) | N9: truncated and unreadable segments |
-| [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignores its seed (open) |
-| [t1-forgotten-claims](t1-forgotten-claims.md) | T1: a restarted sync forgot its claims |
-| [t4-overruled-claim](t4-overruled-claim.md) | T4: an honest claim was overruled |
-| [t5-skipped-peer](t5-skipped-peer.md) | T5: an honest peer was skipped |
-| [t6-lagging-replica](t6-lagging-replica.md) | T6: a lagging replica answered for its peer |
+| [n10-repair-fills-disk](n10-repair-fills-disk.md) | N10: a repair source filled the disk |
+| [n12-peer-memory](n12-peer-memory.md) | N12: one address exceeded the memory limit |
+| [n13-address-book](n13-address-book.md) | N13: one address filled the address book |
+| [n14-undelivered-claims](n14-undelivered-claims.md) | N14: slow and undelivered chains |
+| [n15-paused-miner](n15-paused-miner.md) | N15: a paused miner used its stale tip |
+| [n16-late-scrub](n16-late-scrub.md) | N16: a flipped bit was reported after minutes |
+| [n20-lost-first-segment](n20-lost-first-segment.md) | N20: a lost first segment with an orphaned tip was never replaced |
+| [n21-deleted-valid-blocks](n21-deleted-valid-blocks.md) | N21: a slow clock deleted valid blocks |
+| [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignored its seed |
+| [o2-backup-without-key](o2-backup-without-key.md) | O2: a backup without a usable key passed |
+| [o3-forgotten-rotation](o3-forgotten-rotation.md) | O3: a restored node forgot the publisher's rotation |
+| [o4-replaced-device](o4-replaced-device.md) | O4: a device was replaced |
+| [o5-published-private-key](o5-published-private-key.md) | O5: a private key was published as a peer |
+| [o6-list-never-arrives](o6-list-never-arrives.md) | O6: a wallet never got the new list, or lost a call |
+| [o7-replaced-seeds](o7-replaced-seeds.md) | O7: replaced keys left no seed |
+| [o8-swapped-rotation-keys](o8-swapped-rotation-keys.md) | O8: swapped key files retired the new key |
+| [o9-unchecked-tcp-tip](o9-unchecked-tcp-tip.md) | O9: the check ignored the tip that TCP reaches |
+| [o10-lost-group](o10-lost-group.md) | O10: a replaced file lost its group |
+| [o11-status-page](o11-status-page.md) | O11: the status page misled its reader |
+| [o12-truncated-log](o12-truncated-log.md) | O12: a backup with a truncated log passed |
+| [o13-merged-segment-backup](o13-merged-segment-backup.md) | O13: a backup did not repair a merged segment |
+| [o14-machines-behind-a-name](o14-machines-behind-a-name.md) | O14: the check hid faulty machines behind one name |
+| [o15-overwritten-key-file](o15-overwritten-key-file.md) | O15: an output flag destroyed a key file |
+| [o16-silent-list-reload](o16-silent-list-reload.md) | O16: a damaged list was reloaded silently |
+| [o17-start-on-full-disk](o17-start-on-full-disk.md) | O17: unfinished segments prevented a start on a full disk |
+| [o18-early-reload](o18-early-reload.md) | O18: a reload just after the start ended the node |
+| [c1-c6-weakened-tests](c1-c6-weakened-tests.md) | C1 to C6: weakened tests |
+| [c7-narrowed-promises](c7-narrowed-promises.md) | C7: narrowed promises and contradictions |

@@ -12,3 +12,4 @@ Found by a model that tested the node and wrote none of it.
 `copied_segment_whose_flush_fails_is_not_served_until_it_is_rewritten` failed before the fix.
 
 **Cost.** One flush per file at each start. The first start after a copy waits until the copy is on disk.
+At 4 million blocks on 32 virtual cores, in three alternating runs of a475eb0 and 7f224cd, that start took 265 to 308 ms instead of 40 to 46. A restart took 41 to 43 ms, as before.
