@@ -43,3 +43,4 @@ the headers' heights are random: one of 30 runs had none between 4,236 and 10,00
 **Release checks**, at 4 million blocks on 3 shared cores, with the dev profile. `connection-resets+quorum` passed. In `hostile-third-default`, 212 of 509 phones refused, all with
 `silent_higher_claim`. `reorg-burst` missed its overlap, because the load generator started the burst 2 s late. The whole script was not run. It cannot pass while
 `measure-adversaries` misses its targets (T13).
+`hostile-third` missed its p99.9 of 20 s with 25.2 s.
