@@ -15,6 +15,7 @@ round trip or a further response for every claim, so the signal is a two-byte en
 **Found in the fix**, by a model that tested it and wrote none of it. The tips of the seeds that a node had left accumulated and were merged, so one honest node
 that caught up for 8 blocks made 15 of 15 syncs refuse. Those tips now only fill the remaining space, and a named block excuses at most 16 blocks of work.
 A node with a slow clock ignored its seed's tip as a future one, and 5 of 5 syncs adopted the fork. It now names that tip while it reports `clock_skew`.
+A follower's poll did not ask for known tips. By datagram it now does, and they stand in its sync (`polled_known_tip_stands_in_the_sync_that_it_starts`). A poll over Noise and a query still do not.
 
 **Limit.** An announcement has the hashes of its tip and of the block 8 below it, and of none in between. A fork of those 8 blocks looks like a peer that lags, and is adopted.
 

@@ -34,6 +34,11 @@ impl StandingClaim {
         Some(Self { key, header: *tip.header(), hash: tip.block.hash, ancestors, known_tips: Vec::new() })
     }
 
+    /// Returns this claim with the `known_tips` that its signature covers.
+    pub fn with_known_tips(self, known_tips: &[KnownTip]) -> Self {
+        Self { known_tips: known_tips.to_vec(), ..self }
+    }
+
     /// Returns the claimant's key.
     pub fn key(&self) -> PublicKey {
         self.key

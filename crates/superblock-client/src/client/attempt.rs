@@ -25,6 +25,8 @@ pub(super) struct Attempt {
     pub(super) proof: Option<Proof>,
     /// Whether a newer signed list was fetched.
     pub(super) has_new_list: bool,
+    /// Whether a query has brought a claim against the verified tip, which has therefore been discarded.
+    pub(super) has_heavier_claim: bool,
 }
 
 impl Client {
@@ -57,6 +59,7 @@ impl Client {
                 search_results: SearchResults::default(),
                 proof: None,
                 has_new_list: false,
+                has_heavier_claim: false,
             });
         }
         let (mut session, outcome) =
@@ -109,6 +112,9 @@ impl Client {
         report.round_trip_count += query_round_trip_count;
         drop(session);
 
+        let has_heavier_claim = verified
+            .is_some_and(|verified| evidence.has_heavier_claim(&self.network.consensus, verified.proof()));
+        let verified = verified.filter(|_| !has_heavier_claim);
         let chain = verified.map(VerifiedChain::chain);
         state_cache.state = State { chain: chain.cloned().or(state.chain), ..state };
         if self.needs_save(state_cache) {
@@ -120,9 +126,12 @@ impl Client {
         if queried.is_err() || age > MAXIMUM_RESULT_AGE {
             report.discard_result(UndecidedReason::Suspended);
             search_results = SearchResults::default();
+        } else if has_heavier_claim {
+            report.discard_result(UndecidedReason::Deadline);
+            search_results = SearchResults::default();
         }
         let proof = chain.filter(|_| report.result.is_ok()).map(|chain| chain.proof.clone());
-        Ok(Attempt { report, search_results, proof, has_new_list })
+        Ok(Attempt { report, search_results, proof, has_new_list, has_heavier_claim })
     }
 
     pub(super) fn report_progress(&self, progress: Progress) {

@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use superblock_chain::Consensus;
+use superblock_proof::Proof;
 use superblock_verifier::StandingClaim;
-use superblock_wire::{Claim, PeerAddress, PeerList, PublicKey};
+use superblock_wire::{
+    Claim, PeerAddress, PeerList, PublicKey,
+    message::{get_ancestor_heights, shorten_hash},
+};
 
 use super::{poll::Announcement, progress::ProgressMachine};
 use crate::{
@@ -34,6 +38,8 @@ pub(super) struct CallEvidence {
     /// The polled peer or the claimants from an earlier list, with which `drawn_keys` begins.
     additional_peer_count: usize,
     claims: Vec<StandingClaim>,
+    /// The claims that queries have added since the last draw, each with whether it is its peer's first.
+    query_claims: Vec<(Claim, bool)>,
 }
 
 impl CallEvidence {
@@ -45,6 +51,7 @@ impl CallEvidence {
             drawn_keys: vec![peer.key],
             additional_peer_count: 1,
             claims: claim.iter().cloned().collect(),
+            query_claims: Vec::new(),
         })
     }
 
@@ -52,6 +59,7 @@ impl CallEvidence {
     ///
     /// With the same `list`, the draw continues. A new one is drawn afresh, after the claimants, listed or not.
     pub(super) fn draw_peers(&mut self, list: &PeerList) -> (Vec<PeerAddress>, usize) {
+        self.query_claims.clear();
         let mut drawn = draw_peers(&list.peers, &mut create_generator());
         let is_listed = |key: &PublicKey| list.peers.iter().any(|peer| peer.key == *key);
         if self.list_version.replace(list.version).is_some_and(|version| version != list.version) {
@@ -83,7 +91,7 @@ impl CallEvidence {
             .claims
             .iter()
             .any(|known| known.key() == address.key && known.work() >= claim.tip.header.work);
-        let Some(claim) = StandingClaim::new(consensus, address.key, claim, None).filter(|_| !is_known)
+        let Some(standing) = StandingClaim::new(consensus, address.key, claim, None).filter(|_| !is_known)
         else {
             return;
         };
@@ -97,7 +105,21 @@ impl CallEvidence {
         if !self.addresses.contains(address) {
             self.addresses.push(address.clone());
         }
-        self.claims.push(claim);
+        self.query_claims.push((*claim, self.claims.iter().all(|known| known.key() != address.key)));
+        self.claims.push(standing);
+    }
+
+    /// Returns whether a query has brought a claim that is heavier than the verified `proof`. A peer that the sync has
+    /// heard may have gained blocks since, so its claim counts only if it names no ancestor in `proof`.
+    pub(super) fn has_heavier_claim(&self, consensus: &Consensus, proof: &Proof) -> bool {
+        self.query_claims.iter().any(|(claim, is_first)| {
+            let heights = get_ancestor_heights(consensus, claim.tip.header.height);
+            let is_near = heights
+                .into_iter()
+                .zip(claim.ancestors)
+                .any(|(height, short_hash)| shorten_hash(&proof.find_at_or_below(height).hash) == short_hash);
+            claim.tip.header.work > proof.tip().header.work && (*is_first || !is_near)
+        })
     }
 }
 

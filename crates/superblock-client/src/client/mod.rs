@@ -42,6 +42,8 @@ use crate::{
 const MAXIMUM_SUSPENSION_RESTARTS: usize = 2;
 /// A call syncs again with a newer list at most this many times.
 const MAXIMUM_LIST_RESTARTS: usize = 3;
+/// The further syncs of one call for heavier claims that its queries have brought.
+const MAXIMUM_CLAIM_RESTARTS: usize = 3;
 
 /// Receives the progress of every call. It runs inside the sync, so it must return quickly.
 pub type ProgressListener = Arc<dyn Fn(Progress) + Send + Sync>;
@@ -245,11 +247,12 @@ impl Client {
                 SyncReport { elapsed: timeout, ..SyncReport::new_undecided(UndecidedReason::Deadline) };
             return Ok((report, SearchResults::default()));
         };
-        let (mut restart_count, mut list_restart_count, mut byte_count) = (0, 0, 0);
+        let (mut restart_count, mut list_restart_count, mut claim_restart_count, mut byte_count) =
+            (0, 0, 0, 0);
         let mut evidence = call_evidence::CallEvidence::new(call.announcement);
         loop {
             let network_change = call_evidence::wait_for_queued_claims(self.network_change.notified());
-            let attempt::Attempt { mut report, search_results, proof, has_new_list } = tokio::select! {
+            let attempt::Attempt { mut report, search_results, proof, has_new_list, has_heavier_claim } = tokio::select! {
                 biased;
                 () = network_change => continue,
                 result = self.run_attempt(&mut state_cache, &mut evidence, call, deadline) => result?,
@@ -268,6 +271,11 @@ impl Client {
             let can_restart = list_restart_count < MAXIMUM_LIST_RESTARTS && self.get_time() < deadline;
             if report.result.is_err() && has_new_list && can_restart {
                 list_restart_count += 1;
+                continue;
+            }
+            if has_heavier_claim && claim_restart_count < MAXIMUM_CLAIM_RESTARTS && self.get_time() < deadline
+            {
+                claim_restart_count += 1;
                 continue;
             }
             // Nothing is awaited from here on, so a cancelled call consumes no notice.

@@ -66,6 +66,8 @@ impl Client {
             .await
             .ok()?;
         let (claim, consensus) = (poll.claim?, &self.network.consensus);
+        let known_tips =
+            poll.signed_claim.as_ref().map_or(Vec::new(), |(signed, _)| signed.known_tips().to_vec());
         let authentic = match poll.signed_claim {
             None => Some((claim, None)),
             Some((signed, nonce)) => (peer.signing_key)
@@ -76,7 +78,10 @@ impl Client {
             peer: peer.clone(),
             work: claim.tip.header.work,
             claim: authentic.and_then(|(claim, details)| {
-                StandingClaim::new(consensus, peer.key, &claim, details.as_ref())
+                Some(
+                    StandingClaim::new(consensus, peer.key, &claim, details.as_ref())?
+                        .with_known_tips(&known_tips),
+                )
             }),
         })
     }

@@ -8,6 +8,7 @@ use superblock_verifier::{Endpoint, RequestId, TimeLimit};
 use superblock_wire::{
     Claim, Request,
     datagram::{Nonce, SignedClaim},
+    mark_nonce,
 };
 
 use super::{
@@ -210,7 +211,7 @@ impl Exchanges {
         };
         let carrier = exchange.carrier;
         let form = (carrier == Carrier::Datagram)
-            .then(|| DatagramForm { nonce: create_generator().random(), data: None });
+            .then(|| DatagramForm { nonce: mark_nonce(create_generator().random()), data: None });
         let limit = TimeLimit { window: timeout, attempt_duration: timeout };
         let id = self.protocol.timeouts.open_request(endpoint, limit, form.is_some());
         self.protocol.attempts.insert(id, attempt);

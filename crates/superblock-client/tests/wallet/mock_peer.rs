@@ -13,7 +13,7 @@ use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_client::Stream;
 use superblock_proof::Prover;
 use superblock_wire::{
-    KeyPair, Request, Response, StreamResponder, TipSource, build_unknown_tip,
+    KeyPair, KnownTip, Request, Response, StreamResponder, TipSource, build_unknown_tip,
     datagram::{DatagramReply, DatagramRequest, DatagramResponder, SignedClaim},
     decode, encode,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash, shorten_hash},
@@ -60,6 +60,7 @@ pub struct MockPeer {
     /// The machines whose claims it relays.
     pub relay_targets: Mutex<Vec<Weak<MockPeer>>>,
     pub is_ready: AtomicBool,
+    pub known_tips: Mutex<Vec<KnownTip>>,
     pub connection_count: AtomicU64,
     pub open_connection_count: AtomicU64,
 }
@@ -104,6 +105,10 @@ impl TipSource for MockPeer {
         self.transactions.lock().unwrap().iter().any(|transaction| transaction.compute_id() == *id)
     }
 
+    fn list_known_tips(&self) -> Vec<KnownTip> {
+        self.known_tips.lock().unwrap().clone()
+    }
+
     fn get_list_version(&self) -> u64 {
         self.peer_list.lock().unwrap().0
     }
@@ -128,6 +133,7 @@ impl MockPeer {
             datagrams: Mutex::default(),
             transactions: Mutex::default(),
             relay_targets: Mutex::default(),
+            known_tips: Mutex::default(),
             is_ready: AtomicBool::new(true),
             connection_count: AtomicU64::new(0),
             open_connection_count: AtomicU64::new(0),

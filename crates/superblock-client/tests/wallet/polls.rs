@@ -5,6 +5,8 @@ use std::{
     time::Duration,
 };
 
+use superblock_client::ClientOptions;
+use superblock_wire::KnownTip;
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -14,26 +16,46 @@ const INTERVAL: Duration = Duration::from_secs(5);
 #[tokio::test(start_paused = true)]
 async fn polled_claim_stands_in_the_sync_that_it_starts() {
     for build_options in TRANSPORTS {
-        let network = TestNetwork::new(8);
-        network.set_prover(&build_prover(build_branch("fork", 2000, 2200)));
-        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
-        let client = network.open_with_options(build_options(&network));
-        let mut follower = client.follow(INTERVAL, TIMEOUT);
-        assert!(follower.wait_for_update().await.unwrap().result.is_ok());
-
-        // Only `peers[0]` is polled. It answers once.
-        network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 40)));
-        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 100));
-        let has_answered = AtomicBool::new(false);
-        network.peers[0].set_behavior(move |_| match has_answered.swap(true, Ordering::Relaxed) {
-            true => Reaction::Ignore,
-            false => Reaction::Answer,
-        });
-        let report = follower.wait_for_update().await.unwrap();
-        let result = report.result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code());
-        assert_eq!(result, Err("silent_higher_claim"));
-        assert_eq!(report.stalled_peers, network.network_file.peers[..1]);
+        assert_poll_blocks_fork(build_options, |peer| peer.set_prover(&build_main_prover(TIP_HEIGHT + 100)))
+            .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn polled_known_tip_stands_in_the_sync_that_it_starts() {
+    assert_poll_blocks_fork(TestNetwork::build_options, |peer| {
+        let work = build_main_prover(TIP_HEIGHT + 100).tip().work;
+        peer.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+        peer.is_ready.store(false, Ordering::Relaxed);
+        peer.known_tips.lock().unwrap().push(KnownTip { work, ancestor: None });
+    })
+    .await;
+}
+
+/// `advance_peer` makes the polled peer know of more work than the fork of the others has.
+async fn assert_poll_blocks_fork(
+    build_options: fn(&TestNetwork) -> ClientOptions,
+    advance_peer: fn(&MockPeer),
+) {
+    let network = TestNetwork::new(8);
+    network.set_prover(&build_prover(build_branch("fork", 2000, 2200)));
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
+    let client = network.open_with_options(build_options(&network));
+    let mut follower = client.follow(INTERVAL, TIMEOUT);
+    assert!(follower.wait_for_update().await.unwrap().result.is_ok());
+
+    // Only `peers[0]` is polled. It answers once.
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 40)));
+    advance_peer(&network.peers[0]);
+    let has_answered = AtomicBool::new(false);
+    network.peers[0].set_behavior(move |_| match has_answered.swap(true, Ordering::Relaxed) {
+        true => Reaction::Ignore,
+        false => Reaction::Answer,
+    });
+    let report = follower.wait_for_update().await.unwrap();
+    let result = report.result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code());
+    assert_eq!(result, Err("silent_higher_claim"));
+    assert_eq!(report.stalled_peers, network.network_file.peers[..1]);
 }
 
 #[tokio::test(start_paused = true)]

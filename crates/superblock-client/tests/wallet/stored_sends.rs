@@ -213,3 +213,23 @@ async fn deep_reorg_reaches_a_stable_send_although_a_suspension_interrupts_its_c
     assert_eq!(sync_send(&network).await, (SendStatus::Orphaned, None, false));
     assert!(has_suspended.load(Ordering::Relaxed));
 }
+
+#[tokio::test(start_paused = true)]
+async fn claim_that_a_resend_brings_prevents_a_lighter_fork() {
+    // Half of the draws miss the honest peer.
+    for _ in 0..16 {
+        let network = TestNetwork::new(16);
+        network.peers.iter().for_each(|peer| set_receipt(peer, Err(SendRefusal::PoolFull)));
+        assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().accepted_peer_count, 0);
+        clear_pools(&network);
+        network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 50)));
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 200));
+        network.clock.offset_seconds.fetch_add(900, Ordering::Relaxed);
+        let height = expect_verified(&network.open_client()).await.tip.height;
+        assert!(
+            !network.peers[0].transactions.lock().unwrap().is_empty(),
+            "the resend missed the honest peer"
+        );
+        assert_eq!(height, TIP_HEIGHT + 200);
+    }
+}
