@@ -11,6 +11,8 @@ A request for headers prefetched all their transactions.
 **Fix.** A `Hello` of 16 KiB or more is not buffered. A peer holds two responses, and each is encrypted one fragment at a time.
 A request for headers prefetches only records, and one for bodies at most one message's transactions.
 
+The largest case now peaks at 210 MB.
+
 **Tests.** `oversized_hello_is_not_buffered`, `prefetch_of_several_segments_shares_one_payload_limit`. Only the cases measure the responses' memory.
 
 **Cost.** A full block takes 17 writes instead of one.

@@ -17,7 +17,7 @@ to another peer after at most 2 s. A response had 10 s to arrive whole, and a di
 - A repair continues with its headers if the next source has them too.
 
 **Result.** That fork takes 69 MB and 28 s, of which the link needs 26 s. A catch-up or a repair at 800 kbit/s takes 1.0 times the bytes of a fast one.
-One full block at 1 Mbit/s takes 2.6 s.
+One full block at 1 Mbit/s takes 2.6 s, in 10 of 10 runs. `recovery_starves_under_overload` has not been run on the fix.
 
 **Tests.** These failed before the fix: `slow_catch_up_downloads_each_body_about_once`, `fork_of_full_blocks_crosses_a_slow_link_once_although_its_leader_disconnects`,
 `response_may_take_longer_than_the_timeout_while_its_fragments_arrive`, `slow_repair_keeps_its_headers_when_an_attempt_times_out`.
@@ -25,6 +25,7 @@ One full block at 1 Mbit/s takes 2.6 s.
 
 **Cost.** A source that sends slowly on purpose delays a block by 3 s instead of 1 s. Three outbound ones, if they are asked in a row, delay it by 18 s.
 A block with transactions that only inbound peers have arrives 200 ms later.
+At 4 million blocks, on 3 cores of a busy machine shared with 3 seeds, a catch-up took 20, 30 and 17 s, and with 0.4.0 15, 26 and 17 s in alternation. A restart took at most 0.2 s with either.
 
 **Limits.** A single block can arrive twice: if an outbound peer announces it over 200 ms after an inbound one, or if it takes over 3 s.
 A peer that lies about its hashes still gets a download of its own, and each inbound peer sends the first pass of a deep fork that no outbound peer has.

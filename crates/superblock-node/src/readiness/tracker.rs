@@ -34,6 +34,8 @@ const MAXIMUM_HEADER_GRACE: Duration = Duration::from_secs(30);
 /// Replaces [`CLAIM_GRACE`] for a seed while validated headers show more work. It exceeds the default
 /// timeout of a response, so it does not end between two responses of a slow download.
 const DOWNLOAD_GRACE: Duration = DEFAULT_PEER_TIMEOUT.saturating_add(Duration::from_secs(2));
+/// Replaces [`DOWNLOAD_GRACE`] until the first block arrives, unless most seeds claim more work.
+const FIRST_BLOCK_GRACE: Duration = Duration::from_secs(8);
 /// How long a quorum of settled peers must last, so that a heavier chain can cross a few hops.
 const SETTLED_GRACE: Duration = Duration::from_millis(500);
 /// The ready seeds that confirm a tip while most others do not answer.
@@ -259,10 +261,13 @@ impl ReadinessTracker {
         let header_grace = (GRACE_PER_HEADER * header_count).min(MAXIMUM_HEADER_GRACE);
         let start_time = claim_time.max(state.last_partial_commit_time);
         let is_downloading = peer.is_seed && self.proven_work > state.tip_work;
+        let has_progress = self.last_progress_time.or(state.last_partial_commit_time).is_some();
+        let download_grace =
+            if has_progress || state.is_outvoted { DOWNLOAD_GRACE } else { FIRST_BLOCK_GRACE };
         let download_deadline = start_time
             .max(self.last_progress_time)
             .filter(|_| is_downloading)
-            .map(|time| time + DOWNLOAD_GRACE);
+            .map(|time| time + download_grace);
         Some(start_time? + CLAIM_GRACE + header_grace).max(download_deadline)
     }
 }

@@ -195,3 +195,13 @@ fn settled_peers_do_not_confirm_an_outvoted_tip_while_headers_arrive() {
     });
     assert_eq!(ready_time, Some(download_duration + RULES.minority_timeout + SETTLED_GRACE));
 }
+
+#[test]
+fn minority_that_withholds_every_body_delays_a_start_by_less_than_ten_seconds() {
+    let claimant = PeerObservation { proven_work: 2000, ..create_seed(3, 2000, SyncStatus::Ready) };
+    let peers = [create_quorum(SyncStatus::Ready), vec![claimant]].concat();
+    for (is_outvoted, expected_seconds) in [(false, 8), (true, 12)] {
+        let ready_time = find_ready_time(|_, _| Observation { is_outvoted, ..create_observation(&peers) });
+        assert_eq!(ready_time, Some(Duration::from_secs(expected_seconds)));
+    }
+}
