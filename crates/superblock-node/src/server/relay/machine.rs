@@ -1,6 +1,7 @@
 //! The socket that asks one machine of a peer, and what its answers show.
 //!
-//! The socket is connected and has a port of its own, so only that machine can fill its buffer.
+//! The socket is connected and has a port of its own, so only that machine can fill its buffer. A connected socket
+//! keeps its source address, so it is replaced when the host's address changes.
 
 use std::{
     collections::HashMap,
@@ -47,12 +48,35 @@ struct MachineState {
     round_trip: Option<(Duration, Duration)>,
 }
 
+/// A connected socket and the task that reads it.
+struct MachineSocket {
+    socket: Arc<UdpSocket>,
+    _reader: JoinSet<()>,
+}
+
+impl MachineSocket {
+    fn new(socket: UdpSocket, reply_senders: &Arc<ReplySenders>) -> Self {
+        let socket = Arc::new(socket);
+        Self { _reader: JoinSet::from_iter([read_replies(socket.clone(), reply_senders.clone())]), socket }
+    }
+}
+
+fn connect_socket(address: SocketAddr, source_ip: Option<IpAddr>) -> io::Result<UdpSocket> {
+    let socket = match source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
+        Some(ip) => std::net::UdpSocket::bind((ip, 0))?,
+        None => dial::bind_udp_socket(address.ip())?,
+    };
+    socket.connect(address)?;
+    socket.set_nonblocking(true)?;
+    UdpSocket::from_std(socket)
+}
+
 pub(super) struct Machine {
     pub address: SocketAddr,
-    socket: Arc<UdpSocket>,
+    source_ip: Option<IpAddr>,
+    socket: Mutex<MachineSocket>,
     reply_senders: Arc<ReplySenders>,
     state: Mutex<MachineState>,
-    _reader: JoinSet<()>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -66,23 +90,45 @@ impl Machine {
             .clone()
             .try_acquire_owned()
             .map_err(|_| io::Error::other("the relay has reached its socket limit"))?;
-        let socket = match source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
-            Some(ip) => std::net::UdpSocket::bind((ip, 0))?,
-            None => dial::bind_udp_socket(address.ip())?,
-        };
-        socket.connect(address)?;
-        socket.set_nonblocking(true)?;
-        let (socket, reply_senders) =
-            (Arc::new(UdpSocket::from_std(socket)?), Arc::<ReplySenders>::default());
-        let reader = JoinSet::from_iter([read_replies(socket.clone(), reply_senders.clone())]);
+        let reply_senders = Arc::default();
+        let socket = Mutex::new(MachineSocket::new(connect_socket(address, source_ip)?, &reply_senders));
         Ok(Arc::new(Self {
             address,
+            source_ip,
             socket,
             reply_senders,
             state: Mutex::default(),
-            _reader: reader,
             _permit: permit,
         }))
+    }
+
+    fn get_socket(&self) -> Arc<UdpSocket> {
+        self.socket.lock().socket.clone()
+    }
+
+    /// Connects a new socket, which replaces the current one if `should_replace` accepts it.
+    fn replace_socket_if(&self, should_replace: impl FnOnce(&UdpSocket) -> bool) {
+        match connect_socket(self.address, self.source_ip) {
+            Ok(socket) if should_replace(&socket) => {
+                *self.socket.lock() = MachineSocket::new(socket, &self.reply_senders);
+            }
+            Ok(_) => {}
+            Err(error) => tracing::debug!(target = %self.address, %error, "cannot replace a relay socket"),
+        }
+    }
+
+    /// After a send error, `datagram` is lost, and the next one uses a new socket.
+    async fn send_datagram(&self, datagram: &[u8]) {
+        // A send from a stale source address can also succeed, and then only timeouts show it.
+        if self.state.lock().timeout_count == MAXIMUM_TIMEOUT_COUNT {
+            let get_local_ip = |socket: &UdpSocket| socket.local_addr().ok().map(|address| address.ip());
+            self.replace_socket_if(|socket| get_local_ip(socket) != get_local_ip(&self.get_socket()));
+        }
+        let result = self.get_socket().send(datagram).await;
+        // A refusal has reached this socket, so its source address is valid.
+        if result.is_err_and(|error| error.kind() != io::ErrorKind::ConnectionRefused) {
+            self.replace_socket_if(|_| true);
+        }
     }
 
     /// The least rank is best: a machine that answers, then a ready one, then the nearest.
@@ -125,7 +171,7 @@ impl Machine {
         self.reply_senders.lock().insert(tag, sender);
         self.state.lock().request_time = Some(start_time);
         let request = authenticator.create_request(tag, nonce, self.state.lock().cookie);
-        self.socket.send(&request.encode()).await.ok();
+        self.send_datagram(&request.encode()).await;
         let is_accepted = |(signed, _): &(SignedClaim, Cookie)| {
             let is_repeated = self.state.lock().last_claim == Some(signed.get_unverified_claim());
             is_repeated || verify_claim(signed)
@@ -157,5 +203,42 @@ async fn read_replies(socket: Arc<UdpSocket>, reply_senders: Arc<ReplySenders>) 
         {
             sender.send((signed, cookie)).ok();
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// Returns a machine, and the socket that receives its datagrams.
+    fn open_machine() -> (Arc<Machine>, std::net::UdpSocket) {
+        let receiver = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        (Machine::open(receiver.local_addr().unwrap(), None, &Arc::new(Semaphore::new(1))).unwrap(), receiver)
+    }
+
+    /// Returns the source address of one datagram of `machine`.
+    async fn receive_source(machine: &Machine, receiver: &std::net::UdpSocket) -> SocketAddr {
+        machine.send_datagram(&[1]).await;
+        receiver.recv_from(&mut [0]).expect("the datagram arrives").1
+    }
+
+    #[tokio::test]
+    async fn a_send_error_replaces_the_socket() {
+        let (machine, receiver) = open_machine();
+        socket2::SockRef::from(&*machine.get_socket()).shutdown(std::net::Shutdown::Write).unwrap();
+        machine.send_datagram(&[0]).await;
+        assert_eq!(receive_source(&machine, &receiver).await, machine.get_socket().local_addr().unwrap());
+    }
+
+    #[tokio::test]
+    async fn timeouts_replace_only_a_socket_with_a_stale_source_address() {
+        let (machine, receiver) = open_machine();
+        let stale_socket = connect_socket(machine.address, Some([127, 0, 0, 2].into())).unwrap();
+        *machine.socket.lock() = MachineSocket::new(stale_socket, &machine.reply_senders);
+        (0..MAXIMUM_TIMEOUT_COUNT).for_each(|_| machine.record_timeout());
+        let source = receive_source(&machine, &receiver).await;
+        assert_eq!(source.ip(), machine.address.ip());
+        assert_eq!(receive_source(&machine, &receiver).await, source);
     }
 }
