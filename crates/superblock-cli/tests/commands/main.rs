@@ -15,6 +15,7 @@ mod manual;
 mod node;
 mod node_floods;
 mod node_operations;
+mod node_startup;
 mod peer_list;
 mod peer_list_check;
 mod pool_floods;

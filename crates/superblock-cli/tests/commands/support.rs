@@ -99,8 +99,8 @@ impl Workspace {
 impl Process {
     /// Starts `command` and waits for the JSON object that it prints.
     pub fn spawn_server(command: &mut Command) -> (Self, Value) {
-        let (mut process, mut line) = (Self::spawn(command.stdout(Stdio::piped())), String::new());
-        BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        let mut process = Self::spawn(command.stdout(Stdio::piped()));
+        let line = process.read_line();
         (process, serde_json::from_str(&line).unwrap_or_else(|_| panic!("{command:?} printed {line:?}")))
     }
 
@@ -108,12 +108,27 @@ impl Process {
         Self(command.spawn().unwrap())
     }
 
+    /// Returns the first line of the piped standard output, or an empty string if the process exits without one.
+    pub fn read_line(&mut self) -> String {
+        let mut line = String::new();
+        BufReader::new(self.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        line
+    }
+
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_child(&self.0)
+    }
+
     pub fn send_signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        kill_process(self.get_pid(), signal).unwrap();
     }
 
     pub fn stop_with_signal(&mut self, signal: Signal) -> ExitStatus {
         self.send_signal(signal);
+        self.wait_for_exit()
+    }
+
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
         wait_until("the process exits", || self.0.try_wait().unwrap())
     }
 }

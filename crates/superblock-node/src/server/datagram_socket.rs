@@ -76,6 +76,8 @@ fn compute_weight(contents: &[u8]) -> u32 {
 
 impl BoundSocket {
     pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        super::send_ring::probe_io_uring();
         let socket = std::net::UdpSocket::bind(address)?;
         // Set after the bind, so that the bind still fails if any other socket has the port.
         SockRef::from(&socket).set_reuse_port(true)?;

@@ -28,6 +28,12 @@ thread_local! {
     );
 }
 
+/// Makes each system call that [`send_replies`] needs. A seccomp filter that kills on one of them then ends a node at
+/// its start, and not at its first reply.
+pub(super) fn probe_io_uring() {
+    IoUring::new(1).and_then(|ring| ring.submit()).ok();
+}
+
 #[repr(C)]
 struct ControlMessage<const LENGTH: usize>(cmsghdr, [u8; LENGTH]);
 

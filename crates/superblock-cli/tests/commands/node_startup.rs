@@ -1,0 +1,87 @@
+//! A node under the restrictions and signals of a service manager, before it serves.
+
+#![cfg(target_os = "linux")]
+#![expect(unsafe_code, reason = "seccomp and ptrace have no safe wrappers")]
+
+use std::{
+    io,
+    os::unix::process::{CommandExt, ExitStatusExt},
+    process::{Command, Stdio},
+};
+
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_long, c_ulong};
+
+use crate::support::{Process, Workspace};
+
+fn build_node_command(workspace: &Workspace) -> Command {
+    workspace.run_json("generate --blocks 100 --output-directory history", 0);
+    let mut command = workspace.build_command(
+        "node --network history/network.toml --data-directory history --listen 127.0.0.1:0 --json",
+    );
+    command.stdout(Stdio::piped());
+    command
+}
+
+fn check_return_value(value: c_long) -> io::Result<()> {
+    if value < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// Makes `command` run under a seccomp filter that answers `system_call` with `action`.
+fn add_seccomp_filter(command: &mut Command, system_call: c_long, action: u32) -> &mut Command {
+    let mut instructions = [
+        (BPF_LD | BPF_W | BPF_ABS, 0, 0),
+        (BPF_JMP | BPF_JEQ, 1, system_call as u32),
+        (BPF_RET, 0, action),
+        (BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+    ]
+    .map(|(code, jf, k)| libc::sock_filter { code: code as u16, jt: 0, jf, k });
+    let install_filter = move || {
+        rustix::thread::set_no_new_privs(true)?;
+        let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+        let mode = c_ulong::from(libc::SECCOMP_MODE_FILTER);
+        // SAFETY: `program` and `instructions` outlive the call.
+        check_return_value(unsafe { libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const program) }.into())
+    };
+    // SAFETY: `install_filter` makes only system calls.
+    unsafe { command.pre_exec(install_filter) }
+}
+
+#[test]
+fn a_filter_that_kills_on_io_uring_ends_the_node_before_it_listens() {
+    let (system_call, action) = (libc::SYS_io_uring_setup, libc::SECCOMP_RET_KILL_PROCESS);
+    let workspace = Workspace::new();
+    let mut process =
+        Process::spawn(add_seccomp_filter(&mut build_node_command(&workspace), system_call, action));
+    assert_eq!(process.read_line(), "");
+    assert_eq!(process.wait_for_exit().signal(), Some(libc::SIGSYS));
+}
+
+#[test]
+fn a_node_starts_under_a_filter_that_fails_io_uring_calls() {
+    for system_call in [libc::SYS_io_uring_setup, libc::SYS_io_uring_enter] {
+        let (workspace, action) = (Workspace::new(), libc::SECCOMP_RET_ERRNO | libc::EPERM as u32);
+        Process::spawn_server(add_seccomp_filter(&mut build_node_command(&workspace), system_call, action));
+    }
+}
+
+/// A traced process stops after `execve`, which is when a unit of `Type=exec` accepts its first reload.
+#[test]
+#[should_panic(expected = "O18: SIGHUP ended the starting node")]
+fn a_node_survives_sighup_directly_after_execve() {
+    let workspace = Workspace::new();
+    let mut command = build_node_command(&workspace);
+    // SAFETY: the closure makes one system call, which takes no pointer.
+    unsafe { command.pre_exec(|| check_return_value(libc::ptrace(libc::PTRACE_TRACEME, 0, 0usize, 0usize))) };
+    let mut process = Process::spawn(&mut command);
+    let pid = process.get_pid();
+    rustix::process::waitpid(Some(pid), rustix::process::WaitOptions::empty()).unwrap();
+    // SAFETY: the call takes no pointer. Its last argument is the signal to deliver.
+    let result = unsafe {
+        libc::ptrace(libc::PTRACE_DETACH, pid.as_raw_nonzero().get(), 0usize, libc::SIGHUP as usize)
+    };
+    check_return_value(result).unwrap();
+    if process.read_line().is_empty() {
+        assert_eq!(process.wait_for_exit().signal(), Some(libc::SIGHUP));
+        panic!("O18: SIGHUP ended the starting node");
+    }
+}
