@@ -98,8 +98,8 @@ pub struct ClaimRecord {
     pub tip: TipIndex,
     /// Recent ancestors of the tip, by the claimant's unverified statement.
     pub ancestors: [NamedBlock; 5],
-    /// The heavier tips that the claimant has named with it while unready.
-    pub known_tips: Vec<KnownTip>,
+    /// The heavier tips that the claimant has named with it while unready, each with its machine, unless that is unknown.
+    pub known_tips: Vec<(Option<usize>, KnownTip)>,
     /// The newest request that it has answered.
     pub request: RequestId,
     /// The newest request that it has answered while the machine was ready.
@@ -227,12 +227,8 @@ impl Evidence {
         let tip = self.insert_tip(claim.tip.header, claim.tip.compute_hash())?;
         let index =
             self.insert_claim(peer, tip, list_named_ancestors(&self.consensus, claim, details), request);
+        self.update_known_tips(index, origin, claim.is_ready, known_tips);
         let (record, peer) = (&mut self.claims[index], &mut self.peers[peer.0]);
-        for known in known_tips {
-            if !record.known_tips.contains(known) {
-                record.known_tips.push(*known);
-            }
-        }
         let is_first_claim = !std::mem::replace(&mut peer.has_claimed, true);
         record.is_late &= !(is_first_claim && peer.windows.contains(&Window::Open));
         if let Origin::Machine { replica, ends_window } = origin {

@@ -4,7 +4,7 @@ use superblock_chain::Work;
 use superblock_proof::Proof;
 use superblock_wire::KnownTip;
 
-use crate::{ClaimRecord, Evidence, PeerIndex, Requirement, TipIndex, tip::NamedBlock};
+use crate::{ClaimRecord, Evidence, PeerIndex, Requirement, TipIndex, evidence::Origin, tip::NamedBlock};
 
 /// A known tip is at most 8 blocks above its ancestor. Twice their work allows for a rising difficulty.
 const MAXIMUM_LEAD_BLOCK_COUNT: Work = 16;
@@ -32,12 +32,37 @@ pub struct UnbeatenTip {
 }
 
 impl Evidence {
+    /// Adds the `known_tips` that have come with the claim at `index`. A machine that `is_ready` has obtained those that it
+    /// named before, or has found that no seed serves them, so they expire.
+    pub(crate) fn update_known_tips(
+        &mut self,
+        index: usize,
+        origin: Origin,
+        is_ready: bool,
+        known_tips: &[KnownTip],
+    ) {
+        let replica = if let Origin::Machine { replica, .. } = origin { Some(replica) } else { None };
+        let peer = self.claims[index].peer;
+        let has_one_machine = self.has_one_machine(peer);
+        for claim in self.claims.iter_mut().filter(|claim| is_ready && claim.peer == peer) {
+            claim
+                .known_tips
+                .retain(|(source, _)| !has_one_machine && (replica.is_none() || *source != replica));
+        }
+        let recorded = &mut self.claims[index].known_tips;
+        for entry in known_tips.iter().map(|known| (replica, *known)) {
+            if !recorded.contains(&entry) {
+                recorded.push(entry);
+            }
+        }
+    }
+
     /// Returns the known tips that `winner`, whose proof is `proof`, has not beaten. A peer's own claim replaces its known
     /// tips of no more work.
     pub fn list_unbeaten_tips(&self, winner: TipIndex, proof: &Proof) -> Vec<UnbeatenTip> {
         let known_tips = self
             .list_valid_claims()
-            .flat_map(|claim| claim.known_tips.iter().map(move |known| (claim, known)));
+            .flat_map(|claim| claim.known_tips.iter().map(move |(_, known)| (claim, known)));
         let unbeaten = known_tips.filter_map(|(claim, known)| {
             let mut own_claims = self.list_peer_claims(claim.peer);
             if own_claims.any(|own| self.get_tip(own.tip).block.work >= known.work) {

@@ -86,8 +86,11 @@ impl Evidence {
     /// Returns whether one supporting claim, relayed or direct, can replace the windows of `peer`. By default, each of
     /// several machines has its own.
     pub fn accepts_any_machine(&self, peer: PeerIndex) -> bool {
-        let peer = &self.peers[peer.0];
-        (peer.windows.len() == 1 && !peer.is_unresolved) || self.policy.allows_overruling()
+        self.has_one_machine(peer) || self.policy.allows_overruling()
+    }
+
+    pub(crate) fn has_one_machine(&self, peer: PeerIndex) -> bool {
+        self.peers[peer.0].windows.len() == 1 && !self.peers[peer.0].is_unresolved
     }
 
     /// Returns the machines whose windows are open. A claim answers for them only if it supports `winner`, is not

@@ -60,7 +60,7 @@ impl Evidence {
                 header: *tip.header(),
                 hash: tip.block.hash,
                 ancestors: claim.ancestors,
-                known_tips: claim.known_tips.clone(),
+                known_tips: claim.known_tips.iter().map(|(_, known)| *known).collect(),
             }
         });
         claims.collect()
@@ -73,7 +73,7 @@ impl Evidence {
         let tip =
             self.insert_tip(claim.header, claim.hash).expect("an earlier sync has validated the header");
         let index = self.insert_claim(PeerIndex(peer), tip, claim.ancestors, RequestId::default());
-        self.claims[index].known_tips.extend(&claim.known_tips);
+        self.claims[index].known_tips.extend(claim.known_tips.iter().map(|known| (None, *known)));
         (self.claims[index].is_inherited, self.claims[index].is_late) = (true, false);
     }
 }

@@ -58,7 +58,7 @@ fn a_catching_up_peer_prevents_a_lighter_fork() {
         let peer = create_catching_up_peer(height, vec![announce_tip(&HONEST)]);
         for record in run_both_clients(oppose_peer(peer, hostile_count)) {
             assert_blocked_by(&record, [0]);
-            assert_ends_within(&record, 14_000);
+            assert_ends_within(&record, 18_000);
         }
     }
 }
@@ -131,6 +131,18 @@ fn an_audit_beats_a_lighter_known_tip_without_its_source() {
 fn a_peer_that_catches_up_during_the_sync_is_asked_again() {
     let peer = create_unready_peer(0, vec![announce_tip(&HONEST)], to_duration(5000));
     run_both_clients(oppose_peer(peer, 7)).iter().for_each(assert_adopts_honest_tip);
+}
+
+#[test]
+fn a_known_tip_expires_when_its_own_machine_becomes_ready() {
+    let known_tips = vec![KnownTip { work: 2 * HONEST.tip().work, ancestor: None }];
+    let peer = create_unready_peer(HONEST_HEIGHT - 2, known_tips.clone(), to_duration(12_000));
+    run_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()).iter().for_each(assert_adopts_honest_tip);
+
+    let peer = SimulatedPeer { replicas: list_peers(&HONEST, 1), ..create_catching_up_peer(0, known_tips) };
+    for record in run_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()) {
+        assert_blocked_by(&record, [0]);
+    }
 }
 
 #[test]

@@ -46,7 +46,8 @@ impl Planner<'_> {
             peers: peers.iter().map(|peer| peer.0).collect(),
         };
         self.plan.blocker = Some(reason.clone());
-        if self.state.now() >= self.get_blocker_timeout() {
+        // A node waits for up to 12 s for a seed that withholds its blocks, and must then be asked again.
+        if self.state.now() >= (self.get_blocker_timeout() / 3).saturating_mul(4) {
             return Halt::Refuse(reason);
         }
         peers.extend(self.evidence.list_claimants(&[winner]));
