@@ -13,6 +13,8 @@ use super::{
 use crate::{FORMAT_VERSION, entry::get_stride};
 
 const FILE_EXTENSION: &str = ".segment";
+/// Lets an operator add a backup's copy of a segment without replacing the file of that name.
+const BACKUP_PREFIX: &str = "backup-";
 pub(super) const FILE_HEADER_LENGTH: usize = 12;
 pub(super) const RECORD_LENGTH: usize = 156;
 pub(super) const NODE_LENGTH: usize = 32;
@@ -90,6 +92,7 @@ pub(crate) fn is_segment_file(name: &str) -> bool {
 
 /// Returns the first height and the id.
 pub(super) fn parse_file_name(name: &str) -> Option<(u64, u64)> {
+    let name = name.strip_prefix(BACKUP_PREFIX).unwrap_or(name);
     let (height, id) = name.strip_suffix(FILE_EXTENSION)?.split_once('-').filter(|(_, id)| id.len() == 16)?;
     Some((height.parse().ok()?, u64::from_str_radix(id, 16).ok()?))
 }

@@ -61,9 +61,13 @@ impl Segment {
     }
 
     pub(crate) fn open(directory: &dyn Directory, descriptor: Descriptor) -> Result<Self, StoreError> {
-        let (name, mut segment) = (descriptor.format_file_name(), Self::without_file(descriptor));
-        let stamp = directory.read_stamp(&name)?;
-        if let Some(file) = directory.map_file(&name)? {
+        Self::open_file(directory, &descriptor.format_file_name(), descriptor)
+    }
+
+    fn open_file(directory: &dyn Directory, name: &str, descriptor: Descriptor) -> Result<Self, StoreError> {
+        let mut segment = Self::without_file(descriptor);
+        let stamp = directory.read_stamp(name)?;
+        if let Some(file) = directory.map_file(name)? {
             (segment.file, segment.stamp) = (file, stamp);
         }
         if let Some(cause) = segment.describe_file_change(segment.stamp) {

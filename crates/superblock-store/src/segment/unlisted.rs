@@ -11,7 +11,7 @@ impl Segment {
     pub(crate) fn open_unlisted(directory: &dyn Directory, name: &str, heights: &Range<u64>) -> Option<Self> {
         let (first_height, id) = parse_file_name(name).filter(|(height, _)| *height < heights.end)?;
         let descriptor = Descriptor { id, first_height, ..Descriptor::default() };
-        let mut segment = Self::open(directory, descriptor).ok()?;
+        let mut segment = Self::open_file(directory, name, descriptor).ok()?;
         // The payloads follow the last record, and have no record's checksum.
         let (mut end_height, mut upper_bound) = (first_height, first_height + MAXIMUM_BLOCK_COUNT);
         while end_height < upper_bound {

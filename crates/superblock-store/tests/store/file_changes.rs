@@ -275,3 +275,16 @@ fn a_segment_that_changed_while_the_store_was_closed_is_scrubbed_first() {
     assert_eq!(list_damaged_heights(&store), [33]);
     assert!(byte_count < paths[3].metadata().unwrap().len(), "{byte_count}");
 }
+
+#[test]
+fn a_prefixed_copy_repairs_the_segment_of_its_name() {
+    let (directory, model) = create_directory();
+    let (store, path) = (open_store(&directory).unwrap(), list_segments(&directory).remove(3));
+    let copy = path.with_file_name(format!("backup-{}", path.file_name().unwrap().display()));
+    fs::copy(&path, &copy).unwrap();
+    flip_bit(&path, 500);
+    assert_eq!(store.rewrite_segment(33).unwrap().list_damage(), []);
+    drop(store);
+    model.assert_matches(&open_store(&directory).unwrap().view());
+    assert!(!copy.exists());
+}
