@@ -11,3 +11,16 @@ Found by a model that tested the wallet and wrote none of it.
 **Test.** `a_message_in_tiny_segments_ends_its_connection`.
 
 **Cost.** A path that cuts a long message into segments of under 64 bytes breaks it.
+
+## Second round
+
+Found by a model that tested this fix and wrote none of it.
+
+**Symptom.** A name with 8 addresses dripped 55 bytes on each connection and closed it. Syncs took 18.5 to 25.7 s.
+
+**Cause.** The 64 reads began again with each connection, and a closed one was retried after 100 ms.
+
+**Fix.** The failed connections of all of a peer's machines use up one allowance, down to 4 reads for each message. Beyond it, a connection that
+ends after such reads is retried like one with a broken frame. The client's own failures use none of it.
+
+**Test.** `failed_connections_of_all_machines_of_a_peer_share_one_read_allowance`.

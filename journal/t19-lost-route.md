@@ -15,3 +15,20 @@ while any earlier route is gone is a local failure, for connections and datagram
 **Limit.** An outage after the first answer that keeps the routes and drops the packets is T16.
 
 **Cost.** A sync that loses a route for good, and is not told of the network change, refuses at its deadline.
+
+## Second round
+
+Found by a model that tested this fix and wrote none of it. Both adopted the fork in 3 of 3 syncs.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A wallet resumed 0.5 s before its route, with the honest claim in a socket. | The route check dropped the socket unread. | The check marks the connection. The next pass reads it until it is empty, and then fails it. |
+| The phone's address changed during the honest connect, with no gap. | The check asked only whether a new socket has a route. | A connection records the local address of each of its routes. A change is a local failure. |
+
+The marking pass cannot fail the connection itself: after a suspension, the runtime may not have seen yet that the socket is readable.
+
+**Tests.** `a_connection_is_read_before_its_lost_route_fails_it`, `a_changed_source_address_is_a_local_failure_of_a_pending_connect`.
+
+**Limit.** A handover that keeps the local address, as behind a router or in a tunnel, is T16.
+
+**Cost.** A new temporary IPv6 address makes a running call reconnect once.

@@ -100,8 +100,9 @@ impl Timer {
         machines: &BTreeMap<Endpoint, MachineRecord>,
         awaits_lookups: bool,
     ) -> Option<Duration> {
-        let machine =
-            machines.get(&self.endpoint).filter(|machine| !(awaits_lookups && machine.is_lookup_pending))?;
+        let machine = machines
+            .get(&self.endpoint)
+            .filter(|machine| !(awaits_lookups && machine.is_lookup_pending && !machine.has_lookup_result))?;
         let [window, attempt_duration] = [self.limit.window, self.limit.attempt_duration]
             .map(|duration| Duration::try_from_secs_f64(duration.as_secs_f64() * scale).ok());
         let attempt_end =
@@ -119,8 +120,12 @@ struct MachineRecord {
     overtime: Duration,
     /// The end of the first lookup of its name, before which nothing is really sent.
     lookup_end: Option<Duration>,
-    /// Whether that lookup has had no definite result.
+    /// Whether its latest lookup has had no definite result.
     is_lookup_pending: bool,
+    /// Whether that lookup began before the restart of the timers, when the client may have had no network.
+    is_lookup_outdated: bool,
+    /// Whether a lookup that is not outdated has ended.
+    has_lookup_result: bool,
 }
 
 /// Received data that waits in the driver's sockets.
@@ -222,16 +227,20 @@ impl Timeouts {
     pub fn record_lookup(&mut self, endpoint: Endpoint, is_pending: bool) {
         let time = self.clock.now() + if is_pending { LOOKUP_LIMIT } else { Duration::ZERO };
         let machine = self.machines.entry(endpoint).or_default();
-        let is_awaited = self.awaits_lookups && machine.is_lookup_pending;
-        machine.is_lookup_pending = is_pending && (machine.is_lookup_pending || machine.lookup_end.is_none());
+        let is_awaited = self.awaits_lookups && !machine.has_lookup_result;
+        machine.is_lookup_pending = is_pending;
+        machine.has_lookup_result |= !is_pending && !std::mem::take(&mut machine.is_lookup_outdated);
         machine.lookup_end =
             Some(machine.lookup_end.filter(|_| !is_awaited).map_or(time, |end| end.min(time)));
     }
 
     /// Discards the time that has counted against the open requests, the expired ones included. With `awaits_lookups`,
-    /// no request expires from now on during the first lookup of its machine's name.
+    /// no request expires from now on during a lookup for its machine, up to the first that begins from now on.
     pub(crate) fn restart_timers(&mut self, awaits_lookups: bool) {
         self.awaits_lookups = awaits_lookups;
+        for machine in self.machines.values_mut() {
+            (machine.has_lookup_result, machine.is_lookup_outdated) = (false, machine.is_lookup_pending);
+        }
         for timer in self.timers.values_mut() {
             timer.update_count(self.clock.now());
             (timer.counted_duration, timer.has_expired) = (Duration::ZERO, false);

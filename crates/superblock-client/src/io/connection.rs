@@ -13,6 +13,7 @@ use superblock_wire::{
     transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
 };
 
+use super::routes::Route;
 use crate::Stream;
 
 type BoxedStream = Box<dyn Stream>;
@@ -38,6 +39,8 @@ pub(super) struct PeerConnection {
     key: PublicKey,
     counter: ByteCounter,
     queued_requests: Vec<Vec<u8>>,
+    /// The routes on which it depends, as they were at its connect.
+    pub(super) routes: Vec<Route>,
 }
 
 impl PeerConnection {
@@ -47,8 +50,16 @@ impl PeerConnection {
         genesis_hash: Hash,
         key: PublicKey,
         counter: ByteCounter,
+        routes: Vec<Route>,
     ) -> Self {
-        Self { phase: Phase::Dialing(stream), genesis_hash, key, counter, queued_requests: Vec::new() }
+        Self {
+            phase: Phase::Dialing(stream),
+            genesis_hash,
+            key,
+            counter,
+            queued_requests: Vec::new(),
+            routes,
+        }
     }
 
     /// Returns whether its connect has not completed.

@@ -2,28 +2,82 @@
 //! not resolve delays only its own peer.
 
 use std::{
+    collections::BTreeSet,
     io,
     net::SocketAddr,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
-use superblock_wire::{Host, PeerAddress, dial::resolve_host};
+use superblock_wire::{
+    Host, PeerAddress,
+    dial::{HostAddresses, is_resource_exhaustion, is_temporary_lookup_failure, resolve_routes},
+};
 
+use super::routes::RouteProbe;
 use crate::{
     Resolver,
     sync::{Action, Candidate, Endpoint},
 };
 
+/// The delay after a temporary failure of a lookup. It doubles with each further one, up to a limit.
+const FIRST_LOOKUP_DELAY: Duration = Duration::from_millis(250);
+const MAXIMUM_LOOKUP_DELAY: Duration = Duration::from_secs(4);
+/// The limit before any answer, when the device may be offline and its lookups may reach no name server.
+const MAXIMUM_OFFLINE_LOOKUP_DELAY: Duration = Duration::from_millis(500);
+
 struct Replica {
     listed: PeerAddress,
     /// The listed address with the IP address to use.
     resolved: Option<PeerAddress>,
+    /// The other addresses of its name that have had no route so far.
+    unrouted_addresses: Vec<SocketAddr>,
+    /// Whether `resolved` is an IPv4 address without a route, whose NAT64 discovery may have failed for lack of a network.
+    needs_translation: bool,
+    /// Whether its latest lookup has had no definite result.
+    is_lookup_pending: bool,
+    backoff: Option<LookupBackoff>,
+}
+
+impl Replica {
+    fn new(listed: PeerAddress) -> Self {
+        Self {
+            listed,
+            resolved: None,
+            unrouted_addresses: Vec::new(),
+            needs_translation: false,
+            is_lookup_pending: false,
+            backoff: None,
+        }
+    }
+
+    fn set_address(&mut self, address: SocketAddr) {
+        self.resolved = Some(PeerAddress { host: Host::Ip(address.ip()), ..self.listed.clone() });
+    }
+
+    /// Returns another machine of the same name.
+    fn create_sibling(&self, address: SocketAddr) -> Self {
+        let mut sibling = Self::new(self.listed.clone());
+        sibling.set_address(address);
+        sibling
+    }
+
+    fn find_backoff(&self, now: Duration) -> Option<&LookupBackoff> {
+        self.backoff.as_ref().filter(|backoff| now < backoff.end_time)
+    }
+}
+
+/// Until `end_time`, a lookup fails with `message` and sends no query.
+struct LookupBackoff {
+    message: String,
+    delay: Duration,
+    end_time: Duration,
 }
 
 struct Lookup {
     endpoint: Endpoint,
-    addresses: BoxFuture<'static, io::Result<Vec<SocketAddr>>>,
+    addresses: BoxFuture<'static, io::Result<HostAddresses>>,
     actions: Vec<Action>,
     is_reported: bool,
 }
@@ -42,11 +96,14 @@ pub(super) struct Directory {
     /// `None` if a proxy or a dialer resolves the hosts.
     resolver: Option<Resolver>,
     lookups: Vec<Lookup>,
+    /// The peers that the running state machine has contacted. It may not know the others.
+    contacted_peers: BTreeSet<usize>,
 }
 
 impl Directory {
     pub(super) fn new(addresses: &[PeerAddress], resolver: Option<Resolver>) -> Self {
-        let mut directory = Self { peers: Vec::new(), resolver, lookups: Vec::new() };
+        let mut directory =
+            Self { peers: Vec::new(), resolver, lookups: Vec::new(), contacted_peers: BTreeSet::new() };
         for address in addresses {
             directory.add_address(address);
         }
@@ -59,7 +116,7 @@ impl Directory {
             self.peers.push(Vec::new());
             self.peers.len() - 1
         });
-        self.peers[peer].push(Replica { listed: address.clone(), resolved: None });
+        self.peers[peer].push(Replica::new(address.clone()));
         Endpoint { peer, replica: self.peers[peer].len() - 1 }
     }
 
@@ -103,25 +160,107 @@ impl Directory {
             .filter(move |peer| self.resolver.is_some() && self.peers[*peer].iter().any(is_unresolved))
     }
 
+    /// Returns the listed addresses whose latest lookup has had no definite result.
+    pub(super) fn list_unresolved_addresses(&self) -> Vec<PeerAddress> {
+        let replicas = self.peers.iter().flatten().filter(|replica| replica.is_lookup_pending);
+        replicas.map(|replica| replica.listed.clone()).collect()
+    }
+
+    /// Adds a replica for each address that has gained a route since its lookup. Returns their peers.
+    pub(super) fn add_routed_addresses(&mut self, has_route: &RouteProbe) -> Vec<usize> {
+        let mut peers = Vec::new();
+        for &peer in &self.contacted_peers {
+            let mut siblings = Vec::new();
+            for replica in &mut self.peers[peer] {
+                let routed = replica.unrouted_addresses.extract_if(.., |address| has_route(*address));
+                siblings.extend(
+                    Vec::from_iter(routed).into_iter().map(|address| replica.create_sibling(address)),
+                );
+            }
+            peers.extend((!siblings.is_empty()).then_some(peer));
+            self.peers[peer].extend(siblings);
+        }
+        peers
+    }
+
+    /// Returns the endpoints for which another NAT64 discovery is due.
+    pub(super) fn list_untranslated_endpoints(&self, now: Duration) -> Vec<Endpoint> {
+        let endpoints = self.contacted_peers.iter().flat_map(|&peer| {
+            let replicas = self.peers[peer].iter().enumerate();
+            replicas
+                .filter(|(_, replica)| replica.needs_translation && replica.find_backoff(now).is_none())
+                .map(move |(replica, _)| Endpoint { peer, replica })
+        });
+        endpoints.filter(|endpoint| self.lookups.iter().all(|lookup| lookup.endpoint != *endpoint)).collect()
+    }
+
     /// Keeps `action` if its endpoint is not resolved yet, and otherwise returns it.
-    pub(super) fn defer_action(&mut self, action: Action) -> Option<Action> {
+    pub(super) fn defer_action(
+        &mut self,
+        action: Action,
+        has_route: &RouteProbe,
+        now: Duration,
+    ) -> Option<Action> {
         let (endpoint, needs_address) = match &action {
             Action::SendDatagram { endpoint, .. } => (*endpoint, true),
             Action::Connect { connection } => (connection.endpoint, true),
             Action::Send { connection, .. } | Action::Close { connection } => (connection.endpoint, false),
         };
+        self.contacted_peers.insert(endpoint.peer);
         if let Some(lookup) = self.lookups.iter_mut().find(|lookup| lookup.endpoint == endpoint) {
             lookup.actions.push(action);
             return None;
         }
-        let Replica { listed, resolved } = &self.peers[endpoint.peer][endpoint.replica];
-        let Some(resolver) = self.resolver.as_ref().filter(|_| needs_address && resolved.is_none()) else {
+        let is_resolved = self.peers[endpoint.peer][endpoint.replica].resolved.is_some();
+        if self.resolver.is_none() || !needs_address || is_resolved {
             return Some(action);
-        };
-        let (resolver, host, port) = (resolver.clone(), listed.host.clone(), listed.port);
-        let addresses = Box::pin(async move { resolve_host(&resolver, &host, port).await });
-        self.lookups.push(Lookup { endpoint, addresses, actions: vec![action], is_reported: false });
+        }
+        self.start_lookup(endpoint, vec![action], has_route, now);
         None
+    }
+
+    /// Resolves the host of `endpoint`, or translates its resolved address. `actions` wait for the result.
+    pub(super) fn start_lookup(
+        &mut self,
+        endpoint: Endpoint,
+        actions: Vec<Action>,
+        has_route: &RouteProbe,
+        now: Duration,
+    ) {
+        let resolver = self.resolver.clone().expect("only a directory with a resolver has lookups");
+        let (PeerAddress { host, port, .. }, has_route) =
+            (self.get_target(endpoint).clone(), has_route.clone());
+        let replica = &mut self.peers[endpoint.peer][endpoint.replica];
+        replica.is_lookup_pending = true;
+        let message = replica.find_backoff(now).map(|backoff| backoff.message.clone());
+        let addresses = Box::pin(async move {
+            match message {
+                Some(message) => Err(io::Error::new(io::ErrorKind::TimedOut, message)),
+                None => {
+                    resolve_routes(&resolver, &host, port, |address, port| has_route((address, port).into()))
+                        .await
+                }
+            }
+        });
+        self.lookups.push(Lookup { endpoint, addresses, actions, is_reported: false });
+    }
+
+    /// Starts a backoff after the temporary `error` of a lookup, unless one is running.
+    pub(super) fn delay_lookup(
+        &mut self,
+        endpoint: Endpoint,
+        error: &io::Error,
+        now: Duration,
+        has_answer: bool,
+    ) {
+        let replica = &mut self.peers[endpoint.peer][endpoint.replica];
+        if replica.find_backoff(now).is_none() {
+            let limit = if has_answer { MAXIMUM_LOOKUP_DELAY } else { MAXIMUM_OFFLINE_LOOKUP_DELAY };
+            let delay =
+                replica.backoff.as_ref().map_or(FIRST_LOOKUP_DELAY, |backoff| limit.min(2 * backoff.delay));
+            replica.backoff =
+                Some(LookupBackoff { message: error.to_string(), delay, end_time: now + delay });
+        }
     }
 
     pub(super) fn has_pending_lookup(&self) -> bool {
@@ -130,6 +269,7 @@ impl Directory {
 
     pub(super) fn cancel_lookups(&mut self) {
         self.lookups.clear();
+        self.contacted_peers.clear();
     }
 
     /// Returns the endpoint of each unfinished lookup, once.
@@ -144,7 +284,9 @@ impl Directory {
         for index in 0..self.lookups.len() {
             if let Poll::Ready(result) = self.lookups[index].addresses.poll_unpin(context) {
                 let Lookup { endpoint, actions, is_reported, .. } = self.lookups.remove(index);
-                let result = result.map(|addresses| self.record_addresses(endpoint, &addresses));
+                let result = result.and_then(|addresses| self.record_addresses(endpoint, addresses));
+                self.peers[endpoint.peer][endpoint.replica].is_lookup_pending =
+                    result.as_ref().is_err_and(is_temporary_lookup_failure);
                 return Poll::Ready(LookupResult { endpoint, is_reported, result, actions });
             }
         }
@@ -152,12 +294,28 @@ impl Directory {
     }
 
     /// The first address is that of `endpoint`, and each other one is a new replica.
-    fn record_addresses(&mut self, endpoint: Endpoint, addresses: &[SocketAddr]) {
-        let replicas = &mut self.peers[endpoint.peer];
-        let listed = replicas[endpoint.replica].listed.clone();
-        let mut resolved =
-            addresses.iter().map(|address| PeerAddress { host: Host::Ip(address.ip()), ..listed.clone() });
-        replicas[endpoint.replica].resolved = resolved.next();
-        replicas.extend(resolved.map(|address| Replica { listed: listed.clone(), resolved: Some(address) }));
+    /// A repeated NAT64 discovery fails unless its result is definite.
+    fn record_addresses(&mut self, endpoint: Endpoint, result: HostAddresses) -> io::Result<()> {
+        let HostAddresses { addresses, unrouted_addresses, discovery_error } = result;
+        let replica = &mut self.peers[endpoint.peer][endpoint.replica];
+        let is_repeated = replica.resolved.is_some();
+        let needs_translation =
+            |address: &SocketAddr| !is_repeated && discovery_error.is_some() && address.is_ipv4();
+        let siblings = Vec::from_iter(addresses[1..].iter().map(|address| Replica {
+            needs_translation: needs_translation(address),
+            ..replica.create_sibling(*address)
+        }));
+        let is_untranslated = needs_translation(&addresses[0]);
+        if let Some(error) = discovery_error
+            && is_repeated
+            && (is_temporary_lookup_failure(&error) || is_resource_exhaustion(&error))
+        {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, error));
+        }
+        replica.set_address(addresses[0]);
+        replica.unrouted_addresses.extend(unrouted_addresses);
+        (replica.needs_translation, replica.backoff) = (is_untranslated, None);
+        self.peers[endpoint.peer].extend(siblings);
+        Ok(())
     }
 }

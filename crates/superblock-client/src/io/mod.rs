@@ -17,6 +17,7 @@ mod tests;
 use std::{
     collections::{BTreeSet, VecDeque},
     io,
+    net::SocketAddr,
     time::Duration,
 };
 
@@ -117,6 +118,11 @@ impl Session {
         peers.map(|peer| self.get_address(Endpoint { peer, replica: 0 }).clone()).collect()
     }
 
+    /// Returns the listed addresses whose lookups had no definite result when the last state machine ended.
+    pub(crate) fn list_unresolved_addresses(&self) -> Vec<PeerAddress> {
+        self.directory.list_unresolved_addresses()
+    }
+
     pub(crate) fn add_address(&mut self, address: &PeerAddress) -> Endpoint {
         self.directory.add_address(address)
     }
@@ -211,14 +217,14 @@ impl Session {
 
     /// An action whose endpoint is being resolved is performed after that.
     pub(crate) fn perform_action(&mut self, action: Action) {
-        match self.directory.defer_action(action) {
+        let now = self.environment.clock.get_elapsed_time();
+        match self.directory.defer_action(action, &self.routes.has_route, now) {
             None => {}
             Some(Action::SendDatagram { endpoint, datagram }) => {
                 self.datagram_socket =
                     self.datagram_socket.take().or_else(|| self.environment.open_datagram_socket());
-                if self.datagram_endpoints.insert(endpoint) {
-                    self.record_routes(endpoint);
-                }
+                self.datagram_endpoints.insert(endpoint);
+                self.record_routes(endpoint);
                 let target = self.directory.get_target(endpoint);
                 match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
                     Some(Ok(())) => self.datagram_byte_count += datagram.len() as u64,
@@ -229,13 +235,17 @@ impl Session {
             Some(Action::Connect { connection }) => {
                 self.contact_log
                     .send_modify(|log| log.record_contact(connection.endpoint.peer, Contact::Pending));
-                self.record_routes(connection.endpoint);
+                let addresses = self.record_routes(connection.endpoint);
+                let routes =
+                    addresses.into_iter().filter_map(|address| self.routes.find_route(address)).collect();
                 let target = self.directory.get_target(connection.endpoint);
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
                 let stream = dial::open_stream(&self.environment, target, proxy_password);
                 let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
-                self.connections
-                    .push((connection, PeerConnection::new(stream, genesis_hash, target.key, counter)));
+                self.connections.push((
+                    connection,
+                    PeerConnection::new(stream, genesis_hash, target.key, counter, routes),
+                ));
             }
             Some(Action::Send { connection, request }) => {
                 if let Some((_, open)) = self.connections.iter_mut().find(|(id, _)| *id == connection) {
@@ -246,29 +256,44 @@ impl Session {
         }
     }
 
-    /// Records the routes whose loss would make `endpoint` unreachable.
-    fn record_routes(&mut self, endpoint: Endpoint) {
+    /// Records and returns the addresses without whose routes `endpoint` would be unreachable.
+    fn record_routes(&mut self, endpoint: Endpoint) -> Vec<SocketAddr> {
         let target = self.directory.get_target(endpoint).to_socket_address();
         let default_routes = DEFAULT_ROUTE_ADDRESSES.into_iter().filter(|_| self.has_proxy());
-        for address in Vec::from_iter(default_routes.chain(self.environment.socks5_proxy).chain(target)) {
-            self.routes.record_address(address);
-        }
+        let addresses = Vec::from_iter(default_routes.chain(self.environment.socks5_proxy).chain(target));
+        addresses.iter().for_each(|address| self.routes.record_address(*address));
+        addresses
     }
 
     fn is_interrupted(&self, endpoint: Endpoint) -> bool {
         self.routes.is_interrupted(self.directory.find_resolved_address(endpoint))
     }
 
-    fn fail_interrupted_connections(&mut self) {
-        if self.connections.is_empty() || !self.routes.start_check(self.environment.clock.get_elapsed_time())
-        {
-            return;
+    fn has_answer(&self) -> bool {
+        self.has_received_datagram || self.contact_log.borrow().has_answer
+    }
+
+    /// If a check is due, updates the lookups that new routes have outdated, and returns the interrupted connections.
+    fn check_routes(&mut self) -> Vec<ConnectionId> {
+        let now = self.environment.clock.get_elapsed_time();
+        if !self.routes.start_check(now) {
+            return Vec::new();
         }
-        let connections = self.connections.iter().map(|(id, _)| *id);
-        for connection in Vec::from_iter(connections.filter(|id| self.is_interrupted(id.endpoint))) {
-            let error = io::Error::from(io::ErrorKind::NetworkUnreachable).into();
-            self.fail_connection(connection, &error, "the device has lost its route".to_owned());
+        for peer in self.directory.add_routed_addresses(&self.routes.has_route) {
+            let count = self.directory.count_replicas(peer);
+            self.events.push_back(Event::Other(Input::ReplicaCount { peer, count }));
         }
+        let untranslated_endpoints = self.directory.list_untranslated_endpoints(now);
+        if !untranslated_endpoints.is_empty() && self.has_answer() && self.routes.has_ipv6_route() {
+            for endpoint in untranslated_endpoints {
+                self.directory.start_lookup(endpoint, Vec::new(), &self.routes.has_route, now);
+            }
+        }
+        let interrupted = self.connections.iter().filter(|(id, connection)| {
+            self.is_interrupted(id.endpoint)
+                || connection.routes.iter().any(|route| self.routes.has_source_changed(*route))
+        });
+        interrupted.map(|(id, _)| *id).collect()
     }
 
     /// A lost route or proxy must not silence a peer. If the sync has had neither, it may refuse early: its verifier
@@ -276,12 +301,15 @@ impl Session {
     fn classify_failure(&self, endpoint: Endpoint, error: &TransportError) -> ConnectionFailure {
         let failure = classify_error(error);
         let TransportError::Io(error) = error else { return failure };
-        let has_answer = self.has_received_datagram || self.contact_log.borrow().has_answer;
-        let is_proxy_lost = has_answer
+        let is_proxy_lost = self.has_answer()
             && self.has_proxy()
             && is_unreachable(error)
             && error.kind() != io::ErrorKind::HostUnreachable;
-        if is_proxy_lost || self.is_interrupted(endpoint) { ConnectionFailure::Local } else { failure }
+        if is_proxy_lost || error.kind() == io::ErrorKind::NetworkDown || self.is_interrupted(endpoint) {
+            ConnectionFailure::Local
+        } else {
+            failure
+        }
     }
 
     fn fail_connection(&mut self, connection: ConnectionId, error: &TransportError, cause: String) {
@@ -303,9 +331,17 @@ impl Session {
         let LookupResult { endpoint, is_reported, result, actions } = lookup;
         // After a temporary failure the name is still being resolved, and the next action repeats the lookup.
         let is_pending = result.as_ref().is_err_and(is_temporary_lookup_failure);
+        if let Err(error) = &result
+            && is_pending
+        {
+            let now = self.environment.clock.get_elapsed_time();
+            self.directory.delay_lookup(endpoint, error, now, self.has_answer());
+        }
         let is_name = matches!(self.directory.get_listed_address(endpoint).host, Host::Name(_));
-        self.events
-            .extend((is_reported || is_name).then_some(Event::Other(Input::Lookup { endpoint, is_pending })));
+        self.events.extend(
+            (is_reported || is_name || is_pending)
+                .then_some(Event::Other(Input::Lookup { endpoint, is_pending })),
+        );
         let (peer, count) = (endpoint.peer, self.directory.count_replicas(endpoint.peer));
         let is_resolved = is_name && result.is_ok();
         self.events.extend(is_resolved.then_some(Event::Other(Input::ReplicaCount { peer, count })));

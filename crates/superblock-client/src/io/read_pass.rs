@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     future::poll_fn,
-    mem,
+    io, mem,
     pin::pin,
     task::{Context, Poll},
     time::Duration,
@@ -22,6 +22,11 @@ const DATAGRAM_LIMIT: usize = 4096;
 pub(super) struct ReadPass {
     remaining_datagram_count: usize,
     connections: VecDeque<ConnectionId>,
+    /// The connections that have lost their route. The next pass reads what they have received, and then fails them.
+    /// This one cannot: after a suspension, the runtime may not have seen yet that a socket is readable.
+    interrupted_connections: Vec<ConnectionId>,
+    /// The `interrupted_connections` of the previous pass.
+    failing_connections: Vec<ConnectionId>,
     /// The value of the last [`Input::ReadPass`].
     has_backlog: bool,
     /// Whether a due timeout precedes the next pass.
@@ -59,11 +64,13 @@ impl Session {
         context: &mut Context<'_>,
         get_read_limit: impl Fn(ConnectionId) -> usize,
     ) -> Option<Input<'static>> {
-        self.fail_interrupted_connections();
+        let interrupted_connections = self.check_routes();
+        self.read_pass.failing_connections =
+            mem::replace(&mut self.read_pass.interrupted_connections, interrupted_connections);
         self.read_pass.remaining_datagram_count = DATAGRAM_LIMIT;
         self.read_pass.connections = self.connections.iter().map(|(id, _)| *id).collect();
         let event = self.continue_pass(context, get_read_limit);
-        let has_backlog = event.is_some();
+        let has_backlog = event.is_some() || !self.read_pass.interrupted_connections.is_empty();
         if let Some(event) = event {
             self.events.push_front(event);
         }
@@ -151,6 +158,10 @@ impl Session {
             Poll::Ready(Err(error)) => {
                 self.contact_log.send_modify(|log| log.record_error(id.endpoint.peer, &error));
                 self.fail_connection(id, &error, error.to_string());
+            }
+            Poll::Pending if self.read_pass.failing_connections.contains(&id) => {
+                let error = io::Error::from(io::ErrorKind::NetworkDown).into();
+                self.fail_connection(id, &error, "the device has lost its route or its address".to_owned());
             }
             Poll::Pending => return false,
         }

@@ -1,23 +1,32 @@
-//! Detects that the device has lost its network. A pending connect or an idle stream gets no error from that.
+//! Detects that the device has lost or changed its network. A pending connect or an idle stream gets no error from that.
 
 use std::{
     collections::BTreeMap,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
-use superblock_wire::dial::has_route;
+use superblock_wire::dial::{find_source_address, has_route};
 
 /// The least time between two checks of the routes of the open connections.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A multipath route has several source addresses, so one is gone only if this many probes all return others.
+const SOURCE_PROBE_COUNT: usize = 16;
 /// Only a default route covers these documentation addresses. Nothing is sent to them.
 pub(super) const DEFAULT_ROUTE_ADDRESSES: [SocketAddr; 2] = [
     SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1),
     SocketAddr::new(IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1)), 1),
 ];
 
+pub(super) type RouteProbe = Arc<dyn Fn(SocketAddr) -> bool + Send + Sync>;
+
+/// A remote address, and the local address from which it was reached.
+pub(super) type Route = (SocketAddr, IpAddr);
+
 pub(super) struct RouteMonitor {
-    has_route: Box<dyn Fn(SocketAddr) -> bool + Send + Sync>,
+    pub(super) has_route: RouteProbe,
+    pub(super) find_source_address: Box<dyn Fn(SocketAddr) -> Option<IpAddr> + Send + Sync>,
     /// Whether each recorded address has had a route.
     addresses: BTreeMap<SocketAddr, bool>,
     next_check_time: Duration,
@@ -25,21 +34,52 @@ pub(super) struct RouteMonitor {
 
 impl Default for RouteMonitor {
     fn default() -> Self {
-        Self::new(|address| has_route(address.ip(), address.port()))
+        Self {
+            find_source_address: Box::new(|address| find_source_address(address).ok()),
+            ..Self::new(|address| has_route(address.ip(), address.port()))
+        }
     }
 }
 
 impl RouteMonitor {
     pub(super) fn new(has_route: impl Fn(SocketAddr) -> bool + Send + Sync + 'static) -> Self {
-        Self { has_route: Box::new(has_route), addresses: BTreeMap::new(), next_check_time: Duration::ZERO }
+        Self {
+            has_route: Arc::new(has_route),
+            find_source_address: Box::new(|_| None),
+            addresses: BTreeMap::new(),
+            next_check_time: Duration::ZERO,
+        }
     }
 
     /// Records whether `address` has a route, unless it has had one. A loopback address shows nothing about the network.
+    /// A new route makes the next check due, because a reply over it can decide the sync.
     pub(super) fn record_address(&mut self, address: SocketAddr) {
         if !address.ip().is_loopback() {
             let had_route = self.addresses.entry(address).or_default();
-            *had_route = *had_route || (self.has_route)(address);
+            if !*had_route && (self.has_route)(address) {
+                (*had_route, self.next_check_time) = (true, Duration::ZERO);
+            }
         }
+    }
+
+    /// Returns the present route to `address`, unless that is a loopback address.
+    pub(super) fn find_route(&self, address: SocketAddr) -> Option<Route> {
+        (!address.ip().is_loopback())
+            .then(|| (self.find_source_address)(address))
+            .flatten()
+            .map(|source| (address, source))
+    }
+
+    /// Returns whether new sockets reach `address` from another local address than `source`, as after a handover.
+    pub(super) fn has_source_changed(&self, (address, source): Route) -> bool {
+        (0..SOURCE_PROBE_COUNT)
+            .all(|_| (self.find_source_address)(address).is_some_and(|other| other != source))
+    }
+
+    /// Returns whether the device has an IPv6 default route, or has had a route to a recorded IPv6 address.
+    pub(super) fn has_ipv6_route(&self) -> bool {
+        self.addresses.iter().any(|(address, had_route)| address.is_ipv6() && *had_route)
+            || (self.has_route)(DEFAULT_ROUTE_ADDRESSES[1])
     }
 
     /// Returns true at most once per [`CHECK_INTERVAL`] of the clock reading `now`.

@@ -1,8 +1,8 @@
-//! What a session reports when the device loses its routes, or its receive buffer overflows.
+//! What a session reports when the device loses, changes or gains a route, or its receive buffer overflows.
 
 use std::{
     future::{pending, poll_fn},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,7 +12,10 @@ use std::{
 
 use superblock_chain::Parameters;
 use superblock_wire::PublicKey;
-use tokio::net::UdpSocket;
+use tokio::{
+    io::{AsyncWriteExt, duplex},
+    net::UdpSocket,
+};
 
 use super::*;
 
@@ -103,5 +106,111 @@ async fn a_full_receive_buffer_is_a_local_failure() {
             peer.send_to(&[0; 1200], client_address).await.unwrap();
         }
         assert_eq!(read_inputs(&mut session).await, expected);
+    }
+}
+
+/// Returns a flag that is false, and a function that reads it.
+fn create_flag() -> (Arc<AtomicBool>, impl Fn() -> bool + Send + Sync) {
+    let flag = Arc::new(AtomicBool::new(false));
+    (flag.clone(), move || flag.load(Relaxed))
+}
+
+#[tokio::test]
+async fn a_connection_is_read_before_its_lost_route_fails_it() {
+    let (mut session, (offline_flag, is_offline)) =
+        (create_session(([192, 0, 2, 7], 1).into(), Environment::default()), create_flag());
+    let (client_stream, mut peer_stream) = duplex(4096);
+    let client_stream = std::sync::Mutex::new(Some(client_stream));
+    session.environment.dialer = Some(Arc::new(move |_| {
+        let stream: Box<dyn crate::Stream> = Box::new(client_stream.lock().unwrap().take().unwrap());
+        Box::pin(async { Ok(stream) })
+    }));
+    session.routes = RouteMonitor::new(move |_| !is_offline());
+    session.perform_action(Action::Connect { connection: CONNECTION });
+    session.perform_action(Action::Send { connection: CONNECTION, request: vec![0] });
+    assert_eq!(read_inputs(&mut session).await, [Input::Connected(CONNECTION)]);
+    peer_stream.write_all(&[0]).await.unwrap();
+    offline_flag.store(true, Relaxed);
+    // This makes the check due.
+    std::thread::sleep(Duration::from_millis(110));
+    let inputs = read_inputs(&mut session).await;
+    let is_expected = matches!(
+        inputs[..],
+        [Input::Bytes { byte_count: 1, .. }, Input::Disconnect { failure: ConnectionFailure::Local, .. }]
+    );
+    assert!(is_expected, "{inputs:?}");
+}
+
+#[tokio::test]
+async fn a_changed_source_address_is_a_local_failure_of_a_pending_connect() {
+    let (mut session, (handover_flag, has_handover)) =
+        (create_session(([192, 0, 2, 7], 1).into(), Environment::default()), create_flag());
+    session.routes = RouteMonitor::new(|_| true);
+    session.routes.find_source_address = Box::new(move |_| Some([10, 0, 0, u8::from(has_handover())].into()));
+    session.perform_action(Action::Connect { connection: CONNECTION });
+    assert_eq!(read_inputs(&mut session).await, []);
+    handover_flag.store(true, Relaxed);
+    let inputs = read_inputs(&mut session).await;
+    assert!(
+        matches!(inputs[..], [Input::Disconnect { failure: ConnectionFailure::Local, .. }]),
+        "{inputs:?}"
+    );
+    session.perform_action(Action::Connect { connection: ConnectionId { serial: 2, ..CONNECTION } });
+    assert_eq!(read_inputs(&mut session).await, []);
+}
+
+/// Returns a session that has looked up `host` with `resolver`, and sends no packet.
+async fn create_resolved_session(host: &str, resolver: crate::Resolver, routes: RouteMonitor) -> Session {
+    let address = ([192, 0, 2, 7], 1).into();
+    let mut session =
+        create_session(address, Environment { datagram_socket: None, ..Environment::default() });
+    let peer = PeerAddress { host: host.parse().unwrap(), ..session.get_address(ENDPOINT).clone() };
+    (session.directory, session.routes) = (Directory::new(&[peer], Some(resolver)), routes);
+    session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
+    while session.directory.has_pending_lookup() {
+        read_inputs(&mut session).await;
+    }
+    session
+}
+
+#[tokio::test]
+async fn an_address_that_gains_its_route_after_the_lookup_becomes_a_machine() {
+    let addresses: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
+    let (ipv4_flag, has_ipv4) = create_flag();
+    let routes = RouteMonitor::new(move |address| address.is_ipv6() || has_ipv4());
+    let mut session =
+        create_resolved_session("dual.test", Arc::new(move |_| Ok(addresses.into())), routes).await;
+    assert_eq!(session.directory.count_replicas(0), 1);
+    ipv4_flag.store(true, Relaxed);
+    std::thread::sleep(Duration::from_millis(110));
+    assert_eq!(read_inputs(&mut session).await, [Input::ReplicaCount { peer: 0, count: 2 }]);
+    assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }).host, Host::Ip(addresses[0]));
+}
+
+#[tokio::test]
+async fn a_failed_nat64_discovery_is_a_pending_lookup_on_an_ipv6_network() {
+    for has_ipv6 in [true, false] {
+        let (recovery_flag, has_recovered) = create_flag();
+        let resolver = Arc::new(move |_: &str| match has_recovered() {
+            true => Ok(vec!["64:ff9b::192.0.0.170".parse().unwrap()]),
+            false => Err(io::ErrorKind::TimedOut.into()),
+        });
+        let routes = RouteMonitor::new(move |address| has_ipv6 && address.is_ipv6());
+        let mut session = create_resolved_session("192.0.2.7", resolver, routes).await;
+        session.has_received_datagram = true;
+        for is_pending in [true, false] {
+            recovery_flag.store(!is_pending, Relaxed);
+            let mut has_input = false;
+            // This outlasts the second backoff.
+            for _ in 0..12 {
+                has_input = has_input
+                    || read_inputs(&mut session)
+                        .await
+                        .contains(&Input::Lookup { endpoint: ENDPOINT, is_pending });
+            }
+            assert_eq!(has_input, has_ipv6, "is_pending {is_pending}");
+        }
+        let expected_address = if has_ipv6 { "64:ff9b::192.0.2.7" } else { "192.0.2.7" };
+        assert_eq!(session.directory.get_target(ENDPOINT).host, Host::Ip(expected_address.parse().unwrap()));
     }
 }

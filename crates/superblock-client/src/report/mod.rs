@@ -114,7 +114,8 @@ pub struct SyncReport {
     pub state_recovery: Option<String>,
     /// Set if the state could not be written. The tip is valid, and the next sync writes again.
     pub save_error: Option<String>,
-    /// The peers whose unserved claims caused `silent_higher_claim`. Report them to the list's publisher.
+    /// The peers whose unserved claims caused `silent_higher_claim`, or whose addresses had not resolved at the
+    /// `deadline`. Report them to the list's publisher.
     pub stalled_peers: Vec<PeerAddress>,
     /// The contacted peers.
     pub peers: Vec<PeerSummary>,
@@ -158,6 +159,9 @@ impl SyncReport {
             let stalled = outcome.peers.iter().filter(|report| peers.contains(&report.peer));
             self.stalled_peers = stalled.map(|report| PeerSummary::new(report, session).peer).collect();
         }
+        if outcome.result == Err(UndecidedReason::Deadline) && self.count_answered_peers() > 0 {
+            self.stalled_peers = session.list_unresolved_addresses();
+        }
         match self.count_answered_peers() {
             0 => self.network_failure = session.create_monitor().diagnose_network(duration),
             _ if outcome.has_datagram_answer => self.carrier = Some(Carrier::Udp),
@@ -198,6 +202,9 @@ impl SyncReport {
             self.stalled_peers.iter().map(|peer| format!("{}:{}", peer.host, peer.port)).collect();
         Some(match addresses.is_empty() {
             true => reason.to_string(),
+            false if *reason == UndecidedReason::Deadline => {
+                format!("{reason}; unresolved: {}", addresses.join(", "))
+            }
             false => format!("{reason}; stalled: {}", addresses.join(", ")),
         })
     }

@@ -39,7 +39,9 @@ impl RequestTable {
     ) -> Option<Duration> {
         let entry = self.entries.get(&id)?;
         match carrier {
-            Carrier::Datagram if !entry.uses_datagrams => None,
+            Carrier::Datagram if !entry.uses_datagrams => (self.may_be_offline(entry)
+                && !timeouts.has_expired(id))
+            .then(|| entry.flight_at + REPEAT_INTERVAL),
             // The timer needs three flights. Beside a connection, they need not wait for each other's replies.
             Carrier::Datagram
                 if entry.flight_count < ATTEMPT_DATAGRAM_COUNT && entry.progress_at.is_none() =>

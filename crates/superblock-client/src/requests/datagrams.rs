@@ -78,9 +78,16 @@ impl RequestTable {
         }
     }
 
+    /// Returns whether the send error of `entry` may be that of a device without a network. Its datagrams are then
+    /// repeated, because the network that returns may carry only UDP.
+    pub(super) fn may_be_offline(&self, entry: &Entry) -> bool {
+        entry.has_send_error && self.answer_times.is_empty()
+    }
+
     pub(super) fn record_send_error(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint) {
         for (id, entry) in &mut self.entries {
             if entry.endpoint == endpoint && entry.flight_count > 0 {
+                entry.has_send_error = true;
                 entry.stop_datagrams(timeouts, *id);
             }
         }

@@ -106,6 +106,8 @@ pub(crate) struct Entry {
     pub(crate) failed_attempt_count: u32,
     /// Whether the last of them failed in a way that overload does not cause.
     pub(crate) is_unreachable: bool,
+    /// Whether a datagram could not be sent.
+    pub(crate) has_send_error: bool,
     nonce: Nonce,
     tip: Option<ShortHash>,
     /// The unanswered parts, by their index in the [`DatagramForm`].
@@ -141,6 +143,8 @@ pub(crate) struct RequestTable {
     /// The time of the last valid reply of each machine.
     answer_times: BTreeMap<Endpoint, Duration>,
     idle_connections: Vec<ConnectionId>,
+    /// By peer, the reads of its failed connections that their bytes do not account for.
+    wasted_read_counts: BTreeMap<usize, u32>,
     has_datagram_answer: bool,
     connection_count: u32,
     session: u32,
@@ -162,6 +166,7 @@ impl RequestTable {
             answer_times: BTreeMap::new(),
             has_datagram_answer: false,
             idle_connections: Vec::new(),
+            wasted_read_counts: BTreeMap::new(),
             connection_count: 0,
             session: generator.random(),
             generator,
@@ -241,6 +246,7 @@ impl RequestTable {
             first_attempt_at: None,
             failed_attempt_count: 0,
             is_unreachable: false,
+            has_send_error: false,
             nonce,
             tip,
             bodies: parts.into_iter().flatten().map(|part| (part, Body::default())).enumerate().collect(),
@@ -256,7 +262,7 @@ impl RequestTable {
             (Some(entry), _)
                 if entry.is_sent()
                     && entry.bodies.values().any(|(part, _)| matches!(part, Part::Relay(_))) => {}
-            (Some(entry), Carrier::Datagram) if entry.uses_datagrams => {
+            (Some(entry), Carrier::Datagram) if entry.uses_datagrams || self.may_be_offline(entry) => {
                 self.send_flight(protocol.timeouts_mut(), id);
                 protocol.timeouts_mut().record_datagram(id);
             }

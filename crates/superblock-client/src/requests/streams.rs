@@ -10,6 +10,8 @@ use super::{Action, ConnectionId, Entry, Protocol, RequestTable};
 /// and in one more for each [`MINIMUM_READ_LENGTH`] bytes.
 const READ_COUNT_ALLOWANCE: u32 = 64;
 const MINIMUM_READ_LENGTH: u32 = 64;
+/// The failed connections of all machines of a peer use up its allowance, down to this.
+const MINIMUM_READ_COUNT_ALLOWANCE: u32 = 4;
 
 /// The connection of one request.
 #[derive(Debug)]
@@ -23,6 +25,13 @@ pub(super) struct Connection {
     /// The bytes since its last message, and their reads.
     unconfirmed_byte_count: u32,
     unconfirmed_read_count: u32,
+}
+
+impl Connection {
+    /// Returns the reads since its last message, less one for each [`MINIMUM_READ_LENGTH`] bytes.
+    fn count_excess_reads(&self) -> u32 {
+        self.unconfirmed_read_count.saturating_sub(self.unconfirmed_byte_count / MINIMUM_READ_LENGTH)
+    }
 }
 
 impl Entry {
@@ -86,10 +95,10 @@ impl RequestTable {
         };
         state.unconfirmed_byte_count = state.unconfirmed_byte_count.saturating_add(byte_count as u32);
         state.unconfirmed_read_count += 1;
-        if state.unconfirmed_read_count
-            > READ_COUNT_ALLOWANCE + state.unconfirmed_byte_count / MINIMUM_READ_LENGTH
+        let (connection, excess_count) = (state.id, state.count_excess_reads());
+        let wasted_count = self.wasted_read_counts.get(&connection.endpoint.peer).copied().unwrap_or(0);
+        if excess_count > READ_COUNT_ALLOWANCE.saturating_sub(wasted_count).max(MINIMUM_READ_COUNT_ALLOWANCE)
         {
-            let connection = state.id;
             self.actions.push_back(Action::Close { connection });
             self.record_disconnect(timeouts, connection, ConnectionFailure::Corrupt);
         }
@@ -150,9 +159,14 @@ impl RequestTable {
         if let Some((_, entry)) = self.find_entry(connection) {
             entry.is_unreachable = failure != ConnectionFailure::Reset;
         }
-        if let Some((id, state)) = self.end_attempt(connection) {
-            timeouts.record_failure(id, failure, state.unconfirmed_byte_count);
-        }
+        let Some((id, state)) = self.end_attempt(connection) else { return };
+        let excess_count = if failure == ConnectionFailure::Local { 0 } else { state.count_excess_reads() };
+        let wasted_count = self.wasted_read_counts.entry(connection.endpoint.peer).or_default();
+        *wasted_count = wasted_count.saturating_add(excess_count);
+        // Prompt retries would let such a peer stop the clock with a few reads on each connection.
+        let is_over_allowance = excess_count > 0 && *wasted_count > READ_COUNT_ALLOWANCE;
+        let failure = if is_over_allowance { ConnectionFailure::Corrupt } else { failure };
+        timeouts.record_failure(id, failure, state.unconfirmed_byte_count);
     }
 
     fn end_attempt(&mut self, connection: ConnectionId) -> Option<(RequestId, Connection)> {

@@ -9,7 +9,8 @@ use super::state::{Purpose, SyncState};
 pub(super) fn replace_failed_requests(state: &mut SyncState) {
     state.cancel_requests(|state, id, purpose| {
         let entry = &state.table.entries()[&id];
-        matches!(purpose, Purpose::Claim(_)) && entry.has_datagram_failure && entry.is_unreachable
+        let was_offline = entry.is_unreachable || (entry.has_send_error && entry.flight_count > 1);
+        matches!(purpose, Purpose::Claim(_)) && entry.has_datagram_failure && was_offline
     });
     let age_limit = state.evidence().policy().claim_timeout / 4 * 3;
     let old_requests = state.list_requests().filter(|(_, entry, _)| {

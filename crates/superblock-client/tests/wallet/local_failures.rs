@@ -197,3 +197,18 @@ async fn an_outage_before_the_first_answer_counts_against_no_peer() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_that_starts_offline_is_verified_on_a_network_without_tcp() {
+    for error_kind in [io::ErrorKind::ConnectionRefused, io::ErrorKind::TimedOut] {
+        for milliseconds in [300, 3500] {
+            let network = create_split_network(8);
+            let mut options = network.build_options();
+            let ports = network.network_file.peers.iter().map(|peer| peer.port).collect();
+            fail_connects(&mut options, ports, move || error_kind.into());
+            start_outage(&mut options, Duration::from_millis(milliseconds), true);
+            let height = find_adopted_height(&network, options).await;
+            assert_eq!(height, Some(HONEST_HEIGHT), "{error_kind}, {milliseconds} ms");
+        }
+    }
+}

@@ -346,6 +346,22 @@ async fn only_a_definite_failure_of_a_lookup_counts_against_its_peer() {
     }
 }
 
+#[tokio::test]
+async fn a_name_that_keeps_failing_temporarily_gets_few_lookups_and_is_named_in_the_refusal() {
+    let network = create_network_with_honest_name().await;
+    let (mut options, lookup_count) = (build_socket_options(&network, None).0, Arc::new(AtomicUsize::new(0)));
+    let shared_count = lookup_count.clone();
+    options.environment.resolver = Arc::new(move |_| {
+        shared_count.fetch_add(1, Ordering::Relaxed);
+        Err(io::ErrorKind::TimedOut.into())
+    });
+    let report = network.open_with_options(options).sync(Duration::from_secs(10)).await.unwrap();
+    let lookup_count = lookup_count.load(Ordering::Relaxed);
+    assert!((2..=10).contains(&lookup_count), "lookup_count {lookup_count}");
+    assert_eq!(report.stalled_peers, network.network_file.peers[..1], "{report:?}");
+    assert!(report.describe_refusal().unwrap().contains("unresolved: slow.test:"));
+}
+
 /// A resolver repeats a lost query after 5 s.
 #[tokio::test]
 async fn time_of_a_lookup_does_not_count_against_its_peer() {

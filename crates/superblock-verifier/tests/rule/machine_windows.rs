@@ -106,3 +106,26 @@ fn the_timeout_of_a_first_request_without_its_datagrams_turns_udp_on_and_closes_
         assert_eq!(is_open, is_deferred || kind == ClaimKind::Refresh);
     }
 }
+
+#[test]
+fn a_lookup_from_before_the_first_answer_does_not_start_a_window() {
+    for ends_before_answer in [true, false] {
+        let mut driver = Driver::new([(); 2].map(|()| Peer::without_claim(PeerState::Awaited)));
+        let id = driver.verifier.open_claim_request(to_endpoint(1), ClaimKind::First);
+        send_full_attempt(driver.verifier.timeouts_mut(), id);
+        let record_lookup = |driver: &mut Driver, is_pending| {
+            driver.verifier.timeouts_mut().record_lookup(to_endpoint(1), is_pending)
+        };
+        record_lookup(&mut driver, true);
+        record_lookup(&mut driver, !ends_before_answer);
+        driver.add_claim(0, &build_honest(TIP_HEIGHT));
+        if !ends_before_answer {
+            record_lookup(&mut driver, false);
+        }
+        record_lookup(&mut driver, true);
+        assert_eq!(find_expiry(&driver), None, "ends_before_answer {ends_before_answer}");
+        driver.advance_time(5000);
+        record_lookup(&mut driver, false);
+        assert_eq!(find_expiry(&driver), Some(9000));
+    }
+}

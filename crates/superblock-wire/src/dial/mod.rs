@@ -29,24 +29,54 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(300);
 /// repeat each attempt's packets.
 const MINIMUM_ATTEMPT_COUNT: usize = 2;
 
+/// The result of [`resolve_routes`].
+#[derive(Debug, Default)]
+pub struct HostAddresses {
+    /// The result of [`resolve_host`].
+    pub addresses: Vec<SocketAddr>,
+    /// The addresses that were left out because they had no route.
+    pub unrouted_addresses: Vec<SocketAddr>,
+    /// Set if the IPv4 `addresses` have no route, with the error of the NAT64 discovery.
+    pub discovery_error: Option<io::Error>,
+}
+
 /// Returns at least one address of `host`, in the order in which to try them.
 ///
 /// Addresses without a route are left out, unless none has one. In that case IPv4 addresses are
 /// translated with the network's NAT64 prefix, if it has one.
 pub async fn resolve_host(resolver: &Resolver, host: &Host, port: u16) -> io::Result<Vec<SocketAddr>> {
-    let mut addresses = match host {
+    Ok(resolve_routes(resolver, host, port, has_route).await?.addresses)
+}
+
+/// Like [`resolve_host`], with the parts of the result that a later change of the routes can outdate.
+pub async fn resolve_routes(
+    resolver: &Resolver,
+    host: &Host,
+    port: u16,
+    has_route: impl Fn(IpAddr, u16) -> bool,
+) -> io::Result<HostAddresses> {
+    let addresses = match host {
         Host::Ip(address) => vec![*address],
         Host::Name(name) => order_addresses(lookup::resolve_name(resolver, name).await?),
     };
-    let routed: Vec<_> = addresses.iter().copied().filter(|address| has_route(*address, port)).collect();
-    if !routed.is_empty() {
-        addresses = routed;
-    } else if addresses.iter().any(IpAddr::is_ipv4)
-        && let Some(prefix) = nat64::discover_prefix(resolver).await
-    {
-        addresses.iter_mut().for_each(|address| *address = prefix.translate_address(*address));
+    let (mut addresses, mut unrouted): (Vec<_>, Vec<_>) =
+        addresses.into_iter().partition(|address| has_route(*address, port));
+    let mut discovery_error = None;
+    if addresses.is_empty() {
+        addresses = std::mem::take(&mut unrouted);
+        if addresses.iter().any(IpAddr::is_ipv4) {
+            match nat64::discover_prefix(resolver).await {
+                Ok(prefix) => {
+                    addresses.iter_mut().for_each(|address| *address = prefix.translate_address(*address))
+                }
+                Err(error) => discovery_error = Some(error),
+            }
+        }
     }
-    Ok(addresses.into_iter().take(MAXIMUM_ADDRESSES_PER_NAME).map(|address| (address, port).into()).collect())
+    let [addresses, unrouted_addresses] = [addresses, unrouted].map(|addresses| {
+        addresses.into_iter().take(MAXIMUM_ADDRESSES_PER_NAME).map(|address| (address, port).into()).collect()
+    });
+    Ok(HostAddresses { addresses, unrouted_addresses, discovery_error })
 }
 
 /// Returns a UDP socket on a free port that can send to `target`'s address family.
@@ -61,9 +91,15 @@ pub fn has_route(address: IpAddr, port: u16) -> bool {
     address.is_loopback() || has_source_address((address, port).into())
 }
 
+/// Returns the local address from which a new socket would send to `target`.
+pub fn find_source_address(target: SocketAddr) -> io::Result<IpAddr> {
+    let socket = bind_udp_socket(target.ip())?;
+    socket.connect(target)?;
+    Ok(socket.local_addr()?.ip())
+}
+
 fn has_source_address(target: SocketAddr) -> bool {
-    let connect = || bind_udp_socket(target.ip())?.connect(target);
-    connect().err().is_none_or(|error| is_resource_exhaustion(&error))
+    find_source_address(target).err().is_none_or(|error| is_resource_exhaustion(&error))
 }
 
 /// A connect fails with `EADDRNOTAVAIL` if the device has no source address for `target`, or no free port.

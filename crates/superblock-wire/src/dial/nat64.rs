@@ -1,6 +1,9 @@
 //! IPv4 addresses on an IPv6-only network: discovery as in RFC 7050, translation as in RFC 6052.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+};
 
 use super::lookup::{Resolver, resolve_name};
 
@@ -29,12 +32,13 @@ impl Prefix {
     }
 }
 
-pub(super) async fn discover_prefix(resolver: &Resolver) -> Option<Prefix> {
-    resolve_name(resolver, DISCOVERY_NAME).await.ok()?.into_iter().find_map(|answer| {
+pub(super) async fn discover_prefix(resolver: &Resolver) -> io::Result<Prefix> {
+    let prefix = resolve_name(resolver, DISCOVERY_NAME).await?.into_iter().find_map(|answer| {
         let IpAddr::V6(example) = answer else { return None };
         let mut prefixes = PREFIX_BYTE_COUNTS.into_iter().map(|byte_count| Prefix { example, byte_count });
         prefixes.find(|prefix| {
             DISCOVERY_ADDRESSES.iter().any(|known| prefix.translate_address((*known).into()) == answer)
         })
-    })
+    });
+    prefix.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the network has no NAT64 prefix"))
 }

@@ -77,7 +77,7 @@ async fn nat64_prefix_of_every_length_is_discovered() {
         let prefix = nat64::discover_prefix(&create_resolver(&["192.0.0.170", answer])).await.unwrap();
         assert_eq!([prefix.translate_address([192, 0, 2, 33].into())], parse_addresses(&[expected])[..]);
     }
-    assert!(nat64::discover_prefix(&create_resolver(&["192.0.0.170", "2001:db8::1"])).await.is_none());
+    assert!(nat64::discover_prefix(&create_resolver(&["192.0.0.170", "2001:db8::1"])).await.is_err());
 }
 
 #[tokio::test]

@@ -191,3 +191,23 @@ fn a_message_in_tiny_segments_ends_its_connection() {
         assert_eq!(driver.get_entry(id).has_connection(), read_count.is_none());
     }
 }
+
+#[test]
+fn failed_connections_of_all_machines_of_a_peer_share_one_read_allowance() {
+    for (failure, expected_read_counts) in
+        [(ConnectionFailure::Reset, [None, Some(10), Some(5)]), (ConnectionFailure::Local, [None; 3])]
+    {
+        let mut driver = Driver::new();
+        let read_counts = [MACHINE, OTHER_MACHINE, MACHINE].map(|endpoint| {
+            let id = driver.open_request(endpoint, None);
+            let connection = driver.send_attempt(id);
+            let read_count = (1..=55).find(|_| {
+                driver.handle_input(Input::Bytes { connection: Some(connection), byte_count: 1 });
+                driver.drain_actions() == [Action::Close { connection }]
+            });
+            driver.fail_connection(connection, failure);
+            read_count
+        });
+        assert_eq!(read_counts, expected_read_counts, "{failure:?}");
+    }
+}
