@@ -10,6 +10,7 @@ Found by a model that tested the operator's tools and wrote none of them.
 
 Another model then found that the swapped order passed once the network file named the new key. So a rotation must also start at the signer
 of the replaced list. With no such list and the new key in the network file, nothing shows which key is the older.
+Expected failure: `swapped_key_files_are_refused_without_a_list_when_the_network_file_names_the_new_key`.
 
 **Tests.** `swapped_key_files_in_a_first_rotation_are_refused`, `no_first_rotation_is_signed_while_the_network_file_and_the_list_have_different_keys`.
 

@@ -9,6 +9,12 @@ Found by a model that tested the wallet and wrote none of it.
 **Fix.** Evicted ids enter a Bloom filter in the state. A match, a past corruption, or a format 3 state that was three quarters full rules out `not_sent`.
 An exact list was rejected because it grows without bound.
 
-**Tests.** `evicted_send_is_never_reported_as_not_sent`, `send_that_a_corrupt_state_has_lost_is_never_reported_as_not_sent`.
+A model that tested the upgrade then found the same after a migration: 0.3.0 sent transactions without a record, and its state was converted as if
+it had sent none. A state from format 1 or 2 now rules out `not_sent` too.
 
-**Cost.** 64 KiB from the first eviction on. After 50,000 evictions, by calculation, 1% of offline sends are `unknown` and stay stored; after a corruption, all.
+**Open.** A state that 0.4.0 has converted to format 3 cannot be told from one that it created. Expected failure:
+`send_is_not_discarded_from_a_version_2_state_that_was_converted_to_version_3`.
+
+**Tests.** `state_of_a_release_without_stored_sends_never_reports_not_sent`, `evicted_send_is_never_reported_as_not_sent`, `send_that_a_corrupt_state_has_lost_is_never_reported_as_not_sent`.
+
+**Cost.** 64 KiB from the first eviction on. After 50,000 evictions, by calculation, 1% of offline sends are `unknown` and stay stored; after a corruption or a conversion from format 1 or 2, all.

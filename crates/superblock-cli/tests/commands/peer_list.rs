@@ -355,18 +355,37 @@ fn an_earlier_private_key_that_is_also_a_valid_public_key_is_refused_without_its
     assert!(!output.status.success(), "O5: the private key was published");
 }
 
+/// Generates `next.key`, and makes it the publisher of `network.toml`.
+fn name_next_publisher(workspace: &Workspace) {
+    let next_key = workspace.run_command("key generate next.key", 0).stdout;
+    workspace.run_command(
+        &format!("network-file --network network.toml --output network.toml --publisher {next_key}"),
+        0,
+    );
+}
+
 #[test]
 fn no_first_rotation_is_signed_while_the_network_file_and_the_list_have_different_keys() {
     let workspace = Workspace::new();
     let command =
         format!("peer-list sign --peer {}@a.example:1 --output peers.toml", create_network(&workspace));
     workspace.run_command(&format!("{command} --key-file publisher.key"), 0);
-    let next_key = workspace.run_command("key generate next.key", 0).stdout;
-    workspace.run_command(
-        &format!("network-file --network network.toml --output network.toml --publisher {next_key}"),
-        0,
-    );
+    name_next_publisher(&workspace);
     for keys in ["next.key --previous-key-file publisher.key", "publisher.key --previous-key-file next.key"] {
         workspace.assert_error(&format!("{command} --key-file {keys}"), &["--previous-key-file"]);
     }
+}
+
+#[test]
+#[should_panic(expected = "O8: ")]
+fn swapped_key_files_are_refused_without_a_list_when_the_network_file_names_the_new_key() {
+    let workspace = Workspace::new();
+    let peer_key = create_network(&workspace);
+    name_next_publisher(&workspace);
+    let command = format!(
+        "peer-list sign --peer {peer_key}@a.example:1 --output peers.toml --network network.toml \
+         --key-file publisher.key --previous-key-file next.key"
+    );
+    let output = workspace.build_command(&command).output().unwrap();
+    assert!(!output.status.success(), "O8: a rotation from the new key to the old key was signed");
 }

@@ -28,6 +28,8 @@ pub(super) struct SearchResults {
     pub(super) stable_height: u64,
     /// By height.
     pub(super) blocks: BTreeMap<u64, ProvenBlock>,
+    /// The blocks above the verified tip that an earlier chain of this client contained.
+    pub(super) removed_hashes: BTreeSet<Hash>,
     pub(super) payments: BTreeMap<Hash, Payment>,
     pub(super) denial_counts: BTreeMap<Hash, DenialCounts>,
     /// The transactions that a peer says its pool has.
@@ -39,11 +41,12 @@ impl SearchResults {
         self.blocks.get(&block.height).filter(|proven| proven.confirmation.block.hash == block.hash).copied()
     }
 
-    /// A block above the verified tip is unknown: that tip may be its ancestor.
+    /// A block above the verified tip is unknown unless it is in `removed_hashes`: that tip may be its ancestor.
     pub(super) fn get_block_status(&self, block: BlockId) -> BlockStatus {
         match self.find_block(block) {
             Some(_) => BlockStatus::OnChain,
             None if self.blocks.contains_key(&block.height) => BlockStatus::Orphaned,
+            None if self.removed_hashes.contains(&block.hash) => BlockStatus::Orphaned,
             None => BlockStatus::Unknown,
         }
     }

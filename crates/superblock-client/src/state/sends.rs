@@ -149,6 +149,11 @@ impl StoredSend {
 }
 
 impl Sends {
+    /// For versions 1 and 2, whose clients kept no record of the transactions that they sent.
+    pub(super) fn with_lost_ids() -> Self {
+        Self { has_lost_ids: true, ..Self::default() }
+    }
+
     /// Version 3 kept no record of evictions. It evicted only when it was full, and a withdrawal has since freed at
     /// most one transaction's bytes.
     pub(super) fn from_version_3(entries: Vec<StoredSend>) -> Self {

@@ -111,3 +111,13 @@ fn full_state_of_version_3_accepts_sends_before_its_first_sync() {
     assert!(sends.iter().map(|send| send.payment.id.0[0]).eq([0].into_iter().chain(2..128).chain([200])));
     assert!(sends.has_record(Hash([1; 32])) && !sends.discard_send(Hash([200; 32])));
 }
+
+/// Release 0.4.0 converted version 2 to version 3 with no sends, and left no mark of the conversion.
+#[test]
+#[should_panic(expected = "W8: ")]
+fn send_is_not_discarded_from_a_version_2_state_that_was_converted_to_version_3() {
+    let state = open_state(NETWORK_WITH_PEERS, STATE_WITH_PEERS).1;
+    let (_, mut sends) = migration::convert_version_3((state, Vec::new()));
+    sends.begin_attempt(Hash::ZERO, vec![0], 0, Some(9)).unwrap();
+    assert!(!sends.discard_send(Hash::ZERO), "W8: a transaction that 0.3.0 may have sent is not_sent");
+}

@@ -491,3 +491,19 @@ async fn list_that_cannot_be_downloaded_delays_only_the_first_syncs() {
         assert!(!is_tcp_blocked || seconds.iter().sum::<u64>() <= 16, "{seconds:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "O6: ")]
+async fn list_arrives_an_hour_after_the_link_on_which_every_download_failed_has_recovered() {
+    let listed = ListedNetwork::new(8);
+    listed.publish_list(5, 8..16);
+    listed.delay_lists(0..8, 2 * TIMEOUT);
+    for _ in 0..8 {
+        listed.expect_peers(0..8).await;
+    }
+    listed.delay_lists(0..8, Duration::ZERO);
+    tokio::time::sleep(Duration::from_secs(3600)).await;
+    listed.expect_peers(0..8).await;
+    let report = listed.network.open_client().sync(TIMEOUT).await.unwrap();
+    assert_eq!(report.list_version, 5, "O6: every source of the list is still excluded");
+}

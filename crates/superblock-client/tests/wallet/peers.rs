@@ -1,6 +1,9 @@
 //! Replicas, and the memory of silent, overruled and wrong peers.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use superblock_client::{PeerOutcome, SyncReport};
 use superblock_wire::Request;
@@ -108,5 +111,23 @@ async fn refusal_names_the_stallers_and_remembers_nobody() {
             assert!(json["message"].as_str().unwrap().ends_with("; stalled: 127.0.0.1:3"), "{json}");
             assert!(json["elapsed_ms"].as_f64().unwrap() >= 5000.0);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "T14: ")]
+async fn peer_whose_key_was_replaced_gets_few_connections_in_a_sync() {
+    // An exponential backoff from 100 ms makes 6 attempts in the 4 s for which a sync waits.
+    const MAXIMUM_CONNECTION_COUNT: u64 = 8;
+    for build_options in TRANSPORTS {
+        let mut network = TestNetwork::new(8);
+        network.peers[0] = Arc::new(MockPeer::new(100, &build_main_prover(TIP_HEIGHT)));
+        network.set_round_trip(Duration::from_millis(1));
+        expect_verified(&network.open_with_options(build_options(&network))).await;
+        let connection_count = network.peers[0].connection_count.load(Ordering::Relaxed);
+        assert!(
+            connection_count <= MAXIMUM_CONNECTION_COUNT,
+            "T14: {connection_count} connections in one sync"
+        );
     }
 }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_client::{ClientOptions, PeerOutcome, Phase, Progress, UndecidedReason};
+use superblock_client::{BlockStatus, ClientOptions, PeerOutcome, Phase, Progress, UndecidedReason};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -94,6 +94,24 @@ async fn repeated_suspensions_end_undecided() {
     }) as _);
     let client = network.open_with_options(ClientOptions { on_progress, ..network.build_options() });
     assert_eq!(client.sync(TIMEOUT).await.unwrap().result, Err(UndecidedReason::Suspended));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reorg_that_a_suspended_call_found_reaches_its_client_and_the_block_check_of_a_new_one() {
+    let network = TestNetwork::new(8);
+    let clock = network.clock.clone();
+    let on_progress = Some(Arc::new(move |progress: Progress| {
+        clock.suspend_for(600 * u64::from(progress.phase == Phase::Confirming));
+    }) as _);
+    let client = network.open_with_options(ClientOptions { on_progress, ..network.build_options() });
+    let old_tip = expect_verified(&client).await.tip;
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 2, TIP_HEIGHT + 60)));
+    let report = client.check_blocks(&[old_tip.into()], TIMEOUT).await.unwrap();
+    assert_eq!(report.sync.result, Err(UndecidedReason::Suspended));
+
+    let report = network.open_client().check_blocks(&[old_tip.into()], TIMEOUT).await.unwrap();
+    assert_eq!(report.blocks[0].status, BlockStatus::Orphaned);
+    assert_eq!(expect_verified(&client).await.reorg.map(|reorg| reorg.orphaned_tip), Some(old_tip));
 }
 
 #[tokio::test(start_paused = true)]

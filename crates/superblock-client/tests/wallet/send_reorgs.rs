@@ -95,12 +95,7 @@ async fn orphaned_send_is_reported_and_resent_although_the_state_cannot_be_saved
 #[tokio::test(start_paused = true)]
 async fn send_above_the_tip_of_a_shorter_and_heavier_chain_is_orphaned() {
     let network = TestNetwork::new(8);
-    let [mut easy_chain, mut hard_chain] = [(); 2].map(|()| build_branch("main", TIP_HEIGHT, TIP_HEIGHT));
-    let fork_time = easy_chain.read_tip().unwrap().header.timestamp;
-    for offset in 1..=20 {
-        easy_chain.mine_block(fork_time + 30_000 + offset, vec![build_transaction("easy", offset)]);
-    }
-    extend_chain(&mut hard_chain, "hard", TIP_HEIGHT + 17);
+    let [easy_chain, hard_chain] = build_longer_and_heavier_chains();
     let bytes = build_transaction("easy", 18).0;
     network.set_prover(&build_prover(easy_chain));
     let _ = network.open_client().send(&bytes, TIMEOUT).await.unwrap();

@@ -129,8 +129,7 @@ async fn concurrent_sends_of_several_clients_are_all_stored() {
 #[tokio::test(start_paused = true)]
 async fn lock_of_a_suspended_process_does_not_fail_a_send() {
     let network = TestNetwork::new(8);
-    let lock = fs::File::create(network.get_state_path().with_added_extension("lock")).unwrap();
-    fs4::FileExt::lock(&lock).unwrap();
+    let _lock = network.lock_state();
     assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
     expect_verified(&network.open_client()).await;
 }
@@ -281,8 +280,7 @@ async fn send_that_outlasts_its_timeout_is_not_discarded() {
 #[tokio::test(start_paused = true)]
 async fn strict_timeout_ends_the_wait_for_another_writer() {
     let network = TestNetwork::new(8);
-    let lock = fs::File::create(network.get_state_path().with_added_extension("lock")).unwrap();
-    fs4::FileExt::lock(&lock).unwrap();
+    let _lock = network.lock_state();
     let client =
         network.open_with_options(ClientOptions { is_timeout_strict: true, ..network.build_options() });
     let report = client.sync(Duration::from_millis(100)).await.unwrap();

@@ -1,9 +1,11 @@
 //! The state file.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use sha2::{Digest, Sha256};
-use superblock_client::{Client, ClientError, NetworkFile, import_chain, sync::StoredChain};
+use superblock_client::{
+    Client, ClientError, ClientOptions, NetworkFile, SendStatus, import_chain, sync::StoredChain,
+};
 
 use crate::support::*;
 
@@ -27,6 +29,24 @@ async fn version_1_opens() {
     network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
     expect_verified(&network.open_client()).await;
     assert_eq!(fs::read(network.get_state_path()).unwrap()[..5], *b"SBWS\x04");
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_of_a_release_without_stored_sends_never_reports_not_sent() {
+    let network = TestNetwork::new(8);
+    let network_file = include_bytes!("../fixtures/release-0.3.0.toml");
+    let path = network.directory.path().join("version-2.state");
+    fs::write(&path, include_bytes!("../fixtures/release-0.3.0.state")).unwrap();
+    fs::write(network.get_state_path(), VERSION_1).unwrap();
+    let options = ClientOptions { peers: network.network_file.peers.clone(), ..network.build_options() };
+    // The first send converts each file, and the second reads the converted one.
+    for bytes in [b"pay 5", b"pay 6"] {
+        let version_2_client = Client::open_with_network_bytes(network_file, Some(&path), options.clone());
+        for client in [version_2_client.unwrap(), network.open_client()] {
+            assert_eq!(client.send(bytes, Duration::ZERO).await.unwrap().status, SendStatus::Unknown);
+        }
+        expect_verified(&network.open_client()).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -106,6 +126,14 @@ async fn failed_write_keeps_the_tip_and_the_floor_stays_in_memory() {
         let result = client.unwrap_or_else(|| network.open_client()).sync(TIMEOUT).await.unwrap().result;
         assert_eq!(result.unwrap_err().get_code(), "below_stored_work");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_saves_its_tip_although_a_suspended_process_holds_the_lock() {
+    let network = TestNetwork::new(8);
+    let _lock = network.lock_state();
+    let tip = expect_verified(&network.open_client()).await.tip;
+    assert_eq!(expect_verified(&network.open_client()).await.previous_tip, Some(tip));
 }
 
 #[tokio::test(start_paused = true)]

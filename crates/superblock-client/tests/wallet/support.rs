@@ -69,6 +69,17 @@ pub fn build_branch(branch: &str, fork_height: u64, tip_height: u64) -> MemoryCh
     chain
 }
 
+/// Returns two forks at [`TIP_HEIGHT`]: 20 blocks of the branch "easy", and 17 of "hard" that have more work.
+pub fn build_longer_and_heavier_chains() -> [MemoryChain; 2] {
+    let [mut easy_chain, mut hard_chain] = [(); 2].map(|()| build_branch("main", TIP_HEIGHT, TIP_HEIGHT));
+    let fork_time = easy_chain.read_tip().unwrap().header.timestamp;
+    for offset in 1..=20 {
+        easy_chain.mine_block(fork_time + 30_000 + offset, vec![build_transaction("easy", offset)]);
+    }
+    extend_chain(&mut hard_chain, "hard", TIP_HEIGHT + 17);
+    [easy_chain, hard_chain]
+}
+
 pub fn build_prover(chain: MemoryChain) -> Arc<Prover> {
     Arc::new(Prover::new(Arc::new(chain)).unwrap())
 }
@@ -213,6 +224,13 @@ impl TestNetwork {
     pub fn set_state_writable(&self, is_writable: bool) {
         let path = self.get_state_path().with_added_extension("tmp");
         if is_writable { fs::remove_dir(path) } else { fs::create_dir(path) }.unwrap();
+    }
+
+    /// Returns a file that holds the state's lock, as a process does that is suspended during a write.
+    pub fn lock_state(&self) -> fs::File {
+        let lock = fs::File::create(self.get_state_path().with_added_extension("lock")).unwrap();
+        fs4::FileExt::lock(&lock).unwrap();
+        lock
     }
 
     /// Returns options whose streams and datagrams reach the peers without a socket.

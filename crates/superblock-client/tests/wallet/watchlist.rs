@@ -78,6 +78,28 @@ async fn payment_is_confirmed_reorged_and_confirmed_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn payment_above_the_tip_of_a_shorter_and_heavier_chain_is_reorged() {
+    use PaymentEventKind as Kind;
+    let (confirmed, reorged) = ((Kind::Confirmed, TIP_HEIGHT + 18), (Kind::Reorged, TIP_HEIGHT + 19));
+    for (branch, expected_events, expected_status) in [
+        ("hard", vec![reorged], PaymentStatus::NotFound),
+        ("easy", vec![reorged, confirmed], PaymentStatus::Confirmed),
+    ] {
+        let (network, [easy_chain, mut hard_chain]) =
+            (TestNetwork::new(8), build_longer_and_heavier_chains());
+        network.set_prover(&build_prover(easy_chain));
+        let mut follower = Arc::new(network.open_client()).follow_shared(INTERVAL, TIMEOUT);
+        follower.get_watchlist().watch_payment(build_transaction("easy", 19).compute_id(), None);
+        assert_eq!(wait_for_payment(&mut follower).await.1, PaymentStatus::Confirmed);
+        let timestamp = hard_chain.read_tip().unwrap().header.timestamp + 60;
+        hard_chain.mine_block(timestamp, vec![build_transaction(branch, 19)]);
+        network.set_prover(&build_prover(hard_chain));
+        let (events, status, _) = wait_for_payment(&mut follower).await;
+        assert_eq!((events, status), (expected_events, expected_status));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn restarted_wallet_learns_of_a_reorg_that_it_missed() {
     let (network, id) = (TestNetwork::new(8), build_transaction("main", 1001).compute_id());
     let client = network.open_client();

@@ -63,6 +63,9 @@ impl Queries<'_> {
         for known in call.proven_blocks.iter().filter(|known| proof.contains_block(&known.anchor)) {
             proofs.record_block(known.confirmation.block, known.confirmation.block_timestamp, known.anchor);
         }
+        let known_blocks = call.proven_blocks.iter().map(|known| known.confirmation.block);
+        let removed_blocks = known_blocks.filter(|block| block.height > verified.tip().height);
+        proofs.search_results.removed_hashes = removed_blocks.map(|block| block.hash).collect();
         self.ask_peers(verified, &mut proofs).await?;
 
         let lacks_block = |(_, block): &&(Hash, Option<BlockId>)| {
