@@ -30,10 +30,6 @@ impl Body {
         }
     }
 
-    pub(super) fn has_any_chunk(&self) -> bool {
-        self.missing_chunks.count_ones() < (self.bytes.len() as u32).div_ceil(CHUNK_LENGTH)
-    }
-
     pub(super) fn has_last_chunk(&self) -> bool {
         self.find_missing_range().end < self.bytes.len() as u32
     }

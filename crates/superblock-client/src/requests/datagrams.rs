@@ -6,22 +6,11 @@ use rand::Rng;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::datagram::{ByteRange, CHUNK_LENGTH, Chunk, DatagramReply, DatagramRequest, Tag};
 
-use super::{Action, Carrier, Entry, Part, Protocol, RequestTable, body::Insertion};
+use super::{Action, Entry, Part, Protocol, RequestTable, body::Insertion};
 
 /// After this many flights, one that follows no reply asks for at most one chunk. A machine that is merely
 /// slow answers every flight, and would fill the link with duplicates.
 const FULL_FLIGHT_COUNT: u32 = 1;
-
-/// No node queues a request for a claim so long that its round trip takes this time.
-const LONGEST_QUEUE_DELAY: Duration = Duration::from_millis(1700);
-
-/// What a datagram asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum DatagramKind {
-    Claim,
-    Relay,
-    Data,
-}
 
 /// A datagram that can still be answered.
 #[derive(Clone, Copy, Debug)]
@@ -31,10 +20,7 @@ pub(super) struct SentDatagram {
     endpoint: Endpoint,
     /// `None` for a claim.
     part_index: Option<usize>,
-    kind: DatagramKind,
     run_time: Duration,
-    link_time: Duration,
-    has_reply: bool,
     /// The number of round trips that its reply completes.
     round_trip_count: usize,
 }
@@ -53,28 +39,16 @@ impl RequestTable {
         let (endpoint, run_time, round_trip_count) =
             (entry.endpoint, timeouts.clock().run_time(), self.round_trip_count + 1);
         let is_full = entry.progress_at.take().is_some() || entry.flight_count < FULL_FLIGHT_COUNT;
-        self.has_link_fault |=
-            entry.flight_count > 1 && entry.bodies.values().any(|(_, body)| body.has_any_chunk());
         (entry.flight_count, entry.flight_at) = (entry.flight_count + 1, timeouts.clock().now());
         let mut send_datagram = |part_index, build_request: &dyn Fn(Tag) -> DatagramRequest| {
             let tag = Tag { session: self.session, request: self.generator.random() };
-            let request = build_request(tag);
-            self.datagram_count += 1;
-            self.actions.push_back(Action::SendDatagram { endpoint, datagram: request.encode() });
-            let kind = match request {
-                DatagramRequest::Claim { .. } => DatagramKind::Claim,
-                DatagramRequest::Relay { .. } => DatagramKind::Relay,
-                DatagramRequest::Data { .. } | DatagramRequest::Query { .. } => DatagramKind::Data,
-            };
+            self.actions.push_back(Action::SendDatagram { endpoint, datagram: build_request(tag).encode() });
             self.sent_datagrams.push(SentDatagram {
                 tag,
                 id,
                 endpoint,
                 part_index,
-                kind,
                 run_time,
-                link_time: timeouts.clock().now(),
-                has_reply: false,
                 round_trip_count,
             });
         };
@@ -110,24 +84,6 @@ impl RequestTable {
         entry.has_send_error && self.answer_times.is_empty()
     }
 
-    /// Sends a flight that asks for all that is missing of `id`, even if the earlier ones have had no reply.
-    pub(crate) fn send_whole_flight(&mut self, protocol: &mut impl Protocol, id: RequestId) {
-        if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.uses_datagrams) {
-            entry.progress_at = Some(entry.flight_at);
-            self.send(protocol, id, Carrier::Datagram);
-        }
-    }
-
-    /// Returns the machine, the kind and the link time of each datagram without any reply.
-    pub(crate) fn list_unanswered_datagrams(
-        &self,
-    ) -> impl Iterator<Item = (Endpoint, DatagramKind, Duration)> {
-        self.sent_datagrams
-            .iter()
-            .filter(|sent| !sent.has_reply)
-            .map(|sent| (sent.endpoint, sent.kind, sent.link_time))
-    }
-
     pub(super) fn record_send_error(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint) {
         for (id, entry) in &mut self.entries {
             if entry.endpoint == endpoint && entry.flight_count > 0 {
@@ -151,7 +107,6 @@ impl RequestTable {
         | DatagramReply::Unavailable { tag }) = reply;
         let index = self.sent_datagrams.iter().rposition(|sent| sent.tag == tag)?;
         let sent = self.sent_datagrams[index];
-        self.sent_datagrams[index].has_reply = true;
         match (reply, sent.part_index) {
             (DatagramReply::Claim { signed, cookie, .. }, None) => {
                 if !protocol.accept_claim(sent.id, &signed) {
@@ -160,9 +115,8 @@ impl RequestTable {
                 }
                 let timeouts = protocol.timeouts_mut();
                 self.sent_datagrams.remove(index);
-                self.has_link_fault |= timeouts.clock().run_time() - sent.run_time > LONGEST_QUEUE_DELAY;
                 self.record_round_trip(timeouts, timeouts.clock().run_time() - sent.run_time);
-                self.datagram_machines.insert(sent.endpoint);
+                self.has_datagram_answer = true;
                 if self.cookies.insert(sent.endpoint, (cookie, timeouts.clock().run_time())).is_none() {
                     let waiting = self.entries.values_mut().filter(|entry| entry.endpoint == sent.endpoint);
                     waiting
@@ -171,10 +125,7 @@ impl RequestTable {
                 }
             }
             (DatagramReply::Data { chunk, .. }, Some(part_index)) => {
-                let is_repeat =
-                    !sent.has_reply && self.entries.get(&sent.id)?.bodies.get(&part_index)?.1.has_any_chunk();
-                self.accept_chunk(protocol, sent.id, part_index, &chunk)?;
-                self.has_link_fault |= is_repeat;
+                self.accept_chunk(protocol, sent.id, part_index, &chunk)?
             }
             (DatagramReply::Unavailable { .. }, Some(_)) => {
                 self.entries.get_mut(&sent.id)?.stop_datagrams(protocol.timeouts_mut(), sent.id);

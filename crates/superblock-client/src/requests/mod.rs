@@ -14,11 +14,10 @@ mod streams;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-pub(crate) use datagrams::DatagramKind;
 pub use interface::{Action, ConnectionId, Input, StateMachine};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
@@ -121,10 +120,6 @@ impl Entry {
         self.connection.is_some()
     }
 
-    pub(crate) fn is_connected(&self) -> bool {
-        self.connection.as_ref().is_some_and(|connection| connection.is_connected)
-    }
-
     pub(crate) fn has_partial_body(&self) -> bool {
         self.bodies.values().any(|(_, body)| !body.bytes.is_empty())
     }
@@ -150,10 +145,7 @@ pub(crate) struct RequestTable {
     idle_connections: Vec<ConnectionId>,
     /// By peer, the reads of its failed connections that their bytes do not account for.
     wasted_read_counts: BTreeMap<usize, u32>,
-    /// The machines that have answered by datagram, whether or not their cookies have expired.
-    datagram_machines: BTreeSet<Endpoint>,
-    datagram_count: u32,
-    has_link_fault: bool,
+    has_datagram_answer: bool,
     connection_count: u32,
     session: u32,
     /// Draws the tags.
@@ -172,9 +164,7 @@ impl RequestTable {
             sent_datagrams: Vec::new(),
             cookies: BTreeMap::new(),
             answer_times: BTreeMap::new(),
-            datagram_machines: BTreeSet::new(),
-            datagram_count: 0,
-            has_link_fault: false,
+            has_datagram_answer: false,
             idle_connections: Vec::new(),
             wasted_read_counts: BTreeMap::new(),
             connection_count: 0,
@@ -194,11 +184,6 @@ impl RequestTable {
         self.round_trip_count
     }
 
-    /// Returns the number of datagrams that it has sent, and that of its connects.
-    pub(crate) fn count_transmissions(&self) -> (u32, u32) {
-        (self.datagram_count, self.connection_count)
-    }
-
     /// Returns the wait for a reply before a datagram counts as lost.
     pub(crate) fn get_retransmission_timeout(&self) -> Duration {
         self.round_trip.get_retransmission_timeout()
@@ -214,16 +199,7 @@ impl RequestTable {
     }
 
     pub(crate) fn has_datagram_answer(&self) -> bool {
-        !self.datagram_machines.is_empty()
-    }
-
-    pub(crate) fn has_answered_datagram(&self, endpoint: Endpoint) -> bool {
-        self.datagram_machines.contains(&endpoint)
-    }
-
-    /// Returns whether a part of a reply was lost, or a claim came very late. An overloaded node drops whole requests instead.
-    pub(crate) fn has_link_fault(&self) -> bool {
-        self.has_link_fault
+        self.has_datagram_answer
     }
 
     pub(crate) fn has_cookie(&self, endpoint: Endpoint) -> bool {

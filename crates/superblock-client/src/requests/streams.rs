@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_verifier::{ConnectionFailure, Endpoint, RequestId, Timeouts};
+use superblock_verifier::{ConnectionFailure, RequestId, Timeouts};
 
 use super::{Action, ConnectionId, Entry, Protocol, RequestTable};
 
@@ -17,7 +17,7 @@ const MINIMUM_READ_COUNT_ALLOWANCE: u32 = 4;
 #[derive(Debug)]
 pub(super) struct Connection {
     pub(super) id: ConnectionId,
-    pub(super) is_connected: bool,
+    is_connected: bool,
     /// The run time of its connect, until its first message.
     opened_at: Option<Duration>,
     /// The number of round trips that its next message completes.
@@ -62,11 +62,6 @@ impl RequestTable {
             unconfirmed_byte_count: 0,
             unconfirmed_read_count: 0,
         });
-    }
-
-    pub(crate) fn close_idle_connections(&mut self, endpoint: Endpoint) {
-        let idle = self.idle_connections.extract_if(.., |idle| idle.endpoint == endpoint);
-        self.actions.extend(idle.map(|connection| Action::Close { connection }));
     }
 
     /// Returns the request that `connection` carries.

@@ -68,21 +68,11 @@ impl SyncState {
         (0..self.evidence().peers()[peer].windows.len()).map(move |replica| Endpoint { peer, replica })
     }
 
-    /// Returns whether `endpoint` has answered directly, can be asked again at once, and has not failed since. During congestion,
-    /// no machine may have failed since.
+    /// Returns whether `endpoint` has answered directly, can be asked again at once, and has not failed since.
     pub(super) fn is_source(&self, endpoint: Endpoint) -> bool {
-        (self.table.has_cookie(endpoint) || self.reuses_connection(endpoint))
+        (self.table.has_cookie(endpoint) || self.table.has_idle_connection(endpoint))
             && self.has_answered_since_failure(endpoint)
-            && (!self.is_congested
-                || self.table.get_answer_time(endpoint)
-                    > self.machines.values().filter_map(|machine| machine.failed_at).max())
             && self.evidence().peers()[endpoint.peer].wrong_reply.is_none()
-    }
-
-    /// Returns whether the next request to `endpoint` goes on its idle connection. During congestion that would take several packets,
-    /// where a datagram takes one.
-    pub(super) fn reuses_connection(&self, endpoint: Endpoint) -> bool {
-        self.table.has_idle_connection(endpoint) && !self.is_congested
     }
 
     /// Returns the number of machines that have answered and then lost a request, as overloaded ones do.
@@ -133,12 +123,6 @@ impl SyncState {
             peer.wrong_reply.is_some() || (is_resolved && !is_serving[index.0])
         });
         2 * others.count() >= evidence.peers().len().min(WIDE_SAMPLE_SIZE)
-    }
-
-    /// Returns whether the machines that serve `tip` may merely be overloaded. During congestion, claims are of different ages, so
-    /// that each honest tip can look like a minority's.
-    pub(super) fn may_be_overloaded(&self, tip: TipIndex) -> bool {
-        self.is_congested || !self.is_minority_tip(tip)
     }
 
     pub(super) fn is_flooded(&self) -> bool {
@@ -226,8 +210,7 @@ impl SyncState {
             self.find_overdue_time(entry, purpose)
                 .filter(|time| *time > self.now() || !self.get_machine(entry.endpoint).is_overdue)
         });
-        let window_ends =
-            self.list_usual_window_ends().chain(self.find_widening_time()).filter(|time| *time > self.now());
+        let window_ends = self.list_usual_window_ends().filter(|time| *time > self.now());
         times.chain(window_ends).chain(self.verifier.find_next_expiry()).min().unwrap_or(Duration::MAX)
     }
 
@@ -251,16 +234,10 @@ impl SyncState {
         let (delays, lost): (Vec<_>, Vec<_>) =
             (delays.collect(), lost.map(|(_, entry, _)| (entry.endpoint, entry.flight_at)).collect());
         lost.into_iter().for_each(|(endpoint, time)| self.mark_failed_source(endpoint, time));
-        self.update_congestion();
         for (endpoint, delay, is_slow) in delays {
             let machine = self.machines.entry(endpoint).or_default();
             (machine.is_overdue, machine.is_slow) = (true, machine.is_slow || is_slow);
             machine.longest_delay = machine.longest_delay.max(delay);
-        }
-        if self.is_congested {
-            // A lost datagram then says nothing about its machine, and the plan for slow claimants takes more rounds.
-            let limit = self.evidence().policy().claim_timeout / 2;
-            self.machines.values_mut().for_each(|machine| machine.is_slow &= machine.longest_delay >= limit);
         }
     }
 }

@@ -68,10 +68,6 @@ pub(super) struct SyncState {
     pub(super) first_download: Option<RequestId>,
     /// For each rival in a close race, the first request with which both sides were asked again.
     pub(super) race_checks: BTreeMap<TipIndex, RequestId>,
-    /// Whether many live machines have lost requests, as under an overload.
-    pub(super) is_congested: bool,
-    /// Whether the losses have turned out to have another cause than an overload.
-    pub(super) is_congestion_excluded: bool,
 
     start_unix_time: u64,
     purposes: BTreeMap<RequestId, (Endpoint, Purpose)>,
@@ -95,8 +91,6 @@ impl SyncState {
             first_download: None,
 
             race_checks: BTreeMap::new(),
-            is_congested: false,
-            is_congestion_excluded: false,
             start_unix_time: unix_time,
             purposes: BTreeMap::new(),
             machines: BTreeMap::new(),

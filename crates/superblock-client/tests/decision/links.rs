@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncRecord, SyncSetup};
-use superblock_testkit::adversary::Action;
 use superblock_wire::datagram::DatagramRequest;
 
 use crate::{
@@ -89,33 +88,4 @@ fn the_retry_after_an_overload_sends_few_requests_and_still_verifies() {
     let record = run_sync(list_peers(&HONEST, 20), true);
     assert_adopts_honest_tip(&record);
     assert!(!record.outcome.suggests_overload);
-}
-
-#[test]
-fn no_peers_make_a_sync_send_more_than_its_budget() {
-    let resetting = SimulatedPeer::from_prover(&HONEST)
-        .alter_datagrams(|_, _, _| Vec::new())
-        .alter_responses(|_, _, _| vec![Action::Close]);
-    for peer in [SimulatedPeer::new_silent(), resetting] {
-        let [mut setup, _] = set_up_both_clients([vec![peer; 3], list_peers(&HONEST, 17)].concat());
-        (setup.options.claim_timeout, setup.options.deadline) =
-            (Duration::from_secs(600), Duration::from_secs(700));
-        let record = setup.run_sync();
-        let datagram_count: usize = record.peers.iter().map(|peer| peer.datagrams.len()).sum();
-        let connect_count: usize = record.peers.iter().map(|peer| peer.connection_count).sum();
-        assert!(
-            (900..1020).contains(&datagram_count.max(connect_count)),
-            "{datagram_count} datagrams, {connect_count} connects"
-        );
-        // The budget ends the sync, and closes no window.
-        assert!(record.outcome.result.is_err() && record.outcome.retry_after.is_some());
-    }
-}
-
-#[test]
-fn a_link_that_loses_a_fifth_of_its_packets_settles_a_dispute() {
-    let peers = [list_peers(&LIGHTER, 3), list_peers(&HONEST, 13), list_peers(&LIGHTER, 4)].concat();
-    for (setup, seed) in set_up_both_clients(peers).iter().cycle().zip(0..20) {
-        assert_adopts_honest_tip(&SyncSetup { loss_probability: 0.2, seed, ..setup.clone() }.run_sync());
-    }
 }

@@ -8,10 +8,7 @@ use super::{
     audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT},
     wait_until,
 };
-use crate::{
-    requests::DatagramKind,
-    sync::{machines::Service, retry::compute_relay_lead, state::Purpose},
-};
+use crate::sync::{machines::Service, retry::compute_relay_lead, state::Purpose};
 
 impl<'a> Planner<'a> {
     /// Once the first claims are in, fetches the heaviest prompt tip's update if a third of them are near it, and waits
@@ -32,33 +29,10 @@ impl<'a> Planner<'a> {
                 .find(|tip| self.state.get_service(*tip) == Service::Prompt)
                 .filter(|tip| self.is_worth_prefetching(*tip)),
         };
-        let tip = tip.or_else(|| ranking.first().copied().filter(|tip| self.is_prefetch_repeated(*tip)));
         // A hedge may have brought the proof.
         let tip = tip.filter(|tip| self.evidence.get_tip(*tip).proof().is_none());
         tip.inspect(|tip| self.get_query(*tip).extent = Some(ProofExtent::Prefetch));
         wait_until(tip.is_none())
-    }
-
-    /// Returns whether the proof of the heaviest `tip` still comes first although requests have been lost. Any other order takes
-    /// twice as many answers.
-    fn is_prefetch_repeated(&self, tip: TipIndex) -> bool {
-        let (state, evidence) = (self.state, self.evidence);
-        let slow_count = evidence.list_claims(tip).filter(|claim| state.is_slow(claim.peer)).count();
-        let near_count = evidence.list_valid_claims().filter(|claim| evidence.is_near(tip, claim)).count();
-        let has_first_loss = || {
-            state.first_download.is_some()
-                && slow_count <= 1
-                && !state.list_lossy_machines(&[DatagramKind::Claim]).is_empty()
-        };
-        (state.is_congested || has_first_loss())
-            && state.get_service(tip) == Service::Prompt
-            && 3 * near_count >= evidence.claims().len()
-            && evidence.get_tip(tip).walk().headers().is_empty()
-            && evidence.count_headers() + super::count_usual_headers(evidence, tip) <= HEADER_BUDGET * 2 / 3
-            && evidence
-                .claims()
-                .iter()
-                .all(|claim| claim.tip != tip || evidence.peers()[claim.peer.0].wrong_reply.is_none())
     }
 
     fn is_worth_prefetching(&self, tip: TipIndex) -> bool {

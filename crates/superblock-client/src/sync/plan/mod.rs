@@ -187,9 +187,7 @@ impl<'a> Planner<'a> {
             let others = ranking.iter().copied().filter(|other| *other != tip);
             let (heavier, lighter): (Vec<_>, Vec<_>) =
                 others.partition(|other| self.get_work(*other) > self.get_work(tip));
-            // Unless supporters can overrule, further peers are no help while another claimant is prompt.
-            if (self.has_slow_claimants(tip)
-                && (evidence.policy().allows_overruling() || self.state.get_service(tip) > Service::Prompt))
+            if self.has_slow_claimants(tip)
                 || !heavier.iter().all(|other| evidence.is_recent_ancestor(tip, *other))
             {
                 self.draw_supporters();
