@@ -61,3 +61,23 @@ fn overloads_and_faults_at_the_target_capacity_cause_no_collapse() {
         results.iter().all(|(minimum_share, (share, is_complete))| share >= minimum_share && *is_complete);
     assert!(is_served, "C7a: the modelled network does not carry its target load: {results:?}");
 }
+
+#[test]
+#[should_panic(expected = "L2: phones in an overload send too many requests")]
+fn phones_that_meet_an_overload_during_a_fork_send_few_requests() {
+    let options = PopulationOptions {
+        seed: 1,
+        cases: vec![PopulationCase::Fork],
+        phases: vec![(10_000, 5), (2000, 10)],
+        scale: 50,
+        has_relays: true,
+        direct_peer_count: 8,
+    };
+    let report = run_population(&options, &ProgressBar::hidden());
+    for (row, request_limit) in report.rows.iter().zip([33.0, 24.0]) {
+        assert!(
+            !row.is_violation() && row.requests_per_sync < request_limit && row.connections_per_sync < 0.4,
+            "L2: phones in an overload send too many requests\n{report}"
+        );
+    }
+}
