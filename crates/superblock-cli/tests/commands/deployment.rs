@@ -2,9 +2,18 @@
 
 #![cfg(target_os = "linux")]
 
-use std::{fs, os::unix::fs::FileExt, path::Path, process::Command};
+use std::{
+    env, fs,
+    net::{SocketAddr, UdpSocket},
+    os::unix::fs::FileExt,
+    path::Path,
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use serde_json::Value;
+use socket2::{Domain, Socket, Type};
 
 use crate::{
     list_network::ListNetwork,
@@ -105,4 +114,80 @@ fn a_node_starts_on_a_disk_that_an_unfinished_segment_has_filled() {
         ! head -c 32M </dev/zero >disk/000000005001-00000000000000ff.segment 2>&- && \
         exec \"$0\" node --network history/network.toml --listen 127.0.0.1:0 --data-directory disk --json";
     assert_eq!(Process::spawn_server(&mut build_isolated_command(&workspace, script)).1["tip"], tip);
+}
+
+/// Runs the current test again in a network namespace that `script` configures. Returns false inside that namespace.
+fn rerun_in_network_namespace(script: &str) -> bool {
+    const MARKER_VARIABLE: &str = "SUPERBLOCK_TEST_IN_NAMESPACE";
+    if env::var_os(MARKER_VARIABLE).is_some() {
+        return false;
+    }
+    let mut command = Command::new("unshare");
+    command.args([
+        "--map-root-user",
+        "--net",
+        "sh",
+        "-ec",
+        &format!("{script}; exec \"$0\" --ignored --exact \"$1\""),
+    ]);
+    command.arg(env::current_exe().unwrap()).arg(thread::current().name().unwrap());
+    let output = command.env(MARKER_VARIABLE, "1").output().unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(stdout.contains("ok. 1 passed"), "{stdout}\n{stderr}");
+    true
+}
+
+/// Returns a socket that sends from `source`, which need not be a local address, to `destination`.
+fn connect_from(source: &str, destination: &str) -> UdpSocket {
+    let [source, destination] = [source, destination].map(|text| text.parse::<SocketAddr>().unwrap());
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap();
+    socket.set_ip_transparent_v4(true).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    socket.bind(&source.into()).unwrap();
+    socket.connect(&destination.into()).unwrap();
+    socket.into()
+}
+
+fn send_claim_request(socket: &UdpSocket) {
+    let mut datagram = [0; 129];
+    datagram[0] = 0x11;
+    datagram[1..25].copy_from_slice(&rand::random::<[u8; 24]>());
+    socket.send(&datagram).unwrap();
+}
+
+#[test]
+#[ignore = "needs user namespaces and iproute2"]
+fn replies_to_unused_addresses_of_the_subnet_do_not_block_other_replies() {
+    if rerun_in_network_namespace(
+        "ip link add name node0 type veth peer name gateway0; ip address add 10.9.0.10/24 dev node0; \
+         for name in lo node0 gateway0; do ip link set $name up; done",
+    ) {
+        return;
+    }
+    let workspace = Workspace::new();
+    workspace.run_json("generate --blocks 100 --output-directory history", 0);
+    let arguments = "node --network history/network.toml --data-directory history --listen";
+    for listen_address in ["0.0.0.0:7400", "[::]:7400"] {
+        let _server = workspace.start_server(&format!("{arguments} {listen_address}"));
+        let [wallet, neighbour, forged_sockets @ ..] =
+            ["127.0.0.1:0", "10.9.0.10:0", "10.9.0.200:0", "10.9.0.201:0"]
+                .map(|source| connect_from(source, "10.9.0.10:7400"));
+        let is_answered = |socket: &UdpSocket| {
+            send_claim_request(socket);
+            socket.recv(&mut [0; 1500]).is_ok()
+        };
+        let send_forged_requests = |round_count| {
+            for _ in 0..round_count {
+                forged_sockets.iter().for_each(send_claim_request);
+                thread::sleep(Duration::from_millis(1));
+            }
+        };
+        // The replies that first fill the send buffer expire after 3 s.
+        send_forged_requests(6000);
+        for index in 0..80 {
+            send_forged_requests(50);
+            assert!(is_answered(&wallet), "request {index} to {listen_address} has no reply");
+        }
+        wait_until("a host of the subnet gets a reply", || is_answered(&neighbour).then_some(()));
+    }
 }

@@ -4,7 +4,7 @@ use std::{
     cell::RefCell,
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr},
-    sync::Once,
+    sync::{Once, OnceLock},
     task::Poll,
     time::{Duration, Instant},
 };
@@ -16,7 +16,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 use tokio::{io::Interest, net::UdpSocket};
 
-use super::{ServerMetrics, metrics::Event};
+use super::{ServerMetrics, metrics::Event, subnets::LocalSubnets};
 
 /// The operating system lowers this to its own maximum (`net.core.rmem_max` on Linux).
 const SOCKET_RECEIVE_BYTES: usize = 4 << 20;
@@ -46,6 +46,10 @@ pub(super) struct DatagramSocket {
     /// Read once, because `state` lowers its own for ever after an error that any client can cause.
     segment_limit: usize,
     unsent: Mutex<UnsentReplies>,
+    /// Set when the send buffer is first full.
+    local_subnets: OnceLock<Mutex<LocalSubnets>>,
+    /// Sends the replies to unverified addresses in `local_subnets`.
+    subnet_socket: OnceLock<UdpSocket>,
     metrics: ServerMetrics,
     offload_warning: Once,
 }
@@ -98,6 +102,8 @@ impl BoundSocket {
             segment_limit: self.1.max_gso_segments(),
             state: self.1,
             unsent: Mutex::default(),
+            local_subnets: OnceLock::new(),
+            subnet_socket: OnceLock::new(),
             metrics,
             offload_warning: Once::new(),
         })
@@ -105,14 +111,19 @@ impl BoundSocket {
 }
 
 impl DatagramSocket {
-    /// Returns a socket on the same port, which from now on receives the datagrams of `path` in its own buffer.
-    pub(super) fn open_connected_socket(&self, path: ReplyPath) -> io::Result<UdpSocket> {
+    fn get_local_address(&self, path: ReplyPath) -> io::Result<SocketAddr> {
         let mut address = self.socket.local_addr()?;
         match path.local_ip {
             Some(IpAddr::V4(ip)) if address.is_ipv6() => address.set_ip(ip.to_ipv6_mapped().into()),
             Some(ip) => address.set_ip(ip),
             None => {}
         }
+        Ok(address)
+    }
+
+    /// Returns a socket on the same port, which from now on receives the datagrams of `path` in its own buffer.
+    pub(super) fn open_connected_socket(&self, path: ReplyPath) -> io::Result<UdpSocket> {
+        let address = self.get_local_address(path)?;
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_reuse_port(true)?;
         socket.set_nonblocking(true)?;
@@ -165,6 +176,43 @@ impl DatagramSocket {
         unsent.unit_cost * compute_weight(datagrams)
     }
 
+    /// Like [`Self::queue_datagrams`], for a client whose address can be forged.
+    ///
+    /// A reply to an unused address of a local subnet occupies the send buffer for the seconds that its resolution
+    /// takes. So once that buffer has been full, replies to those subnets use another, and are dropped if it is full.
+    pub(super) fn queue_unverified_datagrams(&self, datagrams: &[u8], path: ReplyPath) -> Duration {
+        let is_local =
+            self.local_subnets.get().is_some_and(|subnets| subnets.lock().contains(path.client.ip()));
+        let Some(socket) = is_local.then(|| self.get_or_open_subnet_socket(path)).flatten() else {
+            return self.queue_datagrams(datagrams, path);
+        };
+        datagrams
+            .chunks(MAXIMUM_DATAGRAM_SIZE)
+            .try_for_each(|datagram| self.send_contents(socket, datagram, path))
+            .unwrap_or_else(
+                |error| tracing::debug!(address = %path.client, %error, "cannot send a datagram"),
+            );
+        self.unsent.lock().unit_cost * compute_weight(datagrams)
+    }
+
+    /// The socket is connected to its own address, so that it receives no request.
+    fn get_or_open_subnet_socket(&self, path: ReplyPath) -> Option<&UdpSocket> {
+        if self.subnet_socket.get().is_none() {
+            let open_socket = || {
+                let client = self.get_local_address(path)?;
+                let socket = self.open_connected_socket(ReplyPath { client, ..path })?;
+                UdpSocketState::new((&socket).into())?
+                    .set_send_buffer_size((&socket).into(), SOCKET_SEND_BYTES)?;
+                io::Result::Ok(socket)
+            };
+            match open_socket() {
+                Ok(socket) => drop(self.subnet_socket.set(socket)),
+                Err(error) => tracing::debug!(%error, "cannot open the socket for replies to local subnets"),
+            }
+        }
+        self.subnet_socket.get()
+    }
+
     /// Like [`Self::flush_datagrams`], but lets an incomplete batch wait.
     pub(super) fn flush_full_batch(&self) -> Poll<()> {
         let unsent = self.unsent.lock();
@@ -207,16 +255,21 @@ impl DatagramSocket {
         Poll::Pending
     }
 
+    fn send_contents(&self, socket: &UdpSocket, contents: &[u8], path: ReplyPath) -> io::Result<()> {
+        let (destination, segment_size) = (path.client, Some(MAXIMUM_DATAGRAM_SIZE));
+        let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: path.local_ip };
+        self.state.try_send(socket.into(), &transmit)
+    }
+
     /// After any other error than a full buffer, `contents` are lost like any other datagram.
     fn send_segments(&self, contents: &[u8], path: ReplyPath) -> Poll<()> {
-        let send_contents = |contents| {
-            let (destination, segment_size) = (path.client, Some(MAXIMUM_DATAGRAM_SIZE));
-            let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: path.local_ip };
-            self.state.try_send((&self.socket).into(), &transmit)
-        };
+        let send_contents = |contents| self.send_contents(&self.socket, contents, path);
         match send_contents(contents) {
             Ok(()) => {}
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.local_subnets.get_or_init(Mutex::default);
+                return Poll::Pending;
+            }
             Err(error)
                 if contents.len() > MAXIMUM_DATAGRAM_SIZE
                     && contents.chunks(MAXIMUM_DATAGRAM_SIZE).try_for_each(send_contents).is_ok() =>

@@ -157,7 +157,10 @@ impl DatagramService {
         let mut cost = Duration::ZERO;
         let mut send_replies = |bytes: &mut Vec<u8>, index: Option<usize>| {
             metrics.record_events(Event::DatagramBytes, bytes.len());
-            cost += index.map_or(Duration::ZERO, |index| self.socket.queue_datagrams(bytes, paths[index]));
+            cost += index.map_or(Duration::ZERO, |index| match class {
+                Class::Admitted => self.socket.queue_datagrams(bytes, paths[index]),
+                _ => self.socket.queue_unverified_datagrams(bytes, paths[index]),
+            });
             bytes.clear();
         };
         let now = Instant::now();

@@ -25,6 +25,7 @@ mod send_ring;
 mod source;
 mod source_filter;
 mod starvation;
+mod subnets;
 mod tip_cache;
 mod workers;
 
