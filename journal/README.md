@@ -83,6 +83,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t10-dripped-bytes](t10-dripped-bytes.md) | T10: dripped bytes stopped the clock |
 | [t11-stale-claims](t11-stale-claims.md) | T11: ever older claims spent the header budget |
 | [t12-many-claims](t12-many-claims.md) | T12: many cheap claims took 42 s of CPU time |
+| [t14-reconnects-to-a-replaced-key](t14-reconnects-to-a-replaced-key.md) | T14: wallets reconnect at a high rate to a node whose key was replaced |
 | [t15-short-window](t15-short-window.md) | T15: one recorded window lasted 3.14 s (not reproduced) |
 | [t16-unheard-honest-peer](t16-unheard-honest-peer.md) | T16: an unheard honest peer (open) |
 | [t17-stable-tip-of-a-file](t17-stable-tip-of-a-file.md) | T17: `verify` ignored the work above its stable tip |
@@ -113,6 +114,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [w18-unchecked-block](w18-unchecked-block.md) | W18: an orphaned send stayed confirmed while TCP was blocked |
 | [w19-unsampled-peer](w19-unsampled-peer.md) | W19: one slow answer kept a peer out of every sample |
 | [w20-lagging-replica-answers](w20-lagging-replica-answers.md) | W20: a lagging machine answered for its peer's payments |
+| [w21-watched-payment-above-tip](w21-watched-payment-above-tip.md) | W21: a watched payment above a lower tip stayed unknown |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |
@@ -123,13 +125,17 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [n8-endless-merge](n8-endless-merge.md) | N8: a merge that never ended |
 | [n9-unrecovered-segments](n9-unrecovered-segments.md) | N9: truncated and unreadable segments |
 | [n10-repair-fills-disk](n10-repair-fills-disk.md) | N10: a repair source filled the disk |
+| [n11-unresolved-neighbours](n11-unresolved-neighbours.md) | N11: forged sources in the node's subnet blocked its UDP replies |
 | [n12-peer-memory](n12-peer-memory.md) | N12: one address exceeded the memory limit |
 | [n13-address-book](n13-address-book.md) | N13: one address filled the address book |
 | [n14-undelivered-claims](n14-undelivered-claims.md) | N14: slow and undelivered chains |
 | [n15-paused-miner](n15-paused-miner.md) | N15: a paused miner used its stale tip |
 | [n16-late-scrub](n16-late-scrub.md) | N16: a flipped bit was reported after minutes |
+| [n17-relay-source-address](n17-relay-source-address.md) | N17: relays stayed broken after the host's address changed |
+| [n18-seccomp-filter](n18-seccomp-filter.md) | N18: a seccomp filter ended a ready node at its first datagram |
 | [n20-lost-first-segment](n20-lost-first-segment.md) | N20: a lost first segment with an orphaned tip was never replaced |
 | [n21-deleted-valid-blocks](n21-deleted-valid-blocks.md) | N21: a slow clock deleted valid blocks |
+| [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause (open) |
 | [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignored its seed |
 | [o2-backup-without-key](o2-backup-without-key.md) | O2: a backup without a usable key passed |
 | [o3-forgotten-rotation](o3-forgotten-rotation.md) | O3: a restored node forgot the publisher's rotation |
