@@ -31,7 +31,8 @@ struct Replica {
     listed: PeerAddress,
     /// The listed address with the IP address to use.
     resolved: Option<PeerAddress>,
-    /// The other addresses of its name that have had no route so far.
+    /// The addresses of its host that have had no route so far. They include `resolved` if none had one, because this
+    /// machine's window may be over when that route appears.
     unrouted_addresses: Vec<SocketAddr>,
     /// Whether `resolved` is an IPv4 address without a route, whose NAT64 discovery may have failed for lack of a network.
     needs_translation: bool,
@@ -313,7 +314,9 @@ impl Directory {
             return Err(io::Error::new(io::ErrorKind::TimedOut, error));
         }
         replica.set_address(addresses[0]);
-        replica.unrouted_addresses.extend(unrouted_addresses);
+        if !is_repeated {
+            replica.unrouted_addresses = unrouted_addresses;
+        }
         (replica.needs_translation, replica.backoff) = (is_untranslated, None);
         self.peers[endpoint.peer].extend(siblings);
         Ok(())

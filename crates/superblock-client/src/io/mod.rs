@@ -8,6 +8,7 @@ mod datagram;
 mod diagnosis;
 mod dial;
 mod directory;
+mod firewall;
 mod portal_probe;
 mod read_pass;
 mod routes;
@@ -37,6 +38,7 @@ use self::{
     connection::PeerConnection,
     diagnosis::{Contact, ContactLog},
     directory::{Directory, LookupResult},
+    firewall::FirewallMonitor,
     read_pass::ReadPass,
     routes::{DEFAULT_ROUTE_ADDRESSES, RouteMonitor},
 };
@@ -67,6 +69,7 @@ pub struct Session {
     datagram_endpoints: BTreeSet<Endpoint>,
     connections: Vec<(ConnectionId, PeerConnection)>,
     routes: RouteMonitor,
+    firewall: FirewallMonitor,
     events: VecDeque<Event>,
     read_pass: ReadPass,
     has_received_datagram: bool,
@@ -91,6 +94,7 @@ impl Session {
             datagram_endpoints: BTreeSet::new(),
             connections: Vec::new(),
             routes: RouteMonitor::default(),
+            firewall: FirewallMonitor::default(),
             events: VecDeque::new(),
             read_pass: ReadPass::default(),
             has_received_datagram: false,
@@ -227,7 +231,12 @@ impl Session {
                 self.record_routes(endpoint);
                 let target = self.directory.get_target(endpoint);
                 match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
-                    Some(Ok(())) => self.datagram_byte_count += datagram.len() as u64,
+                    Some(Ok(())) => {
+                        self.datagram_byte_count += datagram.len() as u64;
+                        if self.firewall.record_datagram(endpoint) {
+                            self.interrupt_connects(endpoint);
+                        }
+                    }
                     Some(Err(error)) => self.fail_datagram(endpoint, &error),
                     None => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
                 }
@@ -313,14 +322,22 @@ impl Session {
     }
 
     fn fail_connection(&mut self, connection: ConnectionId, error: &TransportError, cause: String) {
-        let failure = self.classify_failure(connection.endpoint, error);
+        let failure = match error {
+            TransportError::Io(error)
+                if self.firewall.record_connection_error(connection.endpoint, error) =>
+            {
+                ConnectionFailure::Local
+            }
+            _ => self.classify_failure(connection.endpoint, error),
+        };
         self.connections.retain(|(id, _)| *id != connection);
         self.events.push_back(Event::Other(Input::Disconnect { connection, failure, cause }));
     }
 
     fn fail_datagram(&mut self, endpoint: Endpoint, error: &io::Error) {
+        let is_blocked = self.firewall.record_datagram_error(endpoint, error);
         self.events.push_back(Event::Other(
-            match is_resource_exhaustion(error) || self.is_interrupted(endpoint) {
+            match is_blocked || is_resource_exhaustion(error) || self.is_interrupted(endpoint) {
                 true => Input::UnsentDatagram(endpoint),
                 false => Input::DatagramError(endpoint),
             },

@@ -12,7 +12,7 @@ use std::{
 use tokio::task::{coop::unconstrained, yield_now};
 
 use super::{Event, Session};
-use crate::sync::{ConnectionId, Input};
+use crate::sync::{ConnectionId, Endpoint, Input};
 
 /// The most datagrams in one pass. It exceeds what the default receive buffers of both sockets hold.
 const DATAGRAM_LIMIT: usize = 4096;
@@ -133,6 +133,15 @@ impl Session {
         }
         self.events
             .extend(endpoints.into_iter().map(|endpoint| Event::Other(Input::UnsentDatagram(endpoint))));
+    }
+
+    /// Makes the next pass fail the pending connects to `endpoint`. After a denial, their next SYN can be later than a window.
+    pub(super) fn interrupt_connects(&mut self, endpoint: Endpoint) {
+        let connects = self
+            .connections
+            .iter()
+            .filter(|(id, connection)| id.endpoint == endpoint && connection.is_dialing());
+        self.read_pass.interrupted_connections.extend(connects.map(|(id, _)| *id));
     }
 
     fn report_bytes(&mut self, connection: Option<ConnectionId>) {

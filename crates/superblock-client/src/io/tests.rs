@@ -214,3 +214,18 @@ async fn a_failed_nat64_discovery_is_a_pending_lookup_on_an_ipv6_network() {
         assert_eq!(session.directory.get_target(ENDPOINT).host, Host::Ip(expected_address.parse().unwrap()));
     }
 }
+
+#[tokio::test]
+async fn the_only_address_of_a_host_becomes_a_new_machine_when_it_gains_its_route() {
+    let address: IpAddr = [192, 0, 2, 7].into();
+    for host in ["single.test", "192.0.2.7"] {
+        let (route_flag, has_route) = create_flag();
+        let routes = RouteMonitor::new(move |_| has_route());
+        let mut session = create_resolved_session(host, Arc::new(move |_| Ok(vec![address])), routes).await;
+        read_inputs(&mut session).await;
+        route_flag.store(true, Relaxed);
+        std::thread::sleep(Duration::from_millis(110));
+        assert_eq!(read_inputs(&mut session).await, [Input::ReplicaCount { peer: 0, count: 2 }], "{host}");
+        assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }).host, Host::Ip(address));
+    }
+}

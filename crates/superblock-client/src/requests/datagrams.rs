@@ -79,9 +79,10 @@ impl RequestTable {
     }
 
     /// Returns whether the send error of `entry` may be that of a device without a network. Its datagrams are then
-    /// repeated, because the network that returns may carry only UDP.
+    /// repeated, because the network that returns may carry only UDP. After an answer, only the requests for claims
+    /// need that, since their timeouts permit an adoption.
     pub(super) fn may_be_offline(&self, entry: &Entry) -> bool {
-        entry.has_send_error && self.answer_times.is_empty()
+        entry.has_send_error && (self.answer_times.is_empty() || !entry.is_data_request())
     }
 
     pub(super) fn record_send_error(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint) {

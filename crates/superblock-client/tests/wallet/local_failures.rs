@@ -212,3 +212,76 @@ async fn a_sync_that_starts_offline_is_verified_on_a_network_without_tcp() {
         }
     }
 }
+
+/// Fails each datagram while `is_denied`.
+struct FirewalledSocket<F> {
+    inner: Box<dyn DatagramSocket>,
+    is_denied: F,
+}
+
+impl<F: Fn() -> bool + Send> DatagramSocket for FirewalledSocket<F> {
+    fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
+        match (self.is_denied)() {
+            true => Err(io::ErrorKind::PermissionDenied.into()),
+            false => self.inner.send_datagram(peer, datagram),
+        }
+    }
+
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        self.inner.poll_datagram(context)
+    }
+}
+
+fn deny_datagrams(options: &mut ClientOptions, is_denied: impl Fn() -> bool + Copy + Send + Sync + 'static) {
+    let open_socket = options.environment.datagram_socket.take().unwrap();
+    options.environment.datagram_socket =
+        Some(Arc::new(move || Box::new(FirewalledSocket { inner: open_socket(), is_denied })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_firewall_that_blocks_the_wallet_after_the_first_answer_counts_against_no_peer() {
+    for (milliseconds, has_tcp) in [(600, false), (6000, false), (600, true), (6000, true)] {
+        let network = create_split_network(8);
+        let start_time = Instant::now() + Duration::from_millis(1);
+        let end_time = start_time + Duration::from_millis(milliseconds);
+        // The honest peer has one carrier. Its first reply is lost, and so is each SYN before `end_time`.
+        network.peers[0]
+            .set_datagram_filter(move |_, reply| (!has_tcp && Instant::now() >= end_time).then_some(reply));
+        let mut options = network.build_options();
+        deny_datagrams(&mut options, move || (start_time..end_time).contains(&Instant::now()));
+        let dialer = options.environment.dialer.take().unwrap();
+        options.environment.dialer =
+            Some(Arc::new(move |peer| match has_tcp && Instant::now() >= end_time {
+                true => dialer(peer),
+                false => Box::pin(std::future::pending()),
+            }));
+        let height = find_adopted_height(&network, options).await;
+        assert_eq!(height, Some(HONEST_HEIGHT), "has_tcp {has_tcp}, {milliseconds} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_denied_reconnect_does_not_time_a_peer_out() {
+    let (network, start_time) = (create_split_network(8), Instant::now());
+    let mut options = network.build_tcp_options();
+    fail_connects(&mut options, vec![network.network_file.peers[0].port], move || {
+        match start_time.elapsed() < Duration::from_secs(1) {
+            true => io::ErrorKind::ConnectionAborted.into(),
+            false => io::ErrorKind::PermissionDenied.into(),
+        }
+    });
+    assert_eq!(find_adopted_height(&network, options).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_peer_times_out_behind_a_firewall_that_always_denies_one_carrier() {
+    for denies_udp in [true, false] {
+        let network = TestNetwork::new(8);
+        network.peers[0].set_behavior(|_| Reaction::Ignore);
+        let mut options = network.build_options();
+        deny_datagrams(&mut options, move || denies_udp);
+        let ports = network.network_file.peers.iter().filter(|_| !denies_udp).map(|peer| peer.port);
+        fail_connects(&mut options, ports.collect(), || io::ErrorKind::PermissionDenied.into());
+        assert_eq!(find_adopted_height(&network, options).await, Some(TIP_HEIGHT), "denies_udp {denies_udp}");
+    }
+}

@@ -34,7 +34,7 @@ const MINIMUM_ATTEMPT_COUNT: usize = 2;
 pub struct HostAddresses {
     /// The result of [`resolve_host`].
     pub addresses: Vec<SocketAddr>,
-    /// The addresses that were left out because they had no route.
+    /// The addresses that had no route. If all lacked one, `addresses` has them too, or their translations.
     pub unrouted_addresses: Vec<SocketAddr>,
     /// Set if the IPv4 `addresses` have no route, with the error of the NAT64 discovery.
     pub discovery_error: Option<io::Error>,
@@ -59,11 +59,11 @@ pub async fn resolve_routes(
         Host::Ip(address) => vec![*address],
         Host::Name(name) => order_addresses(lookup::resolve_name(resolver, name).await?),
     };
-    let (mut addresses, mut unrouted): (Vec<_>, Vec<_>) =
+    let (mut addresses, unrouted): (Vec<_>, Vec<_>) =
         addresses.into_iter().partition(|address| has_route(*address, port));
     let mut discovery_error = None;
     if addresses.is_empty() {
-        addresses = std::mem::take(&mut unrouted);
+        addresses.clone_from(&unrouted);
         if addresses.iter().any(IpAddr::is_ipv4) {
             match nat64::discover_prefix(resolver).await {
                 Ok(prefix) => {

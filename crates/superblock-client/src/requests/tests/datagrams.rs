@@ -209,7 +209,14 @@ fn a_send_error_moves_only_the_sent_requests_of_its_machine_to_noise() {
     ids[..2].iter().for_each(|id| _ = driver.send_flight(*id));
     driver.handle_input(Input::DatagramError(MACHINE));
     assert_eq!(ids.map(|id| driver.get_entry(id).uses_datagrams), [false, true, true]);
-    assert_moved_to_noise(&mut driver, ids[0]);
+    assert!(driver.get_entry(ids[0]).has_datagram_failure);
+    let due_times = [Carrier::Stream, Carrier::Datagram]
+        .map(|carrier| driver.table.find_due_time(&driver.protocol.timeouts, ids[0], carrier));
+    assert_eq!(due_times, [Some(Duration::ZERO), Some(driver.now() + Duration::from_secs(1))]);
+
+    let (mut driver, id, _) = request_data(&[QUERY]);
+    driver.handle_input(Input::DatagramError(MACHINE));
+    assert_moved_to_noise(&mut driver, id);
 }
 
 #[test]
