@@ -66,6 +66,8 @@ pub struct Peer {
     pub stated_signing_key: Option<SigningKey>,
     /// The machines that have missed a round, or lost a tip and then its replacement.
     pub(crate) failed_replicas: BTreeSet<usize>,
+    /// The first request after it last named a known tip.
+    pub(crate) known_tips_fresh_from: RequestId,
 }
 
 impl Peer {
@@ -123,6 +125,12 @@ pub(crate) enum Origin {
     Relay,
 }
 
+impl Origin {
+    pub(crate) fn get_replica(self) -> Option<usize> {
+        if let Self::Machine { replica, .. } = self { Some(replica) } else { None }
+    }
+}
+
 /// The evidence of one sync.
 #[derive(Debug)]
 pub struct Evidence {
@@ -163,6 +171,7 @@ impl Evidence {
             list_version: 0,
             stated_signing_key: None,
             failed_replicas: BTreeSet::new(),
+            known_tips_fresh_from: RequestId::default(),
         };
         Self {
             consensus,
@@ -222,12 +231,13 @@ impl Evidence {
         request: RequestId,
         claim: &Claim,
         details: &ClaimDetails,
-        known_tips: &[KnownTip],
     ) -> Result<TipIndex, ProofError> {
         let tip = self.insert_tip(claim.tip.header, claim.tip.compute_hash())?;
         let index =
             self.insert_claim(peer, tip, list_named_ancestors(&self.consensus, claim, details), request);
-        self.update_known_tips(index, origin, claim.is_ready, known_tips);
+        if claim.is_ready {
+            self.expire_known_tips(peer, origin, request);
+        }
         let (record, peer) = (&mut self.claims[index], &mut self.peers[peer.0]);
         let is_first_claim = !std::mem::replace(&mut peer.has_claimed, true);
         record.is_late &= !(is_first_claim && peer.windows.contains(&Window::Open));

@@ -4,15 +4,14 @@ use superblock_chain::Work;
 use superblock_proof::Proof;
 use superblock_wire::KnownTip;
 
-use crate::{ClaimRecord, Evidence, PeerIndex, Requirement, TipIndex, evidence::Origin, tip::NamedBlock};
-
-/// A known tip is at most 8 blocks above its ancestor. Twice their work allows for a rising difficulty.
-const MAXIMUM_LEAD_BLOCK_COUNT: Work = 16;
+use crate::{
+    ClaimRecord, Evidence, PeerIndex, RequestId, Requirement, TipIndex, evidence::Origin, tip::NamedBlock,
+};
 
 /// What a tip lacks against one [`KnownTip`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KnownTipGap {
-    /// It has less work, and is not within a few blocks of the known tip.
+    /// It has less work. Nothing shows whether it is an ancestor of the known tip, or a fork of its last blocks.
     Work,
     /// The opening of the block at this height.
     Block(u64),
@@ -32,25 +31,34 @@ pub struct UnbeatenTip {
 }
 
 impl Evidence {
-    /// Adds the `known_tips` that have come with the claim at `index`. A machine that `is_ready` has obtained those that it
-    /// named before, or has found that no seed serves them, so they expire.
-    pub(crate) fn update_known_tips(
-        &mut self,
-        index: usize,
-        origin: Origin,
-        is_ready: bool,
-        known_tips: &[KnownTip],
-    ) {
-        let replica = if let Origin::Machine { replica, .. } = origin { Some(replica) } else { None };
-        let peer = self.claims[index].peer;
-        let has_one_machine = self.has_one_machine(peer);
-        for claim in self.claims.iter_mut().filter(|claim| is_ready && claim.peer == peer) {
+    /// Handles the ready answer of `peer` to `request`. That machine has obtained the tips that it named before, or has found
+    /// that no seed serves them, so they expire. The answer to an older request may predate them, because a relay or the
+    /// path can delay it.
+    pub(crate) fn expire_known_tips(&mut self, peer: PeerIndex, origin: Origin, request: RequestId) {
+        if request < self.peers[peer.0].known_tips_fresh_from {
+            return;
+        }
+        let (replica, has_one_machine) = (origin.get_replica(), self.has_one_machine(peer));
+        for claim in self.claims.iter_mut().filter(|claim| claim.peer == peer) {
             claim
                 .known_tips
                 .retain(|(source, _)| !has_one_machine && (replica.is_none() || *source != replica));
         }
+    }
+
+    /// Adds the `known_tips` that have come with the recorded claim of `tip` by `peer`. `next_id` is that of the next request.
+    pub(crate) fn add_known_tips(
+        &mut self,
+        peer: PeerIndex,
+        tip: TipIndex,
+        origin: Origin,
+        known_tips: &[KnownTip],
+        next_id: RequestId,
+    ) {
+        let index = self.find_claim(peer, tip).expect("the caller has added the claim");
         let recorded = &mut self.claims[index].known_tips;
-        for entry in known_tips.iter().map(|known| (replica, *known)) {
+        for entry in known_tips.iter().map(|known| (origin.get_replica(), *known)) {
+            self.peers[peer.0].known_tips_fresh_from = next_id;
             if !recorded.contains(&entry) {
                 recorded.push(entry);
             }
@@ -88,17 +96,10 @@ impl Evidence {
             named.0 >= self.consensus.get_stable_height(tip.block.height)
                 && tip.check_ancestor(named) == Some(true)
         };
-        // A hostile seed could name a lighter fork's block with any work, and so displace a true tip.
-        let maximum_lead =
-            self.consensus.compute_block_work(tip.header()).saturating_mul(MAXIMUM_LEAD_BLOCK_COUNT);
-        if known.ancestor.is_some_and(is_recent) && known.work.saturating_sub(tip.block.work) <= maximum_lead
-        {
-            return None;
-        }
         if tip.block.work < known.work {
             return Some(KnownTipGap::Work);
         }
-        if is_recent(claimed_block) {
+        if known.ancestor.is_some_and(is_recent) || is_recent(claimed_block) {
             return None;
         }
         let mut start = self.consensus.genesis().to_reference();

@@ -346,15 +346,16 @@ impl Verifier {
                 evidence.peers[state.endpoint.peer].stated_signing_key = Some(signing_key);
             }
             (Expected::Claim, Response::Claim(claim)) => {
-                state.claimed_tip =
-                    Some(evidence.add_claim(peer, origin, id, &claim, &state.details, &state.known_tips)?);
+                let tip = evidence.add_claim(peer, origin, id, &claim, &state.details)?;
+                evidence.add_known_tips(peer, tip, origin, &state.known_tips, self.timeouts.next_id());
+                state.claimed_tip = Some(tip);
             }
             (Expected::RelayedClaims, Response::RelayedClaims(relayed)) => {
                 self.add_relayed_claims(id, &relayed);
                 return Ok(());
             }
             (_, Response::UnknownTip { claim, details }) if state.tip.is_some() => {
-                let new_tip = evidence.add_claim(peer, origin, id, &claim, &details, &[])?;
+                let new_tip = evidence.add_claim(peer, origin, id, &claim, &details)?;
                 state.pending.clear();
                 state.is_tip_unknown = true;
                 if let Some(claim_index) = state.claim {
@@ -415,7 +416,9 @@ impl Verifier {
         let verified =
             signing_key.and_then(|signing_key| signed.verify(&genesis, &key, &signing_key, &nonce));
         let is_valid = verified.is_some_and(|(claim, details)| {
-            self.evidence.add_claim(peer, origin, id, &claim, &details, signed.known_tips()).is_ok()
+            let Ok(tip) = self.evidence.add_claim(peer, origin, id, &claim, &details) else { return false };
+            self.evidence.add_known_tips(peer, tip, origin, signed.known_tips(), self.timeouts.next_id());
+            true
         });
         self.record_first_answer();
         is_valid

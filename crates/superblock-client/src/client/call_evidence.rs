@@ -40,6 +40,7 @@ pub(super) struct CallEvidence {
     claims: Vec<StandingClaim>,
     /// The claims that queries have added since the last draw, each with whether it is its peer's first.
     query_claims: Vec<(Claim, bool)>,
+    draw_count: usize,
 }
 
 impl CallEvidence {
@@ -52,6 +53,7 @@ impl CallEvidence {
             additional_peer_count: 1,
             claims: claim.iter().cloned().collect(),
             query_claims: Vec::new(),
+            draw_count: 0,
         })
     }
 
@@ -60,6 +62,7 @@ impl CallEvidence {
     /// With the same `list`, the draw continues. A new one is drawn afresh, after the claimants, listed or not.
     pub(super) fn draw_peers(&mut self, list: &PeerList) -> (Vec<PeerAddress>, usize) {
         self.query_claims.clear();
+        self.draw_count += 1;
         let mut drawn = draw_peers(&list.peers, &mut create_generator());
         let is_listed = |key: &PublicKey| list.peers.iter().any(|peer| peer.key == *key);
         if self.list_version.replace(list.version).is_some_and(|version| version != list.version) {
@@ -111,6 +114,9 @@ impl CallEvidence {
 
     /// Returns whether a query has brought a claim that is heavier than the verified `proof`. A peer that the sync has
     /// heard may have gained blocks since, so its claim counts only if it names no ancestor in `proof`.
+    ///
+    /// The first claim of an unready peer counts with any work, because only a sync asks for its known tips. A node that has
+    /// gained a block claims the verified tip as unready too, so that claim counts only after the call's first sync.
     pub(super) fn has_heavier_claim(&self, consensus: &Consensus, proof: &Proof) -> bool {
         self.query_claims.iter().any(|(claim, is_first)| {
             let heights = get_ancestor_heights(consensus, claim.tip.header.height);
@@ -118,7 +124,10 @@ impl CallEvidence {
                 .into_iter()
                 .zip(claim.ancestors)
                 .any(|(height, short_hash)| shorten_hash(&proof.find_at_or_below(height).hash) == short_hash);
-            claim.tip.header.work > proof.tip().header.work && (*is_first || !is_near)
+            let is_heavier = claim.tip.header.work > proof.tip().header.work;
+            let may_know_tips =
+                !claim.is_ready && (self.draw_count == 1 || claim.tip.compute_hash() != proof.tip().hash);
+            if *is_first { is_heavier || may_know_tips } else { is_heavier && !is_near }
         })
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use superblock_chain::Work;
 use superblock_verifier::StandingClaim;
 use superblock_wire::{
-    Claim, PeerAddress,
+    Claim, KnownTip, PeerAddress,
     datagram::{Nonce, SignedClaim},
 };
 
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     io::Session,
-    query::{Answer, ExchangeState, Exchanges, Query, QueryHandler},
+    query::{Answer, ExchangeState, Exchanges, QueryHandler},
     sync::{Endpoint, Transport},
 };
 
@@ -36,6 +36,8 @@ struct Poll {
     is_started: bool,
     claim: Option<Claim>,
     signed_claim: Option<(SignedClaim, Nonce)>,
+    /// Those of a poll over Noise.
+    known_tips: Vec<KnownTip>,
 }
 
 impl QueryHandler for Poll {
@@ -44,9 +46,10 @@ impl QueryHandler for Poll {
     fn advance(&mut self, exchanges: &mut Exchanges) {
         match (std::mem::replace(&mut self.is_started, true), exchanges.get_state(ENDPOINT.peer)) {
             (false, _) if self.uses_datagrams => exchanges.open_by_datagram(ENDPOINT),
-            (false, _) => exchanges.open(Query { endpoint: ENDPOINT, tip: None, request: None }),
+            (false, _) => exchanges.open_with_known_tips(ENDPOINT),
             (true, ExchangeState::Idle(claim)) => {
                 (self.claim, self.signed_claim) = (Some(claim), exchanges.get_signed_claim().cloned());
+                self.known_tips = exchanges.get_known_tips().to_vec();
             }
             (true, _) => {}
         }
@@ -67,7 +70,7 @@ impl Client {
             .ok()?;
         let (claim, consensus) = (poll.claim?, &self.network.consensus);
         let known_tips =
-            poll.signed_claim.as_ref().map_or(Vec::new(), |(signed, _)| signed.known_tips().to_vec());
+            poll.signed_claim.as_ref().map_or(poll.known_tips, |(signed, _)| signed.known_tips().to_vec());
         let authentic = match poll.signed_claim {
             None => Some((claim, None)),
             Some((signed, nonce)) => (peer.signing_key)

@@ -6,7 +6,7 @@ use rand::Rng;
 use superblock_chain::{Hash, Transaction};
 use superblock_verifier::{Endpoint, RequestId, TimeLimit};
 use superblock_wire::{
-    Claim, Request,
+    Claim, KnownTip, Request,
     datagram::{Nonce, SignedClaim},
     mark_nonce,
 };
@@ -138,6 +138,16 @@ impl Exchanges {
         self.start_round(endpoint, Carrier::Datagram, Round::default());
     }
 
+    /// Asks for a claim and the known tips over Noise.
+    pub(crate) fn open_with_known_tips(&mut self, endpoint: Endpoint) {
+        self.start_round(endpoint, Carrier::Stream, Round { requests_known_tips: true, ..Round::default() });
+    }
+
+    /// Returns the known tips in the answers to [`Self::open_with_known_tips`].
+    pub(crate) fn get_known_tips(&self) -> &[KnownTip] {
+        &self.protocol.known_tips
+    }
+
     /// Returns the unverified answer to [`Self::open_by_datagram`], with the nonce that it must sign.
     pub(crate) fn get_signed_claim(&self) -> Option<&(SignedClaim, Nonce)> {
         self.protocol.signed_claim.as_ref()
@@ -162,6 +172,7 @@ impl Exchanges {
             requests: vec![Request::OfferTransaction; transactions.len()].into(),
             transactions: transactions.iter().map(|transaction| transaction.0.clone()).collect(),
             upload_duration,
+            requests_known_tips: false,
         };
         self.start_round(self.exchanges[&peer].endpoint, Carrier::Stream, round);
     }

@@ -11,7 +11,7 @@ use std::{
 use superblock_chain::Hash;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::{
-    Claim, Request, Response,
+    Claim, KnownTip, MARKED_DETAILS_REQUEST, Request, Response,
     datagram::{Nonce, SignedClaim},
     decode, encode,
     message::{MAXIMUM_MESSAGE_BYTES, encode_batch, shorten_hash},
@@ -32,11 +32,14 @@ pub(super) struct Round {
     pub(super) transactions: VecDeque<Vec<u8>>,
     /// Added to the timeout, for the upload of `transactions`.
     pub(super) upload_duration: Duration,
+    /// Whether a new connection asks for the known tips with its claim.
+    pub(super) requests_known_tips: bool,
 }
 
 /// What the connection of an [`Attempt`] is doing.
 #[derive(Clone, Copy)]
 pub(super) enum Stage {
+    AwaitingKnownTips,
     AwaitingClaim,
     /// It has the claim for which it answers, and no request.
     Ready(Claim),
@@ -66,6 +69,8 @@ pub(super) struct RoundProtocol {
     /// The nonce of each attempt by datagram, and the last answer to one with its nonce.
     pub(super) nonces: BTreeMap<RequestId, Nonce>,
     pub(super) signed_claim: Option<(SignedClaim, Nonce)>,
+    /// The known tips that have arrived over Noise.
+    pub(super) known_tips: Vec<KnownTip>,
     /// The size limit of a response without one of its own.
     pub(super) response_bytes: usize,
     /// The reply in the last input.
@@ -101,15 +106,18 @@ impl Protocol for RoundProtocol {
             attempt.stage = Stage::AwaitingResponses(claim);
             return round.encode_requests(&claim);
         }
-        attempt.stage = Stage::AwaitingClaim;
-        vec![encode_batch(round.tip.as_ref().map(shorten_hash), &mut vec![encode(&Request::Claim)])]
+        let mut requests = Vec::from_iter(round.requests_known_tips.then(|| MARKED_DETAILS_REQUEST.to_vec()));
+        requests.push(encode(&Request::Claim));
+        attempt.stage =
+            if round.requests_known_tips { Stage::AwaitingKnownTips } else { Stage::AwaitingClaim };
+        vec![encode_batch(round.tip.as_ref().map(shorten_hash), &mut requests)]
     }
 
     fn get_read_limit(&self, id: RequestId) -> usize {
         let Some(Attempt { endpoint, stage }) = self.attempts.get(&id) else { return 0 };
         match (stage, self.rounds[&endpoint.peer].requests.front()) {
             (Stage::Ready(_), _) => 0,
-            (Stage::AwaitingClaim, _)
+            (Stage::AwaitingKnownTips | Stage::AwaitingClaim, _)
             | (_, Some(Request::Inclusion { .. } | Request::Pending { .. } | Request::OfferTransaction)) => {
                 SHORT_READ_LIMIT
             }
@@ -124,6 +132,13 @@ impl Protocol for RoundProtocol {
         let attempt = self.attempts.get_mut(&id).expect("each entry has an attempt");
         let round = self.rounds.get_mut(&attempt.endpoint.peer).expect("each attempt has a round");
         let reply = match (attempt.stage, decode(message)) {
+            (Stage::AwaitingKnownTips, Ok(Response::Details { .. })) => {
+                return attempt.stage = Stage::AwaitingClaim;
+            }
+            (Stage::AwaitingKnownTips, Ok(Response::KnownTips { known_tips, .. })) => {
+                self.known_tips.extend(known_tips);
+                return attempt.stage = Stage::AwaitingClaim;
+            }
             (Stage::AwaitingClaim, Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. })) => {
                 attempt.stage = Stage::Ready(claim);
                 Reply::Claim(claim)

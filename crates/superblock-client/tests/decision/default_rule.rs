@@ -56,3 +56,15 @@ fn a_lighter_claim_on_a_short_orphaned_branch_is_beaten_without_its_peer() {
         assert_adopts_honest_tip(&record);
     }
 }
+
+/// The node's kernel completes each connect, and its queues are longer than a window.
+#[test]
+#[should_panic(expected = "T8: an overloaded honest node did not prevent the lighter fork")]
+fn an_honest_peer_that_cannot_serve_repeated_requests_prevents_a_lighter_fork() {
+    let overloaded = SimulatedPeer { response_delay: 3 * WINDOW, ..SimulatedPeer::from_prover(&HONEST) };
+    let result = set_up_new_client(oppose_peer(overloaded, 7)).run_sync().outcome.result;
+    assert!(
+        !result.is_ok_and(|chain| chain.tip() == LIGHTER.tip()),
+        "T8: an overloaded honest node did not prevent the lighter fork"
+    );
+}

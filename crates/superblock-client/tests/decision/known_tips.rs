@@ -106,7 +106,7 @@ fn a_fork_with_inflated_work_is_audited_against_the_known_tip() {
 #[test]
 fn a_known_tip_near_the_winner_costs_no_round_trip() {
     let control = run_both_clients([vec![create_catching_up_peer(0, Vec::new())], list_peers(&HONEST, 7)].concat());
-    for known in [HONEST.clone(), build_fork(3, 0), build_fork(0, 2)] {
+    for known in [HONEST.clone(), build_fork(3, 0), build_fork(3, 2)] {
         let peer = create_catching_up_peer(0, vec![announce_tip(&known)]);
         for (record, control) in run_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()).iter().zip(&control) {
             assert_adopts_honest_tip(record);
@@ -153,4 +153,36 @@ fn only_the_supporter_quorum_overrules_a_false_known_tip() {
     for record in run_both_with_quorum(list_honest_peers(11)).iter().chain(&run_both_clients(list_honest_peers(23))) {
         assert_blocked_by(record, [0]);
     }
+}
+
+#[test]
+fn a_catching_up_peer_prevents_a_lighter_fork_of_the_last_blocks_of_its_known_tip() {
+    for (depth, block_count) in [(2, 1), (6, 3), (8, 1)] {
+        let peer = create_catching_up_peer(0, vec![announce_tip(&HONEST)]);
+        for record in run_both_clients([vec![peer], list_peers(&build_fork(depth, block_count), 7)].concat()) {
+            assert_blocked_by(&record, [0]);
+        }
+    }
+}
+
+#[test]
+fn peers_that_lag_behind_a_known_tip_are_asked_again() {
+    let lagging_prover = build_fork(2, 0);
+    let lagging = SimulatedPeer::from_source(move |context| match context.now < to_duration(1000) {
+        true => lagging_prover.clone(),
+        false => HONEST.clone(),
+    });
+    let peer = create_catching_up_peer(0, vec![announce_tip(&HONEST)]);
+    for record in run_both_clients([vec![peer], vec![lagging; 7]].concat()) {
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 3000);
+    }
+}
+
+/// The inputs are those of a sync with seven honest peers and one new node.
+#[test]
+#[should_panic(expected = "T7: a node without a chain or a seed did not prevent the lighter fork")]
+fn a_peer_that_knows_of_no_tip_prevents_a_lighter_fork() {
+    let record = set_up_new_client(oppose_peer(create_catching_up_peer(0, Vec::new()), 7)).run_sync();
+    assert!(record.outcome.result.is_err(), "T7: a node without a chain or a seed did not prevent the lighter fork");
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use superblock_client::ClientOptions;
-use superblock_wire::KnownTip;
+use superblock_wire::{KnownTip, Request};
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -23,13 +23,15 @@ async fn polled_claim_stands_in_the_sync_that_it_starts() {
 
 #[tokio::test(start_paused = true)]
 async fn polled_known_tip_stands_in_the_sync_that_it_starts() {
-    assert_poll_blocks_fork(TestNetwork::build_options, |peer| {
-        let work = build_main_prover(TIP_HEIGHT + 100).tip().work;
-        peer.set_prover(&build_main_prover(TIP_HEIGHT + 1));
-        peer.is_ready.store(false, Ordering::Relaxed);
-        peer.known_tips.lock().unwrap().push(KnownTip { work, ancestor: None });
-    })
-    .await;
+    for build_options in TRANSPORTS {
+        assert_poll_blocks_fork(build_options, |peer| {
+            let work = build_main_prover(TIP_HEIGHT + 100).tip().work;
+            peer.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+            peer.is_ready.store(false, Ordering::Relaxed);
+            peer.known_tips.lock().unwrap().push(KnownTip { work, ancestor: None });
+        })
+        .await;
+    }
 }
 
 /// `advance_peer` makes the polled peer know of more work than the fork of the others has.
@@ -48,9 +50,11 @@ async fn assert_poll_blocks_fork(
     network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 40)));
     advance_peer(&network.peers[0]);
     let has_answered = AtomicBool::new(false);
-    network.peers[0].set_behavior(move |_| match has_answered.swap(true, Ordering::Relaxed) {
-        true => Reaction::Ignore,
-        false => Reaction::Answer,
+    network.peers[0].set_behavior(move |request| {
+        match has_answered.fetch_or(*request == Request::Claim, Ordering::Relaxed) {
+            true => Reaction::Ignore,
+            false => Reaction::Answer,
+        }
     });
     let report = follower.wait_for_update().await.unwrap();
     let result = report.result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code());

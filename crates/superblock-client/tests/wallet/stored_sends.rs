@@ -233,3 +233,22 @@ async fn claim_that_a_resend_brings_prevents_a_lighter_fork() {
         assert_eq!(height, TIP_HEIGHT + 200);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_tip_of_a_peer_that_a_resend_reaches_prevents_a_lighter_fork() {
+    // Half of the draws miss the honest peer.
+    for _ in 0..16 {
+        let network = TestNetwork::new(16);
+        network.peers.iter().for_each(|peer| set_receipt(peer, Err(SendRefusal::PoolFull)));
+        assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().accepted_peer_count, 0);
+        network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 50)));
+        let (honest, work) = (&network.peers[0], build_main_prover(TIP_HEIGHT + 200).tip().work);
+        honest.set_prover(&build_main_prover(TIP_HEIGHT));
+        honest.is_ready.store(false, Ordering::Relaxed);
+        honest.known_tips.lock().unwrap().push(superblock_wire::KnownTip { work, ancestor: None });
+        network.clock.offset_seconds.fetch_add(900, Ordering::Relaxed);
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        let result = report.result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code());
+        assert_eq!(result, Err("silent_higher_claim"));
+    }
+}

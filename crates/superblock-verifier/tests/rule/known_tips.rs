@@ -66,9 +66,9 @@ fn name_honest_block(height: u64) -> Option<(u64, [u8; 20])> {
 }
 
 #[test]
-fn a_heavier_known_tip_is_beaten_only_by_its_ancestor_among_the_last_k_blocks() {
+fn no_ancestor_beats_a_heavier_known_tip_and_only_one_among_the_last_k_blocks_replaces_the_audit() {
     let work = get_honest_work(TIP_HEIGHT) + 1;
-    for (ancestor, is_beaten) in [
+    for (ancestor, replaces_audit) in [
         (name_honest_block(TIP_HEIGHT - K), true),
         (name_honest_block(TIP_HEIGHT - K - 1), false),
         (Some((TIP_HEIGHT - 1, [0; 20])), false),
@@ -77,8 +77,29 @@ fn a_heavier_known_tip_is_beaten_only_by_its_ancestor_among_the_last_k_blocks() 
         let KnownTipSync { mut driver, winner } =
             KnownTipSync::new(TIP_HEIGHT - 1, KnownTip { work, ancestor });
         let unbeaten = vec![UnbeatenTip { peer: PeerIndex(1), work, gap: KnownTipGap::Work }];
-        assert_eq!(driver.run_sync(&winner).err(), (!is_beaten).then_some(Missing::KnownTips(unbeaten)));
+        assert_eq!(driver.run_sync(&winner).err(), Some(Missing::KnownTips(unbeaten)));
+        let gaps = KnownTipSync::new(OLD_HEIGHT, KnownTip { work: work - 1, ancestor }).list_gaps();
+        assert_eq!(gaps.is_empty(), replaces_audit, "{ancestor:?}");
     }
+}
+
+#[test]
+fn a_known_tip_expires_only_by_a_ready_answer_to_a_request_after_its_arrival() {
+    let (chain, endpoint) = (build_honest(OLD_HEIGHT), to_endpoint(1));
+    let known = KnownTip { work: get_honest_work(TIP_HEIGHT) + 1, ancestor: None };
+    let (mut sync, ready) = (KnownTipSync::new(OLD_HEIGHT, known), Peer::new(&chain));
+    let [earlier_id, unready_id, concurrent_id] =
+        [(); 3].map(|()| sync.driver.verifier.open_claim_request(endpoint, ClaimKind::Refresh));
+    let (details, signing_key) = (ready.details, KEY_PAIRS[1].signing_key());
+    let known_tips = Response::KnownTips { details, signing_key, known_tips: vec![known] };
+    sync.driver
+        .send_responses(unready_id, &[known_tips, Response::Claim(ready.clone().mark_unready().claim)]);
+    for id in [earlier_id, concurrent_id] {
+        sync.driver.answer_claim_request(id, &ready);
+        assert_eq!(sync.list_gaps(), [KnownTipGap::Work]);
+    }
+    sync.driver.send_claim(endpoint, ClaimKind::Refresh, &ready);
+    assert_eq!(sync.list_gaps(), []);
 }
 
 #[test]
