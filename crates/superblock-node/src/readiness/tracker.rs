@@ -3,7 +3,7 @@
 //! Only outbound peers, whose keys are authenticated, can show that the local tip is current. Any
 //! of them may lie in both directions, so a claim of more work delays readiness for a bounded time,
 //! and a claim of no more work suffices only if enough other evidence agrees. A seed's claim lasts
-//! while new blocks of a heavier chain arrive. All other keys share one grace, since keys cost nothing.
+//! while new blocks of a heavier chain arrive, and for a bounded time while the headers of a deep fork do. All other keys share one grace, since keys cost nothing.
 //! After a seed's headers have shown more work, or while most seeds claim more, `Settled` peers confirm nothing until `minority_timeout` has passed
 //! without progress. No peer confirms a tip that is far behind most seeds.
 //!
@@ -22,7 +22,10 @@ use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
 use super::Problem;
-use crate::{config::DEFAULT_PEER_TIMEOUT, peer::protocol::SyncStatus};
+use crate::{
+    config::DEFAULT_PEER_TIMEOUT,
+    peer::protocol::{MAXIMUM_BATCH_LENGTH, SyncStatus},
+};
 
 /// How long unfinished connection attempts delay readiness after the first one succeeded.
 const DIAL_GRACE: Duration = Duration::from_secs(3);
@@ -31,6 +34,8 @@ const CLAIM_GRACE: Duration = Duration::from_secs(5);
 /// The time that each validated header adds to [`CLAIM_GRACE`], for a deep fork.
 const GRACE_PER_HEADER: Duration = Duration::from_micros(10);
 const MAXIMUM_HEADER_GRACE: Duration = Duration::from_secs(30);
+/// How long the headers of a deep fork can renew the claim of a seed. They show no more work yet, so they can be cheap.
+const FORK_DOWNLOAD_LIMIT: Duration = Duration::from_secs(300);
 /// Replaces [`CLAIM_GRACE`] for a seed while validated headers show more work. It exceeds the default
 /// timeout of a response, so it does not end between two responses of a slow download.
 const DOWNLOAD_GRACE: Duration = DEFAULT_PEER_TIMEOUT.saturating_add(Duration::from_secs(2));
@@ -142,6 +147,18 @@ pub(crate) struct ReadinessTracker {
     last_header_time: Option<Instant>,
     /// The highest `proven_work` of any seed, which outlasts a failed attempt and a reconnect.
     proven_work: Work,
+    /// By seed key.
+    fork_downloads: HashMap<PublicKey, ForkDownload>,
+    /// The start of the [`FORK_DOWNLOAD_LIMIT`], which all seeds share.
+    fork_download_start: Option<Instant>,
+}
+
+/// The validation of a seed's headers, while they show no more work than the tip has.
+#[derive(Default)]
+struct ForkDownload {
+    /// The last observed `validated_header_count`. It restarts when the node takes another chain first.
+    header_count: u64,
+    progress_time: Option<Instant>,
 }
 
 impl ReadinessTracker {
@@ -196,8 +213,22 @@ impl ReadinessTracker {
         is_awaited.then_some(awaited_work)
     }
 
+    fn record_fork_download(&mut self, peer: &PeerObservation, tip_work: Work, now: Instant) {
+        let Some(key) = peer.get_seed_key() else { return };
+        let (download, header_count) =
+            (self.fork_downloads.entry(key).or_default(), peer.validated_header_count);
+        if std::mem::replace(&mut download.header_count, header_count) < header_count
+            && header_count >= MAXIMUM_BATCH_LENGTH as u64
+            && (peer.proven_work..peer.claimed_work).contains(&tip_work)
+            && now < *self.fork_download_start.get_or_insert(now) + FORK_DOWNLOAD_LIMIT
+        {
+            download.progress_time = Some(now);
+        }
+    }
+
     fn record_progress(&mut self, state: &Observation, now: Instant) {
         for peer in &state.peers {
+            self.record_fork_download(peer, state.tip_work, now);
             if peer.is_seed {
                 if peer.validated_header_count > self.header_count {
                     (self.header_count, self.last_header_time) = (peer.validated_header_count, Some(now));
@@ -268,7 +299,9 @@ impl ReadinessTracker {
             .max(self.last_progress_time)
             .filter(|_| is_downloading)
             .map(|time| time + download_grace);
-        Some(start_time? + CLAIM_GRACE + header_grace).max(download_deadline)
+        let fork_time = peer.get_seed_key().and_then(|key| self.fork_downloads.get(&key)?.progress_time);
+        let fork_deadline = fork_time.map(|time| time + DOWNLOAD_GRACE);
+        Some(start_time? + CLAIM_GRACE + header_grace).max(download_deadline).max(fork_deadline)
     }
 }
 

@@ -205,3 +205,30 @@ fn minority_that_withholds_every_body_delays_a_start_by_less_than_ten_seconds() 
         assert_eq!(ready_time, Some(Duration::from_secs(expected_seconds)));
     }
 }
+
+/// A quorum confirms the tip, while one peer delivers a batch of a fork's headers each second for `duration`.
+fn find_ready_time_with_fork_download(is_seed: bool, duration: Duration) -> Option<Duration> {
+    find_ready_time(|elapsed, _| {
+        let validated_header_count = (1 + elapsed.min(duration).as_secs()) * MAXIMUM_BATCH_LENGTH as u64;
+        let claimant =
+            PeerObservation { is_seed, validated_header_count, ..create_seed(3, 2000, SyncStatus::Ready) };
+        create_observation(&[create_quorum(SyncStatus::Ready), vec![claimant]].concat())
+    })
+}
+
+#[test]
+fn headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time() {
+    let duration = Duration::from_secs(100);
+    assert_eq!(find_ready_time_with_fork_download(true, duration), Some(duration + DOWNLOAD_GRACE));
+    assert!(find_ready_time_with_fork_download(false, duration).is_some_and(|time| time < 2 * CLAIM_GRACE));
+    let ready_time = find_ready_time_with_fork_download(true, Duration::MAX);
+    assert!(ready_time.is_some_and(|time| time <= FORK_DOWNLOAD_LIMIT + DOWNLOAD_GRACE));
+}
+
+#[test]
+#[should_panic(expected = "T29: the node became ready during the download")]
+fn headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download() {
+    let duration = Duration::from_secs(400);
+    let ready_time = find_ready_time_with_fork_download(true, duration);
+    assert!(ready_time > Some(duration), "T29: the node became ready during the download");
+}
