@@ -40,8 +40,11 @@ pub fn get_system_resolver() -> Resolver {
                 }
                 // `getaddrinfo` can report a missing name when it could open no file or socket. Only `errno` shows that.
                 Some(io::Error::last_os_error()).filter(is_resource_exhaustion).unwrap_or(error)
-            })?;
-            Ok(addresses.map(|address| address.ip()).collect())
+            });
+            let result = addresses.map(|addresses| addresses.map(|address| address.ip()).collect());
+            #[cfg(unix)]
+            let result = super::family_lookup::complete_lookup(name, result);
+            result
         })
     });
     RESOLVER.clone()

@@ -1,6 +1,8 @@
 //! How wallets and nodes turn a peer's host into socket addresses, and those into a TCP stream.
 
 mod exhaustion;
+#[cfg(unix)]
+mod family_lookup;
 mod lookup;
 mod nat64;
 
