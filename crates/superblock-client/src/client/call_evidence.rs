@@ -1,6 +1,9 @@
 //! What the syncs of one call pass on to each other, so that a restart discards no claim and no drawn peer.
 
-use std::time::Duration;
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
 
 use superblock_chain::Consensus;
 use superblock_proof::Proof;
@@ -132,10 +135,21 @@ impl CallEvidence {
     }
 }
 
+/// The claims with which peers answer the queries during a sync.
+#[derive(Default)]
+pub(super) struct ClaimLog(Mutex<Vec<(PeerAddress, Claim)>>);
+
+impl ClaimLog {
+    pub(super) fn lock_claims(&self) -> MutexGuard<'_, Vec<(PeerAddress, Claim)>> {
+        self.0.lock().expect("no holder of the lock can panic")
+    }
+}
+
 /// Runs a sync, and updates `evidence` when it is dropped, which includes a cancellation by a network change.
 pub(super) struct RecordingMachine<'a> {
     pub(super) inner: ProgressMachine<'a>,
     pub(super) evidence: &'a mut CallEvidence,
+    pub(super) claim_log: &'a ClaimLog,
 }
 
 impl Drop for RecordingMachine<'_> {
@@ -143,6 +157,13 @@ impl Drop for RecordingMachine<'_> {
         let evidence = self.inner.machine.evidence();
         self.evidence.claims = evidence.list_standing_claims();
         self.evidence.drawn_keys = evidence.list_drawn_peers().map(|(_, peer)| peer.candidate.key).collect();
+        let query_claims = std::mem::take(&mut *self.claim_log.lock_claims());
+        for (address, claim) in query_claims {
+            let mut peers = evidence.peers().iter();
+            if !peers.any(|peer| peer.candidate.key == address.key && peer.wrong_reply.is_some()) {
+                self.evidence.add_claim(evidence.consensus(), &address, &claim);
+            }
+        }
     }
 }
 

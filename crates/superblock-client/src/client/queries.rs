@@ -6,7 +6,10 @@ use superblock_chain::Hash;
 use superblock_proof::Proof;
 use superblock_wire::{Claim, Request, Response, decode, message::MAXIMUM_CLAIM_BYTES};
 
-use super::{Client, call_evidence::CallEvidence};
+use super::{
+    Client,
+    call_evidence::{CallEvidence, ClaimLog},
+};
 use crate::{
     Reorg,
     io::Session,
@@ -41,6 +44,8 @@ pub(super) struct Queries<'a> {
     pub(super) slow_peers: BTreeSet<usize>,
     /// Receives the claims with which the peers answer, for a restart of the call.
     evidence: Option<&'a mut CallEvidence>,
+    /// Replaces `evidence` while a sync has that.
+    claim_log: Option<&'a ClaimLog>,
 }
 
 impl<'a> Queries<'a> {
@@ -60,11 +65,16 @@ impl<'a> Queries<'a> {
             unreliable_peers: BTreeSet::new(),
             slow_peers: BTreeSet::new(),
             evidence: None,
+            claim_log: None,
         }
     }
 
     pub(super) fn with_evidence(self, evidence: &'a mut CallEvidence) -> Self {
         Self { evidence: Some(evidence), ..self }
+    }
+
+    pub(super) fn with_claim_log(self, claim_log: &'a ClaimLog) -> Self {
+        Self { claim_log: Some(claim_log), ..self }
     }
 
     pub(super) fn with_memory(self, state_cache: &PeerMemory) -> Self {
@@ -137,14 +147,19 @@ impl<'a> Queries<'a> {
         let exchanges = Exchanges::new(self.session.list_candidates(), limits);
         let (addresses, consensus) = (self.session.list_addresses(), &self.client.network.consensus);
         let on_input = |input: &Input<'_>| {
-            if let (Input::Message(connection, message), Some(evidence)) = (input, &mut self.evidence)
+            if let Input::Message(connection, message) = input
                 && message.len() <= 2 * MAXIMUM_CLAIM_BYTES
                 && let Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. }) = decode(message)
                 && !self.peers.iter().any(|report| {
                     report.peer == connection.endpoint.peer && report.outcome == PeerOutcome::WrongReply
                 })
             {
-                evidence.add_claim(consensus, &addresses[connection.endpoint.peer], &claim);
+                let address = &addresses[connection.endpoint.peer];
+                if let Some(evidence) = &mut self.evidence {
+                    evidence.add_claim(consensus, address, &claim);
+                } else if let Some(claim_log) = self.claim_log {
+                    claim_log.lock_claims().push((address.clone(), claim));
+                }
             }
         };
         self.round_trip_count +=

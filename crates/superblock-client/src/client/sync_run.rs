@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use super::{
     Client,
-    call_evidence::{CallEvidence, RecordingMachine},
+    call_evidence::{CallEvidence, ClaimLog, RecordingMachine},
     progress::{ListFallback, ProgressMachine},
     queries::{QUERY_TIMEOUT, Queries},
 };
@@ -100,7 +100,9 @@ impl Client {
                 || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
         };
         let mut list_session = session.create_sibling(&drawn);
-        let mut list_queries = Queries::new(self, &mut list_session, &[], deadline);
+        let claim_log = ClaimLog::default();
+        let mut list_queries =
+            Queries::new(self, &mut list_session, &[], deadline).with_claim_log(&claim_log);
         let machine = ProgressMachine {
             client: self,
             machine,
@@ -110,7 +112,7 @@ impl Client {
             silence_limit,
             answers,
         };
-        let machine = RecordingMachine { inner: machine, evidence };
+        let machine = RecordingMachine { inner: machine, evidence, claim_log: &claim_log };
         let outcome = tokio::select! {
             biased;
             // This comes first, so that the sync sees its bytes in the same poll.

@@ -450,6 +450,25 @@ async fn claim_that_arrives_with_a_new_list_stands() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn claim_that_arrives_with_a_list_during_the_sync_stands() {
+    let listed = ListedNetwork::new(8);
+    let network = &listed.network;
+    network.disable_relays();
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 50)));
+    listed.serve_list(0..1, 5, &listed.sign_list(PUBLISHER_KEY_BYTE, 5, 0..8));
+    // Its connect restarts its timer, so the sync outlasts the download of the list.
+    network.peers[7].set_behavior(|_| Reaction::Ignore);
+    *network.peers[7].round_trip.lock().unwrap() = Duration::from_secs(2);
+    let reorganize_peer = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 200));
+    };
+    let client = network.open_client();
+    let (verified, ()) = tokio::join!(expect_verified(&client), reorganize_peer);
+    assert_eq!(verified.tip.height, TIP_HEIGHT + 200);
+}
+
+#[tokio::test(start_paused = true)]
 async fn send_fetches_a_newer_list_from_the_shipped_peers_if_the_stored_ones_are_gone() {
     let mut listed = ListedNetwork::new(8);
     listed.publish_list(1, 0..8);
