@@ -115,22 +115,24 @@ impl CallEvidence {
         self.claims.push(standing);
     }
 
-    /// Returns whether a query has brought a claim that is heavier than the verified `proof`. A peer that the sync has
-    /// heard may have gained blocks since, so its claim counts only if it names no ancestor in `proof`.
+    /// Returns whether a query has brought a claim that may have more real work than the verified `proof`.
     ///
-    /// The first claim of an unready peer counts with any work, because only a sync asks for its known tips. A node that has
-    /// gained a block claims the verified tip as unready too, so that claim counts only after the call's first sync.
+    /// A claim that names none of the last k blocks of `proof` counts with any work, because `proof` has not been audited
+    /// against it. Any other counts only if it is its peer's first, since a peer may gain blocks after the sync has heard it.
+    /// It must then be heavier, or unready: only a sync asks for known tips. A node that has gained a block claims the
+    /// verified tip as unready too, so that claim counts only after the call's first sync.
     pub(super) fn has_heavier_claim(&self, consensus: &Consensus, proof: &Proof) -> bool {
+        let stable_height = consensus.get_stable_height(proof.tip().header.height);
         self.query_claims.iter().any(|(claim, is_first)| {
-            let heights = get_ancestor_heights(consensus, claim.tip.header.height);
-            let is_near = heights
-                .into_iter()
-                .zip(claim.ancestors)
-                .any(|(height, short_hash)| shorten_hash(&proof.find_at_or_below(height).hash) == short_hash);
-            let is_heavier = claim.tip.header.work > proof.tip().header.work;
-            let may_know_tips =
-                !claim.is_ready && (self.draw_count == 1 || claim.tip.compute_hash() != proof.tip().hash);
-            if *is_first { is_heavier || may_know_tips } else { is_heavier && !is_near }
+            let (header, hash) = (claim.tip.header, claim.tip.compute_hash());
+            let ancestors = get_ancestor_heights(consensus, header.height).into_iter().zip(claim.ancestors);
+            let is_near =
+                ancestors.chain([(header.height, shorten_hash(&hash))]).any(|(height, short_hash)| {
+                    height >= stable_height
+                        && shorten_hash(&proof.find_at_or_below(height).hash) == short_hash
+                });
+            let may_know_tips = !claim.is_ready && (self.draw_count == 1 || hash != proof.tip().hash);
+            !is_near || (*is_first && (header.work > proof.tip().header.work || may_know_tips))
         })
     }
 }

@@ -252,3 +252,21 @@ async fn known_tip_of_a_peer_that_a_resend_reaches_prevents_a_lighter_fork() {
         assert_eq!(result, Err("silent_higher_claim"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn winner_is_audited_against_a_lighter_claim_that_a_resend_brings() {
+    // Half of the draws miss the peer with the lighter claim.
+    for _ in 0..16 {
+        let network = TestNetwork::new(16);
+        network.peers.iter().for_each(|peer| set_receipt(peer, Err(SendRefusal::PoolFull)));
+        assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().accepted_peer_count, 0);
+        network.set_prover(&build_main_prover(TIP_HEIGHT + 200));
+        network.peers[0].set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 50)));
+        network.clock.offset_seconds.fetch_add(900, Ordering::Relaxed);
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert!(
+            report.result.is_ok() && report.peers.iter().any(|peer| peer.sample_count >= 16),
+            "{report:?}"
+        );
+    }
+}
