@@ -5,7 +5,7 @@ use std::{iter, sync::Arc, time::Duration};
 use superblock_testkit::adversary::{Action, convert_script};
 use superblock_wire::{
     Request, Response,
-    datagram::{Chunk, DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
+    datagram::{Chunk, DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, set_overload_mark},
     decode, encode,
 };
 
@@ -141,6 +141,18 @@ impl SimulatedPeer {
             alter(context, &decode_datagram(datagram), answer_datagram(context, datagram))
         });
         Self { answer_datagram, ..self }
+    }
+
+    /// Returns this peer, whose first machine sends each claim datagram with the overload mark.
+    pub fn add_overload_marks(self) -> Self {
+        self.alter_datagrams(|_, _, mut actions| {
+            for action in &mut actions {
+                if let Action::Send(datagram) = action {
+                    set_overload_mark(datagram);
+                }
+            }
+            actions
+        })
     }
 
     /// Returns this peer, whose first reply is followed by `datagram_count` full datagrams of junk. They

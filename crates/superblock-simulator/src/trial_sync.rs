@@ -219,3 +219,34 @@ impl Trial {
         SyncPlan { setup, roles, chains: self.chains.clone() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rayon::prelude::*;
+
+    use super::*;
+
+    /// Anyone can make a node send the mark, so no promise may depend on its truth.
+    #[test]
+    fn random_syncs_with_false_overload_marks_break_no_promise() {
+        (0..64).into_par_iter().for_each(|trial_index| {
+            let trial = Trial::build(1, trial_index, 5000);
+            for (sync_index, do_honest_peers_mark) in
+                (0..10).flat_map(|index| [(index, false), (index, true)])
+            {
+                let mut plan = trial.build_sync(sync_index);
+                for (peer, role) in plan.setup.peers.iter_mut().zip(&plan.roles) {
+                    if do_honest_peers_mark || !role.is_honest() {
+                        *peer = peer.clone().add_overload_marks();
+                    }
+                }
+                let record = plan.setup.run_sync();
+                let classification = plan.classify_sync(&record);
+                assert!(
+                    !classification.is_violation() && plan.count_blamed_honest_peers(&record) == 0,
+                    "trial {trial_index}, sync {sync_index}: {classification}"
+                );
+            }
+        });
+    }
+}

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use rand::Rng;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
-use superblock_wire::datagram::{ByteRange, CHUNK_LENGTH, Chunk, DatagramReply, DatagramRequest, Tag};
+use superblock_wire::datagram::{
+    ByteRange, CHUNK_LENGTH, Chunk, DatagramReply, DatagramRequest, RequestFlags, Tag, has_overload_mark,
+};
 
-use super::{Action, Entry, Part, Protocol, RequestTable, body::Insertion};
+use super::{Action, Carrier, Entry, Part, Protocol, RequestTable, body::Insertion};
 
 /// After this many flights, one that follows no reply asks for at most one chunk. A machine that is merely
 /// slow answers every flight, and would fill the link with duplicates.
@@ -21,6 +23,9 @@ pub(super) struct SentDatagram {
     /// `None` for a claim.
     part_index: Option<usize>,
     run_time: Duration,
+    has_reply: bool,
+    /// Whether a later datagram has reported its loss.
+    is_reported: bool,
     /// The number of round trips that its reply completes.
     round_trip_count: usize,
 }
@@ -35,6 +40,7 @@ impl Entry {
 impl RequestTable {
     /// Sends one datagram for each unanswered part, or the request for a claim and its cookie.
     pub(super) fn send_flight(&mut self, timeouts: &Timeouts, id: RequestId) {
+        let timeout = self.get_retransmission_timeout();
         let entry = self.entries.get_mut(&id).expect("the caller has found the entry");
         let (endpoint, run_time, round_trip_count) =
             (entry.endpoint, timeouts.clock().run_time(), self.round_trip_count + 1);
@@ -42,13 +48,24 @@ impl RequestTable {
         (entry.flight_count, entry.flight_at) = (entry.flight_count + 1, timeouts.clock().now());
         let mut send_datagram = |part_index, build_request: &dyn Fn(Tag) -> DatagramRequest| {
             let tag = Tag { session: self.session, request: self.generator.random() };
-            self.actions.push_back(Action::SendDatagram { endpoint, datagram: build_request(tag).encode() });
+            let lost = self.sent_datagrams.iter_mut().find(|sent| {
+                sent.endpoint == endpoint
+                    && !sent.has_reply
+                    && !sent.is_reported
+                    && sent.run_time + timeout <= run_time
+            });
+            let follows_loss = lost.map(|sent| sent.is_reported = true).is_some();
+            let datagram = build_request(tag)
+                .encode_with_flags(RequestFlags { accepts_overload_mark: true, follows_loss });
+            self.actions.push_back(Action::SendDatagram { endpoint, datagram });
             self.sent_datagrams.push(SentDatagram {
                 tag,
                 id,
                 endpoint,
                 part_index,
                 run_time,
+                has_reply: false,
+                is_reported: false,
                 round_trip_count,
             });
         };
@@ -85,6 +102,19 @@ impl RequestTable {
         entry.has_send_error && (self.answer_times.is_empty() || !entry.is_data_request())
     }
 
+    /// Sends a flight that asks for all that is missing of `id`, even if the earlier ones have had no reply.
+    pub(crate) fn send_whole_flight(&mut self, protocol: &mut impl Protocol, id: RequestId) {
+        if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.uses_datagrams) {
+            entry.progress_at = Some(entry.flight_at);
+            self.send(protocol, id, Carrier::Datagram);
+        }
+    }
+
+    /// Returns the machine of each datagram without any reply.
+    pub(crate) fn list_unanswered_machines(&self) -> impl Iterator<Item = Endpoint> {
+        self.sent_datagrams.iter().filter(|sent| !sent.has_reply).map(|sent| sent.endpoint)
+    }
+
     pub(super) fn record_send_error(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint) {
         for (id, entry) in &mut self.entries {
             if entry.endpoint == endpoint && entry.flight_count > 0 {
@@ -97,17 +127,26 @@ impl RequestTable {
     /// A datagram that answers no request occupies the link like any other.
     pub(super) fn receive_datagram(&mut self, protocol: &mut impl Protocol, datagram: &[u8]) {
         protocol.timeouts_mut().clock_mut().record_read(datagram.len());
-        if DatagramReply::decode(datagram).and_then(|reply| self.accept_reply(protocol, reply)).is_none() {
+        if DatagramReply::decode(datagram)
+            .and_then(|reply| self.accept_reply(protocol, reply, has_overload_mark(datagram)))
+            .is_none()
+        {
             protocol.timeouts_mut().clock_mut().mark_read_unrequested();
         }
     }
 
-    fn accept_reply(&mut self, protocol: &mut impl Protocol, reply: DatagramReply) -> Option<()> {
+    fn accept_reply(
+        &mut self,
+        protocol: &mut impl Protocol,
+        reply: DatagramReply,
+        has_mark: bool,
+    ) -> Option<()> {
         let (DatagramReply::Claim { tag, .. }
         | DatagramReply::Data { tag, .. }
         | DatagramReply::Unavailable { tag }) = reply;
         let index = self.sent_datagrams.iter().rposition(|sent| sent.tag == tag)?;
         let sent = self.sent_datagrams[index];
+        self.sent_datagrams[index].has_reply = true;
         match (reply, sent.part_index) {
             (DatagramReply::Claim { signed, cookie, .. }, None) => {
                 if !protocol.accept_claim(sent.id, &signed) {
@@ -117,7 +156,7 @@ impl RequestTable {
                 let timeouts = protocol.timeouts_mut();
                 self.sent_datagrams.remove(index);
                 self.record_round_trip(timeouts, timeouts.clock().run_time() - sent.run_time);
-                self.has_datagram_answer = true;
+                self.overload_marks.insert(sent.endpoint, has_mark);
                 if self.cookies.insert(sent.endpoint, (cookie, timeouts.clock().run_time())).is_none() {
                     let waiting = self.entries.values_mut().filter(|entry| entry.endpoint == sent.endpoint);
                     waiting

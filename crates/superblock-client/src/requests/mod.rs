@@ -145,7 +145,8 @@ pub(crate) struct RequestTable {
     idle_connections: Vec<ConnectionId>,
     /// By peer, the reads of its failed connections that their bytes do not account for.
     wasted_read_counts: BTreeMap<usize, u32>,
-    has_datagram_answer: bool,
+    /// For each machine that has answered by datagram, whether its last claim had an overload mark.
+    overload_marks: BTreeMap<Endpoint, bool>,
     connection_count: u32,
     session: u32,
     /// Draws the tags.
@@ -164,7 +165,7 @@ impl RequestTable {
             sent_datagrams: Vec::new(),
             cookies: BTreeMap::new(),
             answer_times: BTreeMap::new(),
-            has_datagram_answer: false,
+            overload_marks: BTreeMap::new(),
             idle_connections: Vec::new(),
             wasted_read_counts: BTreeMap::new(),
             connection_count: 0,
@@ -199,7 +200,11 @@ impl RequestTable {
     }
 
     pub(crate) fn has_datagram_answer(&self) -> bool {
-        self.has_datagram_answer
+        !self.overload_marks.is_empty()
+    }
+
+    pub(crate) fn overload_marks(&self) -> &BTreeMap<Endpoint, bool> {
+        &self.overload_marks
     }
 
     pub(crate) fn has_cookie(&self, endpoint: Endpoint) -> bool {

@@ -21,6 +21,9 @@ const PROXY_ROUND_TRIP: Duration = Duration::from_millis(2500);
 /// Once unrequested bytes have stopped the clock for this long without a prompt answer, more peers are asked.
 const UNANSWERED_FLOOD_DURATION: Duration = Duration::from_secs(2);
 
+/// From this time on, a congested sync uses its idle connections too, because its link may filter datagrams.
+const CONNECTION_REUSE_TIME: Duration = Duration::from_secs(18);
+
 /// How the claimants of a tip serve it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Service {
@@ -68,11 +71,22 @@ impl SyncState {
         (0..self.evidence().peers()[peer].windows.len()).map(move |replica| Endpoint { peer, replica })
     }
 
-    /// Returns whether `endpoint` has answered directly, can be asked again at once, and has not failed since.
+    /// Returns whether `endpoint` has answered directly, can be asked again at once, and has not failed since. During congestion,
+    /// no machine may have failed since.
     pub(super) fn is_source(&self, endpoint: Endpoint) -> bool {
-        (self.table.has_cookie(endpoint) || self.table.has_idle_connection(endpoint))
+        (self.table.has_cookie(endpoint) || self.reuses_connection(endpoint))
             && self.has_answered_since_failure(endpoint)
+            && (!self.is_congested_machine(endpoint)
+                || self.table.get_answer_time(endpoint)
+                    > self.machines.values().filter_map(|machine| machine.failed_at).max())
             && self.evidence().peers()[endpoint.peer].wrong_reply.is_none()
+    }
+
+    /// Returns whether the next request to `endpoint` goes on its idle connection. During congestion that would take several packets,
+    /// where a datagram takes one.
+    pub(super) fn reuses_connection(&self, endpoint: Endpoint) -> bool {
+        self.table.has_idle_connection(endpoint)
+            && (!self.is_congested_machine(endpoint) || self.now() >= CONNECTION_REUSE_TIME)
     }
 
     /// Returns the number of machines that have answered and then lost a request, as overloaded ones do.
@@ -123,6 +137,12 @@ impl SyncState {
             peer.wrong_reply.is_some() || (is_resolved && !is_serving[index.0])
         });
         2 * others.count() >= evidence.peers().len().min(WIDE_SAMPLE_SIZE)
+    }
+
+    /// Returns whether the machines that serve `tip` may merely be overloaded. During congestion, claims are of different ages, so
+    /// that each honest tip can look like a minority's.
+    pub(super) fn may_be_overloaded(&self, tip: TipIndex) -> bool {
+        self.is_congested || !self.is_minority_tip(tip)
     }
 
     pub(super) fn is_flooded(&self) -> bool {
@@ -210,7 +230,8 @@ impl SyncState {
             self.find_overdue_time(entry, purpose)
                 .filter(|time| *time > self.now() || !self.get_machine(entry.endpoint).is_overdue)
         });
-        let window_ends = self.list_usual_window_ends().filter(|time| *time > self.now());
+        let window_ends =
+            self.list_usual_window_ends().chain(self.find_widening_time()).filter(|time| *time > self.now());
         times.chain(window_ends).chain(self.verifier.find_next_expiry()).min().unwrap_or(Duration::MAX)
     }
 
@@ -234,10 +255,19 @@ impl SyncState {
         let (delays, lost): (Vec<_>, Vec<_>) =
             (delays.collect(), lost.map(|(_, entry, _)| (entry.endpoint, entry.flight_at)).collect());
         lost.into_iter().for_each(|(endpoint, time)| self.mark_failed_source(endpoint, time));
+        self.is_congested = self.has_overload_report();
         for (endpoint, delay, is_slow) in delays {
             let machine = self.machines.entry(endpoint).or_default();
             (machine.is_overdue, machine.is_slow) = (true, machine.is_slow || is_slow);
             machine.longest_delay = machine.longest_delay.max(delay);
+        }
+        if self.is_congested {
+            // A lost datagram then says nothing about its machine, and the plan for slow claimants takes more rounds.
+            let limit = self.evidence().policy().claim_timeout / 2;
+            for (endpoint, machine) in &mut self.machines {
+                machine.is_slow &= machine.longest_delay >= limit
+                    || self.table.overload_marks().get(endpoint) == Some(&false);
+            }
         }
     }
 }

@@ -8,9 +8,11 @@
 //! | `plan` | what to ask next: screens, the fork search, audits, further peers |
 //! | `claims`, `rounds` | which machines get those requests |
 //! | `retry` | when each request is sent, and by which carrier |
+//! | `congestion` | whether the nodes report an overload |
 //! | `state`, `machines` | the open requests, and how each machine has answered |
 
 mod claims;
+mod congestion;
 mod first_answer;
 mod machines;
 mod options;
@@ -168,8 +170,9 @@ impl SyncMachine {
     fn advance(&mut self, has_news: bool) {
         self.state.verifier.expire_requests();
         self.state.minority_cache = Default::default();
+        let was_congested = self.state.is_congested;
         self.state.update_machines();
-        match self.run_policy(has_news) {
+        match self.run_policy(has_news || self.state.is_congested != was_congested) {
             Some(result) => self.finish(result),
             None if self.state.clock().elapsed() >= self.state.options.deadline => {
                 self.finish(Err(self.plan.explain_deadline(&self.state)))
@@ -228,7 +231,7 @@ impl StateMachine for SyncMachine {
         }
         // Most wake-ups during a backoff only read the clock.
         if is_timeout
-            && self.state.evidence().claims().is_empty()
+            && (self.state.evidence().claims().is_empty() || self.state.is_congested)
             && self.state.now() < self.wake_time
             && now < self.state.options.deadline
         {

@@ -135,7 +135,7 @@ fn count_refuted_claimants(evidence: &Evidence, tip: TipIndex) -> usize {
 /// been slow or wrong two, or six if the round is small.
 fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: bool) -> Vec<Endpoint> {
     // The majority may be overloaded, and its stalls would change nothing.
-    let may_be_busy = state.has_datagram_answer() && !state.is_minority_tip(tip);
+    let may_be_busy = state.has_datagram_answer() && state.may_be_overloaded(tip);
     let mut open_rounds = state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip));
     let is_hedge = open_rounds.clone().next().is_some();
     if has_timely_request(state, plan, |_, purpose| is_round_for(purpose, tip))
@@ -175,8 +175,10 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
     machines.sort_by_key(|(claim, endpoint)| {
         let machine = state.get_machine(*endpoint);
         (
-            !(state.table.has_idle_connection(*endpoint) && state.has_datagram_answer()),
+            !(state.reuses_connection(*endpoint) && state.has_datagram_answer()),
+            state.is_congested && !state.table.has_cookie(*endpoint),
             machine.is_slow,
+            state.is_congested_machine(*endpoint),
             !state.is_source(*endpoint),
             machine.answered_rounds.is_empty(),
             Some(endpoint.replica) != claim.replica,

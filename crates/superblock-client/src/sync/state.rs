@@ -68,6 +68,8 @@ pub(super) struct SyncState {
     pub(super) first_download: Option<RequestId>,
     /// For each rival in a close race, the first request with which both sides were asked again.
     pub(super) race_checks: BTreeMap<TipIndex, RequestId>,
+    /// Whether the nodes [report an overload](super::congestion).
+    pub(super) is_congested: bool,
 
     start_unix_time: u64,
     purposes: BTreeMap<RequestId, (Endpoint, Purpose)>,
@@ -91,6 +93,7 @@ impl SyncState {
             first_download: None,
 
             race_checks: BTreeMap::new(),
+            is_congested: false,
             start_unix_time: unix_time,
             purposes: BTreeMap::new(),
             machines: BTreeMap::new(),

@@ -89,13 +89,3 @@ fn the_retry_after_an_overload_sends_few_requests_and_still_verifies() {
     assert_adopts_honest_tip(&record);
     assert!(!record.outcome.suggests_overload);
 }
-
-/// Starved nodes answer claims and drop data. The connects of waiting phones then keep them starved.
-#[test]
-#[should_panic(expected = "L1: a sync whose data is dropped makes many connects")]
-fn a_sync_whose_data_is_dropped_makes_few_connects() {
-    let peer = SimulatedPeer::from_tip_change(&build_fork(1, 0), to_duration(1000), &HONEST);
-    let [record, _] = run_both_clients(vec![peer.withhold_data_from(Duration::ZERO); 20]);
-    let connect_count: usize = record.peers.iter().map(|peer| peer.connection_count).sum();
-    assert!(connect_count <= 4, "L1: a sync whose data is dropped makes many connects: {connect_count}");
-}

@@ -4,6 +4,7 @@
 mod changing_claims;
 mod cheap_chains;
 mod confirmations;
+mod congestion;
 mod connect_allowance;
 mod deep_forks;
 mod dispute_costs;

@@ -71,6 +71,13 @@ struct UnsentReplies {
 pub(super) struct ReplyPath {
     pub client: SocketAddr,
     pub local_ip: Option<IpAddr>,
+    pub accepts_overload_mark: bool,
+}
+
+impl ReplyPath {
+    pub(super) fn new(client: SocketAddr, local_ip: Option<IpAddr>) -> Self {
+        Self { client, local_ip, accepts_overload_mark: false }
+    }
 }
 
 /// Returns the relative cost of one write of `contents`.
@@ -154,7 +161,7 @@ impl DatagramSocket {
                 if count < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
             });
             for (slice, metadata) in slices.iter().zip(&metadata).take(count) {
-                let path = ReplyPath { client: metadata.addr, local_ip: metadata.dst_ip };
+                let path = ReplyPath::new(metadata.addr, metadata.dst_ip);
                 match &slice[..metadata.len.min(slice.len())] {
                     [] => handle_datagram(&[], path),
                     bytes => bytes
@@ -295,9 +302,9 @@ mod tests {
         let (sender, BoundSocket(receiver, state)) =
             (bind_socket().register(ServerMetrics::default()).unwrap(), bind_socket());
         let (client, reply) = (receiver.local_addr().unwrap(), [7; 3 * MAXIMUM_DATAGRAM_SIZE]);
-        sender.queue_datagrams(&reply, ReplyPath { client: ([127, 0, 0, 1], 0).into(), local_ip: None });
-        sender.queue_datagrams(&reply, ReplyPath { client, local_ip: Some([255; 4].into()) });
-        sender.queue_datagrams(&reply, ReplyPath { client, local_ip: None });
+        sender.queue_datagrams(&reply, ReplyPath::new(([127, 0, 0, 1], 0).into(), None));
+        sender.queue_datagrams(&reply, ReplyPath::new(client, Some([255; 4].into())));
+        sender.queue_datagrams(&reply, ReplyPath::new(client, None));
         assert!(sender.flush_datagrams().is_ready());
         // With receive offload, loopback delivers one segmented write as one read.
         let segment_count = state.max_gso_segments().min(state.gro_segments()).min(3);

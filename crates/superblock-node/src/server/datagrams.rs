@@ -6,18 +6,19 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use superblock_wire::{
     Request,
     datagram::{
         DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_BODY_LENGTH, PeerRequest,
-        is_query_request, split_body,
+        is_query_request, set_overload_mark, split_body,
     },
 };
 
 use super::{
-    Server,
+    OverloadDetector, Server,
     connection_table::get_source,
-    datagram_socket::DatagramSocket,
+    datagram_socket::{DatagramSocket, ReplyPath},
     metrics::{DatagramOutcome, Event},
     relay::InboundLinks,
     repeat_counter::RepeatCounter,
@@ -40,6 +41,7 @@ pub(super) struct DatagramService {
     start_time: Instant,
     links: InboundLinks,
     repeat_counter: RepeatCounter,
+    overload_detector: Mutex<OverloadDetector>,
 }
 
 impl DatagramService {
@@ -47,21 +49,29 @@ impl DatagramService {
         let responder = DatagramResponder::new(server.genesis_hash, server.key_pair.clone(), rand::random());
         let start_time = Instant::now();
         let links = InboundLinks { server: server.clone(), responder: responder.clone(), start_time };
-        Self { server, socket, responder, start_time, links, repeat_counter: RepeatCounter::default() }
+        Self {
+            server,
+            socket,
+            responder,
+            start_time,
+            links,
+            repeat_counter: RepeatCounter::default(),
+            overload_detector: Mutex::default(),
+        }
     }
 
     /// Moves requests from the socket to the scheduler. Returns whether the socket may hold more.
     pub(super) fn receive_datagrams(&self, now: Instant) -> bool {
         let (mut datagram_count, mut has_unread) = (0, true);
         while has_unread && datagram_count < DATAGRAMS_PER_TURN {
-            let mut requests = Vec::new();
+            let (mut requests, mut loss_count) = (Vec::new(), self.server.scheduler.take_dropped_count());
             has_unread = self.socket.receive_batch(|datagram, path| {
                 datagram_count += 1;
                 if self.links.open_link(&self.socket, datagram, path).is_some() {
                     return;
                 }
                 let source = get_source(path.client);
-                let Some(mut request) = DatagramRequest::decode(datagram) else {
+                let Some((mut request, flags)) = DatagramRequest::decode_with_flags(datagram) else {
                     self.server.socket_load.record_invalid(source, datagram);
                     return self.server.metrics.record_datagrams(DatagramOutcome::Invalid, 1);
                 };
@@ -93,8 +103,11 @@ impl DatagramService {
                 {
                     *request = Request::Claim;
                 }
+                loss_count += usize::from(flags.follows_loss);
+                let path = ReplyPath { accepts_overload_mark: flags.accepts_overload_mark, ..path };
                 requests.push((class, source, (request, path)));
             });
+            self.overload_detector.lock().record_requests(now - self.start_time, requests.len(), loss_count);
             self.server.scheduler.queue_datagrams(requests, now);
         }
         has_unread
@@ -164,6 +177,7 @@ impl DatagramService {
             bytes.clear();
         };
         let now = Instant::now();
+        let is_overloaded = has_claim && self.overload_detector.lock().is_overloaded(now - self.start_time);
         self.responder.respond(&source, now - self.start_time, &requests, |index, reply| {
             let is_first = current_index != Some(index);
             if is_first {
@@ -175,6 +189,10 @@ impl DatagramService {
             }
             let outcome = match reply {
                 DatagramReply::Claim { stripe, .. } => {
+                    if is_overloaded && paths[index].accepts_overload_mark {
+                        set_overload_mark(&mut bytes);
+                        metrics.record_events(Event::OverloadMark, 1);
+                    }
                     if stripe.is_none()
                         && matches!(requests[index].1, DatagramRequest::Claim { stripe: Some(_), .. })
                     {

@@ -54,6 +54,7 @@ pub(super) enum Event {
     DatagramBytes,
     Signature,
     MissingStripe,
+    OverloadMark,
     UpdateBuild,
     AncestorProofBuild,
     UnknownTip,
@@ -65,10 +66,11 @@ pub(super) enum Event {
 }
 
 /// The name and help of each counter, in the order of the variants of [`Event`].
-const EVENT_DESCRIPTIONS: [(&str, &str); 11] = [
+const EVENT_DESCRIPTIONS: [(&str, &str); 12] = [
     ("datagram_reply_bytes", "Bytes of sent datagrams"),
     ("claim_signatures", "Signed batches of claims"),
     ("missing_stripes", "Claims that were sent without the requested stripe"),
+    ("overload_marks", "Claims that were sent with the overload mark"),
     ("update_builds", "Updates that were built for the cache"),
     ("ancestor_proof_builds", "Proofs that were built for a recent block below the tip"),
     ("unknown_tips", "Batches for a tip that the node does not serve"),

@@ -17,6 +17,7 @@ mod limits;
 pub(crate) mod listener;
 mod metrics;
 mod monitor;
+mod overload;
 mod relay;
 mod repeat_counter;
 mod scheduler;
@@ -62,6 +63,7 @@ pub use self::{
 };
 pub(crate) use self::{metrics::RequestCounts, monitor::ListStatus};
 use crate::{NodeHandle, blocking::run_blocking, descriptors::fit_client_count};
+pub use overload::OverloadDetector;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 

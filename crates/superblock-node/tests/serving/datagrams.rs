@@ -334,3 +334,26 @@ async fn a_udp_port_in_use_is_named_in_the_error() {
     let error = (0..64).map(bind_occupied_port).find(|error| error.to_string().starts_with("UDP: "));
     assert_eq!(error.unwrap().kind(), ErrorKind::AddrInUse);
 }
+
+#[tokio::test]
+async fn reported_losses_set_the_overload_mark_for_clients_that_accept_it() {
+    let fixture = Fixture::start(create_limits());
+    let client = Client::connect(&fixture).await;
+    let count_marks = async |accepts_overload_mark, follows_loss| {
+        let (flags, request_count, mut mark_count) =
+            (RequestFlags { accepts_overload_mark, follows_loss }, 32, 0);
+        for _ in 0..request_count {
+            let request = DatagramRequest::Claim { tag: TAG, nonce: rand::random(), stripe: None };
+            client.socket.send(&request.encode_with_flags(flags)).await.unwrap();
+        }
+        for _ in 0..request_count {
+            let reply = client.receive_datagram().await;
+            assert!(matches!(DatagramReply::decode(&reply), Some(DatagramReply::Claim { .. })));
+            mark_count += usize::from(has_overload_mark(&reply));
+        }
+        mark_count
+    };
+    assert_eq!(count_marks(true, false).await, 0);
+    assert_eq!(count_marks(false, true).await, 0);
+    assert!(count_marks(true, false).await > 0);
+}

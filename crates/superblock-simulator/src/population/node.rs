@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::LazyLock, time::Duration};
 
-use superblock_node::server::ServerLimits;
+use superblock_node::server::{OverloadDetector, ServerLimits};
 
 /// The time of receiving or of sending one packet on a core of speed 1. These costs give 20 such cores about the
 /// capacity that `docs/performance.md` has for machines behind tunnels.
@@ -49,6 +49,7 @@ pub(super) struct Core<J> {
     handshake_count: usize,
     /// The weighted seconds by which answered phones are ahead of their share.
     admitted_lead: f64,
+    pub overload_detector: OverloadDetector,
 }
 
 impl JobKind {
@@ -77,6 +78,7 @@ impl<J> Core<J> {
             new_jobs,
             handshake_count,
             admitted_lead,
+            overload_detector: OverloadDetector::default(),
         }
     }
 
@@ -115,7 +117,9 @@ impl<J> Core<J> {
         self.handshake_count += usize::from(kind == JobKind::Handshake);
         let jobs = if kind.is_admitted() { &mut self.admitted_jobs } else { &mut self.new_jobs };
         if jobs.len() == jobs.capacity() {
+            let job_count = jobs.len();
             jobs.retain(|queued| !queued.has_expired(now));
+            self.overload_detector.record_requests(now, 0, job_count - jobs.len());
             jobs.reserve(jobs.len());
         }
         jobs.push_back(QueuedJob { kind, arrival_time: now, job });
@@ -135,6 +139,7 @@ impl<J> Core<J> {
             if !queued.has_expired(now) {
                 return Some((queued.kind, queued.job));
             }
+            self.overload_detector.record_requests(now, 0, 1);
         }
     }
 

@@ -6,7 +6,7 @@ use rand::Rng;
 use superblock_client::sync::{ConnectionId, Endpoint};
 use superblock_testkit::adversary::{Action, RelayFault};
 use superblock_wire::{
-    datagram::{DatagramReply, DatagramRequest, Nonce},
+    datagram::{DatagramReply, DatagramRequest, Nonce, set_overload_mark},
     decode,
     relay::RelayRequest,
 };
@@ -73,10 +73,12 @@ impl Population<'_> {
             && !(matches!(packet, Packet::Connect(_)) && core.is_backlog_full());
         let (id, timeout) = match packet {
             Packet::Datagram(datagram) if is_received => {
-                let cookie = DatagramRequest::decode(&datagram).and_then(|request| request.get_cookie());
+                let (request, flags) =
+                    DatagramRequest::decode_with_flags(&datagram).expect("the client encodes valid requests");
+                core.overload_detector.record_requests(now, 1, flags.follows_loss.into());
                 core.queue_job(
                     now,
-                    cookie.map_or(JobKind::Claim, |_| JobKind::Data),
+                    request.get_cookie().map_or(JobKind::Claim, |_| JobKind::Data),
                     Job::Datagram { phone, datagram },
                 );
                 return self.schedule_work(node);
@@ -190,7 +192,12 @@ impl Population<'_> {
             self.nodes[node].core.charge_job(now, kind, cost + packet_count as u32 * PACKET_COST);
             for action in actions {
                 let reply = match (action, id) {
-                    (Action::Send(datagram), None) => Reply::Datagram(datagram),
+                    (Action::Send(mut datagram), None) => {
+                        if self.nodes[node].core.overload_detector.is_overloaded(now) {
+                            set_overload_mark(&mut datagram);
+                        }
+                        Reply::Datagram(datagram)
+                    }
                     (Action::Send(message), Some(id)) => Reply::Message(id, message),
                     (Action::Close, Some(id)) => Reply::Reset(id),
                     _ => continue,

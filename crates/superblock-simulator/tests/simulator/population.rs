@@ -63,7 +63,6 @@ fn overloads_and_faults_at_the_target_capacity_cause_no_collapse() {
 }
 
 #[test]
-#[should_panic(expected = "L2: phones in an overload send too many requests")]
 fn phones_that_meet_an_overload_during_a_fork_send_few_requests() {
     let options = PopulationOptions {
         seed: 1,

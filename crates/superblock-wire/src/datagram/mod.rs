@@ -5,12 +5,14 @@
 //! verifies itself.
 
 mod cookie;
+mod overload;
 mod peer_request;
 mod query;
 mod responder;
 mod signed_claim;
 
 pub use cookie::{COOKIE_EPOCH, Cookie};
+pub use overload::{RequestFlags, has_overload_mark, set_overload_mark};
 pub use peer_request::{PeerAuthenticator, PeerRequest};
 pub use query::{encode_query_body, is_query_request};
 pub use responder::{DatagramResponder, split_body};
@@ -255,30 +257,36 @@ impl DatagramRequest {
 
     /// Returns `None` if `datagram` is not a request or lacks its padding. A node does not answer it.
     pub fn decode(datagram: &[u8]) -> Option<Self> {
-        let request = match split_header(datagram)? {
+        Self::decode_with_flags(datagram).map(|(request, _)| request)
+    }
+
+    /// Like [`Self::decode`], and returns the request's flags too.
+    pub fn decode_with_flags(datagram: &[u8]) -> Option<(Self, RequestFlags)> {
+        let (request, padding) = match split_header(datagram)? {
             (CLAIM_REQUEST, tag, fields) => {
-                let (nonce, stripe) = postcard::from_bytes(fields).ok()?;
-                Self::Claim { tag, nonce, stripe }
+                let ((nonce, stripe), padding) = postcard::take_from_bytes(fields).ok()?;
+                (Self::Claim { tag, nonce, stripe }, padding)
             }
             (DATA_REQUEST, tag, fields) => {
-                let (tip, range, cookie): (Option<_>, _, Option<_>) = postcard::from_bytes(fields).ok()?;
-                Self::Data { tag, tip: tip?, range, cookie: cookie? }
+                let ((tip, range, cookie), padding): ((Option<_>, _, Option<_>), _) =
+                    postcard::take_from_bytes(fields).ok()?;
+                (Self::Data { tag, tip: tip?, range, cookie: cookie? }, padding)
             }
             (QUERY_REQUEST, tag, fields) => {
-                let (tip, cookie, offset, length, request) = postcard::from_bytes(fields).ok()?;
-                Self::Query { tag, tip, cookie, offset, length, request }
+                let ((tip, cookie, offset, length, request), padding) =
+                    postcard::take_from_bytes(fields).ok()?;
+                (Self::Query { tag, tip, cookie, offset, length, request }, padding)
             }
             (RELAY_REQUEST, tag, fields) => {
-                let (cookie, request): (_, RelayRequest) = postcard::from_bytes(fields).ok()?;
-                (request.peers.len() <= MAXIMUM_RELAYED_PEERS).then_some(Self::Relay {
-                    tag,
-                    cookie,
-                    request,
-                })?
+                let ((cookie, request), padding): ((_, RelayRequest), _) =
+                    postcard::take_from_bytes(fields).ok()?;
+                (request.peers.len() <= MAXIMUM_RELAYED_PEERS)
+                    .then_some((Self::Relay { tag, cookie, request }, padding))?
             }
             _ => return None,
         };
-        (datagram.len() >= request.get_minimum_size()).then_some(request)
+        (datagram.len() >= request.get_minimum_size())
+            .then_some((request, RequestFlags::from_padding(padding)))
     }
 }
 
@@ -305,7 +313,8 @@ impl DatagramReply {
     /// Returns `None` if `datagram` is not a reply. A returned chunk lies within its body, whose
     /// length is at most [`MAXIMUM_BODY_LENGTH`].
     pub fn decode(datagram: &[u8]) -> Option<Self> {
-        match split_header(datagram)? {
+        let (kind, tag, fields) = split_header(datagram)?;
+        match (overload::remove_overload_mark(kind), tag, fields) {
             (CLAIM_REPLY, tag, fields) => {
                 let (signed, cookie, stripe): (_, _, Option<Chunk>) = crate::decode(fields).ok()?;
                 Some(Self::Claim { tag, signed, cookie, stripe: stripe.filter(Chunk::is_valid) })

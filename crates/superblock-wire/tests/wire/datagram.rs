@@ -250,3 +250,18 @@ fn a_cookie_binds_the_address_and_the_machine_and_expires() {
         assert_eq!(replies != [DatagramReply::Unavailable { tag: TAG }.encode()], is_valid);
     }
 }
+
+#[test]
+fn flags_change_no_field_of_a_request() {
+    let claim = DatagramRequest::Claim { tag: TAG, nonce: [255; 16], stripe: None };
+    let cookie = decode(&[255; 8]).unwrap();
+    let data = DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie };
+    for (request, accepts_overload_mark) in [(&claim, true), (&claim, false), (&data, false)] {
+        for follows_loss in [false, true] {
+            let flags = RequestFlags { accepts_overload_mark, follows_loss };
+            let datagram = request.encode_with_flags(flags);
+            assert_eq!(DatagramRequest::decode_with_flags(&datagram), Some((request.clone(), flags)));
+            assert_eq!(datagram == request.encode(), flags == RequestFlags::default());
+        }
+    }
+}

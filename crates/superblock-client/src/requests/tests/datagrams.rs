@@ -232,3 +232,18 @@ fn a_relay_request_is_sent_only_once() {
         assert_eq!(are_sent, [true, false, false], "{first_carrier:?}");
     }
 }
+
+#[test]
+fn each_lost_datagram_is_reported_once_and_only_to_its_machine() {
+    let mut driver = Driver::new();
+    let [id, other_id] = [MACHINE, OTHER_MACHINE].map(|endpoint| driver.open_claim_request(endpoint));
+    let reports = [(0, id), (1000, other_id), (0, id), (10, id)].map(|(milliseconds, id)| {
+        driver.advance_clock(milliseconds);
+        driver.table.send(&mut driver.protocol, id, Carrier::Datagram);
+        let [Action::SendDatagram { datagram, .. }] = &driver.drain_actions()[..] else {
+            panic!("expected one datagram")
+        };
+        DatagramRequest::decode_with_flags(datagram).unwrap().1.follows_loss
+    });
+    assert_eq!(reports, [false, false, true, false]);
+}

@@ -29,10 +29,28 @@ impl<'a> Planner<'a> {
                 .find(|tip| self.state.get_service(*tip) == Service::Prompt)
                 .filter(|tip| self.is_worth_prefetching(*tip)),
         };
+        let tip = tip.or_else(|| ranking.first().copied().filter(|tip| self.is_prefetch_repeated(*tip)));
         // A hedge may have brought the proof.
         let tip = tip.filter(|tip| self.evidence.get_tip(*tip).proof().is_none());
         tip.inspect(|tip| self.get_query(*tip).extent = Some(ProofExtent::Prefetch));
         wait_until(tip.is_none())
+    }
+
+    /// Returns whether the proof of the heaviest `tip` still comes first although requests have been lost. Any other order takes
+    /// twice as many answers.
+    fn is_prefetch_repeated(&self, tip: TipIndex) -> bool {
+        let (state, evidence) = (self.state, self.evidence);
+        let count_near_claims =
+            || evidence.list_valid_claims().filter(|claim| evidence.is_near(tip, claim)).count();
+        state.is_congested
+            && state.get_service(tip) == Service::Prompt
+            && 3 * count_near_claims() >= evidence.claims().len()
+            && evidence.get_tip(tip).walk().headers().is_empty()
+            && evidence.count_headers() + super::count_usual_headers(evidence, tip) <= HEADER_BUDGET * 2 / 3
+            && evidence
+                .claims()
+                .iter()
+                .all(|claim| claim.tip != tip || evidence.peers()[claim.peer.0].wrong_reply.is_none())
     }
 
     fn is_worth_prefetching(&self, tip: TipIndex) -> bool {

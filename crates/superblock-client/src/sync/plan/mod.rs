@@ -187,7 +187,9 @@ impl<'a> Planner<'a> {
             let others = ranking.iter().copied().filter(|other| *other != tip);
             let (heavier, lighter): (Vec<_>, Vec<_>) =
                 others.partition(|other| self.get_work(*other) > self.get_work(tip));
-            if self.has_slow_claimants(tip)
+            // During congestion, further peers are no help while another claimant is prompt.
+            if (self.has_slow_claimants(tip)
+                && (!self.state.is_congested || self.state.get_service(tip) > Service::Prompt))
                 || !heavier.iter().all(|other| evidence.is_recent_ancestor(tip, *other))
             {
                 self.draw_supporters();

@@ -100,7 +100,10 @@ impl Planner<'_> {
         let evidence = self.evidence;
         // A flood stops the clock until a prompt answer, so silent peers are not replaced as overdue.
         // A peer that prolongs its window will probably have to be overruled, so the other windows start now.
-        if self.state.is_flooded() || self.state.has_prolonged_window() {
+        if self.state.is_flooded()
+            || self.state.has_prolonged_window()
+            || self.state.find_widening_time().is_some_and(|time| time <= self.state.now())
+        {
             self.widen_sample();
         }
         if evidence.list_drawn_peers().any(|(_, peer)| peer.is_skipped()) {

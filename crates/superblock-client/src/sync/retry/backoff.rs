@@ -1,6 +1,6 @@
 //! The requests that no source can serve: one of them is sent after each backoff.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::Rng;
 use superblock_verifier::{RequestId, WIDE_SAMPLE_SIZE};
@@ -14,7 +14,7 @@ use crate::{
 const FIRST_LIMIT: Duration = Duration::from_millis(500);
 const GROWTH_FACTOR: u32 = 3;
 const LONGEST_LIMIT: Duration = Duration::from_secs(16);
-/// Without any claim, a backoff is at most this much shorter than its limit. The mean of the longest ones decides whether the requests of
+/// Without any claim or during congestion, a backoff is at most this much shorter than its limit. The mean of the longest ones decides whether the requests of
 /// millions of waiting phones leave the nodes any time to answer.
 const LONGEST_SPREAD: Duration = Duration::from_secs(6);
 /// A sync that follows an overload omits this many of the first backoffs.
@@ -24,6 +24,9 @@ const SEARCH_BACKOFF_COUNT: usize = 3;
 /// While the round-trip time is unknown, an abandoned connect may only have been too short for the link.
 const SLOW_LINK_CONNECT_TIMEOUT: Duration = Duration::from_millis(3950);
 
+/// One in this many repeats during congestion goes to the least tried machine, because those with cookies may be hostile.
+const REPEAT_CYCLE_LENGTH: u32 = 3;
+
 #[derive(Debug, Default)]
 pub(super) struct Backoff {
     backoff_count: u32,
@@ -31,6 +34,8 @@ pub(super) struct Backoff {
     /// The requests that have been sent without a backoff.
     immediate_round_count: usize,
     has_tried_replica: bool,
+    /// The repeats during congestion.
+    repeat_count: u32,
     /// The pending connects, each with the time at which it is abandoned.
     connect_deadlines: Vec<(RequestId, Duration)>,
     abandoned_ids: Vec<RequestId>,
@@ -55,7 +60,7 @@ impl Backoff {
         &mut self,
         state: &mut SyncState,
         ids: &[RequestId],
-        relays: &Relays,
+        relays: &mut Relays,
     ) -> Duration {
         if relays.count_answering_sources() > 0 {
             send_covered_requests(state, ids);
@@ -80,13 +85,16 @@ impl Backoff {
             );
             let is_starting = self.end_time.is_none();
             // The connection that opens with the first backoff gets the time for its handshake.
-            let is_connecting =
-                self.count_backoffs(state) == 0 && get_connection_schedule(state, relays)[0].0 == 0;
+            let is_connecting = self.count_backoffs(state) == 0
+                && matches!(get_connection_schedule(state, relays), [(0, _), ..]);
             let start_time = now + state.table.get_retransmission_timeout() * u32::from(is_connecting);
             let end_time = *self.end_time.get_or_insert_with(|| {
                 let limit = limit.min(LONGEST_LIMIT);
-                let spread =
-                    if state.evidence().claims().is_empty() { limit.min(LONGEST_SPREAD) } else { limit };
+                let spread = if state.evidence().claims().is_empty() || state.is_congested {
+                    limit.min(LONGEST_SPREAD)
+                } else {
+                    limit
+                };
                 start_time + limit - spread.mul_f64(1.0 - state.generator.random::<f64>())
             });
             if is_starting && self.backoff_count > 1 && draw_further_peers(state) {
@@ -99,12 +107,42 @@ impl Backoff {
             }
         }
         self.end_time = None;
+        if state.is_congested {
+            self.repeat_requests(state, ids, relays);
+            return state.now();
+        }
         let unsent_count = ids.iter().filter(|id| !state.table.entries()[id].is_sent()).count();
         (1..unsent_count.min(count_search_peers(state).1))
             .for_each(|_| send_once(state, select_least_tried(state, ids)));
         let id = select_least_tried(state, ids);
         send_once(state, id);
         compute_loss_time(state, id)
+    }
+
+    /// Repeats one of `ids` for each tip, and one for the claims. Most repeats go to a machine whose cookie is known, which saves
+    /// a second datagram.
+    fn repeat_requests(&mut self, state: &mut SyncState, ids: &[RequestId], relays: &mut Relays) {
+        self.repeat_count += 1;
+        let prefers_cookie = !self.repeat_count.is_multiple_of(REPEAT_CYCLE_LENGTH);
+        let mut ids_by_tip = BTreeMap::<_, Vec<_>>::new();
+        for &id in ids {
+            let tip = if let Some((_, Purpose::Round { tip, .. })) = state.get_request(id) {
+                Some(tip)
+            } else {
+                None
+            };
+            ids_by_tip.entry(tip).or_default().push(id);
+        }
+        for (tip, mut ids) in ids_by_tip {
+            let has_cookie = |id: &RequestId| state.table.has_cookie(state.table.entries()[id].endpoint);
+            if prefers_cookie && tip.is_some() && ids.iter().any(has_cookie) {
+                ids.retain(has_cookie);
+            }
+            if !(prefers_cookie && tip.is_none() && relays.restore_source(state, &ids)) {
+                let id = select_least_tried(state, &ids);
+                state.table.send_whole_flight(&mut state.verifier, id);
+            }
+        }
     }
 
     /// A connection to an unreachable machine costs a node nothing, and is replaced.
@@ -142,7 +180,9 @@ impl Backoff {
     pub(super) fn abandon_connects(&mut self, state: &mut SyncState) {
         let now = state.now();
         for (id, _) in self.connect_deadlines.extract_if(.., |(_, time)| *time <= now) {
-            if !has_quorum(state) && state.table.abandon_connect(state.verifier.timeouts_mut(), id) {
+            if (state.is_congested || !has_quorum(state))
+                && state.table.abandon_connect(state.verifier.timeouts_mut(), id)
+            {
                 self.abandoned_ids.push(id);
             }
         }
@@ -152,7 +192,11 @@ impl Backoff {
 /// Returns the backoff counts at which one connection is tried too, each with its connect timeout in milliseconds. An
 /// unanswered connect repeats its SYN after 0.3, 1, 1.3 and 2 s, which soon outweighs all datagrams of a waiting phone.
 fn get_connection_schedule(state: &SyncState, relays: &Relays) -> &'static [(u32, u64)] {
-    if state.options.follows_overload {
+    if state.is_congested {
+        // Only a link that passes nothing but the first claims needs a connection then.
+        let has_data = state.machines.values().any(|machine| !machine.answered_rounds.is_empty());
+        if has_data { &[] } else { &[(5, 950)] }
+    } else if state.options.follows_overload {
         &[(4, 250), (6, 1950)]
     } else if relays.has_only_failures() {
         &[(2, 950), (5, 950)]

@@ -8,10 +8,12 @@
 //! 4. With no source left, one request follows each of a series of growing, random backoffs.
 //! 5. Only once a quorum has been heard do omitted peers, and the claimants of a minority's tip, get the full
 //!    attempt after which they can time out.
+//! 6. During [congestion](super::congestion), each loss starts a backoff, and full attempts need a budget.
 //!
-//! Steps 4 and 5 prevent a collapse, and small changes undo that: test each with `simulate population`.
+//! Steps 4 to 6 prevent a collapse, and small changes undo that: test each with `simulate population` and on real processes.
 
 mod backoff;
+mod budget;
 mod probes;
 mod relays;
 
@@ -19,7 +21,7 @@ use std::time::Duration;
 
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, PeerIndex, RequestId, TipIndex, UndecidedReason};
 
-use self::{backoff::Backoff, probes::Probes, relays::Relays};
+use self::{backoff::Backoff, budget::AttemptBudget, probes::Probes, relays::Relays};
 use super::{
     claims::is_awaiting_claim,
     plan::Plan,
@@ -45,12 +47,15 @@ pub(super) struct RetryPolicy {
     relays: Relays,
     backoff: Backoff,
     probes: Probes,
+    budget: AttemptBudget,
 }
 
 /// How a request that the plan needs is sent.
 enum SendMode {
     /// It gets the full attempt, and can time out.
     FullAttempt,
+    /// The same if the budget allows it.
+    BudgetedAttempt,
     /// It is sent once, now.
     Once,
     /// It waits for a relay or a backoff.
@@ -62,6 +67,7 @@ impl RetryPolicy {
     pub(super) fn send_requests(&mut self, state: &mut SyncState, plan: &Plan) -> Duration {
         self.probes.send_probe(state);
         self.backoff.abandon_connects(state);
+        self.budget.abandon_connects(state);
         let needed = state.list_requests().filter_map(|(id, _, purpose)| match purpose {
             Purpose::Claim(_) => is_awaiting_claim(state, plan, id).then_some((id, None)),
             Purpose::Round { tip, .. } => plan.queries.contains_key(&tip).then_some((id, Some(tip))),
@@ -78,7 +84,7 @@ impl RetryPolicy {
         let mut wake_time = self.relays.send_requests(state, &claim_ids);
 
         let is_data_pending = requests.iter().any(|(id, tip)| {
-            state.table.entries()[id].is_sent() && tip.is_some_and(|tip| !state.is_minority_tip(tip))
+            state.table.entries()[id].is_sent() && tip.is_some_and(|tip| state.may_be_overloaded(tip))
         });
         let skips_backoff = should_bypass_backoff(state);
         let mut deferred_ids = Vec::new();
@@ -94,11 +100,21 @@ impl RetryPolicy {
                     classify_claim(state, plan, entry, is_omitted)
                 }
             };
+            let send_mode = match send_mode {
+                SendMode::BudgetedAttempt => match self.budget.start_attempt(state, id, &self.relays) {
+                    Ok(()) => SendMode::FullAttempt,
+                    Err(time) => {
+                        wake_time = wake_time.min(time);
+                        if tip.is_some() { self.classify_flight(state, id) } else { SendMode::Deferred }
+                    }
+                },
+                other => other,
+            };
             wake_time = find_gap_time(state, id)
                 .filter(|time| *time > state.now())
                 .map_or(wake_time, |time| time.min(wake_time));
             match send_mode {
-                SendMode::FullAttempt => {
+                SendMode::FullAttempt | SendMode::BudgetedAttempt => {
                     wake_time = wake_time.min(send_full_attempt(state, id));
                     continue;
                 }
@@ -114,14 +130,14 @@ impl RetryPolicy {
             .find(|id| state.evidence().claims().is_empty() && is_in_flight(state, **id))
         {
             Some(id) => wake_time.min(compute_loss_time(state, *id)),
-            None => wake_time.min(self.backoff.send_request(state, &deferred_ids, &self.relays)),
+            None => wake_time.min(self.backoff.send_request(state, &deferred_ids, &mut self.relays)),
         };
         wake_time.min(self.backoff.find_connect_deadline())
     }
 
     /// Returns whether the sync has backed off as often as only an overload or an outage causes.
     pub(super) fn suggests_overload(&self, state: &SyncState) -> bool {
-        self.backoff.count_backoffs(state) >= OVERLOAD_BACKOFF_COUNT
+        self.backoff.count_backoffs(state) >= OVERLOAD_BACKOFF_COUNT || state.is_congested
     }
 
     /// Sends those of the unsent `claim_ids` that go directly to their peers, and not through a relay.
@@ -131,8 +147,9 @@ impl RetryPolicy {
         let asks_all = direct_peer_count >= state.options.peer_count;
         // Until something is lost, further peers are asked like the first, so that no hostile source delays them.
         let is_healthy = asks_all && !self.has_loss && state.has_datagram_answer();
-        let is_old =
-            state.clock().run_time() >= DIRECT_REQUEST_TIME && self.relays.count_answering_sources() > 0;
+        let is_old = state.clock().run_time() >= DIRECT_REQUEST_TIME
+            && self.relays.count_answering_sources() > 0
+            && !state.is_congested;
         let count = match std::mem::replace(&mut self.has_started, true) {
             false if !asks_all => direct_peer_count,
             true if !is_healthy && !is_old => 0,
@@ -146,14 +163,25 @@ impl RetryPolicy {
     fn classify_round(&mut self, state: &SyncState, id: RequestId, tip: TipIndex) -> SendMode {
         let entry = &state.table.entries()[&id];
         let uses_stream = !entry.uses_datagrams
-            || state.table.has_idle_connection(entry.endpoint)
+            || state.reuses_connection(entry.endpoint)
             || (entry.is_sent() && entry.flight_count == 0);
         let has_heavy_loss = entry.flight_count > ATTEMPT_DATAGRAM_COUNT && entry.has_partial_body();
-        if uses_stream || has_heavy_loss || (has_quorum(state) && state.is_minority_tip(tip)) {
+        if uses_stream || has_heavy_loss {
             SendMode::FullAttempt
-        } else if find_gap_time(state, id).is_some_and(|time| time <= state.now())
+        } else if has_quorum(state) && state.is_minority_tip(tip) {
+            SendMode::BudgetedAttempt
+        } else {
+            self.classify_flight(state, id)
+        }
+    }
+
+    /// Decides about a round that gets no full attempt.
+    fn classify_flight(&mut self, state: &SyncState, id: RequestId) -> SendMode {
+        let entry = &state.table.entries()[&id];
+        if find_gap_time(state, id).is_some_and(|time| time <= state.now())
             || (!entry.is_sent()
-                && (state.is_source(entry.endpoint) || self.backoff.take_allowance(&self.relays)))
+                && (state.is_source(entry.endpoint)
+                    || (!state.is_congested && self.backoff.take_allowance(&self.relays))))
         {
             SendMode::Once
         } else {
@@ -170,8 +198,10 @@ fn classify_claim(state: &SyncState, plan: &Plan, entry: &Entry, is_omitted: boo
     // No relay can ask one particular machine.
     let is_further_machine = plan.awaited_machines.contains(&entry.endpoint)
         && (peer.has_answered() || entry.endpoint.replica > 0);
-    if needs_stream || is_overload_unlikely(state) || ((has_attempt || is_omitted) && has_quorum(state)) {
+    if needs_stream {
         SendMode::FullAttempt
+    } else if is_overload_unlikely(state) || ((has_attempt || is_omitted) && has_quorum(state)) {
+        SendMode::BudgetedAttempt
     } else if is_further_machine && !entry.is_sent() && has_quorum(state) {
         SendMode::Once
     } else {
@@ -257,7 +287,7 @@ fn compute_queue_delay(state: &SyncState, id: RequestId) -> Duration {
     };
     let entry = &state.table.entries()[&id];
     let tip = state.get_request(id).and_then(|(_, purpose)| find_waiting_tip(entry, purpose));
-    let Some(tip) = tip.filter(|tip| entry.is_data_request() && !state.is_minority_tip(*tip)) else {
+    let Some(tip) = tip.filter(|tip| entry.is_data_request() && state.may_be_overloaded(*tip)) else {
         return Duration::ZERO;
     };
     let earlier = state.list_requests().take_while(|(other, ..)| *other < id);

@@ -9,7 +9,10 @@ mod task;
 
 use std::{
     net::IpAddr,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -81,11 +84,29 @@ pub(super) struct Scheduler {
     wake_requests: Notify,
     limits: ServerLimits,
     metrics: ServerMetrics,
+    /// The dropped datagrams since the last [`Self::take_dropped_count`].
+    dropped_count: AtomicUsize,
 }
 
 impl Scheduler {
     pub(super) fn new(limits: ServerLimits, metrics: ServerMetrics) -> Arc<Self> {
-        Arc::new(Self { state: Mutex::default(), wake_requests: Notify::new(), limits, metrics })
+        Arc::new(Self {
+            state: Mutex::default(),
+            wake_requests: Notify::new(),
+            limits,
+            metrics,
+            dropped_count: AtomicUsize::new(0),
+        })
+    }
+
+    fn record_drops(&self, datagram_count: usize) {
+        self.metrics.record_datagrams(DatagramOutcome::Dropped, datagram_count);
+        self.dropped_count.fetch_add(datagram_count, Relaxed);
+    }
+
+    /// Returns the number of datagrams that it has dropped since the last call.
+    pub(super) fn take_dropped_count(&self) -> usize {
+        self.dropped_count.swap(0, Relaxed)
     }
 
     /// Only a worker may call this, because it wakes none.
@@ -101,7 +122,7 @@ impl Scheduler {
             let job = Job { work: Work::Datagram(datagram), source, queued_at: now, timeout };
             dropped_count += drop_jobs(state.queues.push_item(class, source, job));
         }
-        self.metrics.record_datagrams(DatagramOutcome::Dropped, dropped_count);
+        self.record_drops(dropped_count);
     }
 
     fn queue_connection(&self, class: Class, source: IpAddr, task: Arc<ConnectionTask>) {
@@ -127,7 +148,7 @@ impl Scheduler {
         };
         let had_active_worker = std::mem::replace(&mut state.has_active_worker, true);
         drop(state);
-        self.metrics.record_datagrams(DatagramOutcome::Dropped, drop_jobs(displaced));
+        self.record_drops(drop_jobs(displaced));
         if !had_active_worker {
             self.wake_worker();
         }
@@ -143,7 +164,7 @@ impl Scheduler {
         let Some((class, mut jobs)) = self.state.lock().queues.pop_items(classes) else { return false };
         let now = Instant::now();
         let dropped_count = drop_jobs(jobs.extract_if(.., |job| job.is_expired(now)));
-        self.metrics.record_datagrams(DatagramOutcome::Dropped, dropped_count);
+        self.record_drops(dropped_count);
         if jobs.is_empty() {
             return true;
         }
@@ -202,7 +223,7 @@ impl Scheduler {
     /// Drops the jobs that have waited for their timeout without reaching the front.
     pub(super) fn remove_expired(&self, now: Instant) {
         let expired = self.state.lock().queues.remove_expired(|job| job.is_expired(now));
-        self.metrics.record_datagrams(DatagramOutcome::Dropped, drop_jobs(expired));
+        self.record_drops(drop_jobs(expired));
     }
 }
 

@@ -33,7 +33,7 @@ fn start_connection(
 }
 
 fn create_path(host_number: u8) -> ReplyPath {
-    ReplyPath { client: ([10, 0, 0, host_number], host_number.into()).into(), local_ip: None }
+    ReplyPath::new(([10, 0, 0, host_number], host_number.into()).into(), None)
 }
 
 fn create_datagram(host_number: u8) -> (Class, IpAddr, Datagram) {

@@ -1,0 +1,111 @@
+//! Peers whose claims have the overload mark.
+
+use std::time::Duration;
+
+use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncRecord, SyncSetup};
+use superblock_testkit::chains::build_false_claim;
+
+use crate::{
+    datagrams::setup::{run_both_clients, set_up_both_clients},
+    fixture::*,
+};
+
+fn list_marking_peers(count: usize) -> Vec<SimulatedPeer> {
+    vec![SimulatedPeer::from_prover(&HONEST).add_overload_marks(); count]
+}
+
+fn count_connects(record: &SyncRecord) -> usize {
+    record.peers.iter().map(|peer| peer.connection_count).sum()
+}
+
+/// Starved nodes answer claims and drop data. The connects of waiting phones would keep them starved.
+#[test]
+fn a_sync_whose_data_is_dropped_makes_few_connects() {
+    let peer = SimulatedPeer::from_tip_change(&build_fork(1, 0), to_duration(1000), &HONEST);
+    for record in run_both_clients(vec![peer.withhold_data_from(Duration::ZERO).add_overload_marks(); 20]) {
+        let datagram_count: usize = record.peers.iter().map(|peer| peer.datagrams.len()).sum();
+        let connect_count = count_connects(&record);
+        assert!(
+            connect_count <= 4 && datagram_count <= 30,
+            "{connect_count} connects and {datagram_count} datagrams"
+        );
+        assert!(record.outcome.suggests_overload && record.outcome.retry_after.is_some());
+    }
+}
+
+#[test]
+fn marks_without_loss_cost_no_time() {
+    for (dead_count, limit_milliseconds) in [(0, 220), (1, 5000), (3, 5000)] {
+        for record in run_both_clients([list_silent_peers(dead_count), list_marking_peers(20)].concat()) {
+            assert_adopts_honest_tip(&record);
+            assert_ends_within(&record, limit_milliseconds);
+        }
+    }
+}
+
+#[test]
+fn a_congested_sync_ends_the_window_of_a_dead_replica() {
+    let mut peers = list_marking_peers(20);
+    peers[0].replicas = list_silent_peers(1);
+    for record in run_both_clients(peers) {
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 10_000);
+    }
+}
+
+#[test]
+fn false_marks_do_not_hide_an_honest_peer() {
+    let hostile = SimulatedPeer::from_prover(&LIGHTER).add_overload_marks();
+    let without_udp = SimulatedPeer::from_prover(&HONEST).alter_datagrams(|_, _, _| Vec::new());
+    for honest in [without_udp, start_late(&HONEST, to_duration(3000)), stop_after_claim(&HONEST)] {
+        for honest_count in 1..=3 {
+            let peers = [vec![honest.clone(); honest_count], vec![hostile.clone(); 19]].concat();
+            for record in run_both_clients(peers).iter().filter(|record| record.outcome.result.is_ok()) {
+                assert_adopts_honest_tip(record);
+            }
+        }
+    }
+}
+
+#[test]
+fn false_marks_of_peers_that_withhold_data_cause_no_refusal() {
+    for (prover, maximum_count) in [(&*HONEST, 7), (&build_fork(100, 2), 5)] {
+        let hostile = stop_after_claim(prover).add_overload_marks();
+        for hostile_count in 1..=maximum_count {
+            let peers = [vec![hostile.clone(); hostile_count], list_peers(&HONEST, 13)].concat();
+            run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
+        }
+    }
+}
+
+/// Three or more look like overloaded honest nodes beside a lighter fork, so by default they get no full attempt.
+#[test]
+fn stallers_with_false_marks_cause_a_refusal_or_are_overruled() {
+    let staller = stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0)).add_overload_marks();
+    for staller_count in 1..=7 {
+        let peers = [vec![staller.clone(); staller_count], list_peers(&HONEST, 17)].concat();
+        for setup in set_up_both_clients(peers) {
+            match staller_count {
+                ..3 => assert_blocked_by(&setup.run_sync(), 0..staller_count),
+                _ => assert!(setup.run_sync().outcome.retry_after.is_some()),
+            }
+            assert_adopts_honest_tip(&setup.with_quorum().run_sync());
+        }
+    }
+}
+
+#[test]
+fn lossy_slow_and_filtering_links_sync_although_all_nodes_mark() {
+    for (setup, seed) in set_up_both_clients(list_marking_peers(20)).iter().cycle().zip(0..40) {
+        let setup = SyncSetup { seed, ..setup.clone() };
+        for setup in [
+            SyncSetup { loss_probability: 0.2, ..setup.clone() },
+            SyncSetup { link_bits_per_second: 50_000, ..setup.clone() },
+            SyncSetup { blocks_udp: true, ..setup.clone() },
+            SyncSetup { reply_filter: ReplyFilter::First(4), ..setup.clone() },
+            SyncSetup { reply_filter: ReplyFilter::OneIn(4), ..setup.clone() },
+        ] {
+            assert_adopts_honest_tip(&setup.run_sync());
+        }
+    }
+}
