@@ -11,7 +11,7 @@ use super::{
 use crate::{
     ClientError, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
     query::Suspended,
-    state::State,
+    state::{LedgerChanges, State},
     sync::{SUSPENSION_THRESHOLD, VerifiedChain},
 };
 
@@ -72,7 +72,8 @@ impl Client {
             .with_memory(&state.peer_memory)
             .with_evidence(evidence);
         let verified = outcome.result.as_ref().ok();
-        let checked_sends = self.select_checked_sends(verified, state.chain.as_ref());
+        let mut send_changes = LedgerChanges::default();
+        let checked_sends = self.select_checked_sends(verified, state.chain.as_ref(), &mut send_changes);
         let tracked_sends =
             checked_sends.iter().filter(|_| !call.hides_sends).map(|(id, block)| (*id, *block));
         let payments: Vec<_> = call.payments.iter().copied().chain(tracked_sends).collect();
@@ -92,9 +93,9 @@ impl Client {
             }
             let has_answer = outcome.peers.iter().any(|peer| peer.tip.is_some());
             if has_answer && !checked_sends.is_empty() {
-                self.apply_search_results(&checked_sends, verified, &search_results);
+                self.apply_search_results(&checked_sends, verified, &search_results, &mut send_changes);
                 if !call.hides_sends {
-                    queries.resend_transactions().await?;
+                    queries.resend_transactions(&mut send_changes).await?;
                 }
             }
             queries.update_list(&mut state, &list, outcome.result.is_ok()).await
@@ -115,6 +116,9 @@ impl Client {
         let has_heavier_claim = verified
             .is_some_and(|verified| evidence.has_heavier_claim(&self.network.consensus, verified.proof()));
         let verified = verified.filter(|_| !has_heavier_claim);
+        if !has_heavier_claim {
+            self.stage_update(|ledger| send_changes.apply_to(ledger));
+        }
         let chain = verified.map(VerifiedChain::chain);
         state_cache.state = State { chain: chain.cloned().or(state.chain), ..state };
         if self.needs_save(state_cache) {

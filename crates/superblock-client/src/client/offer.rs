@@ -32,7 +32,7 @@ const MINIMUM_LATENESS: Duration = Duration::from_millis(100);
 /// Transactions and their receipts. It outlives a restart of the call.
 pub(super) struct Offer {
     transactions: Vec<Transaction>,
-    ids: Vec<Hash>,
+    pub(super) ids: Vec<Hash>,
     awaits_every_peer: bool,
     /// By peer, in the order of `transactions`.
     pub(super) receipts: BTreeMap<usize, Vec<Result<(), SendRefusal>>>,

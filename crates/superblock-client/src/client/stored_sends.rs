@@ -14,7 +14,7 @@ use super::{
 use crate::{
     BlockId, BlockStatus, ClientError, PaymentStatus, SendStatus, SentPayment,
     query::Suspended,
-    state::{SendLedger, Sends, StoredSend},
+    state::{LedgerChanges, SendLedger, Sends, StoredSend},
     sync::{StoredChain, StoredTipRelation, VerifiedChain},
 };
 
@@ -55,6 +55,12 @@ impl Client {
             Some(state_file) => state_file.stage_update(update),
             None => update(&mut self.unsaved_sends.lock().unwrap_or_else(PoisonError::into_inner)),
         }
+    }
+
+    /// Adds `update` to the `changes` of an attempt. No write stores them and no other call sees them, because a
+    /// query can still bring a claim that discards the attempt's chain.
+    fn defer_update<R>(&self, changes: &mut LedgerChanges, update: impl FnOnce(&mut SendLedger) -> R) -> R {
+        changes.add_update(self.stage_update(|ledger| ledger.clone()), update)
     }
 
     /// Returns when a write stops waiting for others, in a call that ends at the clock reading `deadline`.
@@ -102,8 +108,9 @@ impl Client {
         &self,
         verified: Option<&VerifiedChain>,
         stored: Option<&StoredChain>,
+        changes: &mut LedgerChanges,
     ) -> CheckedSends {
-        self.stage_update(|ledger| {
+        self.defer_update(changes, |ledger| {
             if let Some(verified) =
                 verified.filter(|verified| !ledger.is_heavier_than(Some(verified.chain())))
             {
@@ -126,8 +133,9 @@ impl Client {
         checked: &CheckedSends,
         verified: Option<&VerifiedChain>,
         search_results: &SearchResults,
+        changes: &mut LedgerChanges,
     ) {
-        self.stage_update(|ledger| {
+        self.defer_update(changes, |ledger| {
             // Another process may have stored a newer chain or block since the search began.
             if verified.is_some_and(|verified| ledger.get_tip_hash() == Some(verified.tip().hash)) {
                 let is_unchanged =
@@ -210,15 +218,15 @@ fn begin_resends(sends: &mut Sends, unix_time: u64) -> Option<Offer> {
 }
 
 impl Queries<'_> {
-    /// Resends the due sends. The call's last write stores what remains unsaved, or reports the failure.
-    pub(super) async fn resend_transactions(&mut self) -> Result<(), Suspended> {
+    /// Resends the sends that are due after `changes`. The call's last write stores what remains unsaved, or reports the failure.
+    pub(super) async fn resend_transactions(&mut self, changes: &mut LedgerChanges) -> Result<(), Suspended> {
         let (client, unix_time) = (self.client, self.client.get_unix_time());
         if client.get_time() >= self.deadline {
             return Ok(());
         }
         let is_blocked =
             move |send: &StoredSend| send.is_discardable(unix_time) && send.is_resend_due(unix_time);
-        if client.stage_update(|ledger| ledger.sends.iter().any(is_blocked)) {
+        if client.defer_update(changes, |ledger| ledger.sends.iter().any(is_blocked)) {
             let retain_sends = move |sends: &mut Sends| {
                 sends
                     .iter_mut()
@@ -227,15 +235,19 @@ impl Queries<'_> {
             };
             let _ = client.update_sends(self.deadline, retain_sends).await;
         }
-        let Some(mut offer) = client.stage_update(|ledger| begin_resends(&mut ledger.sends, unix_time))
-        else {
-            return Ok(());
-        };
-        // A process that is killed during the offer keeps its statuses and backoffs.
+        let offer = client.stage_update(|ledger| {
+            let offer =
+                changes.add_update(ledger.clone(), |ledger| begin_resends(&mut ledger.sends, unix_time))?;
+            let offered = ledger.sends.iter_mut().filter(|send| offer.ids.contains(&send.payment.id));
+            offered.for_each(|send| send.record_attempt(unix_time));
+            Some(offer)
+        });
+        let Some(mut offer) = offer else { return Ok(()) };
+        // A process that is killed during the offer keeps its backoffs.
         let _ = client.update_sends(self.deadline, |_| ()).await;
         self.run_offer(&mut offer).await?;
         let accepted_ids = offer.list_accepted_ids();
-        client.stage_update(|ledger| {
+        client.defer_update(changes, |ledger| {
             let accepted = ledger.sends.iter_mut().filter(|send| accepted_ids.contains(&send.payment.id));
             accepted.for_each(StoredSend::record_acceptance);
         });

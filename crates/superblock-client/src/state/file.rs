@@ -12,7 +12,7 @@ use superblock_chain::Consensus;
 use superblock_wire::follow_links;
 
 use super::{
-    SendLedger, Sends, State,
+    LedgerChanges, SendLedger, Sends, State,
     chain_fields::FormatError,
     format::{FORMAT_VERSION, decode_state, encode_state, is_same_version},
     replacement::{CommitError, MAXIMUM_CONFLICT_COUNT, Replacement, remove_if_present, wait_for_retry},
@@ -49,15 +49,8 @@ struct Memory {
     cache: Option<Cache>,
     /// The cause, if the last read found the file corrupt.
     corruption: Option<String>,
-    unsaved: Option<UnsavedChanges>,
-}
-
-/// What this client has learned, and the next write stores.
-#[derive(Clone, Debug)]
-struct UnsavedChanges {
-    /// The file's sends at the time of the last change.
-    base: Sends,
-    ledger: SendLedger,
+    /// What this client has learned, and the next write stores.
+    unsaved: LedgerChanges,
 }
 
 /// The last valid bytes read or written, so that an unchanged file's proof is verified only once, and the
@@ -175,9 +168,7 @@ impl StateFile {
     /// Returns that ledger with the unsaved changes.
     fn build_ledger(&self, memory: &Memory) -> SendLedger {
         let mut ledger = self.build_saved_ledger(memory);
-        if let Some(unsaved) = &memory.unsaved {
-            ledger.merge_changes(&unsaved.base, &unsaved.ledger);
-        }
+        memory.unsaved.apply_to(&mut ledger);
         ledger
     }
 
@@ -195,15 +186,13 @@ impl StateFile {
     pub(crate) fn stage_update<R>(&self, update: impl FnOnce(&mut SendLedger) -> R) -> R {
         let mut memory = self.lock_memory();
         let _ = self.read_into_memory(&mut memory);
-        let (saved, mut ledger) = (self.build_saved_ledger(&memory), self.build_ledger(&memory));
-        let result = update(&mut ledger);
-        memory.unsaved = (ledger != saved).then_some(UnsavedChanges { base: saved.sends, ledger });
-        result
+        let saved = self.build_saved_ledger(&memory);
+        memory.unsaved.add_update(saved, update)
     }
 
     pub(crate) fn has_unsaved_changes(&self) -> bool {
         let memory = self.lock_memory();
-        memory.unsaved.is_some() || memory.cache.as_ref().is_some_and(|cache| cache.needs_save)
+        !memory.unsaved.is_empty() || memory.cache.as_ref().is_some_and(|cache| cache.needs_save)
     }
 
     /// Stores `state` with the changes that other processes have made since the file held `base`, and

@@ -12,6 +12,38 @@ pub(crate) struct SendLedger {
     pub(crate) sends: Sends,
 }
 
+/// Changes to a ledger that it does not have yet.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LedgerChanges {
+    /// The ledger's sends at the time of the last change, and the changed ledger.
+    versions: Option<(Sends, SendLedger)>,
+}
+
+impl LedgerChanges {
+    pub(super) fn is_empty(&self) -> bool {
+        self.versions.is_none()
+    }
+
+    pub(crate) fn apply_to(&self, ledger: &mut SendLedger) {
+        if let Some((base, changed)) = &self.versions {
+            ledger.merge_changes(base, changed);
+        }
+    }
+
+    /// Adds `update`, which sees the `current` ledger with the earlier changes.
+    pub(crate) fn add_update<R>(
+        &mut self,
+        current: SendLedger,
+        update: impl FnOnce(&mut SendLedger) -> R,
+    ) -> R {
+        let mut ledger = current.clone();
+        self.apply_to(&mut ledger);
+        let result = update(&mut ledger);
+        self.versions = (ledger != current).then_some((current.sends, ledger));
+        result
+    }
+}
+
 impl SendLedger {
     pub(crate) fn get_tip_hash(&self) -> Option<Hash> {
         self.chain.as_ref().map(|chain| chain.proof.tip().hash)
@@ -35,7 +67,7 @@ impl SendLedger {
     }
 
     /// Takes what `changed` has learned since its sends were `base`, and the heavier of the two chains.
-    pub(super) fn merge_changes(&mut self, base: &Sends, changed: &Self) {
+    fn merge_changes(&mut self, base: &Sends, changed: &Self) {
         let (mut changed, is_newer) = (changed.clone(), !self.is_heavier_than(changed.chain.as_ref()));
         if is_newer {
             self.replace_chain(changed.chain.as_ref(), None);

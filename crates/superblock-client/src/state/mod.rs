@@ -12,7 +12,7 @@ mod sends;
 use std::path::Path;
 
 pub(crate) use file::{FileContents, StateFile};
-pub(crate) use ledger::SendLedger;
+pub(crate) use ledger::{LedgerChanges, SendLedger};
 pub(crate) use sends::{Sends, StoredSend};
 use serde::{Deserialize, Serialize};
 use superblock_chain::Consensus;

@@ -4,7 +4,7 @@ use std::{fs, io, sync::Arc, time::Duration};
 
 use superblock_chain::ChainView;
 use superblock_client::{
-    BlockId, Client,
+    BlockId, Client, Phase,
     SendStatus::{self, *},
     SentPayment, import_chain,
     sync::StoredChain,
@@ -63,6 +63,9 @@ async fn deep_reorg_reaches_a_send_that_an_interrupted_sync_found_stable() {
     network.set_prover(&build_main_prover(TIP_HEIGHT + 100));
     let bytes = send_mined_transaction(&network, TIP_HEIGHT + 5).await;
     interrupt_sync(&network).await;
+    // It has stored neither the status nor its chain. The next sync stores both.
+    assert_eq!(list_stored_statuses(&network.open_client())[0], Pending);
+    assert_eq!(expect_verified(&network.open_client()).await.previous_tip.unwrap().height, TIP_HEIGHT);
     assert!(network.open_client().list_sends().unwrap()[0].is_stable);
     reorganize_chain(&network, TIP_HEIGHT + 2);
     sync_sends(&network).await;
@@ -227,4 +230,32 @@ async fn check_blocks_confirms_a_send_again_whose_block_it_proves() {
     assert_eq!(list_statuses(&client.check_blocks(&[], TIMEOUT).await.unwrap().sync.sends), [Unknown]);
     let report = client.check_blocks(&[block], TIMEOUT).await.unwrap();
     assert_eq!([list_statuses(&report.sync.sends), list_stored_statuses(&client)], [[Confirmed]; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tip_that_the_claim_of_a_resend_discards_is_not_stored_and_confirms_no_send() {
+    let network = TestNetwork::new(8);
+    let old_tip = expect_verified(&network.open_client()).await.tip;
+    for bytes in [&build_transaction("fork", TIP_HEIGHT + 1).0[..], b"unmined", b"unmined"] {
+        let _ = network.open_client().send(bytes, TIMEOUT).await.unwrap();
+    }
+    clear_pools(&network);
+    sleep(Duration::from_secs(100)).await;
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 100)));
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 110));
+    network.peers[0].set_behavior(|_| Reaction::Ignore);
+    let (late_peer, mut options) = (network.peers[0].clone(), network.build_options());
+    options.on_progress = Some(Arc::new(move |progress| {
+        if progress.phase == Phase::Confirming {
+            late_peer.set_behavior(|_| Reaction::Answer);
+        }
+    }));
+    let client = network.open_with_options(options);
+    let report = client.sync(TIMEOUT).await.unwrap();
+    assert_eq!(report.result.unwrap_err().get_code(), "close_race");
+    for client in [client, network.open_client()] {
+        assert_eq!(list_stored_statuses(&client), [Pending; 2]);
+    }
+    network.set_prover(&build_main_prover(TIP_HEIGHT + 110));
+    assert_eq!(expect_verified(&network.open_client()).await.previous_tip, Some(old_tip));
 }
