@@ -125,7 +125,8 @@ impl Client {
             self.report_progress(Progress { phase: Phase::Saving, ..progress });
         }
         report.save_error = self.save_state(state_cache, deadline).await.err();
-        report.sends = self.describe_sends(&checked_sends, verified);
+        let known_sends = [Some(&state_cache.known_sends), call.known_sends];
+        report.sends = self.describe_sends(&checked_sends, known_sends, verified);
         let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
         if queried.is_err() || age > MAXIMUM_RESULT_AGE {
             report.discard_result(UndecidedReason::Suspended);

@@ -9,7 +9,9 @@ use rand::{Rng, seq::IndexedRandom};
 use superblock_chain::BlockReference;
 use superblock_wire::{PeerAddress, PublicKey};
 
-use super::{Call, Client, Watchlist, poll::Announcement, search::SearchScope};
+use super::{
+    Call, Client, Watchlist, poll::Announcement, search::SearchScope, stored_sends::KnownStableSends,
+};
 use crate::{
     ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport,
     environment::create_generator, io::Session,
@@ -51,6 +53,7 @@ pub struct Follower<'a> {
     penalties: HashMap<PublicKey, Duration>,
     /// The sends of the last sync that it did not find stable.
     last_sends: Vec<SentPayment>,
+    known_sends: KnownStableSends,
     byte_count: u64,
 }
 
@@ -67,6 +70,7 @@ impl<'a> Follower<'a> {
         timeout: Duration,
     ) -> Self {
         Self {
+            known_sends: client.stage_update(|ledger| KnownStableSends::new(ledger)),
             client,
             interval: interval.max(MINIMUM_INTERVAL),
             timeout,
@@ -124,6 +128,7 @@ impl<'a> Follower<'a> {
                 payments: &payments,
                 blocks: &[],
                 hides_sends: false,
+                known_sends: Some(&self.known_sends),
                 proven_blocks: &proven_blocks,
                 scope: match (is_repeated, has_pending) {
                     (false, _) => SearchScope::Waves,
@@ -145,6 +150,7 @@ impl<'a> Follower<'a> {
                 .as_ref()
                 .map_or(true, |verified| Some(verified.tip) != self.last_tip || verified.reorg.is_some());
             self.schedule_sync(&sync);
+            self.known_sends.record_report(&self.client, &sync.sends);
             let has_changed_send = sync.sends != self.last_sends;
             self.last_sends = sync.sends.iter().filter(|send| !send.is_stable).copied().collect();
             if has_new_tip

@@ -31,6 +31,7 @@ pub use watchlist::Watchlist;
 use self::{
     search::SearchScope,
     search_results::{ProvenBlock, SearchResults},
+    stored_sends::KnownStableSends,
 };
 use crate::{
     BlockId, ClientError, Environment, ProcessLocal, Progress, SyncReport, UndecidedReason,
@@ -76,6 +77,7 @@ struct StateCache {
     state_recovery: Option<String>,
     /// The proof of the tip that the wallet knows. Another process may have stored a later one.
     reported_proof: Option<Proof>,
+    known_sends: KnownStableSends,
 }
 
 /// A light client for one network.
@@ -107,6 +109,8 @@ struct Call<'a> {
     announcement: Option<&'a poll::Announcement>,
     /// Whether the stored sends are neither searched nor resent, so that no peer learns an id.
     hides_sends: bool,
+    /// Those of a follower, which does not see the reports of the client's other calls.
+    known_sends: Option<&'a KnownStableSends>,
     /// The sync ends after this time if no peer has answered.
     silence_limit: Option<Duration>,
 }
@@ -280,6 +284,7 @@ impl Client {
             }
             // Nothing is awaited from here on, so a cancelled call consumes no notice.
             state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
+            state_cache.known_sends.record_report(self, &report.sends);
             report.state_recovery = self.take_state_recovery(deadline).or(state_cache.state_recovery.take());
             report.byte_count = byte_count;
             report.elapsed = self.get_time().saturating_sub(start);
@@ -293,6 +298,9 @@ impl StateCache {
         let mut state_cache = Self::default();
         state_cache.load_state(state_file)?;
         state_cache.reported_proof = state_cache.state.chain.as_ref().map(|chain| chain.proof.clone());
+        if let Some(state_file) = state_file {
+            state_cache.known_sends = state_file.stage_update(|ledger| KnownStableSends::new(ledger));
+        }
         Ok(state_cache)
     }
 

@@ -1,7 +1,7 @@
 //! Tracks the stored sends. Every call that syncs, but `check_blocks`, checks them, and resends those that are due.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::PoisonError,
     time::{Duration, Instant},
 };
@@ -29,6 +29,37 @@ const MINIMUM_WRITE_WAIT: Duration = Duration::from_millis(250);
 
 /// Each id that a call checks, with its stored block.
 pub(super) type CheckedSends = BTreeMap<Hash, Option<BlockId>>;
+
+/// The blocks of the stable sends that the wallet already knows. A report includes every other stable send, because a
+/// call that did not return, or that of another process, may have been the last to check it.
+#[derive(Clone, Default)]
+pub(super) struct KnownStableSends(BTreeMap<Hash, Option<BlockId>>);
+
+impl KnownStableSends {
+    pub(super) fn new(ledger: &SendLedger) -> Self {
+        let payments = ledger.sends.iter().map(|send| send.payment).filter(|payment| payment.is_stable);
+        Self(payments.map(|payment| (payment.id, payment.block)).collect())
+    }
+
+    fn is_unreported(&self, payment: &SentPayment) -> bool {
+        payment.is_stable && self.0.get(&payment.id) != Some(&payment.block)
+    }
+
+    /// Records the `reported` sends, and drops those that `client` no longer stores.
+    pub(super) fn record_report(&mut self, client: &Client, reported: &[SentPayment]) {
+        if reported.iter().any(|payment| payment.is_stable) {
+            let stored = client.stage_update(|ledger| Self::new(ledger));
+            self.0.retain(|id, _| stored.0.contains_key(id));
+        }
+        for payment in reported {
+            if payment.is_stable {
+                self.0.insert(payment.id, payment.block);
+            } else {
+                self.0.remove(&payment.id);
+            }
+        }
+    }
+}
 
 impl Client {
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.
@@ -149,22 +180,30 @@ impl Client {
         });
     }
 
-    /// Returns the `checked` sends. A block among them is on the `verified` chain and on every newer stored one.
+    /// Returns the `checked` sends, and the stable ones that one of `known_sends` lacks. A block among them is on the
+    /// `verified` chain and on every newer stored one.
     pub(super) fn describe_sends(
         &self,
         checked: &CheckedSends,
+        known_sends: [Option<&KnownStableSends>; 2],
         verified: Option<&VerifiedChain>,
     ) -> Vec<SentPayment> {
         let mut ledger = self.stage_update(|ledger| ledger.clone());
-        if let Some(verified) = verified {
-            ledger.replace_chain(Some(verified.chain()), None);
-        }
-        ledger
+        let is_reported = |payment: &SentPayment| {
+            checked.contains_key(&payment.id)
+                || known_sends.iter().flatten().any(|known| known.is_unreported(payment))
+        };
+        let ids: BTreeSet<_> = ledger
             .sends
             .iter()
             .map(|send| send.payment)
-            .filter(|payment| checked.contains_key(&payment.id))
-            .collect()
+            .filter(is_reported)
+            .map(|payment| payment.id)
+            .collect();
+        if let Some(verified) = verified {
+            ledger.replace_chain(Some(verified.chain()), None);
+        }
+        ledger.sends.iter().map(|send| send.payment).filter(|payment| ids.contains(&payment.id)).collect()
     }
 
     pub(super) fn has_due_resend(&self) -> bool {

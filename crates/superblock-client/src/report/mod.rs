@@ -101,7 +101,8 @@ pub struct SyncReport {
     pub result: Result<VerifiedTip, UndecidedReason>,
     /// After a refusal that a later call can overcome, the randomized time to wait before that call.
     pub retry_after: Option<Duration>,
-    /// The stored sends that this call checked: those that were not stable, or that a reorg reached.
+    /// The stored sends that this call checked: those that were not stable, or that a reorg reached. It also has
+    /// those that became stable after the client was opened, until a call has returned them.
     pub sends: Vec<SentPayment>,
     /// `None` if no peer answered.
     pub carrier: Option<Carrier>,

@@ -10,7 +10,9 @@ use std::{
 };
 
 use superblock_chain::ChainView;
-use superblock_client::{Client, ClientError, SendRefusal, SendStatus, SentPayment, compute_transaction_id};
+use superblock_client::{
+    Client, ClientError, Phase, SendRefusal, SendStatus, SentPayment, compute_transaction_id,
+};
 use superblock_wire::Request;
 use tokio::time::{sleep, timeout};
 
@@ -269,4 +271,35 @@ async fn winner_is_audited_against_a_lighter_claim_that_a_resend_brings() {
             "{report:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_that_another_call_found_stable_is_reported_once_to_each_client_and_follower() {
+    let network = TestNetwork::new(8);
+    let (app, other_app) = (network.open_client(), network.open_client());
+    let mut follower = app.follow(Duration::from_secs(1), TIMEOUT);
+    let _ = app.send(&build_transaction("main", 1001).0, TIMEOUT).await.unwrap();
+    let sends = sync_sends(&network).await;
+    assert!(sends[0].is_stable);
+    for (height, expected) in [(TIP_HEIGHT, sends), (TIP_HEIGHT + 1, Vec::new())] {
+        network.set_prover(&build_main_prover(height));
+        assert_eq!(app.sync(TIMEOUT).await.unwrap().sends, expected);
+        assert_eq!(follower.wait_for_update().await.unwrap().sends, expected);
+        assert_eq!(other_app.follow(MINUTE, TIMEOUT).wait_for_update().await.unwrap().sends, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_call_reports_the_send_that_its_first_attempt_found_stable() {
+    let network = TestNetwork::new(8);
+    let _ = network.open_client().send(&build_transaction("main", 1001).0, TIMEOUT).await.unwrap();
+    let (clock, has_suspended) = (network.clock.clone(), AtomicBool::new(false));
+    let mut options = network.build_options();
+    options.on_progress = Some(Arc::new(move |progress| {
+        if progress.phase == Phase::Saving && !has_suspended.swap(true, Ordering::Relaxed) {
+            clock.suspend_for(60);
+        }
+    }));
+    let sends = network.open_with_options(options).sync(TIMEOUT).await.unwrap().sends;
+    assert_eq!(Vec::from_iter(sends.iter().map(|send| send.is_stable)), [true]);
 }
