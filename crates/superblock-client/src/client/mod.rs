@@ -35,7 +35,7 @@ use self::{
 };
 use crate::{
     BlockId, ClientError, Environment, ProcessLocal, Progress, SyncReport, UndecidedReason,
-    state::{FileContents, SendLedger, State, StateFile},
+    state::{FileContents, ListPublisher, SendLedger, State, StateFile},
     sync::{CLOCK_POLL_INTERVAL, SyncOptions},
 };
 
@@ -157,8 +157,9 @@ impl Client {
         if network.peers.is_empty() && options.peers.is_empty() {
             return Err(ClientError::NoPeers);
         }
+        let publisher = ListPublisher::from_network(&network);
         let state_file =
-            state_path.map(|path| StateFile::open(path, network.consensus.clone())).transpose()?;
+            state_path.map(|path| StateFile::open(path, network.consensus.clone(), publisher)).transpose()?;
         let state_file = state_file.map(Arc::new);
         let state_cache = StateCache::open(state_file.as_deref())?;
         Ok(Self {
@@ -308,7 +309,8 @@ impl StateCache {
     fn load_state(&mut self, state_file: Option<&StateFile>) -> Result<(), ClientError> {
         self.file_state = match state_file.map_or(Ok(FileContents::Missing), StateFile::read_contents)? {
             FileContents::Valid(current) => {
-                self.state.merge_changes(&self.file_state.take().unwrap_or_default(), &current);
+                let publisher = state_file.and_then(|state_file| state_file.publisher);
+                self.state.merge_changes(&self.file_state.take().unwrap_or_default(), &current, publisher);
                 Some(*current)
             }
             FileContents::Corrupt(cause) => {

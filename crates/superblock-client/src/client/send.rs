@@ -17,7 +17,7 @@ use crate::{
     peers::draw_peers,
     query::Suspended,
     report::draw_retry_delay,
-    state::{FileContents, Sends, State},
+    state::{FileContents, ListPublisher, Sends, State},
     sync::Endpoint,
 };
 
@@ -192,7 +192,8 @@ impl Client {
             _ = queries.update_list(state, list, false) => {}
             () = monitor.wait_for_failure() => {}
         }
-        self.save_changes(deadline, |current| current.merge_changes(&base, state)).await;
+        let publisher = ListPublisher::from_network(&self.network);
+        self.save_changes(deadline, |current| current.merge_changes(&base, state, publisher)).await;
         session.count_bytes()
     }
 

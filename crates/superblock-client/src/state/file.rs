@@ -12,7 +12,7 @@ use superblock_chain::Consensus;
 use superblock_wire::follow_links;
 
 use super::{
-    LedgerChanges, SendLedger, Sends, State,
+    LedgerChanges, ListPublisher, SendLedger, Sends, State,
     chain_fields::FormatError,
     format::{FORMAT_VERSION, decode_state, encode_state, is_same_version},
     replacement::{CommitError, MAXIMUM_CONFLICT_COUNT, Replacement, remove_if_present, wait_for_retry},
@@ -33,6 +33,7 @@ pub(crate) enum FileContents {
 pub(crate) struct StateFile {
     path: PathBuf,
     consensus: Consensus,
+    pub(crate) publisher: Option<ListPublisher>,
     locks: ProcessLocal<Locks>,
 }
 
@@ -66,11 +67,15 @@ struct Cache {
 
 impl StateFile {
     /// Creates the file's directory if it is missing.
-    pub(crate) fn open(path: &Path, consensus: Consensus) -> Result<Self, ClientError> {
+    pub(crate) fn open(
+        path: &Path,
+        consensus: Consensus,
+        publisher: Option<ListPublisher>,
+    ) -> Result<Self, ClientError> {
         let create_error = |cause| ClientError::StateAccess { path: path.to_owned(), cause };
         let path = follow_links(path).map_err(create_error)?;
         path.parent().map_or(Ok(()), fs::create_dir_all).map_err(create_error)?;
-        Ok(Self { path, consensus, locks: ProcessLocal::new(Locks::default()) })
+        Ok(Self { path, consensus, publisher, locks: ProcessLocal::new(Locks::default()) })
     }
 
     pub(crate) fn read_contents(&self) -> Result<FileContents, ClientError> {
@@ -205,7 +210,7 @@ impl StateFile {
     ) -> Result<State, ClientError> {
         self.update_contents(wait_deadline, |current, _| {
             let mut merged = state.clone();
-            merged.merge_changes(base, current);
+            merged.merge_changes(base, current, self.publisher);
             current.clone_from(&merged);
             merged
         })

@@ -15,8 +15,8 @@ pub(crate) use file::{FileContents, StateFile};
 pub(crate) use ledger::{LedgerChanges, SendLedger};
 pub(crate) use sends::{Sends, StoredSend};
 use serde::{Deserialize, Serialize};
-use superblock_chain::Consensus;
-use superblock_wire::SignedPeerList;
+use superblock_chain::{Consensus, Hash};
+use superblock_wire::{NetworkFile, SignedPeerList, SigningKey};
 
 use crate::{ClientError, peers::PeerMemory, sync::StoredChain};
 
@@ -37,9 +37,30 @@ pub(crate) struct SignedList {
 }
 
 impl SignedList {
+    /// Returns the number of rotations since `publisher`, or `None` if the list does not verify, and then the version.
     /// A list of a retired key never replaces one of its successor, whatever its version.
-    fn get_rank(&self) -> (usize, u64) {
-        (SignedPeerList::parse(&self.bytes).map_or(0, |list| list.rotations().len()), self.version)
+    fn get_rank(&self, publisher: Option<ListPublisher>) -> (Option<usize>, u64) {
+        let rotation_count = SignedPeerList::parse(&self.bytes).ok().and_then(|list| {
+            let Some(ListPublisher { genesis_hash, key }) = publisher else {
+                return Some(list.rotations().len());
+            };
+            list.verify_any_format(&genesis_hash, &key).ok()?;
+            Some(list.list_publishers().iter().rev().position(|signer| *signer == key).unwrap_or(0))
+        });
+        (rotation_count, self.version)
+    }
+}
+
+/// The publisher of a network file, with the network for which it signs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ListPublisher {
+    genesis_hash: Hash,
+    key: SigningKey,
+}
+
+impl ListPublisher {
+    pub(crate) fn from_network(network: &NetworkFile) -> Option<Self> {
+        Some(Self { genesis_hash: network.genesis_hash(), key: network.publisher? })
     }
 }
 
@@ -53,9 +74,9 @@ fn merge_field<T: Clone + PartialEq>(ours: &mut T, base: &T, theirs: &T) {
 impl State {
     /// Takes the changes that other processes made to the file between `base` and `current`, but no
     /// lighter chain and no older list. What the file held before, only a sync of this client replaces.
-    pub(crate) fn merge_changes(&mut self, base: &Self, current: &Self) {
+    pub(crate) fn merge_changes(&mut self, base: &Self, current: &Self, publisher: Option<ListPublisher>) {
         let get_work = |state: &Self| state.chain.as_ref().map(|chain| chain.shown_work);
-        let get_rank = |state: &Self| state.peer_list.as_ref().map(SignedList::get_rank);
+        let get_rank = |state: &Self| state.peer_list.as_ref().map(|list| list.get_rank(publisher));
         let is_heavier = get_work(current) > get_work(self)
             || (get_work(current) == get_work(self) && self.chain == base.chain);
         if current.chain != base.chain && is_heavier {
@@ -73,7 +94,7 @@ impl State {
 /// No later sync adopts less work, so `chain` must come from a trusted source.
 pub fn import_chain(path: &Path, consensus: &Consensus, chain: StoredChain) -> Result<(), ClientError> {
     let state = State { chain: Some(chain), ..State::default() };
-    StateFile::open(path, consensus.clone())?.save_state(state, &State::default(), None).map(drop)
+    StateFile::open(path, consensus.clone(), None)?.save_state(state, &State::default(), None).map(drop)
 }
 
 #[cfg(test)]

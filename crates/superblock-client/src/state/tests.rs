@@ -67,11 +67,11 @@ fn merge_takes_only_a_changed_and_heavier_chain_or_newer_list() {
     };
     for (ours, theirs, expected) in [(5, 6, 6), (5, 4, 5), (4, 5, 4), (7, 6, 7), (6, 7, 7)] {
         let mut state = build_state(ours);
-        state.merge_changes(&build_state(5), &build_state(theirs));
+        state.merge_changes(&build_state(5), &build_state(theirs), None);
         assert_eq!(state, build_state(expected), "{ours} and {theirs}");
     }
     let mut state = build_state(5);
-    state.merge_changes(&build_state(5), &State::default());
+    state.merge_changes(&build_state(5), &State::default(), None);
     assert_eq!(state, build_state(5));
 }
 

@@ -526,3 +526,20 @@ async fn list_arrives_an_hour_after_the_link_on_which_every_download_failed_has_
     let report = listed.network.open_client().sync(TIMEOUT).await.unwrap();
     assert_eq!(report.list_version, 5, "O6: every source of the list is still excluded");
 }
+
+#[tokio::test(start_paused = true)]
+async fn open_client_does_not_store_a_list_of_the_replaced_publisher_over_the_new_one() {
+    // The old list has a rotation, a higher version, or a rotation to the new publisher.
+    for (key_bytes, old_version) in [(&[200, 201][..], 10), (&[200], 99), (&[200, 210], 10)] {
+        let mut listed = ListedNetwork::new(8);
+        listed.serve_list(0..8, old_version, &listed.sign_rotated_list(key_bytes, old_version, 0..8));
+        listed.expect_peers(0..8).await;
+        listed.network.network_file.publisher = Some(create_key_pair(210).signing_key());
+        let app = listed.network.open_client();
+        listed.serve_list(0..8, 30, &listed.sign_list(210, 30, 8..16));
+        listed.expect_peers(0..8).await;
+        listed.serve_list(0..8, 20, &listed.sign_list(210, 20, 16..24));
+        assert_eq!(app.sync(TIMEOUT).await.unwrap().list_version, 30);
+        listed.expect_peers(8..16).await;
+    }
+}
