@@ -110,7 +110,7 @@ pub struct SyncReport {
     pub list_version: u64,
     /// Set if no peer answered and the cause is on this device's side.
     pub network_failure: Option<NetworkFailure>,
-    /// Set, with the cause, if the state file was corrupt and has been replaced. Unless this client
+    /// Set, with the cause, if the state file was corrupt or deleted, and has been replaced. Unless this client
     /// had read it before, the earlier tip is lost, so a reorg could not be detected.
     pub state_recovery: Option<String>,
     /// Set if the state could not be written. The tip is valid, and the next sync writes again.

@@ -16,6 +16,7 @@ use super::{
     chain_fields::FormatError,
     format::{FORMAT_VERSION, decode_state, encode_state, is_same_version},
     replacement::{CommitError, MAXIMUM_CONFLICT_COUNT, Replacement, remove_if_present, wait_for_retry},
+    send_record::{read_send_record, write_send_record},
 };
 use crate::{ClientError, ProcessLocal};
 
@@ -50,6 +51,8 @@ struct Memory {
     cache: Option<Cache>,
     /// The cause, if the last read found the file corrupt.
     corruption: Option<String>,
+    /// Whether the last read found no file, although there has been one.
+    is_deleted: bool,
     /// What this client has learned, and the next write stores.
     unsaved: LedgerChanges,
 }
@@ -86,18 +89,20 @@ impl StateFile {
         let mut bytes = Vec::new();
         let read =
             File::open(&self.path).and_then(|file| file.take(MAXIMUM_READ_BYTES).read_to_end(&mut bytes));
-        memory.corruption = None;
+        (memory.corruption, memory.is_deleted) = (None, false);
         let contents = match read {
             Ok(_) => self.decode_with_cache(&bytes, memory)?,
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => FileContents::Missing,
             Err(cause) => return Err(self.create_access_error(cause)),
         };
+        // Another process may have written its first state and the record since the read.
+        memory.is_deleted = matches!(contents, FileContents::Missing)
+            && (memory.cache.is_some() || (read_send_record(&self.path).is_some() && !self.path.exists()));
         let is_lost = !matches!(contents, FileContents::Valid(_));
         if let Some(cache) = memory.cache.as_mut().filter(|_| is_lost) {
             cache.sends.evict_discardable_sends();
-            if !is_same_version(&cache.bytes, &bytes) && cache.sends.disable_resends() {
-                cache.sends.state_recovery =
-                    Some(format!("state file {} was deleted or damaged", self.path.display()));
+            if !is_same_version(&cache.bytes, &bytes) {
+                cache.sends.disable_resends(&read_send_record(&self.path).unwrap_or_default());
             }
             cache.needs_save = true;
         }
@@ -135,9 +140,12 @@ impl StateFile {
         let path = self.path.clone();
         match decode_state(bytes, &self.consensus) {
             Ok((state, mut sends)) => {
-                let needs_save = cache.as_ref().is_some_and(|cache| sends.restore_lost_sends(&cache.sends));
+                let read_withdrawn_ids = || read_send_record(&self.path).unwrap_or_default();
+                let needs_save = cache
+                    .as_ref()
+                    .is_some_and(|cache| sends.restore_lost_sends(&cache.sends, read_withdrawn_ids));
                 if needs_save {
-                    sends.state_recovery = Some(self.describe_corruption("another process has replaced it"));
+                    sends.state_recovery = Some(self.describe_loss());
                 }
                 *cache = Some(Cache { bytes: bytes.to_vec(), needs_save, state: state.clone(), sends });
                 Ok(FileContents::Valid(state.into()))
@@ -159,6 +167,10 @@ impl StateFile {
         format!("state file {} was corrupt: {cause}", self.path.display())
     }
 
+    fn describe_loss(&self) -> String {
+        format!("state file {} was deleted or damaged", self.path.display())
+    }
+
     /// Returns the ledger of the last valid contents.
     fn build_saved_ledger(&self, memory: &Memory) -> SendLedger {
         let create_ledger =
@@ -166,6 +178,8 @@ impl StateFile {
         let mut ledger = memory.cache.as_ref().map(create_ledger).unwrap_or_default();
         if let Some(cause) = &memory.corruption {
             ledger.sends.record_corruption(self.describe_corruption(cause));
+        } else if memory.is_deleted {
+            ledger.sends.record_corruption(self.describe_loss());
         }
         ledger
     }
@@ -256,6 +270,8 @@ impl StateFile {
                 Err(CommitError::Unwritten(cause)) => return Err(create_error(cause)),
                 Err(CommitError::Unflushed(cause)) => Err(create_error(cause)),
             };
+            // The next write repeats this after a failure.
+            let _ = write_send_record(&self.path, replacement.get_lock_file(), &ledger.sends);
             *memory = Memory {
                 cache: Some(Cache { bytes, needs_save: false, state, sends: ledger.sends }),
                 ..Memory::default()

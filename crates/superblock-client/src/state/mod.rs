@@ -7,6 +7,7 @@ mod format;
 mod ledger;
 mod migration;
 mod replacement;
+mod send_record;
 mod sends;
 
 use std::path::Path;

@@ -77,7 +77,7 @@ pub(super) struct Replacement<'a> {
     path: &'a Path,
     temporary_path: PathBuf,
     temporary_file: File,
-    _lock: Lock,
+    lock: Lock,
 }
 
 impl<'a> Replacement<'a> {
@@ -91,7 +91,7 @@ impl<'a> Replacement<'a> {
         let token = u64::from(conflict_count) << 60 | create_generator().random::<u64>() >> 4;
         let temporary_path = path.with_added_extension(format!("tmp{token:0TOKEN_LENGTH$x}"));
         let temporary_file = File::create_new(&temporary_path)?;
-        let replacement = Self { path, temporary_path, temporary_file, _lock: lock };
+        let replacement = Self { path, temporary_path, temporary_file, lock };
         for other_path in list_temporary_files(path)?.into_keys() {
             if other_path != replacement.temporary_path {
                 remove_if_present(&other_path)?;
@@ -100,7 +100,11 @@ impl<'a> Replacement<'a> {
         Ok(replacement)
     }
 
-    pub(super) fn commit(mut self, contents: &[u8]) -> Result<(), CommitError> {
+    pub(super) fn get_lock_file(&self) -> &File {
+        &self.lock.0
+    }
+
+    pub(super) fn commit(&self, contents: &[u8]) -> Result<(), CommitError> {
         let directory = self.prepare_rename(contents).map_err(CommitError::Unwritten)?;
         match fs::rename(&self.temporary_path, self.path) {
             Ok(()) => {
@@ -114,9 +118,9 @@ impl<'a> Replacement<'a> {
     }
 
     /// Returns the directory to flush. Opening it after the rename could fail for lack of a descriptor.
-    fn prepare_rename(&mut self, contents: &[u8]) -> io::Result<Option<File>> {
+    fn prepare_rename(&self, contents: &[u8]) -> io::Result<Option<File>> {
         copy_file_access(self.path, &self.temporary_file)?;
-        self.temporary_file.write_all(contents)?;
+        (&self.temporary_file).write_all(contents)?;
         self.temporary_file.sync_all()?;
         self.path.parent().filter(|_| cfg!(unix)).map(File::open).transpose()
     }

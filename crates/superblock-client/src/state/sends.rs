@@ -3,13 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
-use superblock_chain::{Hash, payload::MAXIMUM_TRANSACTION_BYTES};
+use superblock_chain::Hash;
 
 use super::evicted_ids::EvictedIds;
 use crate::{BlockId, ClientError, SendStatus, SentPayment};
 
 /// The most sends in a state, and the most bytes of their transactions.
-const MAXIMUM_SEND_COUNT: usize = 4096;
+pub(super) const MAXIMUM_SEND_COUNT: usize = 4096;
 const MAXIMUM_SEND_BYTES: usize = 2 << 20;
 /// The delay after the first attempt. It doubles with each further one, up to the maximum.
 const FIRST_BACKOFF_SECONDS: u64 = 2;
@@ -33,7 +33,8 @@ pub(crate) struct StoredSend {
     pub(crate) discard_deadline: Option<u64>,
     /// Whether format 3 had `unchecked_block` as stable. A full state drops it if it has no other choice.
     pub(super) was_stable: bool,
-    /// Whether a lost file may have had its withdrawal. It is resent only after the app has sent it again.
+    /// Whether a lost file may have had its withdrawal. It is resent only after the app has sent it again, or a reorg
+    /// has orphaned it: an app does not repeat a confirmed send.
     pub(super) is_resend_disabled: bool,
 }
 
@@ -80,7 +81,12 @@ impl StoredSend {
     /// Makes its resend due at once.
     pub(crate) fn record_orphaning(&mut self) {
         self.clear_block(SendStatus::Orphaned);
-        self.backoff_step = 0;
+        (self.backoff_step, self.is_resend_disabled) = (0, false);
+    }
+
+    fn record_withdrawal(&mut self) {
+        self.bytes = Vec::new();
+        self.clear_block(SendStatus::Unknown);
     }
 
     /// Keeps only what the blocks up to `height` prove, and makes calls check the rest again.
@@ -113,6 +119,9 @@ impl StoredSend {
             (self.backoff_step, self.attempt_time) = (changed.backoff_step, changed.attempt_time);
         }
         self.payment.attempt_count = attempt_count.max(changed_count);
+        if base.is_some_and(|base| base.is_resend_disabled) {
+            self.is_resend_disabled &= changed.is_resend_disabled;
+        }
         self.discard_deadline = changed.discard_deadline.and(self.discard_deadline);
     }
 
@@ -154,17 +163,9 @@ impl Sends {
         Self { has_lost_ids: true, ..Self::default() }
     }
 
-    /// Version 3 kept no record of evictions. It evicted only when it was full, and a withdrawal has since freed at
-    /// most one transaction's bytes.
+    /// Version 3 kept no record of evictions, of a corruption, or of its conversion from an earlier version.
     pub(super) fn from_version_3(entries: Vec<StoredSend>) -> Self {
-        let count_bytes = |send: &StoredSend| {
-            if send.bytes.is_empty() { MAXIMUM_TRANSACTION_BYTES } else { send.bytes.len() }
-        };
-        let byte_count: usize = entries.iter().map(count_bytes).sum();
-        // The margin covers the sends that caused an eviction and were then discarded.
-        let has_lost_ids =
-            4 * entries.len() > 3 * MAXIMUM_SEND_COUNT || 4 * byte_count > 3 * MAXIMUM_SEND_BYTES;
-        Self { entries, has_lost_ids, ..Self::default() }
+        Self { entries, ..Self::with_lost_ids() }
     }
 
     /// Returns the sends that are not withdrawn.
@@ -189,7 +190,7 @@ impl Sends {
         self.find_index(id).is_some_and(|index| self.entries[index].is_discardable(unix_time))
     }
 
-    /// The corrupt file can have held any send.
+    /// The corrupt or deleted file can have held any send.
     pub(super) fn record_corruption(&mut self, description: String) {
         (self.has_lost_ids, self.state_recovery) = (true, Some(description));
     }
@@ -202,33 +203,49 @@ impl Sends {
         }
     }
 
-    /// For a copy of a lost file that may be outdated. Returns whether a send was still being resent.
-    pub(super) fn disable_resends(&mut self) -> bool {
-        let has_resends = self.iter().any(|send| send.is_active() && !send.is_resend_disabled);
-        self.iter_mut().for_each(|send| send.is_resend_disabled = true);
-        has_resends
+    pub(super) fn list_withdrawn_ids(&self) -> Vec<Hash> {
+        self.entries.iter().filter(|send| send.bytes.is_empty()).map(|send| send.payment.id).collect()
     }
 
-    /// Takes the `earlier` sends that a corruption has removed, as far as they fit. Returns whether there were any.
-    pub(super) fn restore_lost_sends(&mut self, earlier: &Self) -> bool {
-        if !self.has_lost_ids {
-            return false;
-        }
-        let (ids, mut has_restored) =
-            (HashSet::<_>::from_iter(self.entries.iter().map(|send| send.payment.id)), false);
-        for send in
-            earlier.iter().filter(|send| send.discard_deadline.is_none() && !ids.contains(&send.payment.id))
-        {
-            if !self.evicted_ids.may_contain(send.payment.id)
-                && self.reserve_capacity(send.payment.id, send.bytes.len()).is_ok()
-            {
-                let mut send = StoredSend { is_resend_disabled: true, ..send.clone() };
-                send.revoke_proof_above(0);
-                self.entries.push(send);
-                has_restored = true;
+    /// For a copy of a lost file that may be outdated. That file had at least the `withdrawn_ids`.
+    pub(super) fn disable_resends(&mut self, withdrawn_ids: &[Hash]) {
+        let withdrawn_ids = HashSet::<_>::from_iter(withdrawn_ids);
+        for send in self.iter_mut() {
+            send.is_resend_disabled = true;
+            if withdrawn_ids.contains(&send.payment.id) {
+                send.record_withdrawal();
             }
         }
-        has_restored
+    }
+
+    /// Takes the `earlier` sends that the loss of a file has removed, as far as they fit. Returns whether that changed
+    /// anything. Only a discardable send leaves a state without a record, so any other missing one shows a loss.
+    pub(super) fn restore_lost_sends(
+        &mut self,
+        earlier: &Self,
+        read_withdrawn_ids: impl FnOnce() -> Vec<Hash>,
+    ) -> bool {
+        let ids = HashSet::<_>::from_iter(self.entries.iter().map(|send| send.payment.id));
+        let is_lost = |send: &&StoredSend| {
+            send.discard_deadline.is_none()
+                && !ids.contains(&send.payment.id)
+                && !self.evicted_ids.may_contain(send.payment.id)
+        };
+        let mut lost =
+            Self { entries: earlier.entries.iter().filter(is_lost).cloned().collect(), ..Self::default() };
+        if lost.entries.is_empty() && !earlier.has_lost_ids {
+            return false;
+        }
+        let mut has_changed = !std::mem::replace(&mut self.has_lost_ids, true);
+        lost.disable_resends(&read_withdrawn_ids());
+        for send in lost.iter_mut() {
+            if self.reserve_capacity(send.payment.id, send.bytes.len()).is_ok() {
+                send.revoke_proof_above(0);
+                self.entries.push(send.clone());
+                has_changed = true;
+            }
+        }
+        has_changed
     }
 
     /// Records an attempt to send the transaction with `id` and `bytes`. A failure changes nothing.
@@ -302,8 +319,7 @@ impl Sends {
     pub(crate) fn withdraw_send(&mut self, id: Hash) -> Option<SentPayment> {
         let send = self.iter_mut().find(|send| send.payment.id == id)?;
         let payment = send.payment;
-        send.bytes = Vec::new();
-        send.clear_block(SendStatus::Unknown);
+        send.record_withdrawal();
         Some(payment)
     }
 

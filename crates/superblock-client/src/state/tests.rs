@@ -114,7 +114,6 @@ fn full_state_of_version_3_accepts_sends_before_its_first_sync() {
 
 /// Release 0.4.0 converted version 2 to version 3 with no sends, and left no mark of the conversion.
 #[test]
-#[should_panic(expected = "W8: ")]
 fn send_is_not_discarded_from_a_version_2_state_that_was_converted_to_version_3() {
     let state = open_state(NETWORK_WITH_PEERS, STATE_WITH_PEERS).1;
     let (_, mut sends) = migration::convert_version_3((state, Vec::new()));

@@ -218,7 +218,8 @@ async fn version_3_opens_with_every_send_and_its_falsely_stable_one_is_corrected
         [1001, TIP_HEIGHT + 5].map(|height| count_holders(&network, &build_transaction("main", height).0));
     assert_eq!(holder_counts, [0, 8]);
     assert_eq!(network.open_client().send(b"withdrawn", Duration::ZERO).await.unwrap().status, Unknown);
-    assert_eq!(network.open_client().send(b"new", Duration::ZERO).await.unwrap().status, NotSent);
+    // Version 3 does not show whether it has lost a send.
+    assert_eq!(network.open_client().send(b"new", Duration::ZERO).await.unwrap().status, Unknown);
 }
 
 #[tokio::test(start_paused = true)]
@@ -258,4 +259,33 @@ async fn tip_that_the_claim_of_a_resend_discards_is_not_stored_and_confirms_no_s
     }
     network.set_prover(&build_main_prover(TIP_HEIGHT + 110));
     assert_eq!(expect_verified(&network.open_client()).await.previous_tip, Some(old_tip));
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmed_send_of_a_lost_state_is_resent_after_a_reorg_unless_it_was_withdrawn() {
+    for (contents, is_replaced) in
+        [(None, false), (None, true), (Some("corrupt"), false), (Some("corrupt"), true)]
+    {
+        for (is_withdrawn, expected_count) in [(false, 8), (true, 0)] {
+            let (network, bytes) = confirm_send(TIP_HEIGHT - 2).await;
+            let (app, path) = (network.open_client(), network.get_state_path());
+            if is_withdrawn {
+                let id = app.list_sends().unwrap()[0].id;
+                network.open_client().withdraw_send(id).await.unwrap().unwrap();
+            }
+            contents.map_or_else(|| fs::remove_file(&path), |contents| fs::write(&path, contents)).unwrap();
+            if is_replaced {
+                let _ = network.open_client().send(b"other", TIMEOUT).await.unwrap();
+            }
+            assert!(app.sync(TIMEOUT).await.unwrap().result.is_ok());
+            reorganize_chain(&network, TIP_HEIGHT - 3);
+            sync_sends(&network).await;
+            assert_eq!(count_holders(&network, &bytes), expected_count, "{contents:?}, {is_replaced}");
+
+            clear_pools(&network);
+            sleep(Duration::from_secs(100)).await;
+            sync_sends(&network).await;
+            assert_eq!(count_holders(&network, &bytes), expected_count, "{contents:?}, {is_replaced}");
+        }
+    }
 }

@@ -288,3 +288,41 @@ async fn strict_timeout_ends_the_wait_for_another_writer() {
     assert!(client.send(PAYMENT, Duration::from_millis(100)).await.is_err());
     assert_eq!(client.list_sends().unwrap(), []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn open_client_never_reports_a_send_of_a_deleted_state_as_not_sent() {
+    // Either the app has not read the send, or another process creates a new state before the app's next call.
+    for is_recreated in [false, true] {
+        let network = TestNetwork::new(8);
+        let app = network.open_client();
+        expect_verified(&app).await;
+        let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+        if is_recreated {
+            app.list_sends().unwrap();
+        }
+        fs::remove_file(network.get_state_path()).unwrap();
+        fs::remove_file(network.get_state_path().with_added_extension("lock")).unwrap();
+        if is_recreated {
+            expect_verified(&network.open_client()).await;
+            assert_eq!(app.list_sends().unwrap().len(), 1);
+        }
+        let report = app.send(PAYMENT, Duration::ZERO).await.unwrap();
+        assert_eq!((report.status, report.state_recovery.is_some()), (Unknown, true));
+        expect_verified(&app).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_client_detects_the_deletion_of_a_state_that_has_held_a_send() {
+    for (has_send, expected_status) in [(false, NotSent), (true, Unknown)] {
+        let network = TestNetwork::new(8);
+        expect_verified(&network.open_client()).await;
+        if has_send {
+            let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+        }
+        fs::remove_file(network.get_state_path()).unwrap();
+        assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some(), has_send);
+        let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
+        assert_eq!((report.status, report.state_recovery), (expected_status, None));
+    }
+}
