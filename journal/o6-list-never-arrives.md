@@ -15,8 +15,12 @@ first for the list used up the call. With under 4 s left, several sources are no
 for its new list, which would replace `stalled_peers` with an empty report.
 
 **Failed attempt.** That longer timeout was at first not remembered, and needed no connection. Another model that tested the nodes found that every sync
-then took 16 s where TCP is blocked: `list_that_cannot_be_downloaded_delays_only_the_first_syncs`. So a link that fails with every source
-still excludes them for a day. Expected failure: `list_arrives_an_hour_after_the_link_on_which_every_download_failed_has_recovered`.
+then took 16 s where TCP is blocked: `list_that_cannot_be_downloaded_delays_only_the_first_syncs`.
+
+**Retry.** A link that failed with every source then excluded them all for a day. Now, if most peers name the list and no download has failed for 15 minutes, the source
+with the oldest failure is asked again. Tests: `list_arrives_an_hour_after_the_link_on_which_every_download_failed_has_recovered`,
+`excluded_sources_are_retried_one_at_a_time_and_only_if_most_peers_name_the_list`.
 
 **Cost.** A refusal of a wallet with a stored list takes up to 2 s longer if shipped peers are gone, and can download up to 8 lists.
-Peers that are a majority of a draw can delay a verified sync by that timeout with a false version, once a day each. A call with 6 of 24 peers left still takes 37 s.
+Peers that are a majority of a draw can delay a verified sync by that timeout with a false version, once a day each, and then once in 15 minutes.
+Where TCP is blocked and a newer list exists, one sync in 15 minutes takes 2 s longer. A call with 6 of 24 peers left still takes 37 s.

@@ -92,7 +92,7 @@ impl Queries<'_> {
             unasked.retain(|(endpoint, _)| !asked_peers.contains(&endpoint.peer));
             // One list at a time, because the sync needs the link, unless one staller could use up the time.
             let has_time = self.client.get_time() + 2 * SHORT_QUERY_TIMEOUT <= self.deadline;
-            let mut selected = self.select_sources(state, unasked);
+            let mut selected = self.select_sources(state, unasked, &sources);
             selected.truncate(if has_time { 1 } else { MAXIMUM_SOURCES - asked_peers.len() });
             if !selected.is_empty() {
                 asked_peers.extend(selected.iter().map(|(endpoint, _)| endpoint.peer));
@@ -130,7 +130,7 @@ impl Queries<'_> {
         }
         // A list that arrived during the sync has not been compared with those of the later answers.
         if !sources.is_empty() && self.client.select_list(state).version == list.version {
-            sources = self.select_sources(state, sources);
+            sources = self.select_sources(state, sources, &answers);
         }
         let unix_time = self.client.options.environment.clock.get_unix_time();
         // A list that most peers name exists, so a timeout is more likely the link's fault than its source's.
@@ -178,17 +178,28 @@ impl Queries<'_> {
     }
 
     /// Returns a few of the `sources` that name a newer list, in the order of the draw. Anyone can name
-    /// a version, so a peer that has failed to deliver one is not waited for again.
-    fn select_sources(&self, state: &State, mut sources: Vec<Source>) -> Vec<Source> {
+    /// a version, so a peer that has failed to deliver one is not waited for again. If most `answers` name the list,
+    /// the device's link may have caused the failures, so one source is retried periodically.
+    fn select_sources(&self, state: &State, mut sources: Vec<Source>, answers: &[Source]) -> Vec<Source> {
         let unix_time = self.client.options.environment.clock.get_unix_time();
         let Some(requirement) = self.client.get_list_requirement(state) else { return Vec::new() };
+        sources.retain(|(_, version)| *version >= requirement.minimum_version);
+        let retried_source = sources
+            .iter()
+            .copied()
+            .min_by_key(|(endpoint, _)| state.peer_memory.get_list_failure_time(&self.get_key(endpoint.peer)))
+            .filter(|_| {
+                state.peer_memory.is_list_retry_due(unix_time) && self.is_named_by_majority(state, answers)
+            });
         let mut counts = BTreeMap::new();
         sources.retain(|(endpoint, version)| {
-            *version >= requirement.minimum_version
-                && !state.peer_memory.has_list_failure(&self.get_key(endpoint.peer), unix_time)
+            !state.peer_memory.has_list_failure(&self.get_key(endpoint.peer), unix_time)
                 && *counts.entry(*version).and_modify(|count| *count += 1).or_insert(1) <= SOURCES_PER_VERSION
         });
         sources.truncate(MAXIMUM_SOURCES);
+        if sources.is_empty() {
+            sources.extend(retried_source);
+        }
         sources
     }
 

@@ -10,6 +10,8 @@ use crate::sync::{Candidate, PeerFault, SyncOutcome};
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 /// A fault lasts one day, and twice as long with each repetition up to this limit.
 const MAXIMUM_FAULT_DAYS: u8 = 7;
+/// After so long without a failed download of a list, one excluded source can be asked again.
+const LIST_RETRY_SECONDS: u64 = 15 * 60;
 
 /// One fault of a peer. Only time clears it: a peer that could clear it by answering would alternate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,8 +128,16 @@ impl PeerMemory {
     }
 
     pub(crate) fn has_list_failure(&self, key: &PublicKey, unix_time: u64) -> bool {
-        let time = self.0.get(key).and_then(|record| record.list_failure_time);
-        time.is_some_and(|time| is_within_days(time, unix_time, 1))
+        self.get_list_failure_time(key).is_some_and(|time| is_within_days(time, unix_time, 1))
+    }
+
+    pub(crate) fn get_list_failure_time(&self, key: &PublicKey) -> Option<u64> {
+        self.0.get(key)?.list_failure_time
+    }
+
+    pub(crate) fn is_list_retry_due(&self, unix_time: u64) -> bool {
+        let mut times = self.0.values().filter_map(|record| record.list_failure_time);
+        times.all(|time| time.abs_diff(unix_time) >= LIST_RETRY_SECONDS)
     }
 
     pub(crate) fn record_list_failure(&mut self, key: PublicKey, unix_time: u64) {

@@ -512,7 +512,6 @@ async fn list_that_cannot_be_downloaded_delays_only_the_first_syncs() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "O6: ")]
 async fn list_arrives_an_hour_after_the_link_on_which_every_download_failed_has_recovered() {
     let listed = ListedNetwork::new(8);
     listed.publish_list(5, 8..16);
@@ -541,5 +540,20 @@ async fn open_client_does_not_store_a_list_of_the_replaced_publisher_over_the_ne
         listed.serve_list(0..8, 20, &listed.sign_list(210, 20, 16..24));
         assert_eq!(app.sync(TIMEOUT).await.unwrap().list_version, 30);
         listed.expect_peers(8..16).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn excluded_sources_are_retried_one_at_a_time_and_only_if_most_peers_name_the_list() {
+    for (source_count, retry_count) in [(8, 1), (4, 0)] {
+        let listed = ListedNetwork::new(8);
+        listed.serve_list(0..source_count, 5, &[]);
+        for period in 0..3 {
+            for _ in 0..12 {
+                listed.expect_peers(0..8).await;
+            }
+            assert_eq!(listed.count_list_requests(), source_count + period * retry_count);
+            tokio::time::sleep(Duration::from_secs(1000)).await;
+        }
     }
 }

@@ -292,7 +292,7 @@ async fn strict_timeout_ends_the_wait_for_another_writer() {
 #[tokio::test(start_paused = true)]
 async fn open_client_never_reports_a_send_of_a_deleted_state_as_not_sent() {
     // Either the app has not read the send, or another process creates a new state before the app's next call.
-    for is_recreated in [false, true] {
+    for (is_recreated, expected_status) in [(false, Unknown), (true, Pending)] {
         let network = TestNetwork::new(8);
         let app = network.open_client();
         expect_verified(&app).await;
@@ -307,7 +307,7 @@ async fn open_client_never_reports_a_send_of_a_deleted_state_as_not_sent() {
             assert_eq!(app.list_sends().unwrap().len(), 1);
         }
         let report = app.send(PAYMENT, Duration::ZERO).await.unwrap();
-        assert_eq!((report.status, report.state_recovery.is_some()), (Unknown, true));
+        assert_eq!((report.status, report.state_recovery.is_some()), (expected_status, true));
         expect_verified(&app).await;
     }
 }
