@@ -7,12 +7,14 @@ Found by a model that tested the operator's tools and wrote none of them.
 **Cause.** A private key has 64 digits, like a public key without its signing key.
 
 **Fix.** Such a key must be the canonical form of a point of prime order. New private keys have the top bit set, which X25519 ignores, so none passes.
-One in 32 earlier private keys does, so the commands also compare the key with `*.key` and `*/*.key` in the working directory.
+One in 32 earlier private keys does, so the commands also compare the key with the key files in the working directory, its subdirectories and the directories of their arguments.
+A key file is named `*.key` or is readable only by its owner; any other file with 64 digits may hold a public key.
 Such a key whose file is elsewhere is still accepted, since nothing tells it from a public key:
 `an_earlier_private_key_that_is_also_a_valid_public_key_is_refused_without_its_file` is an expected failure.
 
 **Rejected.** Refusing every key of 64 digits breaks released scripts. A new format of key files would stop a downgraded node.
+Only a handshake with the node can tell the two apart, and lists are signed offline. `peer-list check` does that, and reports such a peer as `dead`.
 
-**Test.** `a_private_key_is_not_published_as_a_peer`. Three tests listed invented keys, and now list real ones.
+**Tests.** `a_private_key_is_not_published_as_a_peer`, `an_earlier_private_key_is_refused_if_its_file_has_any_name_or_is_beside_an_argument`. Three tests listed invented keys, and now list real ones.
 
 **Cost.** The seed of a new signing key has 255 random bits instead of 256.

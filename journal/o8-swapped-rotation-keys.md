@@ -9,9 +9,14 @@ Found by a model that tested the operator's tools and wrote none of them.
 **Fix.** It refuses a new rotation to that key. Later lists that keep an existing rotation are signed as before.
 
 Another model then found that the swapped order passed once the network file named the new key. So a rotation must also start at the signer
-of the replaced list. With no such list and the new key in the network file, nothing shows which key is the older.
-Expected failure: `swapped_key_files_are_refused_without_a_list_when_the_network_file_names_the_new_key`.
+of the replaced list.
 
-**Tests.** `swapped_key_files_in_a_first_rotation_are_refused`, `no_first_rotation_is_signed_while_the_network_file_and_the_list_have_different_keys`.
+With no such list, nothing showed which key was the older. `network-file` now records each replaced publisher in a comment, and `sign` refuses a rotation to one.
+If the new key was entered by an editor or an earlier release, the command's inputs equal those of a correct rotation, so no check can refuse it.
+
+**Rejected.** A new key in the network file, which released wallets would refuse. Requiring the last list for every rotation, which breaks scripts that write each list to a new file.
+
+**Tests.** `swapped_key_files_in_a_first_rotation_are_refused`, `no_first_rotation_is_signed_while_the_network_file_and_the_list_have_different_keys`,
+`swapped_key_files_are_refused_without_a_list_when_the_network_file_names_the_new_key`, `a_network_file_keeps_its_earlier_publishers_until_it_returns_to_one`.
 
 **Cost.** A rotation that is added late needs a network file with the previous key, and an empty `--output`.

@@ -6,6 +6,7 @@ mod output;
 mod output_files;
 mod payment_text;
 mod peer_addresses;
+mod publisher_history;
 
 use std::process::ExitCode;
 

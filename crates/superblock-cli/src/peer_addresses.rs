@@ -1,6 +1,6 @@
 //! Checks the peers of flags and signed lists.
 
-use std::{collections::HashMap, fs, path::Path};
+use std::{collections::HashMap, fs, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, ensure};
 use superblock_node::AdoptListError;
@@ -11,6 +11,8 @@ use superblock_wire::{
 
 /// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
 const RECOMMENDED_PEER_COUNT: usize = 24;
+/// The 64 digits and any white space.
+const KEY_FILE_BYTES: RangeInclusive<u64> = 64..=1024;
 
 pub fn has_same_endpoint(first: &PeerAddress, second: &PeerAddress) -> bool {
     (&first.host, first.port) == (&second.host, second.port)
@@ -31,10 +33,10 @@ pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
 /// Refuses a private key, which has 64 digits like a public key without its signing key. The error omits it.
 ///
 /// One in 32 private keys of releases up to 0.4.0 is well formed as a public key, so nearby key files are compared too.
-fn check_public_keys(peers: &[PeerAddress]) -> anyhow::Result<()> {
+fn check_public_keys(peers: &[PeerAddress], key_directories: &[Option<&Path>]) -> anyhow::Result<()> {
     let mut private_keys = None;
     for PeerAddress { key, host, port, .. } in peers.iter().filter(|peer| peer.signing_key.is_none()) {
-        let private_keys = private_keys.get_or_insert_with(read_nearby_keys);
+        let private_keys = private_keys.get_or_insert_with(|| read_nearby_keys(key_directories));
         ensure!(
             key.is_well_formed() && !private_keys.contains(&KeyPair::from_private_key(key.0).public_key()),
             "--peer for {host}:{port} has a private key or a mistyped one, expected the output of `superblock key show`"
@@ -43,23 +45,41 @@ fn check_public_keys(peers: &[PeerAddress]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the public keys of the files `*.key` and `*/*.key`.
-fn read_nearby_keys() -> Vec<PublicKey> {
+/// Returns the public keys of the key files in `directories`, the working directory and its subdirectories.
+fn read_nearby_keys(directories: &[Option<&Path>]) -> Vec<PublicKey> {
     let list_directory =
         |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-    let paths = list_directory(Path::new(".")).chain([".".into()]).flat_map(|path| list_directory(&path));
+    let directories = directories.iter().flatten().map(|path| path.to_path_buf());
+    let paths = list_directory(Path::new("."))
+        .chain([".".into()])
+        .chain(directories)
+        .flat_map(|path| list_directory(&path));
     paths
-        .filter(|path| path.extension().is_some_and(|extension| extension == "key") && path.is_file())
+        .filter(|path| may_be_key_file(path))
         .filter_map(|path| Some(KeyPair::load(&path).ok()?.public_key()))
         .collect()
 }
 
-/// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key.
+/// A file with a public key has the same format, so one with another extension must be private to its owner.
+fn may_be_key_file(path: &Path) -> bool {
+    let Ok(metadata) = fs::metadata(path) else { return false };
+    #[cfg(unix)]
+    let is_private = std::os::unix::fs::MetadataExt::mode(&metadata) & 0o077 == 0;
+    #[cfg(not(unix))]
+    let is_private = false;
+    metadata.is_file()
+        && KEY_FILE_BYTES.contains(&metadata.len())
+        && (is_private || path.extension().is_some_and(|extension| extension == "key"))
+}
+
+/// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key. `key_directories`
+/// are those of the command's arguments.
 pub fn complete_peers(
     peers: &[PeerAddress],
     known_peers: &[PeerAddress],
+    key_directories: &[Option<&Path>],
 ) -> anyhow::Result<Vec<PeerAddress>> {
-    check_public_keys(peers)?;
+    check_public_keys(peers, key_directories)?;
     let mut signing_keys = HashMap::new();
     for (key, signing_key) in peers.iter().filter_map(|peer| Some((peer.key, peer.signing_key?))) {
         let other_key = signing_keys.insert(key, signing_key);

@@ -6,11 +6,15 @@ use anyhow::Context;
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_store::StoreView;
-use superblock_wire::{NetworkFile, PeerAddress, SigningKey, count_peers, parse_keys};
+use superblock_wire::{
+    FileAccess, FileError, NetworkFile, PeerAddress, SigningKey, TextFile, count_peers, parse_keys,
+    write_atomically,
+};
 
 use crate::{
     output::{ExitStatus, Output},
     peer_addresses::{complete_peers, has_same_endpoint, read_list, report_peer_count},
+    publisher_history::PublisherHistory,
 };
 
 /// Write a network file with a new address book, for wallets and nodes.
@@ -48,17 +52,22 @@ fn parse_publisher(text: &str) -> anyhow::Result<SigningKey> {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
-    let mut network = NetworkFile::load(&arguments.network)?;
+    let file = TextFile::read(&arguments.network)?;
+    let mut network = NetworkFile::parse(&file)?;
     if fs::metadata(&arguments.output).is_ok_and(|metadata| metadata.len() > 0) {
         NetworkFile::load(&arguments.output).context("--output exists and is not a network file")?;
     }
+    let (mut history, old_publisher) = (PublisherHistory::parse(&file), network.publisher);
     network.publisher = arguments.publisher.or(network.publisher);
     if let Some(path) = &arguments.peer_list {
         let (list, publisher) = read_list(path, &network)?;
         (network.minimum_list_version, network.peers, network.publisher) =
             (list.version, list.peers, Some(publisher));
     }
-    let new_peers = complete_peers(&arguments.peers, &network.peers)?;
+    history.record_change(old_publisher, network.publisher);
+    let directories =
+        [arguments.network.parent(), arguments.output.parent(), arguments.data_directory.as_deref()];
+    let new_peers = complete_peers(&arguments.peers, &network.peers, &directories)?;
     network.peers.retain(|peer| new_peers.iter().all(|new_peer| new_peer.key != peer.key));
     for peer in network
         .peers
@@ -71,7 +80,9 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         let view = StoreView::open_for_network(directory, &network.consensus)?;
         network.raise_minimum_work(&*view, view.tip_height().saturating_sub(arguments.depth))?;
     }
-    network.save(&arguments.output)?;
+    let text = history.format_comments() + &network.to_toml();
+    write_atomically(&arguments.output, text.as_bytes(), FileAccess::Public)
+        .map_err(|cause| FileError::Write { path: arguments.output.clone(), cause })?;
     let (path, NetworkFile { peers, minimum_work, minimum_list_version, .. }) = (&arguments.output, &network);
     output.print_result(
         &json!({

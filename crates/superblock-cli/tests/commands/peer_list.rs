@@ -377,7 +377,6 @@ fn no_first_rotation_is_signed_while_the_network_file_and_the_list_have_differen
 }
 
 #[test]
-#[should_panic(expected = "O8: ")]
 fn swapped_key_files_are_refused_without_a_list_when_the_network_file_names_the_new_key() {
     let workspace = Workspace::new();
     let peer_key = create_network(&workspace);
@@ -388,4 +387,40 @@ fn swapped_key_files_are_refused_without_a_list_when_the_network_file_names_the_
     );
     let output = workspace.build_command(&command).output().unwrap();
     assert!(!output.status.success(), "O8: a rotation from the new key to the old key was signed");
+}
+
+#[test]
+fn an_earlier_private_key_is_refused_if_its_file_has_any_name_or_is_beside_an_argument() {
+    let (workspace, configuration) = (Workspace::new(), Workspace::new());
+    create_network(&workspace);
+    configuration.write_file("network.toml", workspace.read_file("network.toml"));
+    let flags =
+        format!("--network {} --output public.toml", configuration.get_path("network.toml").display());
+    for directory in [&workspace, &configuration] {
+        let key = KeyPair::generate().public_key();
+        KeyPair::from_private_key(key.0).save(&directory.get_path("secret")).unwrap();
+        for command in ["network-file", "peer-list sign --key-file publisher.key"] {
+            workspace.assert_error(&format!("{command} {flags} --peer {key}@a.example:1"), &["private key"]);
+        }
+    }
+}
+
+#[test]
+fn a_network_file_keeps_its_earlier_publishers_until_it_returns_to_one() {
+    let workspace = Workspace::new();
+    let peer = format!("--peer {}@a.example:1", create_network(&workspace));
+    let sign = format!("peer-list sign {peer} --network network.toml --output");
+    let rewrite = "network-file --network network.toml --output network.toml";
+    name_next_publisher(&workspace);
+    let first_key = workspace.run_command("key show publisher.key", 0).stdout;
+    workspace.run_command(&format!("{rewrite} --publisher {first_key}"), 0);
+    workspace
+        .run_command(&format!("{sign} peers.toml --key-file next.key --previous-key-file publisher.key"), 0);
+    for flags in ["--peer-list peers.toml", &peer] {
+        workspace.run_command(&format!("{rewrite} {flags}"), 0);
+        workspace.assert_error(
+            &format!("{sign} new.toml --key-file publisher.key --previous-key-file next.key"),
+            &["swapped"],
+        );
+    }
 }

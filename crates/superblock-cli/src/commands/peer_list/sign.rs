@@ -16,6 +16,7 @@ use superblock_wire::{
 use crate::{
     output::{ExitStatus, Output},
     peer_addresses::{complete_peers, report_peer_count, verify_list},
+    publisher_history::{COMMENT_PREFIX, PublisherHistory},
 };
 
 pub(super) const EXAMPLE: &str = "Example:\n  \
@@ -106,6 +107,7 @@ fn select_version(
 /// Returns the rotations of `replaced`, and one from `previous_key_pair` unless they lead to `key` already.
 fn build_rotations(
     network: &NetworkFile,
+    history: &PublisherHistory,
     replaced: Option<&SignedPeerList>,
     previous_key_pair: Option<&KeyPair>,
     key: SigningKey,
@@ -123,6 +125,11 @@ fn build_rotations(
             "a new rotation must start at the network file's publisher, but that is --key-file. Either the key files are \
              swapped, or --network names the new key already: then give the network file that the apps have, and keep \
              the retiring key as --previous-key-file"
+        );
+        ensure!(
+            !history.contains(&key),
+            "--key-file is an earlier publisher of the network file, so it and --previous-key-file are probably swapped. To \
+             return to that key, delete the line `{COMMENT_PREFIX}{key}` from the file"
         );
         rotations.push(KeyRotation::sign(&network.genesis_hash(), key_pair, &key));
     }
@@ -148,12 +155,14 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
             find_network_file(&Vec::from_iter(earlier_keys.chain([key, unnamed_key_pair.signing_key()])))?
         }
     };
-    let network = NetworkFile::load(&network_path)?;
+    let file = TextFile::read(&network_path)?;
+    let (network, history) = (NetworkFile::parse(&file)?, PublisherHistory::parse(&file));
     let genesis_hash = network.genesis_hash();
     let version =
         select_version(arguments.version, replaced.as_ref().map_or(0, SignedPeerList::version), &network)?;
-    let rotations = build_rotations(&network, replaced.as_ref(), previous_key_pair.as_ref(), key)?;
-    let bytes = PeerList { version, peers: complete_peers(&arguments.peers, &network.peers)? }
+    let rotations = build_rotations(&network, &history, replaced.as_ref(), previous_key_pair.as_ref(), key)?;
+    let directories = [network_path.parent(), path.parent(), arguments.key_file.parent()];
+    let bytes = PeerList { version, peers: complete_peers(&arguments.peers, &network.peers, &directories)? }
         .sign_with_rotations(genesis_hash, &key_pair, rotations, unnamed_key_pair)?
         .to_toml();
     let (PeerList { peers, .. }, _) = verify_list(&bytes, &network)
