@@ -1,0 +1,17 @@
+# W24: a mined send was not_sent after the state was deleted
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** The state file was deleted under an open app, and an offline repeat of a mined send said `not_sent`: in a new process, or in the app if it had not read the send or
+another process had created a new file. In the last case the app also dropped its sends silently. Case: `not_sent_after_deleted_state`.
+
+**Cause.** Only a corruption marked the state as having lost ids, and a client restored its sends only into a marked state.
+
+**Fix.** A missing file counts as lost if the client has read one before, or if the lock file shows that the state has held a send. A valid file counts as a replacement
+if it has no record of a send that the client has read and that was no longer discardable.
+
+**Limit.** If both files are deleted, a new process cannot tell that from a new wallet.
+
+**Tests.** `open_client_never_reports_a_send_of_a_deleted_state_as_not_sent`, `new_client_detects_the_deletion_of_a_state_that_has_held_a_send`.
+
+**Cost.** A write with sends also reads the lock file. After a deletion, offline sends are always `unknown` and stay stored.
