@@ -6,7 +6,7 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Cause.** An unready node claimed only the tip that it could serve, although it knew of more work.
 
-**Fix.** It also names its known tips, signed with the claim. A lighter winner that is not near one is refused, and any other that is not near is audited for that work.
+**Fix.** It also names its known tips, signed with the claim. A lighter winner is refused, and any other that is not near one is audited for that work.
 
 **Rejected.** Naming only the heaviest known tip. A hostile seed could then announce more work with an ancestor on the fork, and so hide the honest
 seed's tip. The node names each distinct tip, and merges those that do not fit into one without an ancestor. A second request over Noise would have cost a
@@ -17,12 +17,34 @@ that caught up for 8 blocks made 15 of 15 syncs refuse. Those tips now only fill
 A node with a slow clock ignored its seed's tip as a future one, and 5 of 5 syncs adopted the fork. It now names that tip while it reports `clock_skew`.
 In `scenarios/hostile-peers.toml`, a restarted node named its hostile seeds' false tips, and 867 of 28,127 syncs refused. A known tip now expires when its machine
 answers as ready, and a sync waits 16 s for that (`a_known_tip_expires_when_its_own_machine_becomes_ready`).
-A follower's poll did not ask for known tips. By datagram it now does, and they stand in its sync (`polled_known_tip_stands_in_the_sync_that_it_starts`). A poll over Noise and a query still do not.
-
-**Limit.** An announcement has the hashes of its tip and of the block 8 below it, and of none in between. A fork of those 8 blocks looks like a peer that lags, and is adopted.
+A follower's poll did not ask for known tips. By datagram it now does, and they stand in its sync (`polled_known_tip_stands_in_the_sync_that_it_starts`).
 
 **Tests.** The modules `known_tips` of the client's `decision` tests, of the wire's tests and of the node's `network` tests, `only_verified_progress_renews_an_announcement` and
 `old_tips_of_disconnected_seeds_are_not_merged_and_hide_no_current_one`.
 
 **Cost.** A hostile peer can cause a refusal with a false known tip, as it can by stalling. A hostile seed of an unready honest node delays the syncs that draw it. It makes them refuse if that node stays unready for 16 s,
 until 5 minutes after its last download. An unready node with known tips signs each claim by itself. A claim request over Noise has one more byte.
+
+## Second round
+
+The model that wrote the first fix named the first three, and the one that wrote this fix found the last by reading. Tests show them, and no case with real processes does.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A lighter fork of a known tip's last 8 blocks won. | An announcement has no hashes of those blocks, so the fork looked like a peer that lags. | No winner may have less work than a known tip. Lagging peers are asked again. |
+| A poll over Noise had no known tips. | It asked only for the claim. | Its first message asks for both. |
+| A resend reached a node that was catching up, and the fork won. | A query gets no known tips. | An unready claim of a peer that the sync has not heard makes the call sync again. |
+| A known tip vanished. | Any ready claim of its machine expired it, also an older one that a relay had delayed. | Only the answer to a request from after its arrival does. |
+
+**Rejected.** Naming the 8 hashes takes 160 bytes for each tip, and a reply has 100 for all.
+
+**Open.** A node without a chain or a seed knows of no tip. Its answers beside seven forked peers are the same as beside seven honest ones, so only refusing both helps.
+That rule was tried, and stops the fork. But one new node then blocks every sync that draws it: of 5,000 simulated syncs, 1,576 refused instead of 1,142.
+The expected failure is `a_peer_that_knows_of_no_tip_prevents_a_lighter_fork`.
+
+**Tests.** `a_catching_up_peer_prevents_a_lighter_fork_of_the_last_blocks_of_its_known_tip`, `polled_known_tip_stands_in_the_sync_that_it_starts`,
+`known_tip_of_a_peer_that_a_resend_reaches_prevents_a_lighter_fork`, `a_known_tip_expires_only_by_a_ready_answer_to_a_request_after_its_arrival`.
+Two tests required the adoption of a tip below a known one. They now require the opposite, with `peers_that_lag_behind_a_known_tip_are_asked_again`.
+
+**Cost.** A sync widens its sample, and can wait 2 s, if an unready peer learns of a block before the ready ones do. If none gets it within 16 s, the sync refuses.
+A poll over Noise has about 100 more bytes.

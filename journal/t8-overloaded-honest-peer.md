@@ -21,3 +21,8 @@ The filter starts at 25,000 unanswered claim requests a second. A flood from the
 `only_the_third_and_later_requests_with_one_source_and_nonce_are_repeats`.
 
 **Cost.** A flood that fills every class leaves admitted requests half of the time instead of three quarters, and first requests a twelfth instead of an eighth.
+
+**A failed attempt at what remains.** The kernel of an overloaded node still completes connects, so a completed connect could keep the window open.
+That was tried, and stops the fork. But a paused node, a load balancer without a backend and a transparent proxy complete connects too, and each then blocks every sync that draws it:
+of 5,000 simulated syncs, 1,763 refused instead of 1,142. It does not help if the link or the filter drops the packets, which is [T16](t16-unheard-honest-peer.md).
+The expected failure is `an_honest_peer_that_cannot_serve_repeated_requests_prevents_a_lighter_fork`.
