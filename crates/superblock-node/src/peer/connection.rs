@@ -58,6 +58,8 @@ pub(crate) struct Peer {
     pub advertised_address: OnceLock<GossipAddress>,
     pub announcement: watch::Sender<Announcement>,
     pub pool_sequence: watch::Sender<u64>,
+    /// Whether the current attempt has found a fork point that is a full batch or more below the stored tip.
+    pub has_deep_fork: AtomicBool,
     /// The headers validated in the current attempt to follow this peer.
     pub validated_header_count: AtomicU64,
     /// The last validated header of the current attempt, once it has shown more work than the stored chain.
@@ -103,6 +105,7 @@ impl Peer {
             advertised_address: OnceLock::new(),
             announcement: watch::Sender::new(announcement),
             pool_sequence: watch::Sender::new(0),
+            has_deep_fork: AtomicBool::new(false),
             validated_header_count: AtomicU64::new(0),
             proven_tip: Mutex::default(),
             staged_work: Mutex::default(),

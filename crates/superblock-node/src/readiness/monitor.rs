@@ -256,6 +256,7 @@ impl ReadinessMonitor {
                 claimed_work: announcement.tip.work,
                 status: announcement.status,
                 is_deferred: self.is_deferred(peer),
+                has_deep_fork: peer.has_deep_fork.load(Relaxed),
                 validated_header_count: peer.validated_header_count.load(Relaxed),
                 proven_work,
                 staged_work,

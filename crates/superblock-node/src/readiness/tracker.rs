@@ -98,6 +98,8 @@ pub(crate) struct PeerObservation {
     pub claimed_work: Work,
     pub status: SyncStatus,
     pub is_deferred: bool,
+    /// Whether the current download replaces a full batch of stored blocks or more.
+    pub has_deep_fork: bool,
     pub validated_header_count: u64,
     /// The work that the validated headers of the current download have shown, or 0.
     pub proven_work: Work,
@@ -158,6 +160,7 @@ pub(crate) struct ReadinessTracker {
 struct ForkDownload {
     /// The last observed `validated_header_count`. It restarts when the node takes another chain first.
     header_count: u64,
+    has_started: bool,
     progress_time: Option<Instant>,
 }
 
@@ -200,13 +203,16 @@ impl ReadinessTracker {
         let is_ready_supporter = |peer: &PeerObservation| {
             peer.key.is_some() && peer.status == SyncStatus::Ready && peer.claimed_work <= state.tip_work
         };
-        let seed_claims =
-            state.peers.iter().filter(|peer| peer.is_seed && !peer.is_deferred && state.is_outvoted);
+        let seeds = state.peers.iter().filter(|peer| peer.is_seed);
+        let heavier_seeds = seeds
+            .clone()
+            .filter(|peer| peer.status == SyncStatus::Ready && peer.claimed_work > state.tip_work);
+        // `state.is_outvoted` counts the node's own vote, which must not break a tie with ready seeds.
+        let is_outvoted = state.is_outvoted || 2 * heavier_seeds.count() > seeds.clone().count();
+        let seed_claims = seeds.filter(|peer| !peer.is_deferred && is_outvoted);
         let awaited_work = seed_claims.map(|peer| peer.claimed_work).fold(self.proven_work, Work::max);
-        let start_time = self
-            .last_header_time
-            .filter(|_| state.is_outvoted)
-            .map_or(start_time, |time| time.max(start_time));
+        let start_time =
+            self.last_header_time.filter(|_| is_outvoted).map_or(start_time, |time| time.max(start_time));
         let is_awaited = awaited_work > state.tip_work
             && now < start_time + rules.minority_timeout
             && !state.peers.iter().any(is_ready_supporter);
@@ -217,8 +223,11 @@ impl ReadinessTracker {
         let Some(key) = peer.get_seed_key() else { return };
         let (download, header_count) =
             (self.fork_downloads.entry(key).or_default(), peer.validated_header_count);
-        if std::mem::replace(&mut download.header_count, header_count) < header_count
-            && header_count >= MAXIMUM_BATCH_LENGTH as u64
+        let has_new_batch = std::mem::replace(&mut download.header_count, header_count) < header_count
+            && header_count >= MAXIMUM_BATCH_LENGTH as u64;
+        // On a slow link, the first batch can take longer than `CLAIM_GRACE`.
+        let is_new_fork = peer.has_deep_fork && !std::mem::replace(&mut download.has_started, true);
+        if (has_new_batch || is_new_fork)
             && (peer.proven_work..peer.claimed_work).contains(&tip_work)
             && now < *self.fork_download_start.get_or_insert(now) + FORK_DOWNLOAD_LIMIT
         {

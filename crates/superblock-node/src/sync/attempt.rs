@@ -27,7 +27,7 @@ use crate::{
     chain_service::contains_block,
     peer::{
         Peer,
-        protocol::{Announcement, HeaderBatch},
+        protocol::{Announcement, HeaderBatch, MAXIMUM_BATCH_LENGTH},
     },
 };
 
@@ -166,6 +166,8 @@ async fn download_chain(
     let claim = peer.announcement.borrow().tip;
     let view = context.chain.store.view();
     let state = view.load_parent_state(find_fork_height(&view, peer, claim.height).await? + 1)?;
+    let fork_depth = view.tip_height().saturating_sub(state.tip().header.height);
+    peer.has_deep_fork.store(fork_depth >= MAXIMUM_BATCH_LENGTH as u64, Relaxed);
     drop(view);
     let fork = *state.tip();
 

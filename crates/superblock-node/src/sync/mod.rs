@@ -187,6 +187,7 @@ async fn follow_announcements(context: &SyncContext, peer: &Arc<Peer>) -> Result
         let initial_work = context.get_stored_work();
         let result = attempt::adopt_chain(context, peer).await;
         *peer.proven_tip.lock() = None;
+        peer.has_deep_fork.store(false, Relaxed);
         let deferred_timestamp =
             if let Err(SyncError::Deferred { timestamp }) = result { timestamp } else { 0 };
         peer.deferred_timestamp.store(deferred_timestamp, Relaxed);

@@ -16,6 +16,7 @@ fn create_seed(index: u8, claimed_work: Work, status: SyncStatus) -> PeerObserva
         claimed_work,
         status,
         is_deferred: false,
+        has_deep_fork: false,
         validated_header_count: 0,
         proven_work: 0,
         staged_work: 0,
@@ -231,4 +232,29 @@ fn headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download() {
     let duration = Duration::from_secs(400);
     let ready_time = find_ready_time_with_fork_download(true, duration);
     assert!(ready_time > Some(duration), "T29: the node became ready during the download");
+}
+
+#[test]
+fn a_deep_fork_point_renews_the_claim_of_a_seed_once() {
+    let ready_time = find_ready_time(|elapsed, _| {
+        let claimant = PeerObservation {
+            has_deep_fork: elapsed.as_secs() % 2 == 1,
+            ..create_seed(3, 2000, SyncStatus::Ready)
+        };
+        create_observation(&[create_quorum(SyncStatus::Ready), vec![claimant]].concat())
+    });
+    assert_eq!(ready_time, Some(Duration::from_secs(1) + DOWNLOAD_GRACE));
+}
+
+#[test]
+fn one_settled_seed_confirms_a_tip_against_two_ready_ones_only_after_the_minority_timeout() {
+    let peers = [
+        create_seed(1, TIP_WORK, SyncStatus::Settled),
+        create_seed(2, 2000, SyncStatus::Ready),
+        create_seed(3, 2000, SyncStatus::Ready),
+    ];
+    assert_eq!(
+        find_ready_time(|_, _| create_observation(&peers)),
+        Some(RULES.minority_timeout + SETTLED_GRACE)
+    );
 }
