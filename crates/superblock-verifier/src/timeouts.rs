@@ -17,6 +17,7 @@ const PROMPT_ANSWER_DURATION: Duration = Duration::from_millis(200);
 /// The time after a failed connection that still counts, and within which the caller should retry.
 const RESET_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(250);
+const WRONG_KEY_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Added to that time for each byte that a machine's failed connections have wasted beyond an allowance,
 /// which bounds a flood of unfinished frames.
 const WASTED_BYTE_RETRY_DELAY: Duration = Duration::from_micros(200);
@@ -35,6 +36,8 @@ pub enum ConnectionFailure {
     Unreachable,
     /// It was closed or reset.
     Reset,
+    /// The machine could not decrypt the handshake.
+    WrongKey,
     /// A frame was too long, arrived in tiny segments, or failed authentication. No fault of an honest machine or of a link causes that.
     Corrupt,
     /// The client lacked a resource, its proxy or any network, so the machine had no chance to answer.
@@ -323,6 +326,7 @@ impl Timeouts {
             let delay = match failure {
                 ConnectionFailure::Unreachable | ConnectionFailure::Local => REFUSAL_RETRY_DELAY,
                 ConnectionFailure::Reset => RESET_RETRY_DELAY + WASTED_BYTE_RETRY_DELAY * excess_count,
+                ConnectionFailure::WrongKey => WRONG_KEY_RETRY_DELAY,
                 ConnectionFailure::Corrupt => Duration::MAX,
             };
             timer.attempt_end = timer.attempt_end.min(timer.updated_at + delay.min(timer.limit.window / 2));

@@ -384,6 +384,7 @@ fn classify_error(error: &TransportError) -> ConnectionFailure {
         TransportError::Io(error) if is_resource_exhaustion(error) => ConnectionFailure::Local,
         TransportError::Io(error) if is_unreachable(error) => ConnectionFailure::Unreachable,
         TransportError::MessageTooLong { .. } | TransportError::Authentication => ConnectionFailure::Corrupt,
+        TransportError::HandshakeRefused => ConnectionFailure::WrongKey,
         _ => ConnectionFailure::Reset,
     }
 }

@@ -157,7 +157,7 @@ impl RequestTable {
     ) {
         self.idle_connections.retain(|idle| *idle != connection);
         if let Some((_, entry)) = self.find_entry(connection) {
-            entry.is_unreachable = failure != ConnectionFailure::Reset;
+            entry.is_unreachable = !matches!(failure, ConnectionFailure::Reset | ConnectionFailure::WrongKey);
         }
         let Some((id, state)) = self.end_attempt(connection) else { return };
         let excess_count = if failure == ConnectionFailure::Local { 0 } else { state.count_excess_reads() };

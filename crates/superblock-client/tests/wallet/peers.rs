@@ -115,7 +115,6 @@ async fn refusal_names_the_stallers_and_remembers_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "T14: ")]
 async fn peer_whose_key_was_replaced_gets_few_connections_in_a_sync() {
     // An exponential backoff from 100 ms makes 6 attempts in the 4 s for which a sync waits.
     const MAXIMUM_CONNECTION_COUNT: u64 = 8;

@@ -116,7 +116,7 @@ async fn serve_connection(
         .await
         .map_err(|_| CloseReason::ReadTimeout(limits.idle_timeout))??;
     let start_time = Instant::now();
-    let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair)?;
+    let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair).await?;
     admission.admit_connection().await;
     let request = decode(&{ message })?;
     if request == Request::JoinPeerNetwork {

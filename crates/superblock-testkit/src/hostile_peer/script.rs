@@ -138,7 +138,7 @@ impl ScriptPlayer {
     async fn serve_stream(self, stream: TcpStream, key_pair: KeyPair) -> Result<(), PeerError> {
         let request =
             EncryptedRequest::receive(stream, MAXIMUM_REQUEST_BYTES, ByteCounter::default()).await?;
-        let (incoming, _) = request.decrypt(&self.get_genesis_hash(), &key_pair)?;
+        let (incoming, _) = request.decrypt(&self.get_genesis_hash(), &key_pair).await?;
         self.run_session(self.exchange_hello(incoming.respond(&[[]]).await?.into()).await?).await
     }
 

@@ -98,7 +98,7 @@ impl<S: AsyncRead + AsyncWrite> FramedStream<S> {
 pub(super) struct FrameReader<S> {
     pub(super) stream: ReadHalf<S>,
     /// Bytes that were read but not yet returned.
-    buffer: Vec<u8>,
+    pub(super) buffer: Vec<u8>,
     pub(super) counter: ByteCounter,
 }
 

@@ -14,6 +14,9 @@ use super::{
 use crate::{KeyPair, PublicKey};
 
 const NOISE_PROTOCOL: &str = "Noise_NK_25519_ChaChaPoly_SHA256";
+/// All that a server sends if it cannot decrypt message 1. It is no whole length prefix, so a client of an earlier release sees
+/// only a closed connection, and not the foreign reply of a captive portal.
+const REFUSAL_BYTES: [u8; 1] = [0xff];
 
 enum Role<'a> {
     Client { server_key: &'a PublicKey },
@@ -82,7 +85,10 @@ pub async fn connect<S: AsyncRead + AsyncWrite>(
     handshake.stream.writer.write_bytes(&frame).await?;
     match handshake.stream.reader.receive_frame(response_length_limit, HANDSHAKE_OVERHEAD).await {
         Ok(()) => handshake.take_message().map(|first_response| (handshake.finish(), first_response)),
-        Err(TransportError::Closed) => Err(TransportError::HandshakeRefused),
+        Err(TransportError::Closed) if handshake.stream.reader.buffer == REFUSAL_BYTES => {
+            Err(TransportError::HandshakeRefused)
+        }
+        Err(TransportError::Closed) => Err(TransportError::HandshakeClosed),
         Err(error) => Err(error),
     }
 }
@@ -95,7 +101,10 @@ pub async fn accept<S: AsyncRead + AsyncWrite>(
     request_length_limit: usize,
     counter: ByteCounter,
 ) -> Result<(IncomingConnection<S>, Vec<u8>), TransportError> {
-    EncryptedRequest::receive(stream, request_length_limit, counter).await?.decrypt(genesis_hash, key_pair)
+    EncryptedRequest::receive(stream, request_length_limit, counter)
+        .await?
+        .decrypt(genesis_hash, key_pair)
+        .await
 }
 
 /// The two steps of [`accept`], for a server that schedules its key exchanges.
@@ -113,14 +122,18 @@ impl<S: AsyncRead + AsyncWrite> EncryptedRequest<S> {
         Ok(Self(stream))
     }
 
-    /// Runs the first key exchange and returns the client's first request.
-    pub fn decrypt(
+    /// Runs the first key exchange and returns the client's first request. If that fails, it tells the client.
+    pub async fn decrypt(
         self,
         genesis_hash: &Hash,
         key_pair: &KeyPair,
     ) -> Result<(IncomingConnection<S>, Vec<u8>), TransportError> {
         let mut handshake = Handshake::new(self.0, genesis_hash, Role::Server { key_pair });
-        handshake.take_message().map(|first_request| (IncomingConnection(handshake), first_request))
+        let result = handshake.take_message();
+        if result.is_err() {
+            handshake.stream.writer.write_bytes(&REFUSAL_BYTES).await.ok();
+        }
+        result.map(|first_request| (IncomingConnection(handshake), first_request))
     }
 }
 

@@ -3,7 +3,7 @@
 //! A frame is a 2-byte big-endian length and one Noise message. The client's first request is the
 //! payload of handshake message 1 and the server's first response is the payload of message 2, so
 //! the handshake adds no round trip. The prologue binds the protocol version and the genesis hash.
-//! A server that cannot decrypt message 1 closes the connection.
+//! A server that cannot decrypt message 1 sends one byte and closes the connection.
 //!
 //! The client calls [`connect`]. The server calls [`accept`], then [`IncomingConnection::respond`].
 //! Both get a [`Connection`]. Nothing here has a timeout; callers set their own.
@@ -56,6 +56,8 @@ pub enum TransportError {
     #[error(
         "the peer closed the connection during the handshake: it is overloaded, or has another key, network or protocol version"
     )]
+    HandshakeClosed,
+    #[error("the peer could not decrypt the handshake: it has another key, network or protocol version")]
     HandshakeRefused,
     #[error("a message of {length} bytes exceeds the limit of {limit} bytes")]
     MessageTooLong { length: usize, limit: usize },
