@@ -3,14 +3,21 @@
 //! Between two syncs the follower polls one peer per interval. A poll starts the next sync, and its
 //! claim stands in that sync. So a false one costs time, bytes or one refusal, and never gives a tip.
 
-use std::{collections::HashMap, ops::Deref, pin::pin, time::Duration};
+use std::{
+    collections::HashMap,
+    ops::Deref,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use rand::{Rng, seq::IndexedRandom};
 use superblock_chain::BlockReference;
 use superblock_wire::{PeerAddress, PublicKey};
 
 use super::{
-    Call, Client, Watchlist, poll::Announcement, search::SearchScope, stored_sends::KnownStableSends,
+    Call, Client, Watchlist, call_evidence::wait_for_queued_claims, poll::Announcement, search::SearchScope,
+    stored_sends::KnownStableSends,
 };
 use crate::{
     ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport,
@@ -202,6 +209,7 @@ impl<'a> Follower<'a> {
     async fn wait_for_next_sync(&mut self) {
         let client: &Client = &self.client;
         let network_change = pin!(client.network_change.notified());
+        let is_polling = AtomicBool::new(false);
         let poll_peers = async {
             loop {
                 client.sleep_until(self.next_poll_time).await;
@@ -213,7 +221,9 @@ impl<'a> Follower<'a> {
                 let environment = client.options.environment.clone();
                 let mut session =
                     Session::new(&client.network.consensus, std::slice::from_ref(peer), environment);
+                is_polling.store(true, Relaxed);
                 let announcement = client.poll_peer(peer, &mut session).await;
+                is_polling.store(false, Relaxed);
                 self.byte_count += session.count_bytes();
                 let Some(announcement) = announcement else {
                     self.missed_poll_count = self.missed_poll_count.saturating_add(1);
@@ -233,9 +243,17 @@ impl<'a> Follower<'a> {
         };
         let announcement = tokio::select! {
             biased;
-            () = client.sleep_until(self.next_sync_time) => None,
-            () = network_change => None,
-            () = self.watchlist.wait_for_new_payment() => None,
+            () = async {
+                tokio::select! {
+                    biased;
+                    () = client.sleep_until(self.next_sync_time) => {}
+                    () = network_change => {}
+                    () = self.watchlist.wait_for_new_payment() => {}
+                }
+                if is_polling.load(Relaxed) {
+                    wait_for_queued_claims(async {}).await;
+                }
+            } => None,
             announcement = poll_peers => announcement,
         };
         // A cancelled call leaves the announcement for the next one.

@@ -44,14 +44,23 @@ impl QueryHandler for Poll {
     fn handle_answer(&mut self, _: &mut Exchanges, _: Answer) {}
 
     fn advance(&mut self, exchanges: &mut Exchanges) {
-        match (std::mem::replace(&mut self.is_started, true), exchanges.get_state(ENDPOINT.peer)) {
-            (false, _) if self.uses_datagrams => exchanges.open_by_datagram(ENDPOINT),
-            (false, _) => exchanges.open_with_known_tips(ENDPOINT),
-            (true, ExchangeState::Idle(claim)) => {
-                (self.claim, self.signed_claim) = (Some(claim), exchanges.get_signed_claim().cloned());
-                self.known_tips = exchanges.get_known_tips().to_vec();
-            }
-            (true, _) => {}
+        match std::mem::replace(&mut self.is_started, true) {
+            false if self.uses_datagrams => exchanges.open_by_datagram(ENDPOINT),
+            false => exchanges.open_with_known_tips(ENDPOINT),
+            true => self.record_claim(exchanges),
+        }
+    }
+
+    fn handle_suspension(&mut self, exchanges: &Exchanges) {
+        self.record_claim(exchanges);
+    }
+}
+
+impl Poll {
+    fn record_claim(&mut self, exchanges: &Exchanges) {
+        if let ExchangeState::Idle(claim) = exchanges.get_state(ENDPOINT.peer) {
+            (self.claim, self.signed_claim) = (Some(claim), exchanges.get_signed_claim().cloned());
+            self.known_tips = exchanges.get_known_tips().to_vec();
         }
     }
 }
@@ -64,10 +73,9 @@ impl Client {
             transport == Transport::Datagrams && !self.get_state_cache().lock().await.state.is_udp_blocked;
         let deadline = if uses_datagrams { self.get_time() + SHORT_QUERY_TIMEOUT } else { Duration::MAX };
         let mut poll = Poll { uses_datagrams, ..Poll::default() };
-        Queries::new(self, session, &[], deadline)
-            .run_handler(SHORT_QUERY_TIMEOUT, 0, &mut poll)
-            .await
-            .ok()?;
+        // A claim from before a suspension stands too.
+        let _ =
+            Queries::new(self, session, &[], deadline).run_handler(SHORT_QUERY_TIMEOUT, 0, &mut poll).await;
         let (claim, consensus) = (poll.claim?, &self.network.consensus);
         let known_tips =
             poll.signed_claim.as_ref().map_or(poll.known_tips, |(signed, _)| signed.known_tips().to_vec());

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::Rng;
 use superblock_chain::{Hash, Transaction};
-use superblock_verifier::{Endpoint, RequestId, TimeLimit};
+use superblock_verifier::{Endpoint, LinkClock, RequestId, TimeLimit};
 use superblock_wire::{
     Claim, KnownTip, Request,
     datagram::{Nonce, SignedClaim},
@@ -390,6 +390,10 @@ impl Exchanges {
         let expiry_time = self.protocol.timeouts.find_next_expiry().unwrap_or(Duration::MAX);
         let timer = std::mem::replace(&mut self.timer, Duration::MAX).min(expiry_time);
         self.protocol.timeouts.clock_mut().set_timer(timer);
+    }
+
+    pub(super) fn get_clock(&self) -> &LinkClock {
+        self.protocol.timeouts.clock()
     }
 
     pub(super) fn is_interrupted(&self) -> bool {

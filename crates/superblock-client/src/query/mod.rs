@@ -13,7 +13,10 @@ pub(crate) use exchanges::{ExchangeState, Exchanges, Query, QueryLimits};
 pub(crate) use simple::{SimpleHandler, Step};
 use superblock_wire::{Claim, Request, Response};
 
-use crate::requests::{Action, ConnectionId, Input, StateMachine};
+use crate::{
+    requests::{Action, ConnectionId, Input, StateMachine},
+    sync::DRAIN_TIMEOUT_COUNT,
+};
 
 /// One authenticated response.
 pub(crate) struct Answer {
@@ -30,6 +33,9 @@ pub(crate) trait QueryHandler {
 
     /// Runs at the start and after each input. The queries end when it leaves no exchange busy.
     fn advance(&mut self, exchanges: &mut Exchanges);
+
+    /// Replaces [`Self::advance`] after a suspension, while the replies that wait in the sockets are read.
+    fn handle_suspension(&mut self, _exchanges: &Exchanges) {}
 }
 
 /// The process did not run for so long that the sync's tip is no longer fresh.
@@ -40,16 +46,25 @@ pub(crate) struct Suspended;
 pub(crate) struct QueryMachine<'a, H> {
     exchanges: Exchanges,
     handler: &'a mut H,
+    /// The timeouts since a suspension was noticed.
+    drain_timeout_count: u8,
 }
 
 impl<'a, H: QueryHandler> QueryMachine<'a, H> {
     pub(crate) fn new(exchanges: Exchanges, handler: &'a mut H) -> Self {
-        let mut machine = Self { exchanges, handler };
+        let mut machine = Self { exchanges, handler, drain_timeout_count: 0 };
         machine.advance();
         machine
     }
 
+    fn is_draining(&self) -> bool {
+        self.exchanges.get_clock().is_suspended() && self.drain_timeout_count < DRAIN_TIMEOUT_COUNT
+    }
+
     fn advance(&mut self) {
+        if self.is_draining() {
+            return self.handler.handle_suspension(&self.exchanges);
+        }
         if self.exchanges.is_interrupted() {
             return self.exchanges.close_all();
         }
@@ -62,6 +77,7 @@ impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
     type Outcome = Result<usize, Suspended>;
 
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
+        self.drain_timeout_count += u8::from(self.is_draining() && input == Input::Timeout);
         if let Some(answer) = self.exchanges.handle_input(now, &input) {
             self.handler.handle_answer(&mut self.exchanges, answer);
         }
@@ -73,11 +89,11 @@ impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
     }
 
     fn poll_timeout(&self) -> Duration {
-        self.exchanges.get_wake_time()
+        if self.is_draining() { self.exchanges.get_clock().elapsed() } else { self.exchanges.get_wake_time() }
     }
 
     fn poll_outcome(&mut self) -> Option<Self::Outcome> {
-        self.exchanges.get_outcome()
+        self.exchanges.get_outcome().filter(|_| !self.is_draining())
     }
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {

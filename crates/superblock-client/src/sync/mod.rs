@@ -49,7 +49,7 @@ pub use crate::{
 };
 
 /// The timeouts that end a suspended sync. A whole pass over the driver's sockets lies between two of them.
-const DRAIN_TIMEOUT_COUNT: u8 = 2;
+pub(crate) const DRAIN_TIMEOUT_COUNT: u8 = 2;
 
 /// A plan's cost grows with the square of the open requests, and their failures with their number. So beyond this many,
 /// the inputs of each [`BATCH_INTERVAL`] share one plan.

@@ -81,3 +81,35 @@ async fn peer_that_returns_unready_is_still_polled() {
         timeout(INTERVAL, follower.wait_for_update()).await.expect("the peer is not polled").unwrap();
     assert_eq!(report.result.unwrap().tip.height, TIP_HEIGHT + 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn polled_claim_that_waits_in_a_socket_stands_after_an_interruption() {
+    // Without a suspension, the network changes.
+    for suspension_seconds in [Some(6), Some(120), None] {
+        let network = TestNetwork::new(8);
+        network.set_prover(&build_prover(build_branch("fork", 2000, 2200)));
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
+        network.disable_relays();
+        let client = std::sync::Arc::new(network.open_client());
+        let mut follower = client.follow(INTERVAL, TIMEOUT);
+        assert!(follower.wait_for_update().await.unwrap().result.is_ok());
+
+        network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 40)));
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 100));
+        let has_answered = AtomicBool::new(false);
+        network.peers[0].set_behavior(move |_| match has_answered.swap(true, Ordering::Relaxed) {
+            true => Reaction::Ignore,
+            false => Reaction::Answer,
+        });
+        let (shared_client, clock) = (std::sync::Arc::downgrade(&client), network.clock.clone());
+        network.peers[0].set_datagram_filter(move |_, reply| {
+            match suspension_seconds {
+                Some(seconds) => clock.suspend_for(seconds),
+                None => shared_client.upgrade()?.notify_network_change(),
+            }
+            Some(reply)
+        });
+        let report = follower.wait_for_update().await.unwrap();
+        assert_eq!(report.stalled_peers, network.network_file.peers[..1], "{suspension_seconds:?}");
+    }
+}
