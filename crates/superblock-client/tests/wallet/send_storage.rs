@@ -167,7 +167,9 @@ async fn open_client_restores_the_sends_of_a_corrupt_state_that_another_one_has_
     let id = app.send(PAYMENT, TIMEOUT).await.unwrap().id;
     corrupt_state(&network);
     let other_id = network.open_client().send(b"other", TIMEOUT).await.unwrap().id;
-    assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+    let report = app.sync(TIMEOUT).await.unwrap();
+    assert!(report.state_recovery.is_some() && report.save_error.is_none(), "{report:?}");
+    report.result.unwrap();
     for client in [app, network.open_client()] {
         assert_eq!(Vec::from_iter(client.list_sends().unwrap().iter().map(|send| send.id)), [other_id, id]);
     }

@@ -17,6 +17,10 @@ use superblock_node::{
     },
 };
 use superblock_testkit::generator::get_unix_time;
+use superblock_wire::{
+    Request, encode,
+    transport::{ByteCounter, connect},
+};
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
 
@@ -232,6 +236,31 @@ async fn protocol_violations_are_penalized() {
         // The node may close the connection before an oversized message is written.
         link.writer.write_message(&message).await.ok();
         wait_until("the peer is penalized", || node.count_penalties() == penalty_count).await;
+    }
+}
+
+/// A fragment that is shorter than 16 KiB ends the message.
+#[tokio::test]
+async fn hello_of_more_than_one_fragment_is_refused() {
+    const FRAGMENT_LENGTH: usize = 16 * 1024;
+    let chain = create_chain(10, 0);
+    for (lengths, expected_penalty_count) in
+        [(&[FRAGMENT_LENGTH, 0][..], 1), (&[FRAGMENT_LENGTH; 18], 1), (&[FRAGMENT_LENGTH], 0)]
+    {
+        let node = TestNode::start(&chain, &[]).await;
+        let (stream, request) =
+            (node.address().connect_tcp().await.unwrap(), encode(&Request::JoinPeerNetwork));
+        let (genesis_hash, counter) = (chain.state().consensus().genesis().hash, ByteCounter::default());
+        let (mut connection, _) =
+            connect(stream, &genesis_hash, &node.address().key, &request, 0, counter).await.unwrap();
+        for length in lengths {
+            connection.writer.write_message(&vec![0; *length]).await.unwrap();
+        }
+        let wait_until_closed =
+            async { while connection.reader.read_message(FRAGMENT_LENGTH).await.is_ok() {} };
+        tokio::time::timeout(TIMEOUT, wait_until_closed).await.expect("the node closes the connection");
+        wait_until("the peer is penalized", || node.count_penalties() >= expected_penalty_count).await;
+        assert!(node.node.handle().list_peers().is_empty());
     }
 }
 
