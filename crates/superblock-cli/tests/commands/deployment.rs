@@ -140,7 +140,7 @@ fn rerun_in_network_namespace(script: &str) -> bool {
 /// Returns a socket that sends from `source`, which need not be a local address, to `destination`.
 fn connect_from(source: &str, destination: &str) -> UdpSocket {
     let [source, destination] = [source, destination].map(|text| text.parse::<SocketAddr>().unwrap());
-    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap();
+    let socket = Socket::new(Domain::for_address(source), Type::DGRAM, None).unwrap();
     socket.set_ip_transparent_v4(true).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
     socket.bind(&source.into()).unwrap();
@@ -190,4 +190,142 @@ fn replies_to_unused_addresses_of_the_subnet_do_not_block_other_replies() {
         }
         wait_until("a host of the subnet gets a reply", || is_answered(&neighbour).then_some(()));
     }
+}
+
+/// A dual-stack node in a network namespace of its own, on one link with the test's namespace.
+struct SubnetNode {
+    process: Process,
+    _workspace: Workspace,
+}
+
+impl SubnetNode {
+    const ADDRESSES: [&str; 2] = ["10.9.0.10:7400", "[fd09::10]:7400"];
+
+    fn start() -> Self {
+        let workspace = Workspace::new();
+        workspace.run_json("generate --blocks 100 --output-directory history", 0);
+        let script = format!(
+            "ip link add name node0 address 02:00:00:00:00:10 type veth peer name wallet0 netns {}; \
+             ip address add 10.9.0.10/24 dev node0; ip address add fd09::10/64 dev node0 nodad; \
+             ip link set lo up; ip link set node0 up; \
+             nsenter -t {0} -n sh -ec 'ip address add 10.9.0.1/24 dev wallet0; \
+                 ip address add fd09::1/64 dev wallet0 nodad; ip link set lo up; ip link set wallet0 up'; \
+             ip route add 10.8.0.0/16 dev node0; \
+             exec \"$0\" node --network history/network.toml --data-directory history --listen [::]:7400 --json",
+            std::process::id()
+        );
+        let mut command = Command::new("unshare");
+        command.args(["--net", "sh", "-efc", &script, env!("CARGO_BIN_EXE_superblock")]);
+        let (process, _) = Process::spawn_server(command.current_dir(workspace.get_path("")));
+        Self { process, _workspace: workspace }
+    }
+
+    /// Returns an IPv4 and an IPv6 socket, each of which has had a reply.
+    fn connect_wallets(&self) -> [UdpSocket; 2] {
+        [("10.9.0.1:0", Self::ADDRESSES[0]), ("[fd09::1]:0", Self::ADDRESSES[1])].map(
+            |(source, destination)| {
+                let socket = connect_from(source, destination);
+                wait_until("the wallet gets a reply", || fetch_claim(&socket));
+                socket
+            },
+        )
+    }
+
+    /// Empties the node's neighbour table. The wallets keep the node's address, so their requests add no entry.
+    fn flush_neighbours(&self) {
+        self.run_script(&format!(
+            "for ip in 10.9.0.10 fd09::10; do \
+                 nsenter -t {} -n ip neighbour replace $ip lladdr 02:00:00:00:00:10 dev wallet0; \
+             done; ip neighbour flush dev node0",
+            std::process::id()
+        ));
+    }
+
+    /// Runs `script` in the node's namespace.
+    fn run_script(&self, script: &str) {
+        let pid = self.process.get_pid().as_raw_nonzero().to_string();
+        assert!(
+            Command::new("nsenter").args(["-t", &pid, "-n", "sh", "-ec", script]).status().unwrap().success()
+        );
+    }
+}
+
+fn fetch_claim(socket: &UdpSocket) -> Option<()> {
+    send_claim_request(socket);
+    socket.recv(&mut [0; 1500]).ok().map(drop)
+}
+
+fn send_request_rounds(sockets: &[UdpSocket], round_count: usize) {
+    for _ in 0..round_count {
+        sockets.iter().for_each(send_claim_request);
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn assert_replies_during_first_flood(forged_sources: [&str; 2], destination: &str) {
+    if rerun_in_network_namespace("true") {
+        return;
+    }
+    let node = SubnetNode::start();
+    let wallets = node.connect_wallets();
+    let forged_sockets = forged_sources.map(|source| connect_from(source, destination));
+    for index in 0..80 {
+        send_request_rounds(&forged_sockets, 50);
+        for wallet in &wallets {
+            assert!(fetch_claim(wallet).is_some(), "request {index} of {wallet:?} has no reply");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs user namespaces and iproute2"]
+fn the_first_flood_from_unused_ipv4_addresses_blocks_no_wallet_of_the_subnet() {
+    assert_replies_during_first_flood(["10.9.0.200:0", "10.9.0.201:0"], SubnetNode::ADDRESSES[0]);
+}
+
+#[test]
+#[ignore = "needs user namespaces and iproute2"]
+fn the_first_flood_from_unused_ipv6_addresses_blocks_no_wallet_of_the_subnet() {
+    assert_replies_during_first_flood(["[fd09::200]:0", "[fd09::201]:0"], SubnetNode::ADDRESSES[1]);
+}
+
+#[test]
+#[ignore = "needs user namespaces and iproute2"]
+fn the_first_flood_from_an_on_link_route_blocks_no_wallet_of_the_subnet() {
+    assert_replies_during_first_flood(["10.8.0.200:0", "10.8.1.200:0"], SubnetNode::ADDRESSES[0]);
+}
+
+#[test]
+#[ignore = "needs user namespaces and iproute2"]
+fn a_flood_in_one_address_family_blocks_no_unresolved_wallet_of_the_other() {
+    if rerun_in_network_namespace("true") {
+        return;
+    }
+    let node = SubnetNode::start();
+    let [ipv4_wallet, _] = node.connect_wallets();
+    let forged_sockets =
+        ["[fd09::200]:0", "[fd09::201]:0"].map(|source| connect_from(source, SubnetNode::ADDRESSES[1]));
+    send_request_rounds(&forged_sockets, 1000);
+    node.flush_neighbours();
+    wait_until("the IPv4 wallet gets a reply", || fetch_claim(&ipv4_wallet));
+}
+
+#[test]
+#[ignore = "needs user namespaces and iproute2"]
+#[should_panic(expected = "N11: the wallet has no reply")]
+fn a_flood_blocks_no_wallet_that_is_missing_from_the_neighbour_table() {
+    // The rerun passes only if it fails as expected. Its output must not count as that failure.
+    let is_blocked =
+        std::panic::catch_unwind(|| rerun_in_network_namespace("true")).expect("the rerun passes") || {
+            let node = SubnetNode::start();
+            let [wallet, _] = node.connect_wallets();
+            node.flush_neighbours();
+            // No resolution fails, and frees the buffer, while the test runs.
+            node.run_script("ip ntable change name arp_cache dev node0 retrans 600000");
+            let forged_sockets =
+                ["10.9.0.200:0", "10.9.0.201:0"].map(|source| connect_from(source, SubnetNode::ADDRESSES[0]));
+            send_request_rounds(&forged_sockets, 3000);
+            fetch_claim(&wallet).is_none()
+        };
+    assert!(!is_blocked, "N11: the wallet has no reply");
 }

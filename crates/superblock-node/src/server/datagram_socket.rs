@@ -3,7 +3,7 @@
 use std::{
     cell::RefCell,
     io::{self, IoSliceMut},
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::{Once, OnceLock},
     task::Poll,
     time::{Duration, Instant},
@@ -46,10 +46,9 @@ pub(super) struct DatagramSocket {
     /// Read once, because `state` lowers its own for ever after an error that any client can cause.
     segment_limit: usize,
     unsent: Mutex<UnsentReplies>,
-    /// Set when the send buffer is first full.
-    local_subnets: OnceLock<Mutex<LocalSubnets>>,
-    /// Sends the replies to unverified addresses in `local_subnets`.
-    subnet_socket: OnceLock<UdpSocket>,
+    local_subnets: LocalSubnets,
+    /// Send the replies to unresolved addresses in `local_subnets`, for IPv4 and for IPv6.
+    subnet_sockets: [OnceLock<UdpSocket>; 2],
     metrics: ServerMetrics,
     offload_warning: Once,
 }
@@ -109,8 +108,8 @@ impl BoundSocket {
             segment_limit: self.1.max_gso_segments(),
             state: self.1,
             unsent: Mutex::default(),
-            local_subnets: OnceLock::new(),
-            subnet_socket: OnceLock::new(),
+            local_subnets: LocalSubnets::new(),
+            subnet_sockets: Default::default(),
             metrics,
             offload_warning: Once::new(),
         })
@@ -186,11 +185,10 @@ impl DatagramSocket {
     /// Like [`Self::queue_datagrams`], for a client whose address can be forged.
     ///
     /// A reply to an unused address of a local subnet occupies the send buffer for the seconds that its resolution
-    /// takes. So once that buffer has been full, replies to those subnets use another, and are dropped if it is full.
+    /// takes. So replies to unresolved addresses use another buffer, and are dropped if that is full.
     pub(super) fn queue_unverified_datagrams(&self, datagrams: &[u8], path: ReplyPath) -> Duration {
-        let is_local =
-            self.local_subnets.get().is_some_and(|subnets| subnets.lock().contains(path.client.ip()));
-        let Some(socket) = is_local.then(|| self.get_or_open_subnet_socket(path)).flatten() else {
+        let is_unresolved = self.local_subnets.is_unresolved(path.client.ip());
+        let Some(socket) = is_unresolved.then(|| self.get_or_open_subnet_socket(path)).flatten() else {
             return self.queue_datagrams(datagrams, path);
         };
         datagrams
@@ -202,9 +200,16 @@ impl DatagramSocket {
         self.unsent.lock().unit_cost * compute_weight(datagrams)
     }
 
-    /// The socket is connected to its own address, so that it receives no request.
-    fn get_or_open_subnet_socket(&self, path: ReplyPath) -> Option<&UdpSocket> {
-        if self.subnet_socket.get().is_none() {
+    /// The socket is connected to its own address, so that it receives no request. That restricts it to one address
+    /// family, in which each datagram names its own source.
+    fn get_or_open_subnet_socket(&self, mut path: ReplyPath) -> Option<&UdpSocket> {
+        let slot = &self.subnet_sockets[usize::from(path.client.ip().to_canonical().is_ipv6())];
+        if slot.get().is_none() {
+            // A link-local address would restrict the socket to one interface.
+            if matches!(path.local_ip, Some(IpAddr::V6(ip)) if ip.is_unicast_link_local() || ip.is_multicast())
+            {
+                path.local_ip = Some(Ipv6Addr::LOCALHOST.into());
+            }
             let open_socket = || {
                 let client = self.get_local_address(path)?;
                 let socket = self.open_connected_socket(ReplyPath { client, ..path })?;
@@ -213,11 +218,11 @@ impl DatagramSocket {
                 io::Result::Ok(socket)
             };
             match open_socket() {
-                Ok(socket) => drop(self.subnet_socket.set(socket)),
+                Ok(socket) => drop(slot.set(socket)),
                 Err(error) => tracing::debug!(%error, "cannot open the socket for replies to local subnets"),
             }
         }
-        self.subnet_socket.get()
+        slot.get()
     }
 
     /// Like [`Self::flush_datagrams`], but lets an incomplete batch wait.
@@ -273,10 +278,7 @@ impl DatagramSocket {
         let send_contents = |contents| self.send_contents(&self.socket, contents, path);
         match send_contents(contents) {
             Ok(()) => {}
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                self.local_subnets.get_or_init(Mutex::default);
-                return Poll::Pending;
-            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
             Err(error)
                 if contents.len() > MAXIMUM_DATAGRAM_SIZE
                     && contents.chunks(MAXIMUM_DATAGRAM_SIZE).try_for_each(send_contents).is_ok() =>

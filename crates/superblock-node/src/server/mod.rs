@@ -17,6 +17,8 @@ mod limits;
 pub(crate) mod listener;
 mod metrics;
 mod monitor;
+#[cfg(target_os = "linux")]
+mod netlink;
 mod overload;
 mod relay;
 mod repeat_counter;
