@@ -85,3 +85,24 @@ fn a_node_survives_sighup_directly_after_execve() {
         panic!("O18: SIGHUP ended the starting node");
     }
 }
+
+#[test]
+fn a_node_survives_the_units_reload_directly_after_execve() {
+    let workspace = Workspace::new();
+    let mut command = build_node_command(&workspace);
+    // SAFETY: the closure makes one system call, which takes no pointer.
+    unsafe { command.pre_exec(|| check_return_value(libc::ptrace(libc::PTRACE_TRACEME, 0, 0usize, 0usize))) };
+    let mut process = Process::spawn(&mut command);
+    let pid = process.get_pid().as_raw_nonzero().get();
+    rustix::process::waitpid(Some(process.get_pid()), rustix::process::WaitOptions::empty()).unwrap();
+    let unit = include_str!("../../../../deploy/superblock.service").replace("/bin/kill", "kill");
+    let script = Vec::from_iter(unit.lines().filter_map(|line| line.strip_prefix("ExecReload="))).join("\n");
+    let mut reload =
+        Process::spawn(Command::new("sh").args(["-ec", &script]).env("MAINPID", pid.to_string()));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    // SAFETY: the call takes no pointer.
+    check_return_value(unsafe { libc::ptrace(libc::PTRACE_DETACH, pid, 0usize, 0usize) }).unwrap();
+    assert!(reload.wait_for_exit().success());
+    assert_ne!(process.read_line(), "", "the reload ended the starting node");
+    assert!(process.stop_with_signal(rustix::process::Signal::TERM).success());
+}
