@@ -35,6 +35,8 @@ struct DownloadProgress {
 #[derive(Default)]
 pub(crate) struct KnownTips {
     stored_tip: Option<KnownTip>,
+    /// The work of a chain that the node had set aside, and is restoring.
+    pub kept_work: Option<Work>,
     /// By the key of a seed or listed peer. `None` stands for validated headers from any peer.
     entries: HashMap<Option<PublicKey>, Entry>,
     downloads: HashMap<PublicKey, DownloadProgress>,
@@ -107,7 +109,7 @@ impl KnownTips {
 
     /// Returns the tips to name at `now` with a claim of `claimed_work`.
     ///
-    /// The stored tip, the heaviest one and the current announcements of ready peers are always among them. The others only
+    /// The stored tip, the kept one, the heaviest one and the current announcements of ready peers are always among them. The others only
     /// fill the remaining space: the peers that the node has left have announced many old tips of one chain, and no wallet
     /// can afford the audit for an entry that merges those.
     pub fn list_tips(&self, claimed_work: Work, now: Instant) -> Vec<KnownTip> {
@@ -122,6 +124,9 @@ impl KnownTips {
         let (required, optional): (Vec<_>, Vec<_>) =
             entries.into_iter().enumerate().partition(|(rank, entry)| *rank == 0 || is_current(entry));
         let mut tips = Vec::from_iter(self.stored_tip.filter(|tip| tip.work > claimed_work));
+        tips.extend(
+            self.kept_work.filter(|work| *work > claimed_work).map(|work| KnownTip { work, ancestor: None }),
+        );
         for (is_required, entries) in [(true, required), (false, optional)] {
             for (_, entry) in entries {
                 if !tips.contains(&entry.tip) {

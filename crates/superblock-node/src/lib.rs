@@ -40,4 +40,4 @@ pub use pool::SubmitError;
 pub use readiness::{Problem, ProblemSet, READINESS_LEASE};
 pub use snapshot::Snapshot;
 pub use store_publisher::StorePublisher;
-pub use sync::MAXIMUM_CLOCK_DRIFT;
+pub use sync::{MAXIMUM_CLOCK_DRIFT, verify_kept_chains};

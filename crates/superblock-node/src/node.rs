@@ -21,7 +21,7 @@ use crate::{
     readiness::run_watchdog,
     server,
     server::{ServerMetrics, ServerSockets},
-    sync::{SyncContext, maintain_store},
+    sync::{SyncContext, maintain_store, record_kept_work},
 };
 
 /// A node could not start, or had to stop.
@@ -86,6 +86,7 @@ impl Node {
         let listen_address = sockets.address();
         let (http_listener, http_address) = config.http_address.map(bind_socket).transpose()?.unzip();
         let context = Arc::new(SyncContext::new(chain.clone(), &config));
+        record_kept_work(&context);
         let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
         tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));
         tasks.spawn(announce_transactions(handle.clone()));

@@ -10,3 +10,5 @@ pub const FORMAT_VERSION: u32 = 1;
 pub const LOG_FILE_NAME: &str = "chain.log";
 pub(crate) const TEMPORARY_LOG_FILE_NAME: &str = "chain.log.tmp";
 pub(crate) const LOCK_FILE_NAME: &str = "chain.lock";
+/// The length of a backup's log, in decimal. Without it, a log that is cut between two commits equals an earlier one.
+pub(crate) const LOG_LENGTH_FILE_NAME: &str = "chain.log.length";

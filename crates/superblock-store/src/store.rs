@@ -17,7 +17,7 @@ use crate::{
     commit::Commit,
     context::{Context, Limits},
     directory::Directory,
-    format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
+    format::{LOG_FILE_NAME, LOG_LENGTH_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
     load::flush_files,
     log::{Log, list_checkpoint_files},
     scrub::list_changed_segments,
@@ -82,6 +82,9 @@ impl Store {
         let log_stamp = directory.read_stamp(LOG_FILE_NAME)?;
         let flush_errors = flush_files(&*directory, &file_names);
 
+        if file_names.iter().any(|name| name == LOG_LENGTH_FILE_NAME) {
+            directory.remove_file(LOG_LENGTH_FILE_NAME)?;
+        }
         // The log that was read may exist only in the page cache, even if a flush now succeeds.
         // Writing a new one makes it durable, drops a torn frame and restores damaged frame copies.
         directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;

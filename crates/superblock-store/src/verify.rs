@@ -10,7 +10,7 @@ use crate::{
     Defect, StoreError, StoreView,
     chain_index::{IndexFile, resolve_key},
     directory::Directory,
-    format::LOG_FILE_NAME,
+    format::{LOG_FILE_NAME, LOG_LENGTH_FILE_NAME},
     frame::decode_frames,
     segment::Segment,
     system_directory::SystemDirectory,
@@ -54,13 +54,23 @@ impl StoreView {
     }
 
     /// Checks that the log in `directory`, from which this chain was read, has both copies of each frame and
-    /// no other bytes. A store opens such a log, but a truncated one silently gives an earlier tip.
+    /// no other bytes, and the length that a backup has recorded.
+    /// A store opens such a log, but a truncated one silently gives an earlier tip.
     pub fn verify_log(&self, directory: &Path) -> Result<Option<Defect>, StoreError> {
         let directory = SystemDirectory::open_unlocked(directory);
         for _ in 0..LOG_READ_COUNT {
             let bytes = directory.read_file(LOG_FILE_NAME)?.unwrap_or_default();
             if decode_frames(&bytes).is_ok_and(|frames| frames.is_complete()) {
-                return Ok(None);
+                let recorded = directory.read_file(LOG_LENGTH_FILE_NAME)?;
+                let mismatch =
+                    recorded.filter(|text| text.trim_ascii() != bytes.len().to_string().as_bytes());
+                return Ok(mismatch.map(|text| {
+                    self.create_log_defect(format!(
+                        "it has {} bytes, but {LOG_LENGTH_FILE_NAME} records \"{:.20}\": one of them is truncated or replaced",
+                        bytes.len(),
+                        text.trim_ascii().escape_ascii().to_string()
+                    ))
+                }));
             }
             thread::sleep(LOG_READ_INTERVAL);
         }

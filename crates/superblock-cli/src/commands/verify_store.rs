@@ -7,6 +7,7 @@ use std::{path::PathBuf, time::Instant};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use superblock_chain::ChainView;
+use superblock_node::verify_kept_chains;
 use superblock_store::{Defect, StoreView, Verification};
 use superblock_wire::NetworkFile;
 
@@ -48,8 +49,11 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     progress_bar.finish_and_clear();
     defects.extend(view.verify_log(&arguments.data_directory)?);
     let genesis_hash = view.consensus().genesis().hash;
-    let node_files =
+    let mut node_files =
         NodeFiles::verify_directory(&arguments.data_directory, arguments.key_file.as_deref(), &genesis_hash);
+    for (file_name, error) in verify_kept_chains(&arguments.data_directory, &view) {
+        node_files.defects.push(FileDefect { file_name, cause: error.to_string() });
+    }
     let is_valid = defects.is_empty() && node_files.defects.is_empty();
 
     let elapsed_seconds = start.elapsed().as_secs_f64();

@@ -74,6 +74,34 @@ fn create_mined_backup() -> ListNetwork {
 }
 
 #[test]
+fn a_log_that_is_cut_between_two_commits_differs_from_its_recorded_length() {
+    let workspace = &create_mined_backup().workspace;
+    let line = include_str!("../../../../docs/operations.md").lines().find(|line| line.starts_with("wc -c"));
+    let mut command = std::process::Command::new("sh");
+    assert!(
+        command.args(["-c", line.unwrap()]).current_dir(workspace.get_path("")).status().unwrap().success()
+    );
+    workspace.run_command(VERIFY_COMMAND, 0);
+    let bytes = workspace.read_file("backup/chain.log");
+    let mut copy_offsets = (0..bytes.len()).rev().filter(|offset| bytes[*offset..].starts_with(b"SBLG"));
+    workspace.write_file("backup/chain.log", &bytes[..copy_offsets.nth(1).unwrap()]);
+    assert_defect(workspace, "", "chain.log", &format!("records \"{}\"", bytes.len()));
+    // A restored node writes another log.
+    drop(workspace.start_server("node --network network.toml --data-directory backup --listen 127.0.0.1:0"));
+    workspace.run_command(VERIFY_COMMAND, 0);
+}
+
+#[test]
+fn a_backup_without_a_chain_that_was_set_aside_has_a_defect() {
+    let workspace = &create_mined_backup().workspace;
+    let name = "future-chain-1-999999999999-0123456789abcdef";
+    workspace.write_file(&format!("data-0/node.{name}"), "");
+    create_backup(workspace);
+    assert_defect(workspace, "", name, "has no chain.log");
+}
+
+/// The backup follows an earlier manual, so it has no `chain.log.length`.
+#[test]
 #[should_panic(expected = "O12: ")]
 fn a_backup_whose_log_is_cut_between_two_commits_has_a_defect() {
     let workspace = &create_mined_backup().workspace;

@@ -113,6 +113,8 @@ impl ReadinessMonitor {
         self.check_tip_timestamp(snapshot);
         let distant_work = self.find_distant_work(snapshot, peers);
         self.check_tip_work(snapshot, distant_work.is_some());
+        let kept_work = handle.lock_known_tips().kept_work.filter(|work| *work > snapshot.tip().work);
+        let distant_work = distant_work.max(kept_work);
 
         let rules = ReadinessRules {
             minimum_work: self.context.minimum_work,

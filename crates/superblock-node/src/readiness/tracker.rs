@@ -126,7 +126,8 @@ pub(crate) struct Observation {
     pub is_awaiting_survey: bool,
     /// When the node last flushed a part of a longer heavier chain.
     pub last_partial_commit_time: Option<Instant>,
-    /// The work of validated headers that lead the tip by over k blocks, if most seeds claim more work too.
+    /// The work of validated headers that lead the tip by over k blocks, if most seeds claim more work too, or that of
+    /// a kept chain that the node is restoring.
     pub distant_work: Option<Work>,
     /// Whether most seeds that were heard claim more work.
     pub is_outvoted: bool,

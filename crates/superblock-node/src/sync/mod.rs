@@ -38,11 +38,15 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
+pub use self::future_chains::verify_kept_chains;
 use self::{
     active_downloads::ActiveDownloads, keyed_mutex::KeyedMutex, saturation::SaturationTimer,
     staging::StagingBudget,
 };
-pub(crate) use self::{future_chains::remove_future_blocks, maintenance::maintain_store};
+pub(crate) use self::{
+    future_chains::{record_kept_work, remove_future_blocks},
+    maintenance::maintain_store,
+};
 use crate::{
     NodeConfig,
     blocking::run_blocking,

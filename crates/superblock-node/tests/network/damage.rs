@@ -36,7 +36,7 @@ fn flip_bit_silently(path: &Path) {
 }
 
 /// Returns the offset of the record at `height` in the segment that starts at `first_height`.
-fn get_record_offset(first_height: u64, height: u64) -> u64 {
+pub fn get_record_offset(first_height: u64, height: u64) -> u64 {
     16 + (height - first_height) * 160 + (count_inner_nodes(height) - count_inner_nodes(first_height)) * 36
 }
 

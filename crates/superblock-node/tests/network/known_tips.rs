@@ -26,7 +26,7 @@ async fn fetch_known_tips(node: &TestNode) -> Vec<KnownTip> {
     }
 }
 
-async fn wait_for_known_work(node: &TestNode, work: Work) -> Vec<KnownTip> {
+pub async fn wait_for_known_work(node: &TestNode, work: Work) -> Vec<KnownTip> {
     let poll_node = async {
         loop {
             let known_tips = fetch_known_tips(node).await;

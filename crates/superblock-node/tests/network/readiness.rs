@@ -1,14 +1,17 @@
 //! Wrong clocks, future blocks, lag and silent seeds: what a node reports, and what its peers do.
 
-use std::{net::TcpListener, time::Duration};
+use std::{fs, net::TcpListener, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 
 use futures_util::future::join_all;
 use superblock_chain::{ChainView, MemoryChain};
-use superblock_node::{MAXIMUM_CLOCK_DRIFT, MinerConfig, Problem};
+use superblock_node::{MAXIMUM_CLOCK_DRIFT, MinerConfig, Problem, verify_kept_chains};
+use superblock_store::StoreView;
 use superblock_testkit::generator::get_unix_time;
 use superblock_wire::{KeyPair, PeerAddress};
 
-use crate::{fixture::*, scripted_peer::ScriptedPeer};
+use crate::{
+    damage::get_record_offset, fixture::*, known_tips::wait_for_known_work, scripted_peer::ScriptedPeer,
+};
 
 const HOUR_SECONDS: i64 = 3600;
 const MINER: Option<MinerConfig> = Some(MinerConfig { block_interval: Some(Duration::from_millis(100)) });
@@ -188,6 +191,95 @@ async fn valid_blocks_outlast_a_slow_clock_on_the_node_and_all_its_seeds() {
         list_files(&node.setup.config.data_directory).iter().all(|(path, _)| !path.is_dir())
     })
     .await;
+}
+
+/// A stopped node that has set `chain` aside, and its running seeds. All their clocks are slow.
+struct KeptChainFixture {
+    chain: MemoryChain,
+    /// The stored chain, which leaves `chain` after height 200.
+    fork: MemoryChain,
+    setup: NodeSetup,
+    seeds: Vec<TestNode>,
+}
+
+impl KeptChainFixture {
+    async fn new() -> Self {
+        let (chain, offset_seconds) = (create_chain(700, 0), -8 * HOUR_SECONDS);
+        let fork = mine_branch(&chain, 200, 200, BLOCK_INTERVAL / 2, "fork");
+        let seeds = start_seeds(&fork, [offset_seconds; 2]).await;
+        let setup = NodeSetup::new(&chain, &list_addresses(&seeds));
+        let node = setup.change_config(|config| config.clock_offset_seconds = offset_seconds).start().await;
+        node.wait_for_chain(&fork).await;
+        Self { chain, fork, setup: node.stop().await, seeds }
+    }
+
+    fn find_kept_directory(&self) -> PathBuf {
+        list_files(&self.setup.config.data_directory).into_iter().find(|(path, _)| path.is_dir()).unwrap().0
+    }
+
+    /// Overwrites the records at `heights` in the segment that both chains share.
+    fn erase_records(&self, heights: std::ops::Range<u64>) {
+        let [start, end] = [heights.start, heights.end].map(|height| get_record_offset(1, height));
+        let file = fs::File::options().write(true).open(self.setup.find_segment_path(1)).unwrap();
+        file.write_all_at(&vec![0; (end - start) as usize], start).unwrap();
+    }
+
+    fn count_kept_defects(&self) -> usize {
+        let directory = &self.setup.config.data_directory;
+        verify_kept_chains(directory, &StoreView::open(directory).unwrap()).len()
+    }
+}
+
+#[tokio::test]
+async fn kept_chain_is_restored_although_its_copy_of_the_common_blocks_is_damaged() {
+    let fixture = KeptChainFixture::new().await;
+    fixture.erase_records(1..201);
+    let node = fixture.setup.start().await;
+    wait_until("the segment is repaired", || node.node.handle().metrics().repair_count.get() > 0).await;
+    fixture.seeds.iter().chain([&node]).for_each(|node| node.set_clock_offset(0));
+    node.wait_for_chain(&fixture.chain).await;
+}
+
+#[tokio::test]
+async fn kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow() {
+    let fixture = KeptChainFixture::new().await;
+    let node = fixture.setup.start().await;
+    node.wait_for_chain(&fixture.fork).await;
+    node.set_clock_offset(0);
+    wait_until("the node has its chain again", || node.get_tip() == get_tip(&fixture.chain)).await;
+}
+
+#[tokio::test]
+async fn kept_chain_is_named_while_its_restoration_awaits_a_repair() {
+    let fixture = KeptChainFixture::new().await;
+    fixture.erase_records(1..201);
+    let setup = fixture.setup.change_config(|config| {
+        (config.clock_offset_seconds, config.network.peers) = (0, Vec::new());
+    });
+    let node = setup.start().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    wait_for_known_work(&node, get_tip(&fixture.chain).work).await;
+}
+
+#[tokio::test]
+async fn starting_node_first_vouches_for_the_readable_part_of_its_kept_chain() {
+    let fixture = KeptChainFixture::new().await;
+    fixture.erase_records(690..691);
+    let setup = fixture.setup.change_config(|config| {
+        (config.clock_offset_seconds, config.network.peers) = (0, Vec::new());
+    });
+    let expected_tip = fixture.chain.read_record(689).unwrap().to_reference();
+    assert_eq!(setup.start().await.wait_for_ready_tip().await, expected_tip);
+}
+
+#[tokio::test]
+async fn damaged_or_missing_kept_chain_is_a_defect() {
+    let fixture = KeptChainFixture::new().await;
+    assert_eq!(fixture.count_kept_defects(), 0);
+    fixture.erase_records(690..691);
+    assert_eq!(fixture.count_kept_defects(), 1);
+    fs::remove_dir_all(fixture.find_kept_directory()).unwrap();
+    assert_eq!(fixture.count_kept_defects(), 1);
 }
 
 #[tokio::test]
