@@ -110,6 +110,10 @@ impl AddressBook {
         address.key == self.own_key && address.to_socket_address().is_none()
     }
 
+    pub fn has_own_key(&self, address: &PeerAddress) -> bool {
+        address.key == self.own_key
+    }
+
     pub fn is_seed(&self, address: &PeerAddress) -> bool {
         self.entries.get(address).is_some_and(|entry| entry.source.is_none())
     }

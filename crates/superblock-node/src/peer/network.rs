@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use rand::seq::SliceRandom;
 use superblock_chain::ChainView;
 use superblock_wire::{
     PeerAddress,
@@ -162,6 +163,7 @@ impl PeerNetwork {
         let is_seed =
             |book: &AddressBook, peer: &Peer| peer.address.as_ref().is_some_and(|seed| book.is_seed(seed));
         let old_seeds = Vec::from_iter(peers.iter().filter(|peer| is_seed(book, peer)));
+        self.own_key_seeds.record_reload();
         book.replace_seeds(&self.own_key_seeds.select_seeds(&self.seeds.borrow_and_update()));
         old_seeds.iter().filter(|peer| !is_seed(book, peer)).for_each(|peer| peer.close(PeerError::Evicted));
         self.publish_seed_keys();
@@ -199,10 +201,18 @@ impl PeerNetwork {
         let (endpoint, source_ip) = (Endpoint::Outbound(address.clone()), self.config.source_ip);
         let own_key_seeds = (address.key == self.own_key_seeds.key).then(|| self.own_key_seeds.clone());
         let addresses = Vec::from_iter(own_key_seeds.as_ref().map(|seeds| seeds.marker));
+        let connected_socket = self
+            .list_peers()
+            .iter()
+            .find(|peer| peer.get_key() == Some(address.key))
+            .map(|peer| peer.socket_address);
         self.spawn_opening(endpoint, addresses, async move {
             let mut targets = resolve_targets(source_ip, &address).await.map_err(TransportError::from)?;
             if let Some(seeds) = own_key_seeds {
                 targets = seeds.select_targets(&address, targets);
+            } else if let Some(connected_socket) = connected_socket {
+                targets.shuffle(&mut rand::rng());
+                targets.sort_by_key(|target| *target == connected_socket);
             }
             Ok(Link::connect_sockets(&targets, &address.key, source_ip, &genesis_hash).await?)
         });
@@ -255,7 +265,11 @@ impl PeerNetwork {
         match event {
             ConnectionEvent::Opened(endpoint, result) => {
                 if let Endpoint::Outbound(address) = &endpoint {
-                    self.selector.dials.remove(address);
+                    let (peers, hello) =
+                        (self.list_peers(), result.as_ref().ok().map(|opened| &opened.hello));
+                    if !self.selector.finish_dial(address, hello.map(|hello| &hello.announcement), &peers) {
+                        return;
+                    }
                     if address.key == self.own_key_seeds.key {
                         let answer =
                             result.as_ref().ok().map(|opened| (opened.socket_address, &opened.hello));
@@ -272,7 +286,8 @@ impl PeerNetwork {
                 match result {
                     Ok(opened) if self.own_key_seeds.has_marker(&opened.hello) => {
                         if let Endpoint::Outbound(address) = &endpoint {
-                            self.selector.book.record_disconnection(address, false, Instant::now());
+                            let needs_dial = self.own_key_seeds.needs_more_markers(address);
+                            self.selector.book.record_disconnection(address, needs_dial, Instant::now());
                         }
                     }
                     Ok(opened) => self.start_session(endpoint, *opened),

@@ -20,12 +20,18 @@ use super::protocol::{GossipAddress, Hello};
 
 /// The time between dials of a local seed, whose name or load balancer may later lead to a replica.
 pub(super) const LOCAL_SEED_DIAL_INTERVAL: Duration = Duration::from_secs(30);
+/// The dials that must return the marker before an answering seed is local. A load balancer can send any one back.
+const REQUIRED_MARKER_COUNT: u32 = 16;
 
 #[derive(Default)]
 struct SeedState {
     /// Whether the latest lookup gave sockets that were known to be this node's, and no others of their IP version.
     has_only_own_sockets: bool,
-    has_replica: bool,
+    /// The sockets at which a replica has answered.
+    replica_sockets: HashSet<SocketAddr>,
+    /// Whether the next lookup removes the `replica_sockets` that it lacks.
+    is_reloaded: bool,
+    marker_count: u32,
     is_local: bool,
 }
 
@@ -60,6 +66,11 @@ impl OwnKeySeeds {
 
     /// Returns the sockets to dial among `targets`, to which `seed` resolved: other machines', if there are any.
     pub fn select_targets(&self, seed: &PeerAddress, targets: Vec<SocketAddr>) -> Vec<SocketAddr> {
+        if let Some(state) = self.states.lock().get_mut(seed)
+            && std::mem::take(&mut state.is_reloaded)
+        {
+            state.replica_sockets.retain(|socket| targets.contains(socket));
+        }
         let (own_targets, mut other_targets): (Vec<_>, Vec<_>) =
             targets.into_iter().partition(|target| self.own_sockets.lock().contains(target));
         let has_own_version =
@@ -78,11 +89,23 @@ impl OwnKeySeeds {
     pub fn record_dial(&self, seed: &PeerAddress, answer: Option<(SocketAddr, &Hello)>) {
         let own_socket = answer.filter(|(_, hello)| self.has_marker(hello)).map(|(socket, _)| socket);
         self.own_sockets.lock().extend(own_socket);
-        let is_replica = answer.is_some() && own_socket.is_none();
         if let Some(state) = self.states.lock().get_mut(seed) {
-            state.has_replica |= is_replica;
-            state.is_local = state.has_only_own_sockets && !state.has_replica;
+            state.replica_sockets.extend(answer.map(|(socket, _)| socket).filter(|_| own_socket.is_none()));
+            state.marker_count = state.marker_count.saturating_add(own_socket.is_some().into());
+            state.is_local = state.has_only_own_sockets
+                && state.replica_sockets.is_empty()
+                && (state.is_local || answer.is_none() || state.marker_count >= REQUIRED_MARKER_COUNT);
         }
+    }
+
+    /// Returns whether `seed` must be dialed again without a backoff.
+    pub fn needs_more_markers(&self, seed: &PeerAddress) -> bool {
+        self.states.lock().get(seed).is_some_and(|state| state.marker_count < REQUIRED_MARKER_COUNT)
+    }
+
+    /// Lets the operator retire a replica. A lookup alone does not, because a name server may omit an unreachable one.
+    pub fn record_reload(&self) {
+        self.states.lock().values_mut().for_each(|state| state.is_reloaded = true);
     }
 
     pub fn is_local(&self, seed: &PeerAddress) -> bool {
@@ -118,5 +141,29 @@ mod tests {
                 assert_eq!(seeds.is_local(&seed), expected_is_local);
             }
         }
+    }
+
+    #[test]
+    fn reload_retires_a_replica_only_once_the_name_lacks_it() {
+        let [own_socket, replica_socket] = ["20.0.0.1:1", "20.0.0.2:1"].map(|text| text.parse().unwrap());
+        let seeds = OwnKeySeeds::new(PublicKey([1; 32]), own_socket, own_socket);
+        let seed = format!("{}@node.example:1", seeds.key).parse().unwrap();
+        let announcement = Announcement::from_genesis(&Consensus::new(Parameters::default()).unwrap());
+        let replica_hello = Hello { advertised_address: None, addresses: Vec::new(), announcement };
+        let own_hello = Hello { addresses: vec![seeds.marker], ..replica_hello.clone() };
+        let becomes_local = || {
+            for _ in 0..REQUIRED_MARKER_COUNT {
+                seeds.select_targets(&seed, vec![own_socket]);
+                seeds.record_dial(&seed, Some((own_socket, &own_hello)));
+            }
+            seeds.is_local(&seed)
+        };
+        seeds.select_targets(&seed, vec![own_socket, replica_socket]);
+        seeds.record_dial(&seed, Some((replica_socket, &replica_hello)));
+        seeds.record_reload();
+        seeds.select_targets(&seed, vec![own_socket, replica_socket]);
+        assert!(!becomes_local());
+        seeds.record_reload();
+        assert!(becomes_local());
     }
 }

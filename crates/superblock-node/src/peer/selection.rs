@@ -2,6 +2,7 @@
 //!
 //! - Seeds are preferred until they hold half of the outbound connections.
 //! - A public network group gets one discovered outbound peer, so that one operator cannot supply them all.
+//! - A seed's key gets one outbound peer. *Probes* of its other machines replace that peer only with a better one.
 //! - An inbound peer beyond the limit evicts one of the newer half of the largest network group.
 
 use std::{
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 use super::{
     Peer,
     address_book::{AddressBook, select_largest_group},
+    protocol::{Announcement, SyncStatus},
 };
 use crate::PeerConfig;
 
@@ -43,6 +45,9 @@ pub(super) struct PeerSelector {
     pub dials: HashMap<PeerAddress, Instant>,
     ban_deadlines: HashMap<Identity, Instant>,
     next_rotation_time: Instant,
+    next_probe_time: Instant,
+    /// The member of `dials` that is a probe.
+    probed_address: Option<PeerAddress>,
     /// The connections that seeds ended and that have not been replaced.
     lost_seed_count: usize,
 }
@@ -56,6 +61,8 @@ impl PeerSelector {
             dials: HashMap::new(),
             ban_deadlines: HashMap::new(),
             next_rotation_time,
+            next_probe_time: now + draw_rotation_delay(&config),
+            probed_address: None,
             lost_seed_count: 0,
         }
     }
@@ -63,7 +70,7 @@ impl PeerSelector {
     /// Returns the next address to dial and records the attempt. Seeds come first until they hold
     /// half of the outbound slots, so that gossiped addresses cannot eclipse the node.
     pub fn begin_dial(&mut self, peers: &[Arc<Peer>], now: Instant) -> Option<PeerAddress> {
-        if let Some(address) = self.rotate_replica_name(peers, now) {
+        if let Some(address) = self.rotate_replica_name(peers, now).or_else(|| self.begin_probe(peers, now)) {
             self.dials.insert(address.clone(), now);
             return Some(address);
         }
@@ -106,6 +113,50 @@ impl PeerSelector {
             .choose(&mut rand::rng())?;
         self.next_rotation_time = now + draw_rotation_delay(&self.config);
         Some(address.clone())
+    }
+
+    /// Returns a seed that may lead to another machine of a connected key. Without probes, the nodes of a site that has a
+    /// machine of each key would never dial another site.
+    fn begin_probe(&mut self, peers: &[Arc<Peer>], now: Instant) -> Option<PeerAddress> {
+        if now < self.next_probe_time || self.probed_address.is_some() {
+            return None;
+        }
+        self.next_probe_time = now + draw_rotation_delay(&self.config);
+        let is_candidate = |seed: &&PeerAddress| {
+            let has_other_machine = |peer: &Arc<Peer>| {
+                peer.get_key() == Some(seed.key) && seed.to_socket_address() != Some(peer.socket_address)
+            };
+            !self.book.has_own_key(seed)
+                && !self.dials.contains_key(seed)
+                && peers.iter().any(has_other_machine)
+        };
+        self.probed_address = self.book.list_seeds().filter(is_candidate).choose(&mut rand::rng()).cloned();
+        self.probed_address.clone()
+    }
+
+    /// Records the end of the dial of `address`, where a machine may have sent `announcement`. Returns false for a probe
+    /// that found no better machine than the connected one.
+    pub fn finish_dial(
+        &mut self,
+        address: &PeerAddress,
+        announcement: Option<&Announcement>,
+        peers: &[Arc<Peer>],
+    ) -> bool {
+        self.dials.remove(address);
+        let is_probe = self.probed_address.take_if(|probed| probed == address).is_some();
+        let Some(peer) = peers.iter().find(|peer| is_probe && peer.get_key() == Some(address.key)) else {
+            return true;
+        };
+        let get_rank = |announcement: &Announcement| {
+            (
+                announcement.tip.work,
+                announcement.status != SyncStatus::Behind,
+                announcement.status == SyncStatus::Ready,
+            )
+        };
+        !peer.is_leader.load(Relaxed)
+            && announcement
+                .is_some_and(|announcement| get_rank(announcement) > get_rank(&peer.announcement.borrow()))
     }
 
     /// Records that the peer at `address` ended an established connection. A lost seed is replaced
@@ -211,7 +262,7 @@ mod tests {
     use superblock_chain::{Consensus, MemoryChain, Parameters};
 
     use super::*;
-    use crate::peer::protocol::{Announcement, GossipAddress, SyncStatus};
+    use crate::peer::protocol::GossipAddress;
 
     /// Returns a selector with seeds 1 to `seed_count`, and `discovered_ips` under other keys.
     fn create_selector(seed_count: u8, discovered_ips: impl Iterator<Item = [u8; 4]>) -> PeerSelector {

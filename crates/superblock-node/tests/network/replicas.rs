@@ -1,10 +1,14 @@
-//! Nodes whose only seeds have their own key.
+//! Several machines with one key.
 
 use std::time::Duration;
 
+use superblock_chain::MemoryChain;
 use superblock_node::Problem;
 use superblock_wire::{KeyPair, PeerAddress};
-use tokio::{net::TcpSocket, time::sleep};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    time::sleep,
+};
 
 use crate::fixture::*;
 
@@ -68,4 +72,81 @@ async fn replica_follows_a_primary_beside_a_stale_replica() {
     let primary = start_machine(&chain, &[]).await;
     replica.node.handle().replace_seeds(vec![stale_replica.address().clone(), primary.address().clone()]);
     replica.wait_for_chain(&chain).await;
+}
+
+/// Returns a node that is connected to `first`, and then also has the seed `second`.
+async fn connect_to_first_machine(chain: &MemoryChain, first: &TestNode, second: &TestNode) -> TestNode {
+    let setup = NodeSetup::new(chain, &[first.address()]).change_config(|config| {
+        (config.peers.rotation_interval, config.peers.is_discovery_enabled) =
+            (Duration::from_millis(100), false);
+    });
+    let node = setup.start().await;
+    wait_until("the first machine is connected", || node.count_outbound_peers() == 1).await;
+    node.node.handle().replace_seeds(vec![first.address().clone(), second.address().clone()]);
+    node
+}
+
+async fn start_replica(chain: &MemoryChain, primary: &TestNode) -> TestNode {
+    let key_pair = primary.setup.config.key_pair.clone();
+    NodeSetup::new(chain, &[]).change_config(|config| config.key_pair = key_pair).start().await
+}
+
+#[tokio::test]
+async fn node_changes_to_the_machine_of_a_connected_key_that_has_more_work_and_stays() {
+    let old_chain = create_chain(100, 100);
+    let chain = extend_chain(&old_chain, 100);
+    let primary = TestNode::start(&chain, &[]).await;
+    let stale_replica = start_replica(&old_chain, &primary).await;
+    let node = connect_to_first_machine(&old_chain, &stale_replica, &primary).await;
+    node.wait_for_chain(&chain).await;
+    for _ in 0..20 {
+        let peers = node.node.handle().list_peers();
+        let ports = Vec::from_iter(peers.iter().filter_map(|info| Some(info.peer.as_ref()?.port)));
+        assert_eq!(ports, [primary.address().port]);
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
+async fn node_changes_from_a_drained_machine_to_a_ready_one_of_the_same_key() {
+    let chain = create_chain(100, 0);
+    let primary = TestNode::start(&chain, &[]).await;
+    let drained_replica = start_replica(&chain, &primary).await;
+    drained_replica.node.handle().set_draining(true);
+    wait_until("the replica is drained", || !drained_replica.is_ready()).await;
+    sleep(Duration::from_millis(500)).await;
+    connect_to_first_machine(&chain, &drained_replica, &primary).await.wait_for_chain(&chain).await;
+}
+
+/// Returns whether a stale replica first vouches for its primary's tip. Its only seed is a load balancer that sends
+/// the first `own_dial_count` connections back to it.
+async fn check_replica_behind_load_balancer(own_dial_count: usize) -> bool {
+    let old_chain = create_chain(100, 100);
+    let primary = TestNode::start(&extend_chain(&old_chain, 100), &[]).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let seed = PeerAddress::new(primary.address().key, listener.local_addr().unwrap());
+    let setup = NodeSetup::new(&old_chain, &[&seed]);
+    let replica =
+        setup.change_config(|config| config.key_pair = primary.setup.config.key_pair.clone()).start().await;
+    let backends = [&replica, &primary].map(|node| node.address().to_socket_address().unwrap());
+    tokio::spawn(async move {
+        for index in 0.. {
+            let (mut client, _) = listener.accept().await.unwrap();
+            let mut backend =
+                TcpStream::connect(backends[usize::from(index >= own_dial_count)]).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut backend).await });
+        }
+    });
+    replica.wait_for_ready_tip().await == primary.get_tip()
+}
+
+#[tokio::test]
+async fn replica_finds_its_primary_although_a_load_balancer_first_selects_itself() {
+    assert!(check_replica_behind_load_balancer(10).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "O19: ")]
+async fn replica_finds_its_primary_although_a_load_balancer_always_selects_itself() {
+    assert!(check_replica_behind_load_balancer(usize::MAX).await, "O19: the replica vouched for a stale tip");
 }
