@@ -11,6 +11,7 @@ use tokio::{
 use super::{
     Peer, PeerError, Violation,
     protocol::{PeerRequest, PeerResponse},
+    requested_ids::{RequestedIds, TransferActivity},
 };
 use crate::{
     NodeHandle, SubmitError,
@@ -24,6 +25,10 @@ const LIST_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The time from the start of one job to the start of the next, per unit of the job's CPU time.
 const PERIOD_RATIO: u32 = 8;
+/// How often a list checks the requests or the download for which it waits.
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// How long a download of several blocks delays one request for transactions.
+const MAXIMUM_DOWNLOAD_WAIT: Duration = Duration::from_secs(30);
 
 /// Runs blocking jobs in first-in, first-out order on at most `1 / PERIOD_RATIO` of a core.
 #[derive(Default)]
@@ -64,10 +69,15 @@ pub(crate) async fn announce_transactions(handle: NodeHandle) {
 pub(super) struct TransactionRelay {
     inbound_worker: ThrottledWorker,
     outbound_worker: ThrottledWorker,
+    requested_ids: RequestedIds,
 }
 
 impl TransactionRelay {
-    pub async fn pull_transactions(&self, handle: &NodeHandle, peer: &Peer) -> Result<Infallible, PeerError> {
+    pub async fn pull_transactions(
+        &self,
+        handle: &NodeHandle,
+        peer: &Arc<Peer>,
+    ) -> Result<Infallible, PeerError> {
         let mut pool_sequence = peer.pool_sequence.subscribe();
         let mut copied_sequence = 0;
         loop {
@@ -89,7 +99,7 @@ impl TransactionRelay {
     async fn copy_transactions(
         &self,
         handle: &NodeHandle,
-        peer: &Peer,
+        peer: &Arc<Peer>,
         after_sequence: u64,
     ) -> Result<Option<u64>, SubmitError> {
         let PeerResponse::TransactionIds(mut entries) =
@@ -102,10 +112,11 @@ impl TransactionRelay {
             None => (&self.inbound_worker, Origin::InboundPeer(peer.socket_address.ip())),
         };
         let (last_sequence, mut transactions) = (entries.last().map(|(sequence, _)| *sequence), Vec::new());
-        let mut answered_count = 0;
+        let (mut answered_count, mut reservation, mut wait_duration) = (0, None, Duration::ZERO);
         while !entries.is_empty() {
-            let handle = handle.clone();
+            let job_handle = handle.clone();
             let add_response = move || {
+                let handle = job_handle;
                 let sequences: HashMap<Hash, u64> =
                     entries.drain(..answered_count).map(|(sequence, id)| (id, sequence)).collect();
                 insert_transactions(&handle, origin, transactions, &sequences)?;
@@ -115,16 +126,60 @@ impl TransactionRelay {
                 Ok::<_, SubmitError>(entries)
             };
             entries = worker.run_job(add_response).await?;
+            drop(reservation.take());
             if entries.is_empty() {
                 break;
             }
-            let request = PeerRequest::Transactions(entries.iter().map(|(_, id)| *id).collect());
+            wait_for_downloads(handle).await;
+            // Another peer may have delivered some of the transactions since the job.
+            let has_pooled_id =
+                |entries: &[(u64, Hash)]| handle.pool().contains_any(entries.iter().map(|(_, id)| id));
+            while reservation.is_none() && !has_pooled_id(&entries) {
+                reservation = Some(self.requested_ids.reserve_ids(peer, &mut entries, wait_duration))
+                    .filter(|reservation| !reservation.ids.is_empty());
+                if reservation.is_none() {
+                    sleep(POLL_INTERVAL).await;
+                    wait_duration += POLL_INTERVAL;
+                }
+            }
+            let Some(reservation) = &reservation else {
+                (answered_count, transactions) = (0, Vec::new());
+                continue;
+            };
+            let request = PeerRequest::Transactions(reservation.ids.clone());
             (answered_count, transactions) = match peer.send_request(request).await {
                 PeerResponse::Transactions { id_count, transactions } => (id_count, transactions),
                 _ => break,
             };
         }
         Ok(last_sequence)
+    }
+}
+
+/// Leaves the link to the outbound peers while they deliver a heavier chain that is not just the next block.
+async fn wait_for_downloads(handle: &NodeHandle) {
+    let count_download_bytes = || {
+        let tip = handle.load_snapshot().tip();
+        let is_source = |peer: &&Arc<Peer>| {
+            peer.is_outbound()
+                && peer
+                    .proven_tip
+                    .lock()
+                    .is_some_and(|proven| proven.work > tip.work && proven.height != tip.height + 1)
+        };
+        handle
+            .list_connections()
+            .iter()
+            .filter(is_source)
+            .map(|peer| peer.count_received_bytes())
+            .reduce(u64::wrapping_add)
+    };
+    let Some(mut activity) = count_download_bytes().map(TransferActivity::new) else { return };
+    let deadline = Instant::now() + MAXIMUM_DOWNLOAD_WAIT;
+    while Instant::now() < deadline
+        && count_download_bytes().is_some_and(|count| activity.record_bytes(count))
+    {
+        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -280,6 +280,12 @@ impl TransactionPool {
         state.queues.find_transaction(id).is_some() || state.mined_ids.contains(id, Instant::now())
     }
 
+    /// Returns whether the pool has a transaction with one of `ids`.
+    pub fn contains_any<'a>(&self, mut ids: impl Iterator<Item = &'a Hash>) -> bool {
+        let state = self.state.lock();
+        ids.any(|id| state.queues.find_transaction(id).is_some())
+    }
+
     #[cfg(test)]
     pub fn contains(&self, id: &Hash) -> bool {
         self.state.lock().queues.find_transaction(id).is_some()

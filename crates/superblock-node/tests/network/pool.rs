@@ -1,11 +1,19 @@
 //! Accepted transactions across reorgs and restarts.
 
-use std::{fs, os::unix::fs::MetadataExt, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use superblock_chain::{MemoryChain, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_node::{
     MinerConfig,
-    peer::protocol::{PeerRequest, PeerResponse},
+    peer::protocol::{Message, PeerRequest, PeerResponse},
 };
 use superblock_store::Store;
 
@@ -90,4 +98,58 @@ async fn pool_is_saved_in_preallocated_space_before_the_directory_is_unlocked() 
     let saved = successor.await.unwrap();
     assert_eq!(saved.ino(), reserved.ino());
     assert!((byte_count..=reserved.len()).contains(&saved.len()));
+}
+
+/// Connects a peer that offers one transaction, counts the requests for it, and answers them after `delay`.
+async fn offer_transaction(
+    node: &TestNode,
+    chain: &MemoryChain,
+    delay: Duration,
+    request_count: Arc<AtomicUsize>,
+) {
+    let (mut link, transaction) =
+        (ScriptedPeer::new(chain).connect(node.address()).await, build_large_transaction(0));
+    link.writer.write_message(&Message::PoolSequence(1)).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok(message) = link.reader.read_message().await {
+            let response = match message {
+                Message::Request(PeerRequest::TransactionIds(_)) => {
+                    PeerResponse::TransactionIds(vec![(1, transaction.compute_id())])
+                }
+                Message::Request(PeerRequest::Transactions(_)) => {
+                    request_count.fetch_add(1, Relaxed);
+                    tokio::time::sleep(delay).await;
+                    PeerResponse::Transactions { id_count: 1, transactions: vec![transaction.clone()] }
+                }
+                _ => continue,
+            };
+            link.writer.write_message(&Message::Response(response)).await.ok();
+        }
+    });
+}
+
+#[tokio::test]
+async fn transaction_that_many_peers_offer_is_not_requested_from_each() {
+    let (chain, request_count) = (create_chain(10, 0), Arc::new(AtomicUsize::new(0)));
+    let (node, start_time) = (TestNode::start(&chain, &[]).await, std::time::Instant::now());
+    let offers =
+        (0..32).map(|_| offer_transaction(&node, &chain, Duration::from_millis(300), request_count.clone()));
+    futures_util::future::join_all(offers).await;
+    wait_until("the transaction is queued", || count_pooled_transactions(&node) == 1).await;
+    // Each second of silence permits one further request.
+    assert!(
+        request_count.load(Relaxed) as u64 <= 1 + start_time.elapsed().as_secs(),
+        "{request_count:?} requests"
+    );
+}
+
+#[tokio::test]
+async fn peer_that_withholds_a_transaction_loses_its_request_to_another() {
+    let (chain, request_count) = (create_chain(10, 0), Arc::new(AtomicUsize::new(0)));
+    let node =
+        NodeSetup::new(&chain, &[]).change_config(|config| config.peers.timeout = 10 * TIMEOUT).start().await;
+    offer_transaction(&node, &chain, 10 * TIMEOUT, request_count.clone()).await;
+    wait_until("the first peer is asked", || request_count.load(Relaxed) == 1).await;
+    offer_transaction(&node, &chain, Duration::ZERO, request_count).await;
+    wait_until("the transaction is queued", || count_pooled_transactions(&node) == 1).await;
 }

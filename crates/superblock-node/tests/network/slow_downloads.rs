@@ -128,3 +128,13 @@ async fn nearest_seed_loses_the_download_if_it_sends_one_body_per_response() {
     node.wait_for_chain(&chain).await;
     assert!(request_count.load(Relaxed) < 200, "{request_count:?} requests for one body");
 }
+
+#[tokio::test]
+#[should_panic(expected = "N7: ")]
+async fn single_block_that_takes_over_3_s_crosses_the_link_once() {
+    let old_chain = create_chain(100, 1);
+    let chain = extend_with_full_blocks(&old_chain, 1);
+    let seeds = LinkedSeeds::start(&chain, 2, create_link(300), Duration::ZERO).await;
+    TestNode::start(&old_chain, &seeds.list_addresses()).await.wait_for_chain(&chain).await;
+    assert!(seeds.body_count.load(Relaxed) == 1, "N7: the block was sent {:?} times", seeds.body_count);
+}
