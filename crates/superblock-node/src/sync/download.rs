@@ -51,6 +51,8 @@ pub(super) struct Download<'a> {
     sources: Sources<'a>,
     can_prefetch: AtomicBool,
     validation_time: Mutex<Duration>,
+    /// The state after the last validated batch.
+    last_state: Mutex<Option<ChainState>>,
 }
 
 impl<'a> Download<'a> {
@@ -62,6 +64,7 @@ impl<'a> Download<'a> {
             sources: Sources::new(context, registration.status.clone()),
             can_prefetch: AtomicBool::new(false),
             validation_time: Mutex::default(),
+            last_state: Mutex::default(),
         }
     }
 
@@ -72,6 +75,16 @@ impl<'a> Download<'a> {
     /// Records that the leader's chain has arrived, with its bodies, up to the block with `work`.
     pub fn record_staged_work(&self, work: Work) {
         *self.leader.staged_work.lock() = work;
+    }
+
+    /// Returns the tip that the leader announces now.
+    pub fn get_claim(&self) -> BlockReference {
+        self.leader.announcement.borrow().tip
+    }
+
+    /// Returns the state after the block with `hash`, if that ends the last validated batch.
+    pub fn take_state(&self, hash: Hash) -> Option<ChainState> {
+        self.last_state.lock().take_if(|state| state.tip().hash == hash)
     }
 
     /// Returns the time spent validating headers since the last call.
@@ -179,6 +192,7 @@ impl<'a> Download<'a> {
                             .blocks
                             .last()
                             .inspect(|block| self.record_header(block.record.to_reference()));
+                        *self.last_state.lock() = Some(result.0.clone());
                         return Ok(result);
                     }
                     Err(error) => self.penalize_source(&source, error)?,

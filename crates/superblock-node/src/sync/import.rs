@@ -1,8 +1,8 @@
 //! Stages validated blocks and commits them whenever they have more work than the stored chain.
 
-use std::{pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use futures_util::{Stream, TryStreamExt, future::join};
+use futures_util::{Stream, StreamExt, TryStreamExt, future::join, stream::BoxStream};
 use superblock_chain::{BlockRecord, BlockReference, ChainView};
 use superblock_store::{Block, StoreError};
 use tokio::time::Instant;
@@ -34,11 +34,11 @@ pub(super) struct ImportPlan {
 /// Imports `chunks`. If they end early, the heavier blocks among them are still committed.
 pub(super) async fn import_blocks(
     context: &SyncContext,
-    plan: ImportPlan,
+    mut plan: ImportPlan,
     download: &Download<'_>,
-    chunks: impl Stream<Item = Result<Vec<Block>, SyncError>>,
+    chunks: impl Stream<Item = Result<Vec<Block>, SyncError>> + Send,
 ) -> Result<(), SyncError> {
-    let mut chunks = pin!(chunks);
+    let mut chunks = chunks.boxed();
     let mut branch = context.chain.begin_branch(plan.fork.header.height, plan.fork.hash)?;
     let mut commit_time = Instant::now();
     let budget = if download.is_outbound() { &context.outbound_staging } else { &context.inbound_staging };
@@ -74,6 +74,21 @@ pub(super) async fn import_blocks(
         if branch.count_blocks() == 0 {
             account = budget.open_account(commit_time);
         }
+        if matches!(next_chunk, Ok(None)) {
+            let tip = *branch.tip();
+            let continue_branch = async {
+                let Some(continuation) = prove_continuation(context, plan, download, tip).await? else {
+                    return Ok(None);
+                };
+                (plan, chunks) = continuation;
+                chunks.try_next().await
+            };
+            next_chunk = tokio::select! {
+                biased;
+                result = continue_branch => result,
+                () = account.wait_for_cancellation() => return Err(SyncError::Overtaken),
+            };
+        }
     }
     let tip = *branch.tip();
     if plan.is_prefix && download.is_outbound() && tip.header.work > context.get_stored_work() {
@@ -85,6 +100,40 @@ pub(super) async fn import_blocks(
         context.saturation.reset(Instant::now());
     }
     next_chunk.and_then(|_| check_claim(plan.claim, &tip))
+}
+
+/// Returns the blocks after `tip`, the end of `plan`, if the stored chain has overtaken that during the download, and
+/// the leader's newer headers show more work again. Otherwise a mining node would download a long fork again and again.
+async fn prove_continuation<'a>(
+    context: &SyncContext,
+    plan: ImportPlan,
+    download: &'a Download<'_>,
+    tip: BlockRecord,
+) -> Result<Option<(ImportPlan, BoxStream<'a, Result<Vec<Block>, SyncError>>)>, SyncError> {
+    let (claim, stored_work) = (download.get_claim(), context.get_stored_work());
+    let is_overtaken =
+        (tip.header.work..claim.work).contains(&stored_work) && check_unknown(context, &tip).is_ok();
+    let Some(state) = download.take_state(tip.hash).filter(|_| is_overtaken) else { return Ok(None) };
+    check_claim(plan.claim, &tip)?;
+    let mut batches = download.stream_headers(state.clone(), claim.height, Vec::new()).boxed();
+    let mut checkpoints = Vec::new();
+    while let Some(batch) = batches.try_next().await? {
+        let (Some(block), None) = (batch.blocks.last(), batch.deferred_timestamp) else { break };
+        let proven_tip = block.record;
+        checkpoints.push(proven_tip.hash);
+        if proven_tip.header.work > context.get_stored_work() {
+            let height = proven_tip.header.height;
+            let plan = ImportPlan {
+                claim: proven_tip.to_reference(),
+                proven_tip,
+                is_prefix: height < claim.height,
+                ..plan
+            };
+            let chunks = download.stream_blocks(download.stream_headers(state, height, checkpoints));
+            return Ok(Some((plan, chunks.boxed())));
+        }
+    }
+    Ok(None)
 }
 
 fn count_bytes<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> u64 {

@@ -11,7 +11,10 @@ use std::{
 
 use superblock_chain::MemoryChain;
 use superblock_node::peer::protocol::{PeerRequest, PeerResponse};
-use superblock_testkit::link::{Link, LinkProfile, LinkProxy};
+use superblock_testkit::{
+    hostile_peer::{PeerScript, ScriptPlayer},
+    link::{Link, LinkProfile, LinkProxy},
+};
 use superblock_wire::PeerAddress;
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
@@ -137,4 +140,31 @@ async fn single_block_that_takes_over_3_s_crosses_the_link_once() {
     let seeds = LinkedSeeds::start(&chain, 2, create_link(300), Duration::ZERO).await;
     TestNode::start(&old_chain, &seeds.list_addresses()).await.wait_for_chain(&chain).await;
     assert!(seeds.body_count.load(Relaxed) == 1, "N7: the block was sent {:?} times", seeds.body_count);
+}
+
+#[tokio::test]
+async fn fork_crosses_the_link_once_although_both_chains_grow_during_its_download() {
+    let trunk = create_chain(100, 100);
+    let (old_chain, fork) = (extend_chain(&trunk, 18), extend_with_full_blocks(&trunk, 20));
+    let body_count = Arc::new(AtomicUsize::new(0));
+    let create_script = |chain| {
+        let body_count = body_count.clone();
+        PeerScript::new(chain).unwrap().filter_responses(move |_, response| {
+            if let PeerResponse::Bodies(bodies) = &response {
+                body_count.fetch_add(bodies.len(), Relaxed);
+            }
+            Some(response)
+        })
+    };
+    let (script_sender, scripts) = tokio::sync::watch::channel(create_script(&fork));
+    let (address, server) = ScriptPlayer::from(scripts).bind_listener().await.unwrap();
+    tokio::spawn(server);
+    let proxy = LinkProxy::start(address, create_link(8000), Duration::ZERO).await.unwrap();
+    let node = TestNode::start(&old_chain, &[proxy.peer()]).await;
+    wait_until("the download has begun", || body_count.load(Relaxed) > 0).await;
+    let chain = extend_chain(&fork, 10);
+    script_sender.send_replace(create_script(&chain));
+    node.submit_chain(&extend_chain(&old_chain, 6)).await;
+    node.wait_for_chain(&chain).await;
+    assert!(body_count.load(Relaxed) <= 30, "{body_count:?} bodies for 21 blocks");
 }
