@@ -4,13 +4,17 @@ A model that tested the node and wrote none of it sent 2,000 requests a second f
 
 **Cause.** A reply that waits for ARP stays charged to its socket for 3 s. Two unresolved neighbours hold more than the whole send buffer.
 
-**Fix.** Once the send buffer has been full, a reply to a request without a valid cookie from a subnet of a local interface leaves through a second socket
-on the same port. If that is full, the reply is dropped. A cookie proves that its address is reachable, so those replies keep the first socket and its fair backlog.
-A larger buffer is no fix: each further address holds another 208 KiB.
+**Fix.** A reply to a request without a valid cookie leaves through another socket on the same port, if its address is on a local link and the kernel has not resolved it.
+If that socket is full, the reply is dropped. Each address family has one. A thread copies the kernel's routes every 10 s, and its neighbours every 50 ms, while such requests arrive.
 
-**Cost.** Replies on the second socket are not batched, and do not wait for a full link. One more descriptor.
+**Failed attempts.** A larger buffer is no fix: each further address holds another 208 KiB. The first fix used one socket for the whole subnet, once the send buffer had been full.
+The first flood still blocked all replies for 3 s, and wallets of the subnet shared the flooded buffer. Another model then found that one IPv6 request bound that socket
+to IPv6, so that a dual-stack node no longer answered its IPv4 subnet.
 
-**Still open.** The first flood of a process blocks replies for about 3 s. Wallets inside the subnet, or behind a proxy there, still lose their first replies during a flood.
-An on-link route that is wider than the interface's prefix is not recognised. IPv6 sources take the same path, but were not tested.
+**Cost.** Replies to unresolved addresses are not batched, and do not wait for a full link. Two more descriptors, and one table lookup for each reply without a cookie.
 
-**Tests.** Case `unresolved_neighbours_block_udp`; `replies_to_unused_addresses_of_the_subnet_do_not_block_other_replies`.
+**Still open.** During such a flood, a wallet of the subnet gets no first reply by UDP if it has the node's link-layer address, but the node's kernel has dropped the wallet's.
+Its request then equals a forged one, until its next ARP request. `a_flood_blocks_no_wallet_that_is_missing_from_the_neighbour_table` is an expected failure.
+
+**Tests.** Case `unresolved_neighbours_block_udp`; `replies_to_unused_addresses_of_the_subnet_do_not_block_other_replies`, the three `the_first_flood_*` tests,
+and `a_flood_in_one_address_family_blocks_no_unresolved_wallet_of_the_other`.

@@ -14,3 +14,17 @@ So before it removes blocks, the node shares its chain into a `future-chain-*` d
 
 **Cost.** A node keeps a chain from a wrong clock, and stays unready, until its seeds mine on another, and while it cannot write the copy. The copy consists of hard links, and keeps merged segments on the disk.
 While all clocks are slow and the seeds mine, the node still serves less work than it had.
+
+## Three more ways to lose the kept blocks
+
+Found by a model that tested that fix and wrote none of it. Case `kept_future_chain_not_restored` showed all three.
+
+| symptom | cause | fix |
+|---|---|---|
+| After damage to an old segment, the chain was never restored. | The copy kept the damaged file, and the search for the fork took unreadable blocks for different ones. | The search descends from the tip and connects to the stored chain, so it needs no common block of the copy. If a kept block itself is damaged, those before it are restored. |
+| With only its own clock corrected, a node neither restored nor named the chain. | The seeds had to confirm the clock. | The local clock decides, as for a peer's blocks. Until the chain is restored, an unready node names its work and stays unready. |
+| A backup lacked the chain, and passed. | The manual omitted the directory. | It is copied, and `verify-store` reads it. An empty `node.future-chain-*` file, which the old commands copy too, shows its absence. |
+
+**Tests.** The five `kept_chain` tests of `readiness.rs`, and `a_backup_without_a_chain_that_was_set_aside_has_a_defect`.
+
+**Cost.** A backup with a kept chain has up to twice the size. Without free space for twice the kept blocks, the restoration waits with `disk_full`.

@@ -1,0 +1,16 @@
+# O19: a replica took its load balancer for itself
+
+Found by a model that tested the node and wrote none of it.
+
+**Symptom.** A restored replica's only seed was a load balancer, which sent its first dials back to it. It was ready 789 blocks behind its primary.
+
+**Cause.** One returned [marker](o1-replica-seed.md) made the seed local.
+
+**Fix.** That needs 16 markers. A random choice between two machines returns so many in one of 65,536 starts.
+
+**Still open.** A load balancer that always selects the dialing machine looks exactly like a single node's port forwarding.
+`replica_finds_its_primary_although_a_load_balancer_always_selects_itself` is an expected failure.
+
+**Test.** `replica_finds_its_primary_although_a_load_balancer_first_selects_itself`.
+
+**Cost.** A single node that dials itself is ready about 1 s later.
