@@ -28,3 +28,4 @@ Found by a model that tested that fix and wrote none of it. Case `kept_future_ch
 **Tests.** The five `kept_chain` tests of `readiness.rs`, and `a_backup_without_a_chain_that_was_set_aside_has_a_defect`.
 
 **Cost.** A backup with a kept chain has up to twice the size. Without free space for twice the kept blocks, the restoration waits with `disk_full`.
+A node cannot tell its corrected clock from one that is wrong again, so a second jump ahead restores a rejected chain. Wallets that hear that node refuse until its clock is corrected.

@@ -9,6 +9,8 @@ A node that had connected to a drained machine stayed unready beside a ready mac
 
 **Fix.** Every 5 to 15 s, a node dials another seed address, or the name, of a connected key. The new connection replaces the old one only if its `Hello` has more work, or equal work and a better status.
 Replacing it always would move a node to a stale replica half of the time.
+Another model found that the first version preferred a machine with heavier future blocks, and then stayed behind. Such a tip now ranks last:
+`node_prefers_a_healthy_machine_to_one_of_the_same_key_with_future_blocks`.
 
 **Tests.** `node_changes_to_the_machine_of_a_connected_key_that_has_more_work_and_stays`, `node_changes_from_a_drained_machine_to_a_ready_one_of_the_same_key`.
 

@@ -7,10 +7,11 @@ Found by a model that tested the node and wrote none of it.
 **Cause.** One returned [marker](o1-replica-seed.md) made the seed local.
 
 **Fix.** That needs 16 markers. A random choice between two machines returns so many in one of 65,536 starts.
+Another model found that one failed dial still sufficed. Failures now count only at an advertised address that has never answered, and three are needed.
 
 **Still open.** A load balancer that always selects the dialing machine looks exactly like a single node's port forwarding.
 `replica_finds_its_primary_although_a_load_balancer_always_selects_itself` is an expected failure.
 
-**Test.** `replica_finds_its_primary_although_a_load_balancer_first_selects_itself`.
+**Tests.** `replica_finds_its_primary_although_a_load_balancer_first_selects_itself`, `one_failed_dial_does_not_make_a_load_balancer_local`.
 
-**Cost.** A single node that dials itself is ready about 1 s later.
+**Cost.** A single node that dials itself is ready about 1 s later. One whose packets to its advertised address are dropped is ready after 15 s instead of 5 s.

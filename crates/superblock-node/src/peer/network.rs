@@ -267,7 +267,9 @@ impl PeerNetwork {
                 if let Endpoint::Outbound(address) = &endpoint {
                     let (peers, hello) =
                         (self.list_peers(), result.as_ref().ok().map(|opened| &opened.hello));
-                    if !self.selector.finish_dial(address, hello.map(|hello| &hello.announcement), &peers) {
+                    let (announcement, latest_timestamp) =
+                        (hello.map(|hello| &hello.announcement), self.context.get_latest_timestamp());
+                    if !self.selector.finish_dial(address, announcement, &peers, latest_timestamp) {
                         return;
                     }
                     if address.key == self.own_key_seeds.key {

@@ -22,6 +22,8 @@ use super::protocol::{GossipAddress, Hello};
 pub(super) const LOCAL_SEED_DIAL_INTERVAL: Duration = Duration::from_secs(30);
 /// The dials that must return the marker before an answering seed is local. A load balancer can send any one back.
 const REQUIRED_MARKER_COUNT: u32 = 16;
+/// The dials that must fail before an advertised address that has never answered is local.
+const REQUIRED_FAILURE_COUNT: u32 = 3;
 
 #[derive(Default)]
 struct SeedState {
@@ -31,7 +33,10 @@ struct SeedState {
     replica_sockets: HashSet<SocketAddr>,
     /// Whether the next lookup removes the `replica_sockets` that it lacks.
     is_reloaded: bool,
+    /// Whether the latest dial went to sockets that are not known to be this node's.
+    has_other_targets: bool,
     marker_count: u32,
+    failure_count: u32,
     is_local: bool,
 }
 
@@ -75,8 +80,10 @@ impl OwnKeySeeds {
             targets.into_iter().partition(|target| self.own_sockets.lock().contains(target));
         let has_own_version =
             |target: &SocketAddr| own_targets.iter().any(|own| own.is_ipv4() == target.is_ipv4());
-        self.states.lock().entry(seed.clone()).or_default().has_only_own_sockets =
-            !own_targets.is_empty() && !other_targets.iter().any(has_own_version);
+        let mut states = self.states.lock();
+        let state = states.entry(seed.clone()).or_default();
+        state.has_other_targets = !other_targets.is_empty();
+        state.has_only_own_sockets = !own_targets.is_empty() && !other_targets.iter().any(has_own_version);
         other_targets.shuffle(&mut rand::rng());
         if other_targets.is_empty() { own_targets } else { other_targets }
     }
@@ -92,9 +99,13 @@ impl OwnKeySeeds {
         if let Some(state) = self.states.lock().get_mut(seed) {
             state.replica_sockets.extend(answer.map(|(socket, _)| socket).filter(|_| own_socket.is_none()));
             state.marker_count = state.marker_count.saturating_add(own_socket.is_some().into());
+            state.failure_count = state.failure_count.saturating_add(answer.is_none().into());
+            let is_unreachable = answer.is_none()
+                && (state.has_other_targets
+                    || (state.marker_count == 0 && state.failure_count >= REQUIRED_FAILURE_COUNT));
             state.is_local = state.has_only_own_sockets
                 && state.replica_sockets.is_empty()
-                && (state.is_local || answer.is_none() || state.marker_count >= REQUIRED_MARKER_COUNT);
+                && (state.is_local || is_unreachable || state.marker_count >= REQUIRED_MARKER_COUNT);
         }
     }
 
@@ -165,5 +176,19 @@ mod tests {
         assert!(!becomes_local());
         seeds.record_reload();
         assert!(becomes_local());
+    }
+
+    #[test]
+    fn one_failed_dial_does_not_make_a_load_balancer_local() {
+        let socket = "20.0.0.1:1".parse().unwrap();
+        let seeds = OwnKeySeeds::new(PublicKey([1; 32]), ([0; 4], 1).into(), socket);
+        let seed = PeerAddress::new(seeds.key, socket);
+        let announcement = Announcement::from_genesis(&Consensus::new(Parameters::default()).unwrap());
+        let own_hello = Hello { advertised_address: None, addresses: vec![seeds.marker], announcement };
+        for answer in [None, Some((socket, &own_hello)), None, None, None] {
+            seeds.select_targets(&seed, vec![socket]);
+            seeds.record_dial(&seed, answer);
+            assert!(!seeds.is_local(&seed));
+        }
     }
 }

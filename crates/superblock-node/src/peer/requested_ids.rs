@@ -11,8 +11,10 @@ use super::Peer;
 /// A transfer is stalled if it receives fewer bytes in this time.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
 const ACTIVITY_BYTE_COUNT: u64 = 1024;
+/// How long one request keeps its ids. Then one waiting peer takes them over.
+const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
 /// How long a list of ids waits for other peers' requests, and an outbound peer's for those to inbound peers.
-const MAXIMUM_WAIT: Duration = Duration::from_secs(5);
+const MAXIMUM_WAIT: Duration = Duration::from_secs(30);
 const MAXIMUM_INBOUND_WAIT: Duration = Duration::from_secs(1);
 
 /// The last time at which a transfer was seen to advance.
@@ -37,6 +39,7 @@ impl TransferActivity {
 
 struct Transfer {
     peer: Arc<Peer>,
+    start_time: Instant,
     activity: Mutex<TransferActivity>,
 }
 
@@ -62,6 +65,7 @@ impl RequestedIds {
         let is_awaited = |transfer: &Arc<Transfer>| {
             let is_subordinate = peer.is_outbound() && !transfer.peer.is_outbound();
             wait_duration < if is_subordinate { MAXIMUM_INBOUND_WAIT } else { MAXIMUM_WAIT }
+                && transfer.start_time.elapsed() < RESERVATION_LIFETIME
                 && transfer.activity.lock().record_bytes(transfer.peer.count_received_bytes())
         };
         let mut transfers = self.0.lock();
@@ -70,7 +74,7 @@ impl RequestedIds {
         let ids = Vec::from_iter(entries.iter().map(|(_, id)| *id));
         entries.extend(awaited_entries);
         let activity = Mutex::new(TransferActivity::new(peer.count_received_bytes()));
-        let transfer = Arc::new(Transfer { peer: peer.clone(), activity });
+        let transfer = Arc::new(Transfer { peer: peer.clone(), start_time: Instant::now(), activity });
         transfers.extend(ids.iter().map(|id| (*id, transfer.clone())));
         IdReservation { ids, requested_ids: self, transfer }
     }

@@ -135,12 +135,13 @@ impl PeerSelector {
     }
 
     /// Records the end of the dial of `address`, where a machine may have sent `announcement`. Returns false for a probe
-    /// that found no better machine than the connected one.
+    /// that found no better machine than the connected one. A tip after `latest_timestamp` is worse than any other.
     pub fn finish_dial(
         &mut self,
         address: &PeerAddress,
         announcement: Option<&Announcement>,
         peers: &[Arc<Peer>],
+        latest_timestamp: u64,
     ) -> bool {
         self.dials.remove(address);
         let is_probe = self.probed_address.take_if(|probed| probed == address).is_some();
@@ -149,6 +150,7 @@ impl PeerSelector {
         };
         let get_rank = |announcement: &Announcement| {
             (
+                announcement.recent.headers.last().is_none_or(|tip| tip.timestamp <= latest_timestamp),
                 announcement.tip.work,
                 announcement.status != SyncStatus::Behind,
                 announcement.status == SyncStatus::Ready,

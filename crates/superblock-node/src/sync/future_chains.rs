@@ -62,7 +62,9 @@ pub(crate) fn record_kept_work(context: &SyncContext) {
 pub(super) fn restore_kept_chains(context: &SyncContext) {
     let (chain, directory) = (&context.chain, &context.data_directory);
     for kept in list_kept_chains(directory, "").chain(list_kept_chains(directory, MARKER_PREFIX)) {
-        chain.run_if_reached(kept.work, || {
+        // The operator may have deleted the directory of a marker.
+        let work = if matches!(directory.join(&kept.name).try_exists(), Ok(false)) { 0 } else { kept.work };
+        chain.run_if_reached(work, || {
             fs::remove_file(directory.join(format!("{MARKER_PREFIX}{}", kept.name))).ok();
             fs::remove_dir_all(directory.join(&kept.name)).ok();
         });

@@ -153,3 +153,19 @@ async fn peer_that_withholds_a_transaction_loses_its_request_to_another() {
     offer_transaction(&node, &chain, Duration::ZERO, request_count).await;
     wait_until("the transaction is queued", || count_pooled_transactions(&node) == 1).await;
 }
+
+#[tokio::test]
+async fn waiting_peers_take_over_a_slow_request_one_at_a_time() {
+    let (chain, request_count) = (create_chain(10, 0), Arc::new(AtomicUsize::new(0)));
+    let node =
+        NodeSetup::new(&chain, &[]).change_config(|config| config.peers.timeout = TIMEOUT).start().await;
+    let start_time = std::time::Instant::now();
+    let offers =
+        (0..32).map(|_| offer_transaction(&node, &chain, Duration::from_secs(8), request_count.clone()));
+    futures_util::future::join_all(offers).await;
+    wait_until("the transaction is queued", || count_pooled_transactions(&node) == 1).await;
+    assert!(
+        request_count.load(Relaxed) as u64 <= 1 + start_time.elapsed().as_secs(),
+        "{request_count:?} requests"
+    );
+}

@@ -58,7 +58,7 @@ fn list_addresses(nodes: &[TestNode]) -> Vec<&PeerAddress> {
 }
 
 /// Returns `base` with blocks in maximal steps until `lead_seconds` from now.
-fn mine_future_chain(base: &MemoryChain, lead_seconds: u64) -> MemoryChain {
+pub fn mine_future_chain(base: &MemoryChain, lead_seconds: u64) -> MemoryChain {
     let (mut chain, timestamp) = (base.clone(), get_unix_time() + lead_seconds);
     while chain.mine_block(timestamp, Vec::new()).header.timestamp < timestamp {}
     chain
@@ -280,6 +280,9 @@ async fn damaged_or_missing_kept_chain_is_a_defect() {
     assert_eq!(fixture.count_kept_defects(), 1);
     fs::remove_dir_all(fixture.find_kept_directory()).unwrap();
     assert_eq!(fixture.count_kept_defects(), 1);
+    let node = superblock_node::Node::start(fixture.setup.config.clone()).await.unwrap();
+    wait_until("the node has removed the marker", || fixture.count_kept_defects() == 0).await;
+    node.shut_down().await.unwrap();
 }
 
 #[tokio::test]

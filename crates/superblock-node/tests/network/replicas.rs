@@ -10,7 +10,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::fixture::*;
+use crate::{fixture::*, readiness::mine_future_chain};
 
 #[tokio::test]
 async fn replica_catches_up_with_a_seed_that_has_its_key() {
@@ -149,4 +149,14 @@ async fn replica_finds_its_primary_although_a_load_balancer_first_selects_itself
 #[should_panic(expected = "O19: ")]
 async fn replica_finds_its_primary_although_a_load_balancer_always_selects_itself() {
     assert!(check_replica_behind_load_balancer(usize::MAX).await, "O19: the replica vouched for a stale tip");
+}
+
+#[tokio::test]
+async fn node_prefers_a_healthy_machine_to_one_of_the_same_key_with_future_blocks() {
+    let trunk = create_chain(100, 0);
+    let (chain, future_chain) = (extend_chain(&trunk, 30), mine_future_chain(&trunk, 48 * 3600));
+    assert!(get_tip(&chain).work < get_tip(&future_chain).work);
+    let primary = TestNode::start(&chain, &[]).await;
+    let future_replica = start_replica(&future_chain, &primary).await;
+    connect_to_first_machine(&trunk, &future_replica, &primary).await.wait_for_chain(&chain).await;
 }
