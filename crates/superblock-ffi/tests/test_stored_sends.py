@@ -4,6 +4,7 @@
 # mypy: disable-error-code="override"
 
 import asyncio
+import signal
 import socket
 import threading
 from pathlib import Path
@@ -18,6 +19,7 @@ from superblock import (
     WalletError,
     WalletOptions,
     compute_transaction_id,
+    superblock as generated,
 )
 from support import Devnet, format_peer, wait_until
 
@@ -65,6 +67,35 @@ def test_send_whose_task_is_cancelled_after_it_was_discarded_is_stored(devnet: D
         assert [send.status for send in client.list_sends()] == [SendStatus.UNKNOWN]
 
     asyncio.run(cancel_send(SignallingClient(devnet.network_path, state_path)))
+
+
+def test_send_that_a_signal_interrupts_after_it_was_discarded_is_stored(devnet: Devnet, state_path: str) -> None:
+    is_interrupted = threading.Event()
+
+    def raise_interrupt(*_: object) -> None:
+        if not is_interrupted.is_set():
+            is_interrupted.set()
+            raise InterruptedError
+
+    class SignallingClient(generated.WalletClient):
+        def send(self, transaction: bytes, timeout_ms: int = 0, cancellation: Cancellation | None = None) -> SendResult:
+            result = super().send(transaction, timeout_ms, cancellation)
+            assert result.status == SendStatus.NOT_SENT
+            while not is_interrupted.wait(0.1):
+                signal.pthread_kill(main_thread_id, signal.SIGUSR1)
+            return result
+
+    class InterruptedClient(WalletClient, SignallingClient):
+        pass
+
+    client, main_thread_id = InterruptedClient(devnet.network_path, state_path), threading.get_ident()
+    old_handler = signal.signal(signal.SIGUSR1, raise_interrupt)
+    try:
+        with pytest.raises(InterruptedError):
+            client.send(b"pay 5", timeout_ms=0)
+    finally:
+        signal.signal(signal.SIGUSR1, old_handler)
+    assert [send.status for send in client.list_sends()] == [SendStatus.UNKNOWN]
 
 
 def test_failed_write_is_an_error_only_for_a_new_transaction(devnet: Devnet, state_path: str) -> None:

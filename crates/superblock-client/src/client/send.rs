@@ -55,6 +55,8 @@ impl Client {
             Err(error) if !self.stage_update(|ledger| ledger.sends.has_record(id)) => return Err(error),
             result => result.err(),
         };
+        // The first poll must not discard the transaction: the bindings store one with a call that is already cancelled.
+        tokio::task::yield_now().await;
         let mut offer = Offer::new(vec![transaction], false);
         let mut may_transmit = true;
         if save_error.is_some() {

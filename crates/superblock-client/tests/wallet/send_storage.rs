@@ -328,3 +328,12 @@ async fn new_client_detects_the_deletion_of_a_state_that_has_held_a_send() {
         assert_eq!((report.status, report.state_recovery), (expected_status, None));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_poll_of_a_send_without_time_stores_it_although_its_write_has_ended() {
+    let network = TestNetwork::new(8);
+    // Without a state file, the write always ends within the first poll.
+    let client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
+    assert!(client.send(PAYMENT, Duration::ZERO).now_or_never().is_none());
+    assert_eq!(client.list_sends().unwrap().len(), 1);
+}

@@ -4,6 +4,7 @@
 # mypy: disable-error-code="override"
 
 from collections.abc import AsyncIterator, Iterator
+from contextlib import suppress
 from functools import partial
 
 from . import superblock as generated
@@ -18,6 +19,7 @@ from .superblock import (
     PaymentResult,
     PaymentsResult,
     SendResult,
+    SendStatus,
     SyncResult,
 )
 
@@ -46,7 +48,26 @@ class WalletClient(generated.WalletClient):
     def send(
         self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
     ) -> SendResult:
-        return run_interruptibly(partial(super().send, transaction, timeout_ms), cancellation)
+        send_transaction = partial(super().send, transaction, timeout_ms)
+        needs_storing = True
+
+        def run_send(child: Cancellation) -> SendResult:
+            nonlocal needs_storing
+            needs_storing = False
+            result = send_transaction(child)
+            needs_storing = result.status == SendStatus.NOT_SENT
+            return result
+
+        try:
+            return run_interruptibly(run_send, cancellation)
+        except BaseException:
+            # An interrupted send must be stored, also if the call had not started or had just discarded it.
+            if needs_storing:
+                cancelled = Cancellation()
+                cancelled.cancel()
+                with suppress(WalletError):
+                    send_transaction(cancelled)
+            raise
 
     def confirm(
         self, transaction_id: str, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
