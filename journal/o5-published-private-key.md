@@ -12,6 +12,9 @@ A key file is named `*.key` or is readable only by its owner; any other file wit
 Such a key whose file is elsewhere is still accepted, since nothing tells it from a public key:
 `an_earlier_private_key_that_is_also_a_valid_public_key_is_refused_without_its_file` is an expected failure.
 
+**Found in the fix**, by a model that tested it and wrote none of it. Under umask 077, a public key in `node.pub` was refused. Files named `*.pub` are now skipped, and so is a key that a nearby key
+file derives: `a_public_key_in_an_owner_only_file_is_accepted_if_its_extension_or_its_key_file_identifies_it`. A public key of 64 digits in any other owner-only file is still refused, and the error names the file.
+
 **Rejected.** Refusing every key of 64 digits breaks released scripts. A new format of key files would stop a downgraded node.
 Only a handshake with the node can tell the two apart, and lists are signed offline. `peer-list check` does that, and reports such a peer as `dead`.
 

@@ -1,8 +1,13 @@
 //! Checks the peers of flags and signed lists.
 
-use std::{collections::HashMap, fs, ops::RangeInclusive, path::Path};
+use std::{
+    collections::HashMap,
+    fs,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use superblock_node::AdoptListError;
 use superblock_wire::{
     KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, SignedPeerList,
@@ -34,19 +39,27 @@ pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
 ///
 /// One in 32 private keys of releases up to 0.4.0 is well formed as a public key, so nearby key files are compared too.
 fn check_public_keys(peers: &[PeerAddress], key_directories: &[Option<&Path>]) -> anyhow::Result<()> {
-    let mut private_keys = None;
+    let mut nearby_keys = None;
     for PeerAddress { key, host, port, .. } in peers.iter().filter(|peer| peer.signing_key.is_none()) {
-        let private_keys = private_keys.get_or_insert_with(|| read_nearby_keys(key_directories));
         ensure!(
-            key.is_well_formed() && !private_keys.contains(&KeyPair::from_private_key(key.0).public_key()),
+            key.is_well_formed(),
             "--peer for {host}:{port} has a private key or a mistyped one, expected the output of `superblock key show`"
         );
+        let nearby_keys = nearby_keys.get_or_insert_with(|| read_nearby_keys(key_directories));
+        if !nearby_keys.contains_key(key)
+            && let Some(path) = nearby_keys.get(&KeyPair::from_private_key(key.0).public_key())
+        {
+            bail!(
+                "--peer for {host}:{port} has the contents of {}, which may be a private key, expected the 128 digits of `superblock key show`",
+                path.display()
+            );
+        }
     }
     Ok(())
 }
 
-/// Returns the public keys of the key files in `directories`, the working directory and its subdirectories.
-fn read_nearby_keys(directories: &[Option<&Path>]) -> Vec<PublicKey> {
+/// Returns, by public key, the key files in `directories`, the working directory and its subdirectories.
+fn read_nearby_keys(directories: &[Option<&Path>]) -> HashMap<PublicKey, PathBuf> {
     let list_directory =
         |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
     let directories = directories.iter().flatten().map(|path| path.to_path_buf());
@@ -56,11 +69,11 @@ fn read_nearby_keys(directories: &[Option<&Path>]) -> Vec<PublicKey> {
         .flat_map(|path| list_directory(&path));
     paths
         .filter(|path| may_be_key_file(path))
-        .filter_map(|path| Some(KeyPair::load(&path).ok()?.public_key()))
+        .filter_map(|path| Some((KeyPair::load(&path).ok()?.public_key(), path)))
         .collect()
 }
 
-/// A file with a public key has the same format, so one with another extension must be private to its owner.
+/// A file with a public key has the same format, so any but `*.key` must be private to its owner, and not `*.pub`.
 fn may_be_key_file(path: &Path) -> bool {
     let Ok(metadata) = fs::metadata(path) else { return false };
     #[cfg(unix)]
@@ -69,7 +82,9 @@ fn may_be_key_file(path: &Path) -> bool {
     let is_private = false;
     metadata.is_file()
         && KEY_FILE_BYTES.contains(&metadata.len())
-        && (is_private || path.extension().is_some_and(|extension| extension == "key"))
+        && path
+            .extension()
+            .map_or(is_private, |extension| extension == "key" || (is_private && extension != "pub"))
 }
 
 /// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key. `key_directories`

@@ -424,3 +424,16 @@ fn a_network_file_keeps_its_earlier_publishers_until_it_returns_to_one() {
         );
     }
 }
+
+#[test]
+fn a_public_key_in_an_owner_only_file_is_accepted_if_its_extension_or_its_key_file_identifies_it() {
+    let workspace = Workspace::new();
+    let nearby_key = create_network(&workspace)[..64].parse().unwrap();
+    for (name, key) in [("node.pub", KeyPair::generate().public_key()), ("node.txt", nearby_key)] {
+        KeyPair::from_private_key(key.0).save(&workspace.get_path(name)).unwrap();
+        workspace.run_command(
+            &format!("network-file --network network.toml --output public.toml --peer {key}@a.example:1"),
+            0,
+        );
+    }
+}
