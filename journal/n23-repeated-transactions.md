@@ -6,14 +6,15 @@ Found by a model that tested the node and wrote none of it.
 
 **Cause.** Each connection requested every announced transaction that was not in the pool yet, so 14 connections copied it up to 14 times. The blocks queued behind those.
 
-**Fix.** One peer at a time is asked for a transaction. Another is asked after 1 s of silence, or after 5 s. An outbound peer waits at most 1 s for an inbound one.
+**Fix.** One peer at a time is asked for a transaction. Another is asked after 1 s of silence, or after 5 s, and a repeated request has four times as long. An outbound peer waits at most 1 s for an inbound one.
 While outbound peers are delivering more than the next block, a request for transactions waits for up to 30 s.
 
 **Failed attempt.** At first all peers stopped waiting after the same 5 s. Another model measured 13 copies at 600 kbit/s. Test: `waiting_peers_take_over_a_slow_request_one_at_a_time`.
+One takeover at a time still gave 8 copies. With the longer times for a repeated request, two runs gave 1.8 and 2.8.
 
-**Result.** At 5 Mbit/s the node was ready throughout 120 s. At 2 Mbit/s its lag no longer grows, but it ended 4 and 6 blocks behind, and was unready for 13% and 40% of two runs.
+**Result.** At 5 Mbit/s the node was ready throughout 120 s. At 2 Mbit/s its lag no longer grows, but it ended 4 to 6 blocks behind, and was unready for 13% to 40% of three runs.
 It still receives 3 to 5 times the bytes of its blocks. A transaction arrives at least twice: for the pool, and in its block.
 
-**Tests.** `transaction_that_many_peers_offer_is_not_requested_from_each`, `peer_that_withholds_a_transaction_loses_its_request_to_another`. Only the runs above cover the wait for downloads.
+**Tests.** `transaction_that_many_peers_offer_is_not_requested_from_each`, `peer_that_withholds_a_transaction_loses_its_request_to_another`. Only the runs above cover the wait for downloads and the longer times.
 
 **Cost.** A hostile peer that offers a transaction first delays it on that node by 1 s, or by 5 s if it is outbound or all other offers are inbound. Several such peers can take turns for 30 s.

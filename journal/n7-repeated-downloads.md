@@ -30,6 +30,8 @@ A block with transactions that only inbound peers have arrives 200 ms later.
 At 4 million blocks, on 3 cores of a busy machine shared with 3 seeds, a catch-up took 20, 30 and 17 s, and with 0.4.0 15, 26 and 17 s in alternation. A restart took at most 0.2 s with either.
 
 **Limits.** A single block can arrive twice: if an outbound peer announces it over 200 ms after an inbound one, or if it takes over 3 s.
+A slow link then looks like a slow source. `single_block_that_takes_over_3_s_crosses_the_link_once` is an expected failure.
 A peer that lies about its hashes still gets a download of its own, and each inbound peer sends the first pass of a deep fork that no outbound peer has.
 A node with an uplink of 1 Mbit/s serves its new full block to several peers at once, so the first had it after 14 s instead of 2 s.
+Sending one large response at a time, until its peer answers a later request, cut that to 2.6 s. It was not kept: any peer that does not answer would delay each full block for all others.
 A catch-up of 4 million blocks from one seed on loopback took 10.6 to 11.7 s at 7f224cd, and 10.8 to 12.5 s at a475eb0, in three alternating runs.

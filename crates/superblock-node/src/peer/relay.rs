@@ -11,7 +11,7 @@ use tokio::{
 use super::{
     Peer, PeerError, Violation,
     protocol::{PeerRequest, PeerResponse},
-    requested_ids::{RequestedIds, TransferActivity},
+    requested_ids::{ACTIVITY_TIMEOUT, RequestedIds, TransferActivity},
 };
 use crate::{
     NodeHandle, SubmitError,
@@ -177,7 +177,7 @@ async fn wait_for_downloads(handle: &NodeHandle) {
     let Some(mut activity) = count_download_bytes().map(TransferActivity::new) else { return };
     let deadline = Instant::now() + MAXIMUM_DOWNLOAD_WAIT;
     while Instant::now() < deadline
-        && count_download_bytes().is_some_and(|count| activity.record_bytes(count))
+        && count_download_bytes().is_some_and(|count| activity.record_bytes(count) < ACTIVITY_TIMEOUT)
     {
         sleep(POLL_INTERVAL).await;
     }

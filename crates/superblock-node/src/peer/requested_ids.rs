@@ -9,10 +9,12 @@ use tokio::time::Instant;
 use super::Peer;
 
 /// A transfer is stalled if it receives fewer bytes in this time.
-const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
 const ACTIVITY_BYTE_COUNT: u64 = 1024;
 /// How long one request keeps its ids. Then one waiting peer takes them over.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
+/// Multiplies both times for a repeated request, because on a slow link each repetition slows the others.
+const REPETITION_FACTOR: u32 = 4;
 /// How long a list of ids waits for other peers' requests, and an outbound peer's for those to inbound peers.
 const MAXIMUM_WAIT: Duration = Duration::from_secs(30);
 const MAXIMUM_INBOUND_WAIT: Duration = Duration::from_secs(1);
@@ -28,18 +30,19 @@ impl TransferActivity {
         Self { byte_count, time: Instant::now() }
     }
 
-    /// Records the transfer's `byte_count`, and returns whether it is still advancing.
-    pub fn record_bytes(&mut self, byte_count: u64) -> bool {
+    /// Records the transfer's `byte_count`, and returns the time since it last advanced.
+    pub fn record_bytes(&mut self, byte_count: u64) -> Duration {
         if byte_count.abs_diff(self.byte_count) >= ACTIVITY_BYTE_COUNT {
             *self = Self::new(byte_count);
         }
-        self.time.elapsed() < ACTIVITY_TIMEOUT
+        self.time.elapsed()
     }
 }
 
 struct Transfer {
     peer: Arc<Peer>,
     start_time: Instant,
+    timeout_factor: u32,
     activity: Mutex<TransferActivity>,
 }
 
@@ -65,8 +68,9 @@ impl RequestedIds {
         let is_awaited = |transfer: &Arc<Transfer>| {
             let is_subordinate = peer.is_outbound() && !transfer.peer.is_outbound();
             wait_duration < if is_subordinate { MAXIMUM_INBOUND_WAIT } else { MAXIMUM_WAIT }
-                && transfer.start_time.elapsed() < RESERVATION_LIFETIME
+                && transfer.start_time.elapsed() < RESERVATION_LIFETIME * transfer.timeout_factor
                 && transfer.activity.lock().record_bytes(transfer.peer.count_received_bytes())
+                    < ACTIVITY_TIMEOUT * transfer.timeout_factor
         };
         let mut transfers = self.0.lock();
         let awaited_entries =
@@ -74,7 +78,10 @@ impl RequestedIds {
         let ids = Vec::from_iter(entries.iter().map(|(_, id)| *id));
         entries.extend(awaited_entries);
         let activity = Mutex::new(TransferActivity::new(peer.count_received_bytes()));
-        let transfer = Arc::new(Transfer { peer: peer.clone(), start_time: Instant::now(), activity });
+        let timeout_factor =
+            if ids.iter().any(|id| transfers.contains_key(id)) { REPETITION_FACTOR } else { 1 };
+        let transfer =
+            Arc::new(Transfer { peer: peer.clone(), start_time: Instant::now(), timeout_factor, activity });
         transfers.extend(ids.iter().map(|id| (*id, transfer.clone())));
         IdReservation { ids, requested_ids: self, transfer }
     }
