@@ -10,7 +10,9 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Rejected.** Failing a name whenever one family fails. A network whose resolver fails every AAAA query would lose all names.
 
-**Test.** `a_result_without_a_routed_address_hides_no_temporary_failure_of_one_family`.
+**Found in the fix**, by a model that tested it and wrote none of it. On such a network, one removed name made each sync refuse. A failed AAAA query now counts only with an IPv6 route.
+
+**Tests.** `a_failed_ipv6_lookup_does_not_count_without_an_ipv6_route`, `a_result_without_a_routed_address_hides_no_temporary_failure_of_one_family`.
 
 **Limit.** The fix is for Unix. If the other family gives a routable address, the failed one's machines are not asked.
 

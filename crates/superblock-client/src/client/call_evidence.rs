@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_chain::Consensus;
+use superblock_chain::{Consensus, Work};
 use superblock_proof::Proof;
 use superblock_verifier::StandingClaim;
 use superblock_wire::{
@@ -41,8 +41,8 @@ pub(super) struct CallEvidence {
     /// The polled peer or the claimants from an earlier list, with which `drawn_keys` begins.
     additional_peer_count: usize,
     claims: Vec<StandingClaim>,
-    /// The claims that queries have added since the last draw, each with whether it is its peer's first.
-    query_claims: Vec<(Claim, bool)>,
+    /// The claims that queries have added since the last draw, each with the most work that its peer had claimed before.
+    query_claims: Vec<(Claim, Option<Work>)>,
     draw_count: usize,
 }
 
@@ -93,10 +93,9 @@ impl CallEvidence {
 
     /// Adds the `claim` with which the peer at `address` has answered a query, unless that peer has claimed as much work.
     pub(super) fn add_claim(&mut self, consensus: &Consensus, address: &PeerAddress, claim: &Claim) {
-        let is_known = self
-            .claims
-            .iter()
-            .any(|known| known.key() == address.key && known.work() >= claim.tip.header.work);
+        let previous_work =
+            self.claims.iter().filter(|known| known.key() == address.key).map(StandingClaim::work).max();
+        let is_known = previous_work >= Some(claim.tip.header.work);
         let Some(standing) = StandingClaim::new(consensus, address.key, claim, None).filter(|_| !is_known)
         else {
             return;
@@ -111,19 +110,22 @@ impl CallEvidence {
         if !self.addresses.contains(address) {
             self.addresses.push(address.clone());
         }
-        self.query_claims.push((*claim, self.claims.iter().all(|known| known.key() != address.key)));
+        self.query_claims.push((*claim, previous_work));
         self.claims.push(standing);
     }
 
     /// Returns whether a query has brought a claim that may have more real work than the verified `proof`.
     ///
-    /// A claim that names none of the last k blocks of `proof` counts with any work, because `proof` has not been audited
-    /// against it. Any other counts only if it is its peer's first, since a peer may gain blocks after the sync has heard it.
-    /// It must then be heavier, or unready: only a sync asks for known tips. A node that has gained a block claims the
-    /// verified tip as unready too, so that claim counts only after the call's first sync.
+    /// A peer's first claim counts if it is heavier, if it names none of the last k blocks of `proof` and so needs an audit, or
+    /// if it is unready: only a sync asks for known tips. A node that has gained a block claims the verified tip as unready
+    /// too, so that claim counts only after the call's first sync.
+    ///
+    /// A peer may gain blocks after the sync has heard it. So its later claim counts only if it names none of those blocks,
+    /// and is heavier or has gained the work of over k blocks. A peer that is catching up does that in every query, so its
+    /// gain counts only after the call's first sync.
     pub(super) fn has_heavier_claim(&self, consensus: &Consensus, proof: &Proof) -> bool {
         let stable_height = consensus.get_stable_height(proof.tip().header.height);
-        self.query_claims.iter().any(|(claim, is_first)| {
+        self.query_claims.iter().any(|(claim, previous_work)| {
             let (header, hash) = (claim.tip.header, claim.tip.compute_hash());
             let ancestors = get_ancestor_heights(consensus, header.height).into_iter().zip(claim.ancestors);
             let is_near =
@@ -132,7 +134,13 @@ impl CallEvidence {
                         && shorten_hash(&proof.find_at_or_below(height).hash) == short_hash
                 });
             let may_know_tips = !claim.is_ready && (self.draw_count == 1 || hash != proof.tip().hash);
-            !is_near || (*is_first && (header.work > proof.tip().header.work || may_know_tips))
+            let is_heavier = header.work > proof.tip().header.work;
+            let Some(previous_work) = previous_work else { return !is_near || is_heavier || may_know_tips };
+            let margin =
+                consensus.compute_block_work(&header).saturating_mul(consensus.suffix_length().into());
+            let needs_audit =
+                header.work - previous_work > margin && (claim.is_ready || self.draw_count == 1);
+            !is_near && (is_heavier || needs_audit)
         })
     }
 }

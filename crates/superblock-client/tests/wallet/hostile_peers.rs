@@ -274,3 +274,24 @@ async fn peer_that_was_drawn_before_a_restart_is_asked_again() {
     });
     assert!(report.unwrap().count_answered_peers() >= asked_count);
 }
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_extends_a_far_lighter_fork_does_not_restart_the_call() {
+    let network = TestNetwork::new(8);
+    network.disable_relays();
+    let fork_height = TIP_HEIGHT - 1000;
+    let provers = Vec::from_iter(
+        (100..130).map(|count| build_prover(build_branch("fork", fork_height, fork_height + count))),
+    );
+    network.peers[0].set_prover(&provers[0]);
+    network.peers[0].retained_provers.lock().unwrap().clone_from(&provers);
+    let (peer, provers) = (Arc::downgrade(&network.peers[0]), std::sync::Mutex::new(provers.into_iter()));
+    network.peers[0].set_behavior(move |_| {
+        if let Some((peer, prover)) = peer.upgrade().zip(provers.lock().unwrap().next()) {
+            peer.set_prover(&prover);
+        }
+        Reaction::Answer
+    });
+    let report = network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap();
+    assert!(report.sync.result.is_ok(), "{report:?}");
+}

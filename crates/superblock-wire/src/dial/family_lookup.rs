@@ -1,10 +1,18 @@
 //! Lookups of one address family. A lookup of both hides the temporary failure of one behind the other's result.
 
-use std::{ffi::CString, io, net::IpAddr, ptr};
+use std::{
+    ffi::CString,
+    io,
+    net::{IpAddr, Ipv6Addr},
+    ptr,
+};
 
 use libc::{AF_INET, AF_INET6, c_int};
 
 use super::{has_route, is_resource_exhaustion, is_temporary_lookup_failure};
+
+/// Only an IPv6 default route covers this documentation address. Nothing is sent to it.
+const IPV6_ROUTE_ADDRESS: IpAddr = IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1));
 
 /// Returns the `result` of a lookup of `name` if it has an address with a route. Otherwise asks for each missing family,
 /// and fails temporarily if one of those does and no other gives such an address.
@@ -29,6 +37,8 @@ fn add_missing_families(
         if !addresses.iter().any(|address| address.is_ipv4() == (family == AF_INET) || has_route(address)) {
             match resolve_family(family) {
                 Ok(family_addresses) => addresses.extend(family_addresses),
+                // Some resolvers of IPv4 networks fail every AAAA query.
+                Err(_) if family == AF_INET6 && !has_route(&IPV6_ROUTE_ADDRESS) => {}
                 Err(error) => temporary_error = Some(error),
             }
         }
@@ -97,13 +107,22 @@ mod tests {
                 if family == AF_INET { &ipv4_result } else { &ipv6_result }.clone().map_err(io::Error::from)
             };
             let result = first_result.clone().map_err(io::Error::from);
-            let result = add_missing_families(result, resolve_family, |address| *address == routed);
+            let result = add_missing_families(result, resolve_family, |address| {
+                [routed, IPV6_ROUTE_ADDRESS].contains(address)
+            });
             assert_eq!(
                 result.map_err(|error| error.kind()),
                 expected,
                 "{first_result:?}, {ipv4_result:?}, {ipv6_result:?}"
             );
         }
+    }
+
+    #[test]
+    fn a_failed_ipv6_lookup_does_not_count_without_an_ipv6_route() {
+        let resolve_family = |family| if family == AF_INET { Ok(Vec::new()) } else { Err(TimedOut.into()) };
+        let result = add_missing_families(Err(NotFound.into()), resolve_family, IpAddr::is_ipv4);
+        assert_eq!(result.unwrap_err().kind(), NotFound);
     }
 
     #[test]
