@@ -16,4 +16,4 @@ Found by a model that tested the wallet and wrote none of it.
 **Limit.** A firewall that drops SYNs gives a wallet without UDP no error. That is [T16](t16-unheard-honest-peer.md).
 
 **Cost.** A sync that stays blocked refuses at its deadline. A model that tested the fix found that one with a dead peer does so too if only UDP becomes denied; the next call verifies.
-That stays, because a firewall that rejects all packets also refuses connects, like a dead peer.
+That stays, because a firewall that rejects all packets also refuses connects, like a dead peer. The expected failure is `a_dead_peer_times_out_if_only_udp_becomes_denied_during_the_sync`.

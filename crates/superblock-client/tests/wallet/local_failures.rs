@@ -285,3 +285,17 @@ async fn a_dead_peer_times_out_behind_a_firewall_that_always_denies_one_carrier(
         assert_eq!(find_adopted_height(&network, options).await, Some(TIP_HEIGHT), "denies_udp {denies_udp}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "T27: a dead peer did not time out")]
+async fn a_dead_peer_times_out_if_only_udp_becomes_denied_during_the_sync() {
+    let (network, start_time) = (TestNetwork::new(8), Instant::now());
+    network.peers[0].set_behavior(|_| Reaction::Ignore);
+    let mut options = network.build_options();
+    deny_datagrams(&mut options, move || start_time.elapsed() >= Duration::from_millis(100));
+    assert_eq!(
+        find_adopted_height(&network, options).await,
+        Some(TIP_HEIGHT),
+        "T27: a dead peer did not time out"
+    );
+}
