@@ -15,6 +15,9 @@ One takeover at a time still gave 8 copies. With the longer times for a repeated
 **Result.** At 5 Mbit/s the node was ready throughout 120 s. At 2 Mbit/s its lag no longer grows, but it ended 4 to 6 blocks behind, and was unready for 13% to 40% of three runs.
 It still receives 3 to 5 times the bytes of its blocks. A transaction arrives at least twice: for the pool, and in its block.
 
+**Still open.** A response that waits behind blocks looks like a withheld one, and is requested again. At 600 kbit/s, 0.5 MB of transactions and their two blocks
+took 3.3 to 4.5 MB, and the node lagged for up to a minute. `delayed_transaction_is_requested_once` is an expected failure.
+
 **Tests.** `transaction_that_many_peers_offer_is_not_requested_from_each`, `peer_that_withholds_a_transaction_loses_its_request_to_another`. Only the runs above cover the wait for downloads and the longer times.
 
 **Cost.** A hostile peer that offers a transaction first delays it on that node by 1 s, or by 5 s if it is outbound or all other offers are inbound. Several such peers can take turns for 30 s.

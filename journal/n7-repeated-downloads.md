@@ -34,4 +34,5 @@ A slow link then looks like a slow source. `single_block_that_takes_over_3_s_cro
 A peer that lies about its hashes still gets a download of its own, and each inbound peer sends the first pass of a deep fork that no outbound peer has.
 A node with an uplink of 1 Mbit/s serves its new full block to several peers at once, so the first had it after 14 s instead of 2 s.
 Sending one large response at a time, until its peer answers a later request, cut that to 2.6 s. It was not kept: any peer that does not answer would delay each full block for all others.
+`first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits` is an expected failure.
 A catch-up of 4 million blocks from one seed on loopback took 10.6 to 11.7 s at 7f224cd, and 10.8 to 12.5 s at a475eb0, in three alternating runs.

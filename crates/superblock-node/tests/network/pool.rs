@@ -169,3 +169,17 @@ async fn waiting_peers_take_over_a_slow_request_one_at_a_time() {
         "{request_count:?} requests"
     );
 }
+
+/// A response that waits behind blocks on a slow link looks like a withheld one.
+#[tokio::test]
+#[should_panic(expected = "N23: ")]
+async fn delayed_transaction_is_requested_once() {
+    let (chain, request_count) = (create_chain(10, 0), Arc::new(AtomicUsize::new(0)));
+    let node =
+        NodeSetup::new(&chain, &[]).change_config(|config| config.peers.timeout = TIMEOUT).start().await;
+    let offers =
+        (0..2).map(|_| offer_transaction(&node, &chain, Duration::from_secs(8), request_count.clone()));
+    futures_util::future::join_all(offers).await;
+    wait_until("the transaction is queued", || count_pooled_transactions(&node) == 1).await;
+    assert!(request_count.load(Relaxed) == 1, "N23: {request_count:?} requests");
+}

@@ -168,3 +168,29 @@ async fn fork_crosses_the_link_once_although_both_chains_grow_during_its_downloa
     node.wait_for_chain(&chain).await;
     assert!(body_count.load(Relaxed) <= 30, "{body_count:?} bodies for 21 blocks");
 }
+
+/// One copy of the block needs 2.1 s. A loaded machine only adds to the time.
+#[tokio::test]
+#[should_panic(expected = "N7: ")]
+async fn first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits() {
+    let old_chain = create_chain(100, 1);
+    let chain = extend_with_full_blocks(&old_chain, 1);
+    let (source, uplink, mut followers) =
+        (TestNode::start(&old_chain, &[]).await, create_link(1000), Vec::new());
+    let proxy = LinkProxy::start(source.address().clone(), uplink, Duration::ZERO).await.unwrap();
+    for _ in 0..8 {
+        let setup = NodeSetup::new(&old_chain, &[proxy.peer()]);
+        let follower = setup.change_config(|config| config.peers.is_discovery_enabled = false).start().await;
+        follower.wait_for_chain(&old_chain).await;
+        followers.push(follower);
+    }
+    let start_time = std::time::Instant::now();
+    source.submit_chain(&chain).await;
+    wait_until("a follower has the block", || followers.iter().any(|node| node.get_tip() == get_tip(&chain)))
+        .await;
+    assert!(
+        start_time.elapsed() < Duration::from_secs(4),
+        "N7: the first copy took {:?}",
+        start_time.elapsed()
+    );
+}
