@@ -44,3 +44,14 @@ the headers' heights are random: one of 30 runs had none between 4,236 and 10,00
 `silent_higher_claim`. `reorg-burst` missed its overlap, because the load generator started the burst 2 s late. The whole script was not run. It cannot pass while
 `measure-adversaries` misses its targets (T13).
 `hostile-third` missed its p99.9 of 20 s with 25.2 s.
+
+**Later changes.** A model that wrote none of the changes read those to existing tests from 0f58631 to b6f45f4, and that to the demo's test. No checker, judge or scenario changed.
+
+| test | verdict |
+|---|---|
+| The demo's fork point | Justified: the bound follows the proof's actual headers. |
+| `a_sync_whose_data_is_dropped_makes_few_connects` | Its peers gained the overload mark. Without it, a sync makes 9 connects against a limit of 4. That workload is an expected failure again (L1). |
+| `a_link_that_loses_a_fifth_of_its_packets_settles_a_dispute` | Deleted with the first congestion mode. Restored, and passes. |
+| `a_send_error_moves_only_the_sent_requests_of_its_machine_to_noise` | Lost the assertion that a claim's timer runs. Restored, and passes. |
+| `a_known_tip_near_the_winner_costs_no_round_trip`, and the verifier's test of a heavier known tip | Justified: both required the adoption of less work than a known tip (T7). New tests require a refusal. |
+| `version_3_opens_with_every_send_...` | Justified: format 3 cannot prove `not_sent` (W8). |

@@ -109,3 +109,13 @@ fn lossy_slow_and_filtering_links_sync_although_all_nodes_mark() {
         }
     }
 }
+
+/// Nodes of earlier releases send no mark.
+#[test]
+#[should_panic(expected = "L1: a sync whose data is dropped makes many connects")]
+fn a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects() {
+    let peer = SimulatedPeer::from_tip_change(&build_fork(1, 0), to_duration(1000), &HONEST);
+    let [record, _] = run_both_clients(vec![peer.withhold_data_from(Duration::ZERO); 20]);
+    let connect_count = count_connects(&record);
+    assert!(connect_count <= 4, "L1: a sync whose data is dropped makes many connects: {connect_count}");
+}

@@ -89,3 +89,11 @@ fn the_retry_after_an_overload_sends_few_requests_and_still_verifies() {
     assert_adopts_honest_tip(&record);
     assert!(!record.outcome.suggests_overload);
 }
+
+#[test]
+fn a_link_that_loses_a_fifth_of_its_packets_settles_a_dispute() {
+    let peers = [list_peers(&LIGHTER, 3), list_peers(&HONEST, 13), list_peers(&LIGHTER, 4)].concat();
+    for (setup, seed) in set_up_both_clients(peers).iter().cycle().zip(0..20) {
+        assert_adopts_honest_tip(&SyncSetup { loss_probability: 0.2, seed, ..setup.clone() }.run_sync());
+    }
+}

@@ -213,6 +213,8 @@ fn a_send_error_moves_only_the_sent_requests_of_its_machine_to_noise() {
     let due_times = [Carrier::Stream, Carrier::Datagram]
         .map(|carrier| driver.table.find_due_time(&driver.protocol.timeouts, ids[0], carrier));
     assert_eq!(due_times, [Some(Duration::ZERO), Some(driver.now() + Duration::from_secs(1))]);
+    driver.send_attempt(ids[0]);
+    assert!(driver.timeouts().find_next_expiry().is_some(), "the timer still needs datagrams");
 
     let (mut driver, id, _) = request_data(&[QUERY]);
     driver.handle_input(Input::DatagramError(MACHINE));
