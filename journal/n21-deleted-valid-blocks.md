@@ -29,3 +29,5 @@ Found by a model that tested that fix and wrote none of it. Case `kept_future_ch
 
 **Cost.** A backup with a kept chain has up to twice the size. Without free space for twice the kept blocks, the restoration waits with `disk_full`.
 A node cannot tell its corrected clock from one that is wrong again, so a second jump ahead restores a rejected chain. Wallets that hear that node refuse until its clock is corrected.
+That case has no expected failure. Its inputs are a heavier kept chain and a clock that steps 8 hours ahead of all seeds,
+and for those `kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow` requires the restoration.

@@ -15,5 +15,6 @@ Found by a model that tested the wallet and wrote none of it.
 **Tests.** `a_failed_ipv6_lookup_does_not_count_without_an_ipv6_route`, `a_result_without_a_routed_address_hides_no_temporary_failure_of_one_family`.
 
 **Limit.** The fix is for Unix. If the other family gives a routable address, the failed one's machines are not asked.
+The expected failure `a_routed_address_hides_no_temporary_failure_of_the_other_family` shows that.
 
 **Cost.** Up to two more queries for a missing or unroutable name, and an `unsafe` call of `getaddrinfo`.

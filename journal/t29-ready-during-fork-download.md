@@ -13,6 +13,8 @@ So the discovery of a deep fork point, which precedes the first batch, renews th
 So unready peers also confirm nothing for 60 s while most connected seeds are ready and claim more work.
 
 **Open.** The renewals end after 5 minutes, or after 12 s without a batch. Those headers need no more work than the node has, so without a limit one hostile seed could keep every starting node unready.
+A node that is already ready stays ready during such a download while one seed confirms its tip.
+The expected failure `ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork` shows that in the readiness tracker.
 
 **Tests.** `one_settled_seed_confirms_a_tip_against_two_ready_ones_only_after_the_minority_timeout`,
 `a_deep_fork_point_renews_the_claim_of_a_seed_once`, `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time`, and the expected failure `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download`.

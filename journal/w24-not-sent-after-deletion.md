@@ -10,7 +10,9 @@ another process had created a new file. In the last case the app also dropped it
 **Fix.** A missing file counts as lost if the client has read one before, or if the lock file shows that the state has held a send. A valid file counts as a replacement
 if it has no record of a send that the client has read and that was no longer discardable.
 
-**Limit.** If both files are deleted, a new process cannot tell that from a new wallet.
+**Limit.** After an older copy of the state file is restored, a new process says `not_sent` for an offline repeat of a later, accepted send.
+The expected failure `new_client_never_reports_an_accepted_send_as_not_sent_after_an_older_state_is_restored` shows that.
+It does so too if both files are deleted. That case has no expected failure: its inputs equal those of a new wallet, for which `send_is_not_sent_only_if_no_peer_can_have_it` requires `not_sent`.
 
 **Tests.** `open_client_never_reports_a_send_of_a_deleted_state_as_not_sent`, `new_client_detects_the_deletion_of_a_state_that_has_held_a_send`.
 

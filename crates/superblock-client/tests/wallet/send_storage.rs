@@ -330,6 +330,21 @@ async fn new_client_detects_the_deletion_of_a_state_that_has_held_a_send() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "W24: an accepted send was reported as not_sent")]
+async fn new_client_never_reports_an_accepted_send_as_not_sent_after_an_older_state_is_restored() {
+    let network = TestNetwork::new(8);
+    assert_eq!(network.open_client().send(b"earlier", TIMEOUT).await.unwrap().status, Pending);
+    let older_state = fs::read(network.get_state_path()).unwrap();
+    assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
+    assert_ne!(count_holders(&network, PAYMENT), 0);
+    assert_eq!(network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap().status, Pending);
+    // The lock file stays current, so it could show that the state file is older.
+    fs::write(network.get_state_path(), older_state).unwrap();
+    let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
+    assert_ne!(report.status, NotSent, "W24: an accepted send was reported as not_sent");
+}
+
+#[tokio::test(start_paused = true)]
 async fn first_poll_of_a_send_without_time_stores_it_although_its_write_has_ended() {
     let network = TestNetwork::new(8);
     // Without a state file, the write always ends within the first poll.

@@ -13,6 +13,7 @@ use superblock_chain::ChainView;
 use superblock_client::{
     Client, ClientError, Phase, SendRefusal, SendStatus, SentPayment, compute_transaction_id,
 };
+use superblock_proof::Prover;
 use superblock_wire::Request;
 use tokio::time::{sleep, timeout};
 
@@ -302,4 +303,40 @@ async fn restarted_call_reports_the_send_that_its_first_attempt_found_stable() {
     }));
     let sends = network.open_with_options(options).sync(TIMEOUT).await.unwrap().sends;
     assert_eq!(Vec::from_iter(sends.iter().map(|send| send.is_stable)), [true]);
+}
+
+/// Returns the height that a sync verifies, and whether it has audited a tip. Seven peers are at `TIP_HEIGHT + 200`.
+/// The eighth serves `first_prover` for one reply and then `later_prover`, whose claim a resend brings.
+async fn sync_with_later_claim(first_prover: &Arc<Prover>, later_prover: &Arc<Prover>) -> (u64, bool) {
+    let network = TestNetwork::new(8);
+    network.disable_relays();
+    network.peers.iter().for_each(|peer| set_receipt(peer, Err(SendRefusal::PoolFull)));
+    assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().accepted_peer_count, 0);
+    clear_pools(&network);
+    network.set_prover(&build_main_prover(TIP_HEIGHT + 200));
+    network.peers[0].set_prover(first_prover);
+    network.peers[0].retained_provers.lock().unwrap().push(first_prover.clone());
+    let (peer, later_prover) = (Arc::downgrade(&network.peers[0]), later_prover.clone());
+    network.peers[0].set_datagram_filter(move |_, reply| {
+        peer.upgrade()?.set_prover(&later_prover);
+        Some(reply)
+    });
+    network.clock.offset_seconds.fetch_add(900, Ordering::Relaxed);
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert_eq!(count_holders(&network, PAYMENT), 8, "the resend missed a peer");
+    (report.result.unwrap().tip.height, report.peers.iter().any(|peer| peer.sample_count > 0))
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "T30: the winner was not audited against the later claim")]
+async fn winner_is_audited_against_a_later_claim_that_has_gained_at_most_k_blocks() {
+    let ancestor = build_main_prover(TIP_HEIGHT + 180);
+    let [lighter_fork, heavier_fork] =
+        [185, 300].map(|offset| build_prover(build_branch("fork", TIP_HEIGHT + 160, TIP_HEIGHT + offset)));
+    // Controls: `lighter_fork` needs an audit as a first claim, and a later claim reaches the client.
+    assert_eq!(sync_with_later_claim(&lighter_fork, &lighter_fork).await, (TIP_HEIGHT + 200, true));
+    assert_eq!(sync_with_later_claim(&ancestor, &heavier_fork).await.0, TIP_HEIGHT + 300);
+    let (height, is_audited) = sync_with_later_claim(&ancestor, &lighter_fork).await;
+    assert_eq!(height, TIP_HEIGHT + 200);
+    assert!(is_audited, "T30: the winner was not audited against the later claim");
 }

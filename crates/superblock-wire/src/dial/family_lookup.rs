@@ -126,6 +126,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "T28: the lookup succeeded without the failed family")]
+    fn a_routed_address_hides_no_temporary_failure_of_the_other_family() {
+        let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
+        // The A query failed in the lookup of both families, and a retry succeeds.
+        let resolve_family = |family| Ok(vec![if family == AF_INET { ipv4 } else { ipv6 }]);
+        let addresses = add_missing_families(Ok(vec![ipv6]), resolve_family, |_| true).unwrap();
+        assert!(addresses.contains(&ipv4), "T28: the lookup succeeded without the failed family");
+    }
+
+    #[test]
     fn a_numeric_host_resolves_in_its_family() {
         for (name, family) in [("127.0.0.1", AF_INET), ("::1", AF_INET6)] {
             assert_eq!(resolve_family(name, family).unwrap(), [name.parse::<IpAddr>().unwrap()]);

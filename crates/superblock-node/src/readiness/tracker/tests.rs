@@ -235,6 +235,27 @@ fn headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download() {
 }
 
 #[test]
+#[should_panic(expected = "T29: the node stayed ready during the download")]
+fn ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork() {
+    // One seed confirms the tip. Three claim more work, and one of those delivers a batch each second.
+    let is_catching_up = |mut is_ready| {
+        let (mut tracker, start, mut stage) = (ReadinessTracker::default(), Instant::now(), None);
+        let mut peers = [(1, TIP_WORK), (2, 2000), (3, 2000), (4, 2000)]
+            .map(|(index, work)| create_seed(index, work, SyncStatus::Ready));
+        peers[3].has_deep_fork = true;
+        for seconds in 0..100 {
+            peers[3].validated_header_count += MAXIMUM_BATCH_LENGTH as u64;
+            let observation = Observation { is_ready, is_outvoted: true, ..create_observation(&peers) };
+            stage = tracker.find_stage(&RULES, &observation, start + Duration::from_secs(seconds));
+            is_ready = stage.is_none();
+        }
+        matches!(stage, Some(Stage::CatchingUp { .. }))
+    };
+    assert!(is_catching_up(false), "a starting node did not wait for the download");
+    assert!(is_catching_up(true), "T29: the node stayed ready during the download");
+}
+
+#[test]
 fn a_deep_fork_point_renews_the_claim_of_a_seed_once() {
     let ready_time = find_ready_time(|elapsed, _| {
         let claimant = PeerObservation {
