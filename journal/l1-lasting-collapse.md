@@ -1,4 +1,4 @@
-# L1 and L2: a collapse outlasts its cause (open)
+# L1 and L2: a collapse outlasts its cause
 
 Found in the [final check](final-check-0.4.md), and reproduced on one machine by a model that tested the network and wrote none of it.
 
@@ -14,7 +14,46 @@ A network recovers only if the packets that it *serves* for one sync stay below 
 - A repeated round asked only for an empty chunk, so it needed two answers.
 - Relays on the fork omitted the honest claims, which widened the sample too.
 
-## The best attempt
+## Fix
+
+One phone cannot tell an overload from a link that filters UDP, or from peers that withhold data, and the twelve attempts below failed on that diagnosis. Now the nodes make it.
+Phones flag each request that follows a lost one, and a node that loses a tenth of its requests [marks](../docs/protocol.md#overload-marks) its claims.
+Only marks make a sync *congested*. It then follows the policy of attempt 12, with fewer connections: see [the architecture](../docs/architecture.md#load-and-floods).
+
+The seconds after the trigger's end from which 95% of new syncs verify within 10 s, with one figure for each run. The cases allow 60, 50 and 60 s.
+
+| attempt | packet limit | fork | faults |
+|---|---|---|---|
+| none (eb410ec) | fails: 38% | | fails: 10% |
+| 13. attempt 12 with marks in place of its diagnosis | 0 | fails: 56% | 20 |
+| 14. and no full attempt at live machines once three have lost datagrams (a2c1b11) | 0, 0, 0, 0 | 20, 30, 20, 30 | 20, 20, 20, 20 |
+| 14 with a refusal at the fifth backoff; with no connection at all; with answers that reset the backoff | | 20; 20; 30 | |
+| 14 with three retries for each phone; with 2 s blocks | | 20; 40 | |
+| 14 at 73% of the capacity | 30 | | |
+| 15. and connects from the fourth backoff on; a prompt one cancels its machine's mark | 10 | 50 | |
+| 16. instead at most two connects, with which filtering links still refused | 0 | 30, 30 | |
+| 17. instead another connect only after one without a loss | | 40 | 20 |
+| 17 without the early connect after failed relays | 0 | 40, 40, 40 | |
+| 18. and fewer connects once a machine has answered without a mark (kept) | 0 | 40 | |
+
+A model that tested attempt 14 and wrote none of it found three regressions, which attempt 18 fixes. With false marks, wallets on links that filter UDP refused,
+so did those whose honest peers had only TCP, and `stalled_peers` omitted a staller. It also found that dead replicas of 8 peers of 20 slowed the recovery from 10 s to 50 s.
+A replica now counts as dead only once another has answered directly, or its peer is unheard. That case was not rerun.
+
+## Cost
+
+- Anyone can make a node mark, with 40 datagrams a second. Wallets on links that filter UDP then took 33 to 36 s instead of 5 to 10 s. A marking staller beside two dead peers is named after 45 s instead of 12 s.
+- With attempt 18, the model of a fork exceeds its limit of 0.4 connects for each sync. Attempt 14 made 0.39.
+- Of 6,000 random syncs with hostile peers and attempt 14, 4,067 adopted the honest tip without marks, 3,885 with marks from the hostile peers, and 3,687 with marks from all. None broke a safety promise.
+- Without relays, 5% instead of 26% of a modelled overload verified with attempt 14.
+- With attempt 14 at 100, 200 and 240 syncs a second against the packet limit, p99 was 0.21, 0.21 and 1.07 s, and with 10% loss 1.33 s. At eb410ec it was 0.21, 0.21, 1.25 and 1.35 s. Each is one run.
+
+## What remains
+
+The earlier policy applies to wallets or nodes of earlier releases, to wallets without UDP, and with `supporter_count` once any peer answers without a mark.
+A call has no fixed bound on its packets besides its deadline: the limit of 1,000 in attempt 12 was not kept.
+
+## The best attempt without marks
 
 Commit afe4290 has it, and the next commit removes it. It passed both cases of L2 once, and not that of L1. It was not kept, because it failed five tests:
 `failures_of_hundreds_of_rounds_share_their_plans`, `overloaded_honest_peers_with_heavier_claims_prevent_a_lighter_tip`, `supporters_never_select_a_tip_that_is_not_served`,
@@ -32,7 +71,7 @@ The earlier policy still applies, and can still sustain a collapse, with `suppor
 after an unusable datagram, a partly lost reply or a claim that took 1.7 s; and after three prompt connections. Several of these exceptions were chosen so that
 `random_syncs_with_default_settings_adopt_no_lighter_tip` kept its limit of 5 needless refusals, for its one seed.
 
-## Attempts
+## Attempts without marks
 
 Each figure is one run on 8 cores, and is the share that verified within 10 s at the case's end. Some runs shared the cores, which slows the generator and flatters the result.
 The fork's normal load was 45% to 64% of the capacity, depending on the run.
@@ -62,7 +101,7 @@ Data that several peers withhold looks the same, and the tests require a prompt 
 
 ## Tests
 
-Two expected failures: `a_sync_whose_data_is_dropped_makes_few_connects` (L1), and `phones_that_meet_an_overload_during_a_fork_send_few_requests` (L2).
-The second gives 45 and 36 requests a sync, and gave 26 and 17 with the attempt. The model does not reproduce the collapse itself.
+`tests/decision/congestion.rs` of the client, `random_syncs_with_false_overload_marks_break_no_promise`, `reported_losses_set_the_overload_mark_for_clients_that_accept_it`, and
+`phones_that_meet_an_overload_during_a_fork_send_few_requests`. The model's nodes use the node's detector. The model does not reproduce the collapse itself.
 
-The attempt's cost in capacity and p99 was not measured, nor the load below which the network recovers without it.
+`a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects` remains an expected failure, for nodes that send no mark.

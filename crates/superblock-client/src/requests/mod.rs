@@ -14,7 +14,7 @@ mod streams;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -147,6 +147,10 @@ pub(crate) struct RequestTable {
     wasted_read_counts: BTreeMap<usize, u32>,
     /// For each machine that has answered by datagram, whether its last claim had an overload mark.
     overload_marks: BTreeMap<Endpoint, bool>,
+    /// The machines that have answered a new connection without the delay of a lost packet.
+    prompt_machines: BTreeSet<Endpoint>,
+    /// The other new connections that have been answered.
+    slow_handshake_count: usize,
     connection_count: u32,
     session: u32,
     /// Draws the tags.
@@ -166,6 +170,8 @@ impl RequestTable {
             cookies: BTreeMap::new(),
             answer_times: BTreeMap::new(),
             overload_marks: BTreeMap::new(),
+            prompt_machines: BTreeSet::new(),
+            slow_handshake_count: 0,
             idle_connections: Vec::new(),
             wasted_read_counts: BTreeMap::new(),
             connection_count: 0,
@@ -203,8 +209,22 @@ impl RequestTable {
         !self.overload_marks.is_empty()
     }
 
-    pub(crate) fn overload_marks(&self) -> &BTreeMap<Endpoint, bool> {
-        &self.overload_marks
+    /// Returns whether the last claim datagram of `endpoint` had an overload mark.
+    pub(crate) fn get_overload_mark(&self, endpoint: Endpoint) -> Option<bool> {
+        self.overload_marks.get(&endpoint).copied()
+    }
+
+    /// Returns whether `endpoint` has answered without an overload mark, or promptly on a new connection.
+    pub(crate) fn has_spare_capacity(&self, endpoint: Endpoint) -> bool {
+        self.get_overload_mark(endpoint) == Some(false) || self.prompt_machines.contains(&endpoint)
+    }
+
+    pub(crate) fn has_prompt_handshake(&self) -> bool {
+        !self.prompt_machines.is_empty()
+    }
+
+    pub(crate) fn slow_handshake_count(&self) -> usize {
+        self.slow_handshake_count
     }
 
     pub(crate) fn has_cookie(&self, endpoint: Endpoint) -> bool {

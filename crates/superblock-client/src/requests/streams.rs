@@ -13,6 +13,9 @@ const MINIMUM_READ_LENGTH: u32 = 64;
 /// The failed connections of all machines of a peer use up its allowance, down to this.
 const MINIMUM_READ_COUNT_ALLOWANCE: u32 = 4;
 
+/// A handshake that takes more than two round trips and this time has waited in a queue, or has lost a packet.
+const PROMPT_HANDSHAKE_DELAY: Duration = Duration::from_millis(150);
+
 /// The connection of one request.
 #[derive(Debug)]
 pub(super) struct Connection {
@@ -139,6 +142,13 @@ impl RequestTable {
         if let Some(opened_at) = opened_at {
             let timeouts = protocol.timeouts_mut();
             self.record_round_trip(timeouts, (timeouts.clock().run_time() - opened_at) / 2);
+            if timeouts.clock().run_time() - opened_at
+                <= 2 * timeouts.round_trip().unwrap_or_default() + PROMPT_HANDSHAKE_DELAY
+            {
+                self.prompt_machines.insert(connection.endpoint);
+            } else {
+                self.slow_handshake_count += 1;
+            }
         }
         self.answer_times.insert(connection.endpoint, protocol.timeouts_mut().clock().now());
         protocol.accept_message(id, message);

@@ -5,16 +5,21 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use superblock_verifier::{Endpoint, PeerIndex, TipIndex};
+use superblock_verifier::{Endpoint, PeerIndex, TipIndex, UndecidedReason};
 
-use super::{plan::may_extend, state::SyncState};
+use super::{
+    plan::may_extend,
+    state::{Purpose, SyncState},
+};
 
 /// A congested sync without a quorum at this time draws the whole sample, because its first peers may be hostile.
 const WIDENING_TIME: Duration = Duration::from_secs(18);
 
 impl SyncState {
     fn list_marked_machines(&self) -> impl Iterator<Item = Endpoint> {
-        self.table.overload_marks().iter().filter(|(_, has_mark)| **has_mark).map(|(endpoint, _)| *endpoint)
+        self.table
+            .list_answering_machines()
+            .filter(|endpoint| self.table.get_overload_mark(*endpoint) == Some(true))
     }
 
     /// Returns the heaviest tip that has a proof, or a claimant with an overload mark.
@@ -39,15 +44,23 @@ impl SyncState {
     }
 
     /// Returns whether an unrefuted peer on the credible tip's chain has sent an overload mark, and at most two thirds of the
-    /// directly asked machines have answered without one. With `supporter_count` none may have, because stallers must time out.
+    /// directly asked peers have answered without one. With `supporter_count`
+    /// none may have, because stallers must time out.
     pub(super) fn has_overload_report(&self) -> bool {
-        let (evidence, marks) = (self.evidence(), self.table.overload_marks());
-        let unmarked_count = marks.len() - self.list_marked_machines().count();
-        if unmarked_count == marks.len() || (unmarked_count > 0 && evidence.policy().allows_overruling()) {
+        let (evidence, marked) =
+            (self.evidence(), BTreeSet::from_iter(self.list_marked_machines().map(|endpoint| endpoint.peer)));
+        if marked.is_empty() {
             return false;
         }
-        let asked = BTreeSet::from_iter(marks.keys().copied().chain(self.table.list_unanswered_machines()));
-        3 * unmarked_count <= 2 * asked.len()
+        let machines = BTreeSet::from_iter(
+            self.table.list_answering_machines().chain(self.table.list_unanswered_machines()),
+        );
+        let unmarked =
+            machines.iter().filter(|endpoint| self.table.get_overload_mark(**endpoint) == Some(false));
+        let unmarked_count = BTreeSet::from_iter(unmarked.map(|endpoint| endpoint.peer)).len();
+        let asked_count = BTreeSet::from_iter(machines.iter().map(|endpoint| endpoint.peer)).len();
+        3 * unmarked_count <= 2 * asked_count
+            && (unmarked_count == 0 || !evidence.policy().allows_overruling())
             && self.find_credible_tip().is_some_and(|tip| {
                 self.list_marked_machines().any(|endpoint| {
                     evidence.peers()[endpoint.peer].wrong_reply.is_none()
@@ -56,9 +69,33 @@ impl SyncState {
             })
     }
 
-    /// Returns whether the sync is congested, and `endpoint` has not answered without an overload mark.
+    /// Returns whether the sync is congested, and `endpoint` has shown no spare capacity.
     pub(super) fn is_congested_machine(&self, endpoint: Endpoint) -> bool {
-        self.is_congested && self.table.overload_marks().get(&endpoint) != Some(&false)
+        self.is_congested && !self.table.has_spare_capacity(endpoint)
+    }
+
+    /// Returns the refusal of a congested sync whose heaviest tip has left a round unanswered for a whole timeout, and holds up
+    /// another chain. Without a full attempt, the plan never finds that tip slow.
+    pub(super) fn explain_unserved_tip(&self) -> Option<UndecidedReason> {
+        let (evidence, ranking) = (self.evidence(), self.evidence().rank_tips());
+        let leader = *ranking.first().filter(|_| self.is_congested)?;
+        self.list_requests().find(|(_, entry, purpose)| {
+            matches!(purpose, Purpose::Round { tip, .. } if *tip == leader)
+                && entry.is_sent()
+                && self.now().saturating_sub(entry.pending_since) >= evidence.policy().request_timeout
+        })?;
+        let rival = ranking[1..].iter().find(|tip| {
+            evidence.list_claims(**tip).any(|claim| {
+                self.list_machines(claim.peer).any(|endpoint| {
+                    !self.is_congested_machine(endpoint) || self.is_on_lighter_chain(endpoint, leader)
+                })
+            })
+        })?;
+        Some(UndecidedReason::SilentHigherClaim {
+            claimed_work: evidence.get_tip(leader).block().work,
+            work: evidence.get_tip(*rival).block().work,
+            peers: evidence.list_claimants(&[leader]).iter().map(|peer| peer.0).collect(),
+        })
     }
 
     /// Returns the time from which lasting losses make the sync draw the whole sample.

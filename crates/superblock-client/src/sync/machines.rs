@@ -265,8 +265,7 @@ impl SyncState {
             // A lost datagram then says nothing about its machine, and the plan for slow claimants takes more rounds.
             let limit = self.evidence().policy().claim_timeout / 2;
             for (endpoint, machine) in &mut self.machines {
-                machine.is_slow &= machine.longest_delay >= limit
-                    || self.table.overload_marks().get(endpoint) == Some(&false);
+                machine.is_slow &= machine.longest_delay >= limit || self.table.has_spare_capacity(*endpoint);
             }
         }
     }

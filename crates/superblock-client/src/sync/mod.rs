@@ -231,7 +231,8 @@ impl StateMachine for SyncMachine {
         }
         // Most wake-ups during a backoff only read the clock.
         if is_timeout
-            && (self.state.evidence().claims().is_empty() || self.state.is_congested)
+            && (self.state.evidence().claims().is_empty()
+                || (self.state.is_congested && !self.has_batched_news))
             && self.state.now() < self.wake_time
             && now < self.state.options.deadline
         {

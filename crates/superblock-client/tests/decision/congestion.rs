@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::chains::build_false_claim;
+use superblock_wire::datagram::DatagramRequest;
 
 use crate::{
     datagrams::setup::{run_both_clients, set_up_both_clients},
@@ -80,15 +81,12 @@ fn false_marks_of_peers_that_withhold_data_cause_no_refusal() {
 
 /// Three or more look like overloaded honest nodes beside a lighter fork, so by default they get no full attempt.
 #[test]
-fn stallers_with_false_marks_cause_a_refusal_or_are_overruled() {
+fn stallers_with_false_marks_are_named_or_overruled() {
     let staller = stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0)).add_overload_marks();
     for staller_count in 1..=7 {
         let peers = [vec![staller.clone(); staller_count], list_peers(&HONEST, 17)].concat();
         for setup in set_up_both_clients(peers) {
-            match staller_count {
-                ..3 => assert_blocked_by(&setup.run_sync(), 0..staller_count),
-                _ => assert!(setup.run_sync().outcome.retry_after.is_some()),
-            }
+            assert_blocked_by(&setup.run_sync(), 0..staller_count);
             assert_adopts_honest_tip(&setup.with_quorum().run_sync());
         }
     }
@@ -118,4 +116,40 @@ fn a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects() {
     let [record, _] = run_both_clients(vec![peer.withhold_data_from(Duration::ZERO); 20]);
     let connect_count = count_connects(&record);
     assert!(connect_count <= 4, "L1: a sync whose data is dropped makes many connects: {connect_count}");
+}
+
+#[test]
+fn a_marking_staller_with_replicas_or_beside_dead_peers_is_named() {
+    let staller = stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0)).add_overload_marks();
+    let replicated = SimulatedPeer { replicas: vec![staller.clone(); 3], ..staller.clone() };
+    for (first_peers, limit_milliseconds) in
+        [(vec![replicated], 20_000), ([vec![staller], list_silent_peers(2)].concat(), 46_000)]
+    {
+        for record in run_both_clients([first_peers, list_peers(&HONEST, 7)].concat()) {
+            assert_blocked_by(&record, [0]);
+            assert_ends_within(&record, limit_milliseconds);
+        }
+    }
+}
+
+#[test]
+fn one_marking_peer_does_not_keep_a_sync_from_peers_without_udp() {
+    let hostile =
+        SimulatedPeer::from_prover(&HONEST).add_overload_marks().alter_datagrams(|_, request, actions| {
+            if matches!(request, DatagramRequest::Relay { .. }) { Vec::new() } else { actions }
+        });
+    let without_udp = SimulatedPeer::from_prover(&HONEST).alter_datagrams(|_, _, _| Vec::new());
+    run_both_clients([vec![hostile], vec![without_udp; 7]].concat())
+        .iter()
+        .for_each(assert_adopts_honest_tip);
+}
+
+#[test]
+fn a_filtering_link_syncs_past_a_dead_peer_although_all_nodes_mark() {
+    let setups = set_up_both_clients([list_silent_peers(1), list_marking_peers(7)].concat());
+    for (setup, seed) in setups.iter().cycle().zip(0..20) {
+        assert_adopts_honest_tip(
+            &SyncSetup { seed, reply_filter: ReplyFilter::First(7), ..setup.clone() }.run_sync(),
+        );
+    }
 }

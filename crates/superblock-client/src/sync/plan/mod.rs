@@ -70,8 +70,8 @@ impl Plan {
     pub(super) fn explain_deadline(&self, state: &SyncState) -> UndecidedReason {
         let (evidence, has_waited) =
             (state.evidence(), state.clock().elapsed() >= state.evidence().policy().claim_timeout);
-        match (&self.blocker, evidence.check_quorum()) {
-            (Some(reason), _) => reason.clone(),
+        match (self.blocker.clone().or_else(|| state.explain_unserved_tip()), evidence.check_quorum()) {
+            (Some(reason), _) => reason,
             _ if has_waited && evidence.rank_tips().is_empty() => explain_lack_of_tips(evidence),
             (_, Err(reason)) if has_waited => reason,
             _ => UndecidedReason::Deadline,

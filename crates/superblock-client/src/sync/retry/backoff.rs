@@ -158,8 +158,14 @@ impl Backoff {
                 && !entries[id].has_connection()
                 && (has_ended || (entries[id].failed_attempt_count == 0 && !is_used(id)))
         });
+        let may_be_dead = |id: &RequestId| state.is_congested && !entries[id].is_data_request();
+        // During congestion, only a connection without a loss is followed by another, even after its request has ended.
+        let ended_count = self.abandoned_ids.iter().filter(|id| !ids.contains(id)).count()
+            + state.table.slow_handshake_count();
+        let used_count = used_count + ended_count * usize::from(state.is_congested);
         if used_count < limit
-            && let Some(&id) = idle_ids.min_by_key(|id| (is_used(id), entries[id].failed_attempt_count))
+            && let Some(&id) =
+                idle_ids.min_by_key(|id| (is_used(id), may_be_dead(id), entries[id].failed_attempt_count))
         {
             let minimum_timeout = match state.verifier.timeouts().round_trip() {
                 Some(round_trip) => 2 * round_trip,
@@ -193,9 +199,19 @@ impl Backoff {
 /// unanswered connect repeats its SYN after 0.3, 1, 1.3 and 2 s, which soon outweighs all datagrams of a waiting phone.
 fn get_connection_schedule(state: &SyncState, relays: &Relays) -> &'static [(u32, u64)] {
     if state.is_congested {
-        // Only a link that passes nothing but the first claims needs a connection then.
-        let has_data = state.machines.values().any(|machine| !machine.answered_rounds.is_empty());
-        if has_data { &[] } else { &[(5, 950)] }
+        // Only a link that filters datagrams needs a connection then.
+        let has_data = relays.count_answering_sources() > 0
+            || state.machines.values().any(|machine| !machine.answered_rounds.is_empty());
+        // A machine without a mark gets full attempts, which are such a fallback already.
+        let has_unmarked_machine = state
+            .table
+            .list_answering_machines()
+            .any(|endpoint| state.table.get_overload_mark(endpoint) == Some(false));
+        match (has_data && !state.table.has_prompt_handshake(), has_unmarked_machine) {
+            (true, true) => &[],
+            (false, false) => &[(4, 250), (5, 950)],
+            _ => &[(5, 950)],
+        }
     } else if state.options.follows_overload {
         &[(4, 250), (6, 1950)]
     } else if relays.has_only_failures() {

@@ -82,6 +82,7 @@ impl Relays {
     }
 
     /// Returns the machines that have never answered, and whose requests are open although a credible source has been asked for them.
+    /// A relayed claim may be from any machine of its peer, until one of them has answered directly.
     pub(super) fn list_dead_machines(&self, state: &SyncState) -> BTreeSet<Endpoint> {
         let relays = self.relays.iter().filter(|relay| {
             relay.state == RelayState::Answered && self.credible_machines.contains(&relay.source)
@@ -90,7 +91,7 @@ impl Relays {
             state.table.entries().contains_key(id)
                 && state.table.get_answer_time(*endpoint).is_none()
                 && (!state.evidence().peers()[endpoint.peer].has_answered()
-                    || state.list_machines(PeerIndex(endpoint.peer)).count() > 1)
+                    || state.table.list_answering_machines().any(|other| other.peer == endpoint.peer))
         });
         claims.map(|(_, endpoint)| *endpoint).collect()
     }
