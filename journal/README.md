@@ -83,6 +83,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t10-dripped-bytes](t10-dripped-bytes.md) | T10: dripped bytes stopped the clock |
 | [t11-stale-claims](t11-stale-claims.md) | T11: ever older claims spent the header budget |
 | [t12-many-claims](t12-many-claims.md) | T12: many cheap claims took 42 s of CPU time |
+| [t13-needless-refusals](t13-needless-refusals.md) | T13: needless refusals and delays (open) |
 | [t14-reconnects-to-a-replaced-key](t14-reconnects-to-a-replaced-key.md) | T14: wallets reconnect at a high rate to a node whose key was replaced |
 | [t15-short-window](t15-short-window.md) | T15: one recorded window lasted 3.14 s (not reproduced) |
 | [t16-unheard-honest-peer](t16-unheard-honest-peer.md) | T16: an unheard honest peer (open) |
@@ -94,6 +95,12 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t22-delisted-quorum](t22-delisted-quorum.md) | T22: delisted peers made the quorum |
 | [t23-unserved-lighter-claim](t23-unserved-lighter-claim.md) | T23: a lighter honest claim refused a sync |
 | [t25-remembered-udp-block](t25-remembered-udp-block.md) | T25: the memory of blocked UDP decided who was heard |
+| [t26-late-route](t26-late-route.md) | T26: a host without a routable address got no window when its route appeared |
+| [t27-local-firewall](t27-local-firewall.md) | T27: the phone's own firewall timed an honest peer out |
+| [t28-partial-lookup-failure](t28-partial-lookup-failure.md) | T28: a failed lookup of one address family counted as definite |
+| [t29-ready-during-fork-download](t29-ready-during-fork-download.md) | T29: a node became ready on a lighter fork while it downloaded the heavier chain |
+| [t30-unaudited-query-claims](t30-unaudited-query-claims.md) | T30: two kinds of claims in queries were ignored |
+| [t31-interrupted-poll](t31-interrupted-poll.md) | T31: an interrupted poll dropped the claim in its socket |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |
@@ -115,6 +122,11 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [w19-unsampled-peer](w19-unsampled-peer.md) | W19: one slow answer kept a peer out of every sample |
 | [w20-lagging-replica-answers](w20-lagging-replica-answers.md) | W20: a lagging machine answered for its peer's payments |
 | [w21-watched-payment-above-tip](w21-watched-payment-above-tip.md) | W21: a watched payment above a lower tip stayed unknown |
+| [w22-discarded-fork-stored](w22-discarded-fork-stored.md) | W22: a discarded fork was stored, and confirmed a send |
+| [w23-unreported-confirmation](w23-unreported-confirmation.md) | W23: a follower never reported a send's confirmation |
+| [w24-not-sent-after-deletion](w24-not-sent-after-deletion.md) | W24: a mined send was not_sent after the state was deleted |
+| [w25-no-resend-after-lost-state](w25-no-resend-after-lost-state.md) | W25: a confirmed send of a lost state was not resent after a reorg |
+| [w26-interrupted-python-send](w26-interrupted-python-send.md) | W26: Ctrl-C at the end of a Python send left it unstored |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |
@@ -135,7 +147,9 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [n18-seccomp-filter](n18-seccomp-filter.md) | N18: a seccomp filter ended a ready node at its first datagram |
 | [n20-lost-first-segment](n20-lost-first-segment.md) | N20: a lost first segment with an orphaned tip was never replaced |
 | [n21-deleted-valid-blocks](n21-deleted-valid-blocks.md) | N21: a slow clock deleted valid blocks |
-| [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause (open) |
+| [n22-replicas-at-two-sites](n22-replicas-at-two-sites.md) | N22: sites with a replica of each key never rejoined |
+| [n23-repeated-transactions](n23-repeated-transactions.md) | N23: relayed transactions starved the download of blocks |
+| [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
 | [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignored its seed |
 | [o2-backup-without-key](o2-backup-without-key.md) | O2: a backup without a usable key passed |
 | [o3-forgotten-rotation](o3-forgotten-rotation.md) | O3: a restored node forgot the publisher's rotation |
@@ -154,5 +168,9 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [o16-silent-list-reload](o16-silent-list-reload.md) | O16: a damaged list was reloaded silently |
 | [o17-start-on-full-disk](o17-start-on-full-disk.md) | O17: unfinished segments prevented a start on a full disk |
 | [o18-early-reload](o18-early-reload.md) | O18: a reload just after the start ended the node |
+| [o19-replica-behind-load-balancer](o19-replica-behind-load-balancer.md) | O19: a replica took its load balancer for itself |
+| [o20-retired-replica](o20-retired-replica.md) | O20: a retired replica kept its primary unready |
+| [o21-unflushed-backup](o21-unflushed-backup.md) | O21: the manual's backup was not flushed, and its repair copies could be unreadable |
+| [o25-list-of-a-replaced-publisher](o25-list-of-a-replaced-publisher.md) | O25: a replaced publisher's list erased the new one |
 | [c1-c6-weakened-tests](c1-c6-weakened-tests.md) | C1 to C6: weakened tests |
 | [c7-narrowed-promises](c7-narrowed-promises.md) | C7: narrowed promises and contradictions |

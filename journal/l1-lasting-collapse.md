@@ -42,7 +42,7 @@ A replica now counts as dead only once another has answered directly, or its pee
 
 ## Cost
 
-- Anyone can make a node mark, with 40 datagrams a second. Wallets on links that filter UDP then took 33 to 36 s instead of 5 to 10 s. A marking staller beside two dead peers is named after 45 s instead of 12 s.
+- L3: anyone can make a node mark, with 40 datagrams a second. Wallets on links that filter UDP then took 33 to 36 s instead of 5 to 10 s. A marking staller beside two dead peers is named after 45 s instead of 12 s.
 - With attempt 18, the model of a fork exceeds its limit of 0.4 connects for each sync. Attempt 14 made 0.39.
 - Of 6,000 random syncs with hostile peers and attempt 14, 4,067 adopted the honest tip without marks, 3,885 with marks from the hostile peers, and 3,687 with marks from all. None broke a safety promise.
 - Without relays, 5% instead of 26% of a modelled overload verified with attempt 14.
@@ -105,3 +105,5 @@ Data that several peers withhold looks the same, and the tests require a prompt 
 `phones_that_meet_an_overload_during_a_fork_send_few_requests`. The model's nodes use the node's detector. The model does not reproduce the collapse itself.
 
 `a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects` remains an expected failure, for nodes that send no mark.
+`phones_that_meet_an_overload_during_a_fork_make_few_connects` is another: 0.409 against 0.4. It was part of the test of requests, and no limit has changed.
+`recovery_starves_under_overload` failed at e609d83, with 39 s and 54 s against 38 s and 41 s. It has no test, because it compares times.
