@@ -3,6 +3,7 @@
 Found by a model that tested the wallet and wrote none of it.
 
 **Symptom.** After a kill and a deep reorg, the send stayed `confirmed` for ever. Cases: `killed_sync_freezes_stable_send`, `stable_send_after_interrupted_sync`.
+The first now stops at its precondition, a write that [W22](w22-discarded-fork-stored.md) removed. Its replacement is `killed_sync_before_deep_reorg`.
 
 **Cause.** The statuses and the chain were saved in separate writes, so the file could hold a status that its chain did not prove. No later sync saw a reorg.
 

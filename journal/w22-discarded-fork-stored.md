@@ -3,7 +3,7 @@
 Found independently by two models that tested the wallet and wrote none of it.
 
 **Symptom.** A heavier claim arrived with a resend, and the call ended with `close_race`. `list_sends` then showed a send as `confirmed` and stable on the refused fork,
-and the next sync had that fork as its `previous_tip`. Case: `discarded_fork_confirms_send`.
+and the next sync had that fork as its `previous_tip`. Cases: `discarded_fork_confirms_send`, `discarded_fork_is_stored`.
 
 **Cause.** [T21](t21-claims-of-queries.md) withheld the chain from the state, but the ledger of [W2](w2-frozen-stable-send.md) had taken it before the queries, and every write stores the ledger.
 

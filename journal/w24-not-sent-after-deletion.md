@@ -3,7 +3,7 @@
 Found by a model that tested the wallet and wrote none of it.
 
 **Symptom.** The state file was deleted under an open app, and an offline repeat of a mined send said `not_sent`: in a new process, or in the app if it had not read the send or
-another process had created a new file. In the last case the app also dropped its sends silently. Case: `not_sent_after_deleted_state`.
+another process had created a new file. In the last case the app also dropped its sends silently. Cases: `not_sent_after_deleted_state`, `recreated_state_loses_sends`.
 
 **Cause.** Only a corruption marked the state as having lost ids, and a client restored its sends only into a marked state.
 

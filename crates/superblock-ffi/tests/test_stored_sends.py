@@ -8,6 +8,7 @@ import signal
 import socket
 import threading
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from superblock import (
@@ -96,6 +97,16 @@ def test_send_that_a_signal_interrupts_after_it_was_discarded_is_stored(devnet: 
     finally:
         signal.signal(signal.SIGUSR1, old_handler)
     assert [send.status for send in client.list_sends()] == [SendStatus.UNKNOWN]
+
+
+@pytest.mark.parametrize(("error_type", "expected_count"), [(RuntimeError, 0), (KeyboardInterrupt, 1)])
+def test_send_that_cannot_start_is_stored_only_if_it_was_interrupted(
+    devnet: Devnet, state_path: str, error_type: type[BaseException], expected_count: int
+) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    with patch.object(threading.Thread, "start", side_effect=error_type), pytest.raises(error_type):
+        client.send(b"pay 7")
+    assert len(client.list_sends()) == expected_count
 
 
 def test_failed_write_is_an_error_only_for_a_new_transaction(devnet: Devnet, state_path: str) -> None:

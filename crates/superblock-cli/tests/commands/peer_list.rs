@@ -1,4 +1,4 @@
-use std::fs;
+use std::{fs, os::unix::fs::PermissionsExt};
 
 use rustix::process::Signal;
 use superblock_wire::{KeyPair, NetworkFile, PeerList, SignedPeerList};
@@ -348,6 +348,8 @@ fn an_earlier_private_key_that_is_also_a_valid_public_key_is_refused_without_its
     create_network(&workspace);
     let key = KeyPair::generate().public_key();
     workspace.write_file("secret", key.to_string());
+    // The command would compare an owner-only file, which a umask of 077 creates.
+    fs::set_permissions(workspace.get_path("secret"), fs::Permissions::from_mode(0o644)).unwrap();
     workspace.run_command("key show secret", 0);
     let command =
         format!("network-file --network network.toml --output public.toml --peer {key}@a.example:1");

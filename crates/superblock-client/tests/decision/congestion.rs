@@ -58,14 +58,17 @@ fn a_congested_sync_ends_the_window_of_a_dead_replica() {
 fn false_marks_do_not_hide_an_honest_peer() {
     let hostile = SimulatedPeer::from_prover(&LIGHTER).add_overload_marks();
     let without_udp = SimulatedPeer::from_prover(&HONEST).alter_datagrams(|_, _, _| Vec::new());
+    let mut adoption_count = 0;
     for honest in [without_udp, start_late(&HONEST, to_duration(3000)), stop_after_claim(&HONEST)] {
         for honest_count in 1..=3 {
             let peers = [vec![honest.clone(); honest_count], vec![hostile.clone(); 19]].concat();
             for record in run_both_clients(peers).iter().filter(|record| record.outcome.result.is_ok()) {
                 assert_adopts_honest_tip(record);
+                adoption_count += 1;
             }
         }
     }
+    assert!(adoption_count > 0, "every sync refused");
 }
 
 #[test]

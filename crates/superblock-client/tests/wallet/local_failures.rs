@@ -293,9 +293,6 @@ async fn a_dead_peer_times_out_if_only_udp_becomes_denied_during_the_sync() {
     network.peers[0].set_behavior(|_| Reaction::Ignore);
     let mut options = network.build_options();
     deny_datagrams(&mut options, move || start_time.elapsed() >= Duration::from_millis(100));
-    assert_eq!(
-        find_adopted_height(&network, options).await,
-        Some(TIP_HEIGHT),
-        "T27: a dead peer did not time out"
-    );
+    let height = find_adopted_height(&network, options).await.expect("T27: a dead peer did not time out");
+    assert_eq!(height, TIP_HEIGHT);
 }

@@ -49,20 +49,21 @@ class WalletClient(generated.WalletClient):
         self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
     ) -> SendResult:
         send_transaction = partial(super().send, transaction, timeout_ms)
-        needs_storing = True
+        has_started = is_discarded = False
 
         def run_send(child: Cancellation) -> SendResult:
-            nonlocal needs_storing
-            needs_storing = False
+            nonlocal has_started, is_discarded
+            has_started = True
             result = send_transaction(child)
-            needs_storing = result.status == SendStatus.NOT_SENT
+            is_discarded = result.status == SendStatus.NOT_SENT
             return result
 
         try:
             return run_interruptibly(run_send, cancellation)
-        except BaseException:
+        except BaseException as error:
             # An interrupted send must be stored, also if the call had not started or had just discarded it.
-            if needs_storing:
+            # An `Exception` before the start is a failure, which must store nothing.
+            if is_discarded or not (has_started or isinstance(error, Exception)):
                 cancelled = Cancellation()
                 cancelled.cancel()
                 with suppress(WalletError):
