@@ -150,6 +150,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [n22-replicas-at-two-sites](n22-replicas-at-two-sites.md) | N22: sites with a replica of each key never rejoined |
 | [n23-repeated-transactions](n23-repeated-transactions.md) | N23: relayed transactions starved the download of blocks |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
+| [l4-honest-peers-named-as-stalled](l4-honest-peers-named-as-stalled.md) | L4: a congested sync names honest peers as stalled (open) |
 | [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignored its seed |
 | [o2-backup-without-key](o2-backup-without-key.md) | O2: a backup without a usable key passed |
 | [o3-forgotten-rotation](o3-forgotten-rotation.md) | O3: a restored node forgot the publisher's rotation |

@@ -45,6 +45,9 @@ the headers' heights are random: one of 30 runs had none between 4,236 and 10,00
 `measure-adversaries` misses its targets (T13).
 `hostile-third` missed its p99.9 of 20 s with 25.2 s.
 
+At dc92a13, on 6 or 7 cores each, the demo and 21 of the 23 scenarios passed. None had a violation. `hostile-third` missed its p99.9 with 24.0 s,
+and in `reorg-burst` only 993 of the 1,000 syncs overlapped the reorg.
+
 **Later changes.** A model that wrote none of the changes read those to existing tests from 0f58631 to b6f45f4, and that to the demo's test. No checker, judge or scenario changed.
 
 | test | verdict |

@@ -34,7 +34,7 @@ The seconds after the trigger's end from which 95% of new syncs verify within 10
 | 16. instead at most two connects, with which filtering links still refused | 0 | 30, 30 | |
 | 17. instead another connect only after one without a loss | | 40 | 20 |
 | 17 without the early connect after failed relays | 0 | 40, 40, 40 | |
-| 18. and fewer connects once a machine has answered without a mark (kept) | 0 | 40 | |
+| 18. and fewer connects once a machine has answered without a mark (kept) | 0, 0, 0, 0 | 40, 30, 20, 20 | 10, 10, 20 |
 
 A model that tested attempt 14 and wrote none of it found three regressions, which attempt 18 fixes. With false marks, wallets on links that filter UDP refused,
 so did those whose honest peers had only TCP, and `stalled_peers` omitted a staller. It also found that dead replicas of 8 peers of 20 slowed the recovery from 10 s to 50 s.
@@ -106,4 +106,4 @@ Data that several peers withhold looks the same, and the tests require a prompt 
 
 `a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects` remains an expected failure, for nodes that send no mark.
 `phones_that_meet_an_overload_during_a_fork_make_few_connects` is another: 0.409 against 0.4. It was part of the test of requests, and no limit has changed.
-`recovery_starves_under_overload` failed at e609d83, with 39 s and 54 s against 38 s and 41 s. It has no test, because it compares times.
+`recovery_starves_under_overload` failed at e609d83, with 39 s and 54 s against 38 s and 41 s, and at 13448c2 with 39 s and 60 s. It has no test, because it compares times.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::chains::build_false_claim;
+use superblock_verifier::UndecidedReason;
 use superblock_wire::datagram::DatagramRequest;
 
 use crate::{
@@ -153,6 +154,20 @@ fn a_filtering_link_syncs_past_a_dead_peer_although_all_nodes_mark() {
     for (setup, seed) in setups.iter().cycle().zip(0..20) {
         assert_adopts_honest_tip(
             &SyncSetup { seed, reply_filter: ReplyFilter::First(7), ..setup.clone() }.run_sync(),
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "L4: a congested sync named honest peers as stalled")]
+fn a_lossy_link_makes_no_marking_honest_peer_a_staller() {
+    let stale = SimulatedPeer::from_prover(&LIGHTER).add_overload_marks();
+    let setups = set_up_both_clients([list_marking_peers(7), vec![stale]].concat());
+    for (setup, seed) in setups.iter().cycle().zip(0..200) {
+        let record = SyncSetup { seed, loss_probability: 0.25, ..setup.clone() }.run_sync();
+        assert!(
+            !matches!(record.outcome.result, Err(UndecidedReason::SilentHigherClaim { .. })),
+            "L4: a congested sync named honest peers as stalled, with seed {seed}"
         );
     }
 }
