@@ -17,6 +17,7 @@ use super::{poll::Announcement, progress::ProgressMachine};
 use crate::{
     environment::create_generator,
     peers::draw_peers,
+    requests::TrafficBudget,
     sync::{Action, ConnectionId, Input, MAXIMUM_ASKED_PEERS, StateMachine, SyncMachine, SyncOutcome},
 };
 
@@ -44,6 +45,7 @@ pub(super) struct CallEvidence {
     /// The claims that queries have added since the last draw, each with the most work that its peer had claimed before.
     query_claims: Vec<(Claim, Option<Work>)>,
     draw_count: usize,
+    pub(super) budget: TrafficBudget,
 }
 
 impl CallEvidence {
@@ -57,6 +59,7 @@ impl CallEvidence {
             claims: claim.iter().cloned().collect(),
             query_claims: Vec::new(),
             draw_count: 0,
+            budget: TrafficBudget::default(),
         })
     }
 

@@ -16,6 +16,7 @@ use crate::{
     environment::create_generator,
     peers::draw_peers,
     query::{Step, Suspended},
+    requests::Allowance,
     state::{SignedList, State},
     sync::{Endpoint, PeerReport},
 };
@@ -85,6 +86,7 @@ impl Queries<'_> {
         delay: Duration,
     ) -> Infallible {
         sleep(delay).await;
+        self.allowance = Allowance::PeerList;
         let mut asked_peers = Vec::new();
         while asked_peers.len() < MAXIMUM_SOURCES {
             let sources = answers.borrow_and_update().clone();
@@ -112,6 +114,7 @@ impl Queries<'_> {
         list: &PeerList,
         is_verified: bool,
     ) -> Result<(), Suspended> {
+        self.allowance = Allowance::PeerList;
         let create_source = |report: &PeerReport| {
             (Endpoint { peer: report.peer, replica: report.replica }, report.list_version)
         };
@@ -145,7 +148,7 @@ impl Queries<'_> {
         } else {
             sources.iter().map(|(endpoint, _)| endpoint.peer).collect()
         };
-        for peer in failed_peers {
+        for peer in failed_peers.into_iter().filter(|_| !self.session.budget.is_exhausted(self.allowance)) {
             state.peer_memory.record_list_failure(self.get_key(peer), unix_time);
         }
         Ok(())
@@ -223,8 +226,10 @@ impl Queries<'_> {
             asked.extend(others);
             // Such a list can be older than the shipped peers, so a majority's word against it suffices.
             let newer_count = answers.iter().filter(|(_, version)| *version > list.version).count();
-            if !(accepts_any_version && 2 * newer_count > answers.len()) {
+            let has_unasked_source = newer_count > 0 && self.session.budget.is_exhausted(self.allowance);
+            if !(has_unasked_source || (accepts_any_version && 2 * newer_count > answers.len())) {
                 state.peer_list = Some(list);
+                self.session.budget.record_new_list();
             }
         }
         asked.retain(|(_, version)| *version >= requirement.minimum_version);

@@ -16,6 +16,7 @@ use super::{
 use crate::{
     io::Session,
     query::{Answer, ExchangeState, Exchanges, QueryHandler},
+    requests::Allowance,
     sync::{Endpoint, Transport},
 };
 
@@ -73,9 +74,10 @@ impl Client {
             transport == Transport::Datagrams && !self.get_state_cache().lock().await.state.is_udp_blocked;
         let deadline = if uses_datagrams { self.get_time() + SHORT_QUERY_TIMEOUT } else { Duration::MAX };
         let mut poll = Poll { uses_datagrams, ..Poll::default() };
+        let mut queries = Queries::new(self, session, &[], deadline);
+        queries.allowance = Allowance::Poll;
         // A claim from before a suspension stands too.
-        let _ =
-            Queries::new(self, session, &[], deadline).run_handler(SHORT_QUERY_TIMEOUT, 0, &mut poll).await;
+        let _ = queries.run_handler(SHORT_QUERY_TIMEOUT, 0, &mut poll).await;
         let (claim, consensus) = (poll.claim?, &self.network.consensus);
         let known_tips =
             poll.signed_claim.as_ref().map_or(poll.known_tips, |(signed, _)| signed.known_tips().to_vec());
@@ -115,7 +117,8 @@ mod tests {
         let limits =
             QueryLimits { timeout: SHORT_QUERY_TIMEOUT, deadline: SHORT_QUERY_TIMEOUT, response_bytes: 0 };
         let mut poll = Poll { uses_datagrams: true, ..Poll::default() };
-        let mut machine = QueryMachine::new(Exchanges::new(vec![candidate], limits), &mut poll);
+        let exchanges = Exchanges::new(vec![candidate], limits, Default::default(), Allowance::Poll);
+        let mut machine = QueryMachine::new(exchanges, &mut poll);
         machine.handle_input(Duration::ZERO, Input::ReplicaCount { peer: 0, count: 2 });
         while machine.poll_outcome().is_none() {
             machine.handle_input(machine.poll_timeout(), Input::Timeout);

@@ -15,6 +15,7 @@ use crate::{
     io::Session,
     peers::PeerMemory,
     query::{Exchanges, Query, QueryHandler, QueryLimits, QueryMachine, SimpleHandler, Step, Suspended},
+    requests::Allowance,
     sync::{
         Endpoint, Input, PeerOutcome, PeerReport, StoredChain, StoredTipRelation, Transport, VerifiedChain,
     },
@@ -42,6 +43,7 @@ pub(super) struct Queries<'a> {
     pub(super) unreliable_peers: BTreeSet<usize>,
     /// The peers that delayed a request about payments in this call.
     pub(super) slow_peers: BTreeSet<usize>,
+    pub(super) allowance: Allowance,
     /// Receives the claims with which the peers answer, for a restart of the call.
     evidence: Option<&'a mut CallEvidence>,
     /// Replaces `evidence` while a sync has that.
@@ -64,6 +66,7 @@ impl<'a> Queries<'a> {
             round_trip_count: 0,
             unreliable_peers: BTreeSet::new(),
             slow_peers: BTreeSet::new(),
+            allowance: Allowance::Queries,
             evidence: None,
             claim_log: None,
         }
@@ -144,7 +147,12 @@ impl<'a> Queries<'a> {
         }
         let start = options.environment.clock.get_elapsed_time();
         let limits = QueryLimits { timeout, deadline: self.deadline.saturating_sub(start), response_bytes };
-        let exchanges = Exchanges::new(self.session.list_candidates(), limits);
+        let exchanges = Exchanges::new(
+            self.session.list_candidates(),
+            limits,
+            self.session.budget.clone(),
+            self.allowance,
+        );
         let (addresses, consensus) = (self.session.list_addresses(), &self.client.network.consensus);
         let on_input = |input: &Input<'_>| {
             if let Input::Message(connection, message) = input

@@ -17,6 +17,7 @@ use crate::{
     peers::draw_peers,
     query::Suspended,
     report::draw_retry_delay,
+    requests::TrafficBudget,
     state::{FileContents, ListPublisher, Sends, State},
     sync::Endpoint,
 };
@@ -120,8 +121,10 @@ impl Client {
         let mut has_other_peers =
             list.version > 0 && self.network.peers.iter().any(|peer| !list.peers.contains(peer));
         let (mut deadline, mut restart_count) = (start.saturating_add(timeout), 0);
+        let budget = TrafficBudget::default();
         let session = loop {
             let mut session = Session::new(&self.network.consensus, &drawn, self.options.environment.clone());
+            session.budget = budget.clone();
             let (monitor, portal_probe) = (session.create_monitor(), session.probe_portal());
             let mut queries = Queries::new(self, &mut session, &[], deadline).with_memory(&state.peer_memory);
             let network_change = pin!(self.network_change.notified());

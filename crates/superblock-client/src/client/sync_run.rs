@@ -17,6 +17,7 @@ use super::{
 use crate::{
     Progress,
     io::Session,
+    requests::{Allowance, Traffic},
     state::State,
     sync::{Action, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
 };
@@ -31,7 +32,9 @@ fn send_udp_probes(session: &mut Session, peer_count: usize) {
     let datagram = DatagramRequest::Claim { tag: Tag::default(), nonce: [0; 16], stripe: None }.encode();
     for peer in 0..UDP_PROBE_COUNT.min(peer_count) {
         let endpoint = Endpoint { peer, replica: 0 };
-        session.perform_action(Action::SendDatagram { endpoint, datagram: datagram.clone() });
+        if session.budget.deduct_traffic(Allowance::OptionalRequests, Traffic::from_datagrams(1)) {
+            session.perform_action(Action::SendDatagram { endpoint, datagram: datagram.clone() });
+        }
     }
 }
 
@@ -66,6 +69,7 @@ impl Client {
         let unix_time = environment.clock.get_unix_time();
         let (drawn, additional_peer_count) = evidence.draw_peers(peer_list);
         let mut session = Session::new(&self.network.consensus, &drawn, environment.clone());
+        session.budget = evidence.budget.clone();
         let mut candidates = session.list_candidates();
         state.peer_memory.annotate_candidates(&mut candidates, unix_time);
         let mut options = self.build_sync_options(deadline);

@@ -45,6 +45,7 @@ use self::{
 use crate::{
     Environment,
     environment::draw_seed,
+    requests::TrafficBudget,
     sync::{
         Action, Candidate, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine, StoredChain,
         SyncMachine, SyncOptions, SyncOutcome,
@@ -80,6 +81,8 @@ pub struct Session {
     contact_log: watch::Sender<ContactLog>,
     /// Drawn by the first connect.
     proxy_password: Option<u128>,
+    /// A call with several sessions gives all of them its own.
+    pub(crate) budget: TrafficBudget,
 }
 
 impl Session {
@@ -103,6 +106,7 @@ impl Session {
             datagram_byte_count: 0,
             contact_log: watch::Sender::default(),
             proxy_password: None,
+            budget: TrafficBudget::default(),
         }
     }
 
@@ -141,6 +145,7 @@ impl Session {
     pub(crate) fn create_sibling(&self, peers: &[PeerAddress]) -> Self {
         Self {
             stream_counter: self.stream_counter.clone(),
+            budget: self.budget.clone(),
             ..Self::new(&self.consensus, peers, self.environment.clone())
         }
     }
@@ -161,8 +166,15 @@ impl Session {
         options.transport = self.environment.select_transport(options.transport);
         let unix_time = self.environment.clock.get_unix_time();
         let candidate_count = candidates.len();
-        let mut machine =
-            SyncMachine::new(self.consensus.clone(), options, candidates, stored, unix_time, draw_seed());
+        let mut machine = SyncMachine::new_with_budget(
+            self.consensus.clone(),
+            options,
+            candidates,
+            stored,
+            unix_time,
+            draw_seed(),
+            self.budget.clone(),
+        );
         let peers = self.directory.list_unresolved_peers().filter(|peer| *peer < candidate_count);
         peers.for_each(|peer| machine.mark_unresolved(peer));
         machine

@@ -6,7 +6,10 @@ use superblock_wire::{Request, encode, transport};
 use tokio::time::timeout;
 
 use super::{Session, diagnosis::Contact, dial};
-use crate::sync::Endpoint;
+use crate::{
+    requests::{Allowance, Traffic},
+    sync::Endpoint,
+};
 
 /// A portal is on the local network.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -16,7 +19,8 @@ impl Session {
     /// Connects to one further peer at a time while most contacted peers have given a foreign reply and none has
     /// answered. A hostile peer therefore costs the honest ones at most one connection.
     pub(crate) fn probe_portal(&self) -> impl Future<Output = Infallible> + use<> {
-        let (monitor, environment) = (self.create_monitor(), self.environment.clone());
+        let (monitor, environment, budget) =
+            (self.create_monitor(), self.environment.clone(), self.budget.clone());
         let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
         let endpoints = (0..self.list_candidates().len()).map(|peer| Endpoint { peer, replica: 0 });
         let addresses = Vec::from_iter(endpoints.map(|endpoint| self.get_address(endpoint).clone()));
@@ -27,7 +31,10 @@ impl Session {
                     .wait_for(|log| log.is_portal_likely())
                     .await
                     .is_ok_and(|log| log.contacts.contains_key(&peer));
-                if is_contacted || monitor.is_portal_confirmed() {
+                if is_contacted
+                    || monitor.is_portal_confirmed()
+                    || !budget.deduct_traffic(Allowance::OptionalRequests, Traffic::HANDSHAKE)
+                {
                     continue;
                 }
                 let request_claim = async {

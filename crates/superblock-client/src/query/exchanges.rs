@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     environment::{create_generator, draw_seed},
-    requests::{Carrier, ConnectionId, DatagramForm, Input, RequestTable},
+    requests::{Allowance, Carrier, ConnectionId, DatagramForm, Input, RequestTable, TrafficBudget},
     sync::{Candidate, ConnectionFailure},
 };
 
@@ -87,9 +87,14 @@ pub(crate) struct Exchanges {
 
 /// The methods for a handler.
 impl Exchanges {
-    pub(crate) fn new(candidates: Vec<Candidate>, limits: QueryLimits) -> Self {
+    pub(crate) fn new(
+        candidates: Vec<Candidate>,
+        limits: QueryLimits,
+        budget: TrafficBudget,
+        allowance: Allowance,
+    ) -> Self {
         Self {
-            table: RequestTable::new(draw_seed()),
+            table: RequestTable::new(draw_seed(), budget, allowance),
             protocol: RoundProtocol { response_bytes: limits.response_bytes, ..RoundProtocol::default() },
             exchanges: BTreeMap::new(),
             candidates,
@@ -398,7 +403,7 @@ impl Exchanges {
 
     pub(super) fn is_interrupted(&self) -> bool {
         let clock = self.protocol.timeouts.clock();
-        clock.is_suspended() || clock.elapsed() >= self.limits.deadline
+        clock.is_suspended() || clock.elapsed() >= self.limits.deadline || self.table.is_over_budget()
     }
 
     pub(super) fn get_wake_time(&self) -> Duration {

@@ -70,6 +70,9 @@ impl<'a, H: QueryHandler> QueryMachine<'a, H> {
         }
         self.handler.advance(&mut self.exchanges);
         self.exchanges.send_requests();
+        if self.exchanges.table.is_over_budget() {
+            self.exchanges.close_all();
+        }
     }
 }
 

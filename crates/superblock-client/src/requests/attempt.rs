@@ -1,17 +1,21 @@
 //! The schedule of a full attempt: three flights of datagrams, and then connections and rarer flights until the timeout.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, RequestId, Timeouts};
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 
-use super::{Carrier, Protocol, RequestTable};
+use super::{Allowance, Carrier, Protocol, RequestTable};
 
 /// The further wait between connections for a request that has timed out.
 const EXPIRED_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The interval of the flights after the third. An overloaded node drops connects, and can still answer those.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The full attempts at a peer with this many open requests, at this many machines, use [`Allowance::ParallelAttempts`].
+const PARALLEL_REQUEST_COUNT: usize = 16;
+const PARALLEL_MACHINE_COUNT: usize = 4;
 
 impl RequestTable {
     /// Returns the time at which the last flight of `id` counts as lost.
@@ -37,7 +41,7 @@ impl RequestTable {
         id: RequestId,
         carrier: Carrier,
     ) -> Option<Duration> {
-        let entry = self.entries.get(&id)?;
+        let entry = self.entries.get(&id).filter(|_| !self.has_stopped_repeats(timeouts, id))?;
         match carrier {
             Carrier::Datagram if !entry.uses_datagrams => (self.may_be_offline(entry)
                 && !timeouts.has_expired(id))
@@ -70,13 +74,26 @@ impl RequestTable {
         }
     }
 
+    /// Returns the allowance of a full attempt at `id`.
+    pub(crate) fn select_attempt_allowance(&self, id: RequestId) -> Allowance {
+        let peer = self.entries[&id].endpoint.peer;
+        let requests = self.entries.values().filter(|entry| entry.endpoint.peer == peer);
+        let is_parallel = requests.clone().count() >= PARALLEL_REQUEST_COUNT
+            && BTreeSet::from_iter(requests.map(|entry| entry.endpoint)).len() >= PARALLEL_MACHINE_COUNT;
+        match self.allowance {
+            Allowance::SingleRequests if is_parallel => Allowance::ParallelAttempts,
+            Allowance::SingleRequests => Allowance::FullAttempts,
+            other => other,
+        }
+    }
+
     /// Sends what is due of the full attempt at `id`. Returns the time at which more is due.
     pub(crate) fn send_full_attempt(&mut self, protocol: &mut impl Protocol, id: RequestId) -> Duration {
         let carriers = [Carrier::Stream, Carrier::Datagram, Carrier::Stream];
         for carrier in carriers {
             let timeouts = protocol.timeouts_mut();
             if self.find_due_time(timeouts, id, carrier).is_some_and(|time| time <= timeouts.clock().now()) {
-                self.send(protocol, id, carrier);
+                self.send_with_allowance(protocol, id, carrier, self.select_attempt_allowance(id));
             }
         }
         let timeouts = protocol.timeouts_mut();

@@ -38,6 +38,11 @@ impl Entry {
 }
 
 impl RequestTable {
+    /// Returns the number of datagrams that [`Self::send_flight`] sends for `entry`.
+    pub(super) fn count_flight_datagrams(&self, entry: &Entry) -> usize {
+        if entry.is_data_request() && self.has_cookie(entry.endpoint) { entry.bodies.len() } else { 1 }
+    }
+
     /// Sends one datagram for each unanswered part, or the request for a claim and its cookie.
     pub(super) fn send_flight(&mut self, timeouts: &Timeouts, id: RequestId) {
         let timeout = self.get_retransmission_timeout();

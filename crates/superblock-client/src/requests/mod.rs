@@ -1,11 +1,13 @@
 //! The table of open requests, for claims, data, audits, payments, polls and lists.
 //!
 //! The table carries requests by datagram and over Noise, and matches the replies. It never decides
-//! when to send: [`RequestTable::send`] is the only function that transmits, and it reports each
+//! when to send: [`RequestTable::send_with_allowance`] is the only function that transmits, and it reports each
 //! transmission to the [`Timeouts`]. A request has a connection to itself, so none waits behind another.
+//! Each transmission is deducted from the call's [`TrafficBudget`].
 
 mod attempt;
 mod body;
+mod budget;
 mod datagrams;
 mod interface;
 mod round_trip;
@@ -18,6 +20,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use budget::{Allowance, Traffic, TrafficBudget};
 pub use interface::{Action, ConnectionId, Input, StateMachine};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
@@ -106,8 +109,12 @@ pub(crate) struct Entry {
     pub(crate) failed_attempt_count: u32,
     /// Whether the last of them failed in a way that overload does not cause.
     pub(crate) is_unreachable: bool,
+    /// Its connections that the machine or the path has refused or broken.
+    pub(crate) remote_failure_count: u32,
     /// Whether a datagram could not be sent.
     pub(crate) has_send_error: bool,
+    /// Whether the budget has denied a repeat after its timeout.
+    has_denied_repeat: bool,
     nonce: Nonce,
     tip: Option<ShortHash>,
     /// The unanswered parts, by their index in the [`DatagramForm`].
@@ -159,10 +166,14 @@ pub(crate) struct RequestTable {
     /// The length of the longest sequence of dependent round trips.
     round_trip_count: usize,
     actions: VecDeque<Action>,
+    budget: TrafficBudget,
+    /// The allowance of the transmissions outside full attempts.
+    allowance: Allowance,
+    is_over_budget: bool,
 }
 
 impl RequestTable {
-    pub(crate) fn new(seed: [u8; 32]) -> Self {
+    pub(crate) fn new(seed: [u8; 32], budget: TrafficBudget, allowance: Allowance) -> Self {
         let mut generator = StdRng::from_seed(seed);
         Self {
             entries: BTreeMap::new(),
@@ -180,7 +191,16 @@ impl RequestTable {
             round_trip: RoundTripEstimate::default(),
             round_trip_count: 0,
             actions: VecDeque::new(),
+            budget,
+            allowance,
+            is_over_budget: false,
         }
+    }
+
+    /// Returns whether the budget has denied a request that had not timed out. The state machine must then end before
+    /// it expires another request, because that request's timer may still run.
+    pub(crate) fn is_over_budget(&self) -> bool {
+        self.is_over_budget
     }
 
     pub(crate) fn entries(&self) -> &BTreeMap<RequestId, Entry> {
@@ -271,7 +291,9 @@ impl RequestTable {
             first_attempt_at: None,
             failed_attempt_count: 0,
             is_unreachable: false,
+            remote_failure_count: 0,
             has_send_error: false,
+            has_denied_repeat: false,
             nonce,
             tip,
             bodies: parts.into_iter().flatten().map(|part| (part, Body::default())).enumerate().collect(),
@@ -282,21 +304,52 @@ impl RequestTable {
 
     /// Transmits what is unanswered of `id`, unless it has a connection already or cannot use `carrier`.
     pub(crate) fn send(&mut self, protocol: &mut impl Protocol, id: RequestId, carrier: Carrier) {
+        self.send_with_allowance(protocol, id, carrier, self.allowance);
+    }
+
+    /// Like [`Self::send`], but deducts the traffic from `allowance` until `id` has timed out.
+    pub(crate) fn send_with_allowance(
+        &mut self,
+        protocol: &mut impl Protocol,
+        id: RequestId,
+        carrier: Carrier,
+        allowance: Allowance,
+    ) {
+        let has_expired = protocol.timeouts_mut().has_expired(id);
+        let allowance = if has_expired { Allowance::OptionalRequests } else { allowance };
         match (self.entries.get(&id), carrier) {
             // A second answer could hold other claims, and would arrive after the request has ended.
             (Some(entry), _)
                 if entry.is_sent()
                     && entry.bodies.values().any(|(part, _)| matches!(part, Part::Relay(_))) => {}
             (Some(entry), Carrier::Datagram) if entry.uses_datagrams || self.may_be_offline(entry) => {
-                self.send_flight(protocol.timeouts_mut(), id);
-                protocol.timeouts_mut().record_datagram(id);
+                let traffic = Traffic::from_datagrams(self.count_flight_datagrams(entry));
+                if self.deduct_traffic(id, allowance, traffic) {
+                    self.send_flight(protocol.timeouts_mut(), id);
+                    protocol.timeouts_mut().record_datagram(id);
+                }
             }
             (Some(entry), Carrier::Stream) if !entry.has_connection() => {
-                self.send_attempt(protocol, id);
-                protocol.timeouts_mut().record_attempt(id);
+                self.send_attempt(protocol, id, allowance)
             }
             _ => {}
         }
+    }
+
+    /// Returns whether `id` may send `traffic`.
+    fn deduct_traffic(&mut self, id: RequestId, allowance: Allowance, traffic: Traffic) -> bool {
+        let is_permitted = self.budget.deduct_traffic(allowance, traffic);
+        if allowance == Allowance::OptionalRequests {
+            self.entries.entry(id).and_modify(|entry| entry.has_denied_repeat |= !is_permitted);
+        } else {
+            self.is_over_budget |= !is_permitted;
+        }
+        is_permitted
+    }
+
+    /// Returns whether `id` has timed out and is no longer repeated. It can still be answered.
+    pub(crate) fn has_stopped_repeats(&self, timeouts: &Timeouts, id: RequestId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.has_denied_repeat) && timeouts.has_expired(id)
     }
 
     /// Ends `id` without an answer.

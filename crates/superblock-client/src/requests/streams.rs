@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use superblock_verifier::{ConnectionFailure, RequestId, Timeouts};
 
-use super::{Action, ConnectionId, Entry, Protocol, RequestTable};
+use super::{Action, Allowance, ConnectionId, Entry, Protocol, RequestTable, Traffic};
 
 /// Each read stops the link clock for the time of a packet's headers. So a message may arrive in this many reads,
 /// and in one more for each [`MINIMUM_READ_LENGTH`] bytes.
@@ -45,7 +45,12 @@ impl Entry {
 
 impl RequestTable {
     /// Uses an idle connection to the request's machine, or opens one.
-    pub(super) fn send_attempt(&mut self, protocol: &mut impl Protocol, id: RequestId) {
+    pub(super) fn send_attempt(&mut self, protocol: &mut impl Protocol, id: RequestId, allowance: Allowance) {
+        let is_new_connection = !self.has_idle_connection(self.entries[&id].endpoint);
+        let messages = protocol.start_attempt(id, is_new_connection);
+        if !self.deduct_traffic(id, allowance, Traffic::from_messages(&messages, is_new_connection)) {
+            return;
+        }
         let entry = self.entries.get_mut(&id).expect("the caller has found the entry");
         let idle = self.idle_connections.extract_if(.., |idle| idle.endpoint == entry.endpoint).next();
         let connection = idle.unwrap_or_else(|| {
@@ -55,7 +60,6 @@ impl RequestTable {
             connection
         });
         entry.first_attempt_at.get_or_insert(protocol.timeouts_mut().clock().now());
-        let messages = protocol.start_attempt(id, idle.is_none());
         self.actions.extend(messages.into_iter().map(|request| Action::Send { connection, request }));
         entry.connection = Some(Connection {
             id: connection,
@@ -65,6 +69,7 @@ impl RequestTable {
             unconfirmed_byte_count: 0,
             unconfirmed_read_count: 0,
         });
+        protocol.timeouts_mut().record_attempt(id);
     }
 
     /// Returns the request that `connection` carries.
@@ -168,6 +173,7 @@ impl RequestTable {
         self.idle_connections.retain(|idle| *idle != connection);
         if let Some((_, entry)) = self.find_entry(connection) {
             entry.is_unreachable = !matches!(failure, ConnectionFailure::Reset | ConnectionFailure::WrongKey);
+            entry.remote_failure_count += u32::from(failure != ConnectionFailure::Local);
         }
         let Some((id, state)) = self.end_attempt(connection) else { return };
         let excess_count = if failure == ConnectionFailure::Local { 0 } else { state.count_excess_reads() };

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use superblock_verifier::{
-    ATTEMPT_DATAGRAM_COUNT, ClaimState, Endpoint, PeerIndex, RequestId, TipIndex, WIDE_SAMPLE_SIZE, Window,
+    ATTEMPT_DATAGRAM_COUNT, ClaimState, Endpoint, PeerIndex, RequestId, TipIndex, UndecidedReason,
+    WIDE_SAMPLE_SIZE, Window,
 };
 
 use super::{
@@ -23,6 +24,9 @@ const UNANSWERED_FLOOD_DURATION: Duration = Duration::from_secs(2);
 
 /// From this time on, a congested sync uses its idle connections too, because its link may filter datagrams.
 const CONNECTION_REUSE_TIME: Duration = Duration::from_secs(18);
+
+/// The connects that a closed port refuses within the timeout of one round.
+const TIMEOUT_FAILURE_COUNT: u32 = 20;
 
 /// How the claimants of a tip serve it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -189,6 +193,26 @@ impl SyncState {
             ClaimState::Stalled { .. } => Service::Stalled,
         });
         services.min().unwrap_or(Service::Stalled)
+    }
+
+    /// Returns the refusal of a sync that has used its traffic budget, from its `deadline_reason`. The sync may have
+    /// ended early, so it names only the peers that have timed out, or whose connections have failed as often as in a timeout.
+    pub(super) fn explain_exhausted_budget(&self, mut deadline_reason: UndecidedReason) -> UndecidedReason {
+        if let UndecidedReason::SilentHigherClaim { peers, .. } = &mut deadline_reason {
+            let evidence = self.evidence();
+            let count_failures = |peer| -> u32 {
+                let entries = self.table.entries().values().filter(|entry| entry.endpoint.peer == peer);
+                entries.map(|entry| entry.remote_failure_count).sum()
+            };
+            peers.retain(|peer| {
+                evidence.list_peer_claims(PeerIndex(*peer)).any(|claim| evidence.has_expired(claim))
+                    || count_failures(*peer) >= TIMEOUT_FAILURE_COUNT
+            });
+            if peers.is_empty() {
+                return UndecidedReason::Deadline;
+            }
+        }
+        deadline_reason
     }
 
     /// Returns the wait for a request, its connect included, before others are asked too.

@@ -43,6 +43,7 @@ use self::{
     retry::RetryPolicy,
     state::SyncState,
 };
+use crate::requests::TrafficBudget;
 pub use crate::{
     peers::{PeerMemory, draw_peers},
     requests::{Action, ConnectionId, Input, StateMachine},
@@ -87,7 +88,28 @@ impl SyncMachine {
         unix_time: u64,
         seed: [u8; 32],
     ) -> Self {
-        let mut machine = Self::create_idle(consensus, options, &candidates, stored, unix_time, seed);
+        Self::new_with_budget(
+            consensus,
+            options,
+            candidates,
+            stored,
+            unix_time,
+            seed,
+            TrafficBudget::default(),
+        )
+    }
+
+    /// Like [`Self::new`], for a sync that shares the `budget` of its call.
+    pub(crate) fn new_with_budget(
+        consensus: Consensus,
+        options: SyncOptions,
+        candidates: Vec<Candidate>,
+        stored: Option<StoredChain>,
+        unix_time: u64,
+        seed: [u8; 32],
+        budget: TrafficBudget,
+    ) -> Self {
+        let mut machine = Self::create_idle(consensus, options, &candidates, stored, unix_time, seed, budget);
         machine.advance(true);
         machine
     }
@@ -99,6 +121,7 @@ impl SyncMachine {
         stored: Option<StoredChain>,
         unix_time: u64,
         seed: [u8; 32],
+        budget: TrafficBudget,
     ) -> Self {
         let mut generator = StdRng::from_seed(seed);
         let mut verifier =
@@ -107,7 +130,7 @@ impl SyncMachine {
             verifier.defer_datagrams();
         }
         Self {
-            state: SyncState::new(verifier, options, unix_time, generator),
+            state: SyncState::new(verifier, options, unix_time, generator, budget),
             plan: Plan::default(),
             retry_policy: RetryPolicy::default(),
             wake_time: Duration::ZERO,
@@ -176,6 +199,9 @@ impl SyncMachine {
             Some(result) => self.finish(result),
             None if self.state.clock().elapsed() >= self.state.options.deadline => {
                 self.finish(Err(self.plan.explain_deadline(&self.state)))
+            }
+            None if self.state.table.is_over_budget() => {
+                self.finish(Err(self.state.explain_exhausted_budget(self.plan.explain_deadline(&self.state))))
             }
             None => self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time),
         }

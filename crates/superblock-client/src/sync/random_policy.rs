@@ -26,7 +26,8 @@ impl SyncMachine {
         unix_time: u64,
         seed: [u8; 32],
     ) -> Self {
-        let mut machine = Self::create_idle(consensus, options, &candidates, stored, unix_time, seed);
+        let mut machine =
+            Self::create_idle(consensus, options, &candidates, stored, unix_time, seed, Default::default());
         let mut random = StdRng::from_seed(machine.state.generator.random());
         let mut draw_probability = || [0.0, 0.02, 0.3, 1.0, 1.0, 1.0, 1.0, 1.0][random.random_range(0..8)];
         let send_probabilities = candidates.iter().map(|_| [(); 2].map(|()| draw_probability())).collect();

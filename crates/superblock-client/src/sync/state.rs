@@ -13,7 +13,7 @@ use superblock_verifier::{
 use superblock_wire::{Request, datagram::SignedClaim, decode, message::shorten_hash};
 
 use super::{Input, SyncOptions, machines::MachineStatus, plan::ProofExtent};
-use crate::requests::{DatagramForm, Entry, Part, Protocol, RequestTable};
+use crate::requests::{Allowance, DatagramForm, Entry, Part, Protocol, RequestTable, TrafficBudget};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -84,11 +84,12 @@ impl SyncState {
         options: SyncOptions,
         unix_time: u64,
         mut generator: StdRng,
+        budget: TrafficBudget,
     ) -> Self {
         Self {
             options,
             verifier,
-            table: RequestTable::new(generator.random()),
+            table: RequestTable::new(generator.random(), budget, Allowance::SingleRequests),
             generator,
             first_download: None,
 

@@ -25,6 +25,7 @@ mod reorg_overload;
 mod rising_claims;
 mod slow_link;
 mod timely_peers;
+mod traffic_budget;
 mod transport;
 mod unauthenticated;
 mod uplink;

@@ -22,4 +22,5 @@ mod state;
 mod stored_sends;
 mod support;
 mod sync;
+mod traffic_budget;
 mod watchlist;

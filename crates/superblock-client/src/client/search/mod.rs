@@ -19,6 +19,7 @@ use crate::{
     BlockId, BlockStatus, Payment, PeerOutcome,
     environment::create_generator,
     query::{Query, Suspended},
+    requests::Allowance,
     sync::{Endpoint, VerifiedChain},
 };
 
@@ -52,6 +53,7 @@ impl Queries<'_> {
         verified: &VerifiedChain,
         call: Call<'_>,
     ) -> Result<SearchResults, Suspended> {
+        self.session.budget.record_item_count(call.payments.len() + call.blocks.len());
         let (proof, mut proofs) = (verified.proof(), Proofs::new(&self.client.network.consensus, verified));
         for block in call.payments.iter().filter_map(|(_, block)| block.as_ref()).chain(call.blocks) {
             if let Some(header) = proof.find_header(block.height) {
@@ -81,6 +83,10 @@ impl Queries<'_> {
         for (id, _) in payments {
             proofs.search_results.payments.entry(*id).or_insert(Payment::new_unknown(*id)).asked_peer_count =
                 asked_peer_count;
+        }
+        if self.session.budget.is_exhausted(Allowance::Queries) {
+            // The peers that were not asked may have the payments.
+            proofs.search_results.denial_counts.clear();
         }
         Ok(proofs.search_results)
     }

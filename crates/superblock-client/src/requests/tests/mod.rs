@@ -1,5 +1,6 @@
 //! The table against a protocol that records what it is given. `scripts/check-mutants` runs only these tests on it.
 
+mod budget;
 mod datagrams;
 mod schedule;
 mod streams;
@@ -73,7 +74,8 @@ struct Driver {
 
 impl Driver {
     fn new() -> Self {
-        let mut driver = Self { table: RequestTable::new([1; 32]), protocol: RecordingProtocol::default() };
+        let table = RequestTable::new([1; 32], TrafficBudget::default(), Allowance::SingleRequests);
+        let mut driver = Self { table, protocol: RecordingProtocol::default() };
         driver.advance_clock(1000);
         driver
     }

@@ -89,6 +89,9 @@ impl RetryPolicy {
         let skips_backoff = should_bypass_backoff(state);
         let mut deferred_ids = Vec::new();
         for (id, tip) in requests {
+            if state.table.has_stopped_repeats(state.verifier.timeouts(), id) {
+                continue;
+            }
             let entry = &state.table.entries()[&id];
             let peer = PeerIndex(entry.endpoint.peer);
             let send_mode = match tip {
@@ -137,7 +140,9 @@ impl RetryPolicy {
 
     /// Returns whether the sync has backed off as often as only an overload or an outage causes.
     pub(super) fn suggests_overload(&self, state: &SyncState) -> bool {
-        self.backoff.count_backoffs(state) >= OVERLOAD_BACKOFF_COUNT || state.is_congested
+        self.backoff.count_backoffs(state) >= OVERLOAD_BACKOFF_COUNT
+            || state.is_congested
+            || state.table.is_over_budget()
     }
 
     /// Sends those of the unsent `claim_ids` that go directly to their peers, and not through a relay.
@@ -255,7 +260,8 @@ fn send_full_attempt(state: &mut SyncState, id: RequestId) -> Duration {
     // The timer of a machine that has been slow before starts as early as it can.
     let is_slow_round = entry.is_data_request() && state.get_machine(entry.endpoint).is_slow;
     if entry.first_attempt_at.is_none() && (is_slow_round || is_udp_blocked(state)) {
-        state.table.send(&mut state.verifier, id, Carrier::Stream);
+        let allowance = state.table.select_attempt_allowance(id);
+        state.table.send_with_allowance(&mut state.verifier, id, Carrier::Stream, allowance);
     }
     state.table.send_full_attempt(&mut state.verifier, id)
 }

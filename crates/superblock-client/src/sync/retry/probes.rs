@@ -5,7 +5,7 @@ use std::time::Duration;
 use superblock_verifier::{Endpoint, RequestId};
 
 use crate::{
-    requests::Carrier,
+    requests::{Allowance, Carrier},
     sync::state::{Purpose, SyncState},
 };
 
@@ -63,6 +63,6 @@ impl Probes {
         });
         let id = state.open_claim_request(endpoint, Purpose::Probe);
         self.open_probes.push((id, endpoint, run_time));
-        state.table.send(&mut state.verifier, id, Carrier::Datagram);
+        state.table.send_with_allowance(&mut state.verifier, id, Carrier::Datagram, Allowance::FullAttempts);
     }
 }

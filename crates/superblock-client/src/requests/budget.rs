@@ -1,0 +1,132 @@
+//! The limits on the packets and connects of one call, over all its syncs, restarts and queries.
+//!
+//! A packet is a datagram, or up to [`PACKET_LENGTH`] bytes of the requests on a connection. Nothing refills an allowance.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
+
+const PACKET_LENGTH: usize = MAXIMUM_DATAGRAM_SIZE;
+/// At least the bytes that the transport adds to a message, and to the first one of a connection.
+const MESSAGE_OVERHEAD: usize = 24;
+const HANDSHAKE_OVERHEAD: usize = 128;
+/// Added to [`Allowance::Queries`] for each payment or block of the call. It covers the requests to 64 peers.
+const PACKETS_PER_ITEM: usize = 4;
+
+/// An amount of outgoing traffic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Traffic {
+    pub(crate) packet_count: usize,
+    pub(crate) connect_count: usize,
+}
+
+impl Traffic {
+    /// A connect with a short request.
+    pub(crate) const HANDSHAKE: Self = Self { packet_count: 1, connect_count: 1 };
+
+    pub(crate) fn from_datagrams(packet_count: usize) -> Self {
+        Self { packet_count, connect_count: 0 }
+    }
+
+    /// Returns the traffic of `messages` that are written together.
+    pub(super) fn from_messages(messages: &[Vec<u8>], is_new_connection: bool) -> Self {
+        let connect_count = usize::from(is_new_connection);
+        let byte_count: usize = messages.iter().map(|message| message.len() + MESSAGE_OVERHEAD).sum();
+        let packet_count = (byte_count + HANDSHAKE_OVERHEAD * connect_count).div_ceil(PACKET_LENGTH);
+        Self { packet_count, connect_count }
+    }
+}
+
+/// A part of the budget, which no other part can use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Allowance {
+    /// The single requests of syncs, and their repeats after a backoff.
+    SingleRequests,
+    /// The transmissions that a sync needs to time a machine out.
+    FullAttempts,
+    /// Those at a peer with many machines and rounds. Each of its claims must time out at each of its machines, so 8 machines
+    /// with different tips need 64 full attempts.
+    ParallelAttempts,
+    /// The repeats of requests that have timed out, and the probes of the phone's network. No result depends on them.
+    OptionalRequests,
+    /// Payments, sends and reorgs.
+    Queries,
+    /// One poll of a follower.
+    Poll,
+    /// The fetch of a newer peer list.
+    PeerList,
+}
+
+impl Allowance {
+    const COUNT: usize = Self::PeerList as usize + 1;
+
+    /// `docs/architecture.md` states these limits and their sums.
+    pub(super) fn get_limit(self, item_count: usize, has_new_list: bool) -> Traffic {
+        let (packet_count, connect_count) = match self {
+            Self::SingleRequests => (512, 128),
+            // The retired peers of the earlier list may have used all of the usual limit.
+            Self::FullAttempts if has_new_list => (1280, 896),
+            Self::FullAttempts => (1024, 768),
+            Self::ParallelAttempts => (14_336, 10_240),
+            Self::OptionalRequests => (96, 64),
+            Self::Queries => (PACKETS_PER_ITEM.saturating_mul(item_count).saturating_add(768), 256),
+            Self::Poll => (32, 32),
+            Self::PeerList => (256, 256),
+        };
+        Traffic { packet_count, connect_count }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Usage {
+    used_traffic: [Traffic; Allowance::COUNT],
+    is_exhausted: [bool; Allowance::COUNT],
+    item_count: usize,
+    has_new_list: bool,
+}
+
+/// The budget of one call. Its clones share it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TrafficBudget(Arc<Mutex<Usage>>);
+
+impl TrafficBudget {
+    fn lock_usage(&self) -> MutexGuard<'_, Usage> {
+        self.0.lock().expect("no holder of the lock can panic")
+    }
+
+    /// Deducts `traffic` from `allowance`. Returns false, and deducts nothing, if that would exceed its limit.
+    pub(crate) fn deduct_traffic(&self, allowance: Allowance, traffic: Traffic) -> bool {
+        let mut usage = self.lock_usage();
+        let (limit, used) = (
+            allowance.get_limit(usage.item_count, usage.has_new_list),
+            usage.used_traffic[allowance as usize],
+        );
+        let total = Traffic {
+            packet_count: used.packet_count + traffic.packet_count,
+            connect_count: used.connect_count + traffic.connect_count,
+        };
+        let is_within_limit =
+            total.packet_count <= limit.packet_count && total.connect_count <= limit.connect_count;
+        match is_within_limit {
+            true => usage.used_traffic[allowance as usize] = total,
+            false => usage.is_exhausted[allowance as usize] = true,
+        }
+        is_within_limit
+    }
+
+    /// Returns whether `allowance` has denied a transmission.
+    pub(crate) fn is_exhausted(&self, allowance: Allowance) -> bool {
+        self.lock_usage().is_exhausted[allowance as usize]
+    }
+
+    /// Records that the call has fetched a newer peer list. Only the first one adds to the budget.
+    pub(crate) fn record_new_list(&self) {
+        self.lock_usage().has_new_list = true;
+    }
+
+    /// Records that the call asks about `item_count` payments and blocks. A restart that repeats them adds nothing.
+    pub(crate) fn record_item_count(&self, item_count: usize) {
+        let mut usage = self.lock_usage();
+        usage.item_count = usage.item_count.max(item_count);
+    }
+}
