@@ -6,7 +6,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
 use superblock_wire::{
     Request,
     datagram::{
@@ -16,7 +15,7 @@ use superblock_wire::{
 };
 
 use super::{
-    OverloadDetector, Server,
+    Server,
     connection_table::get_source,
     datagram_socket::{DatagramSocket, ReplyPath},
     metrics::{DatagramOutcome, Event},
@@ -41,7 +40,6 @@ pub(super) struct DatagramService {
     start_time: Instant,
     links: InboundLinks,
     repeat_counter: RepeatCounter,
-    overload_detector: Mutex<OverloadDetector>,
 }
 
 impl DatagramService {
@@ -49,22 +47,14 @@ impl DatagramService {
         let responder = DatagramResponder::new(server.genesis_hash, server.key_pair.clone(), rand::random());
         let start_time = Instant::now();
         let links = InboundLinks { server: server.clone(), responder: responder.clone(), start_time };
-        Self {
-            server,
-            socket,
-            responder,
-            start_time,
-            links,
-            repeat_counter: RepeatCounter::default(),
-            overload_detector: Mutex::default(),
-        }
+        Self { server, socket, responder, start_time, links, repeat_counter: RepeatCounter::default() }
     }
 
     /// Moves requests from the socket to the scheduler. Returns whether the socket may hold more.
     pub(super) fn receive_datagrams(&self, now: Instant) -> bool {
         let (mut datagram_count, mut has_unread) = (0, true);
         while has_unread && datagram_count < DATAGRAMS_PER_TURN {
-            let (mut requests, mut loss_count) = (Vec::new(), self.server.scheduler.take_dropped_count());
+            let (mut requests, monitor) = (Vec::new(), &self.server.scheduler.overload_monitor);
             has_unread = self.socket.receive_batch(|datagram, path| {
                 datagram_count += 1;
                 if self.links.open_link(&self.socket, datagram, path).is_some() {
@@ -103,11 +93,10 @@ impl DatagramService {
                 {
                     *request = Request::Claim;
                 }
-                loss_count += usize::from(flags.follows_loss);
+                monitor.record_request(now, source, class == Class::Admitted, flags.follows_loss);
                 let path = ReplyPath { accepts_overload_mark: flags.accepts_overload_mark, ..path };
                 requests.push((class, source, (request, path)));
             });
-            self.overload_detector.lock().record_requests(now - self.start_time, requests.len(), loss_count);
             self.server.scheduler.queue_datagrams(requests, now);
         }
         has_unread
@@ -177,7 +166,8 @@ impl DatagramService {
             bytes.clear();
         };
         let now = Instant::now();
-        let is_overloaded = has_claim && self.overload_detector.lock().is_overloaded(now - self.start_time);
+        let is_overloaded =
+            |client| self.server.scheduler.overload_monitor.is_overloaded(now, get_source(client));
         self.responder.respond(&source, now - self.start_time, &requests, |index, reply| {
             let is_first = current_index != Some(index);
             if is_first {
@@ -189,7 +179,7 @@ impl DatagramService {
             }
             let outcome = match reply {
                 DatagramReply::Claim { stripe, .. } => {
-                    if is_overloaded && paths[index].accepts_overload_mark {
+                    if paths[index].accepts_overload_mark && is_overloaded(paths[index].client) {
                         set_overload_mark(&mut bytes);
                         metrics.record_events(Event::OverloadMark, 1);
                     }

@@ -20,6 +20,7 @@ mod monitor;
 #[cfg(target_os = "linux")]
 mod netlink;
 mod overload;
+mod overload_monitor;
 mod relay;
 mod repeat_counter;
 mod scheduler;

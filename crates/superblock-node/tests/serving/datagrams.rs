@@ -357,3 +357,25 @@ async fn reported_losses_set_the_overload_mark_for_clients_that_accept_it() {
     assert_eq!(count_marks(false, true).await, 0);
     assert!(count_marks(true, false).await > 0);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn losses_that_one_source_reports_set_no_overload_mark_for_another() {
+    let fixture = Fixture::start(create_limits());
+    let count_marks = async |source: [u8; 4], follows_loss| {
+        let socket = UdpSocket::bind(SocketAddr::from((source, 0))).await.unwrap();
+        socket.connect(fixture.address.to_socket_address().unwrap()).await.unwrap();
+        let (client, mut mark_count) = (Client { fixture: &fixture, socket }, 0);
+        for _ in 0..64 {
+            let request = DatagramRequest::Claim { tag: TAG, nonce: rand::random(), stripe: None };
+            let flags = RequestFlags { accepts_overload_mark: true, follows_loss };
+            client.socket.send(&request.encode_with_flags(flags)).await.unwrap();
+        }
+        for _ in 0..64 {
+            mark_count += usize::from(has_overload_mark(&client.receive_datagram().await));
+        }
+        mark_count
+    };
+    assert!(count_marks([127, 0, 0, 2], true).await > 0);
+    assert_eq!(count_marks([127, 0, 0, 3], false).await, 0, "L3: another source's reports set the mark");
+}

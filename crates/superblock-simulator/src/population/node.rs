@@ -32,6 +32,8 @@ pub(super) enum JobKind {
 struct QueuedJob<J> {
     kind: JobKind,
     arrival_time: Duration,
+    /// The index of its phone, or of its node.
+    source: usize,
     job: J,
 }
 
@@ -110,19 +112,20 @@ impl<J> Core<J> {
         !self.peer_jobs.is_empty() || !self.admitted_jobs.is_empty() || !self.new_jobs.is_empty()
     }
 
-    pub fn queue_job(&mut self, now: Duration, kind: JobKind, job: J) {
+    pub fn queue_job(&mut self, now: Duration, kind: JobKind, source: usize, job: J) {
         if kind == JobKind::Peer {
             return self.peer_jobs.push_back(job);
         }
         self.handshake_count += usize::from(kind == JobKind::Handshake);
         let jobs = if kind.is_admitted() { &mut self.admitted_jobs } else { &mut self.new_jobs };
         if jobs.len() == jobs.capacity() {
-            let job_count = jobs.len();
+            for queued in jobs.iter().filter(|queued| queued.has_expired(now)) {
+                self.overload_detector.record_drop(now, queued.source as u64);
+            }
             jobs.retain(|queued| !queued.has_expired(now));
-            self.overload_detector.record_requests(now, 0, job_count - jobs.len());
             jobs.reserve(jobs.len());
         }
-        jobs.push_back(QueuedJob { kind, arrival_time: now, job });
+        jobs.push_back(QueuedJob { kind, arrival_time: now, source, job });
     }
 
     /// Removes the next job: another node's, the oldest of an answered phone, or the newest of a new one.
@@ -139,7 +142,7 @@ impl<J> Core<J> {
             if !queued.has_expired(now) {
                 return Some((queued.kind, queued.job));
             }
-            self.overload_detector.record_requests(now, 0, 1);
+            self.overload_detector.record_drop(now, queued.source as u64);
         }
     }
 
@@ -164,8 +167,8 @@ mod tests {
     fn answered_phones_come_first_and_the_newest_claims_get_their_share() {
         let mut core = Core::new(1.0);
         for index in 0..100 {
-            core.queue_job(Duration::ZERO, JobKind::Claim, 100 + index);
-            core.queue_job(Duration::ZERO, JobKind::Data, index);
+            core.queue_job(Duration::ZERO, JobKind::Claim, index, 100 + index);
+            core.queue_job(Duration::ZERO, JobKind::Data, index, index);
         }
         let order = [(); 9].map(|()| {
             let (kind, index) = core.take_job(Duration::ZERO).unwrap();

@@ -132,7 +132,7 @@ impl Population<'_> {
             }
             RelayEvent::Request { .. } | RelayEvent::Claim { .. } if is_lost => {}
             RelayEvent::Request { origin, root } => {
-                node.core.queue_job(now, JobKind::Peer, Job::Peer { origin, root })
+                node.core.queue_job(now, JobKind::Peer, origin, Job::Peer { origin, root })
             }
             RelayEvent::Claim { signer, root, signed } => {
                 relay.silent_nodes.remove(&signer);
@@ -171,7 +171,7 @@ impl Population<'_> {
                 Route::Stream(id) => (Some(id), vec![encode(&Response::RelayedClaims(reply))]),
             };
             let actions = messages.into_iter().map(Action::Send).collect();
-            node.core.queue_job(self.queue.now, JobKind::Message, Job::Reply { phone, id, actions });
+            node.core.queue_job(self.queue.now, JobKind::Message, phone, Job::Reply { phone, id, actions });
         }
     }
 }

@@ -75,10 +75,16 @@ impl Population<'_> {
             Packet::Datagram(datagram) if is_received => {
                 let (request, flags) =
                     DatagramRequest::decode_with_flags(&datagram).expect("the client encodes valid requests");
-                core.overload_detector.record_requests(now, 1, flags.follows_loss.into());
+                core.overload_detector.record_request(
+                    now,
+                    phone as u64,
+                    request.get_cookie().is_some(),
+                    flags.follows_loss,
+                );
                 core.queue_job(
                     now,
                     request.get_cookie().map_or(JobKind::Claim, |_| JobKind::Data),
+                    phone,
                     Job::Datagram { phone, datagram },
                 );
                 return self.schedule_work(node);
@@ -107,6 +113,7 @@ impl Population<'_> {
                 self.nodes[node].core.queue_job(
                     now,
                     kind,
+                    phone,
                     Job::Message { phone, id, index, arrival_time: now },
                 );
                 self.schedule_work(node);
@@ -193,7 +200,7 @@ impl Population<'_> {
             for action in actions {
                 let reply = match (action, id) {
                     (Action::Send(mut datagram), None) => {
-                        if self.nodes[node].core.overload_detector.is_overloaded(now) {
+                        if self.nodes[node].core.overload_detector.is_overloaded(now, phone as u64) {
                             set_overload_mark(&mut datagram);
                         }
                         Reply::Datagram(datagram)

@@ -9,10 +9,7 @@ mod task;
 
 use std::{
     net::IpAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -27,7 +24,10 @@ pub(super) use self::{
     task::{Admission, end_job, start_job_after},
 };
 use self::{queues::ClassQueues, task::ConnectionTask};
-use super::{ServerLimits, ServerMetrics, datagram_socket::ReplyPath, metrics::DatagramOutcome};
+use super::{
+    ServerLimits, ServerMetrics, datagram_socket::ReplyPath, metrics::DatagramOutcome,
+    overload_monitor::OverloadMonitor,
+};
 
 /// The charge for putting a relay request into a batch. Measuring it would cost as much again.
 const RELAY_REQUEST_COST: Duration = Duration::from_micros(2);
@@ -84,8 +84,7 @@ pub(super) struct Scheduler {
     wake_requests: Notify,
     limits: ServerLimits,
     metrics: ServerMetrics,
-    /// The dropped datagrams since the last [`Self::take_dropped_count`].
-    dropped_count: AtomicUsize,
+    pub(super) overload_monitor: OverloadMonitor,
 }
 
 impl Scheduler {
@@ -95,18 +94,26 @@ impl Scheduler {
             wake_requests: Notify::new(),
             limits,
             metrics,
-            dropped_count: AtomicUsize::new(0),
+            overload_monitor: OverloadMonitor::new(),
         })
+    }
+
+    fn drop_jobs(&self, jobs: impl IntoIterator<Item = Job>, now: Instant) -> usize {
+        let mut datagram_count = 0;
+        for job in jobs {
+            match job.work {
+                Work::Datagram(_) | Work::Reply(_) => {
+                    datagram_count += 1;
+                    self.overload_monitor.record_drop(now, job.source);
+                }
+                Work::Connection(task) => task.report_overload(),
+            }
+        }
+        datagram_count
     }
 
     fn record_drops(&self, datagram_count: usize) {
         self.metrics.record_datagrams(DatagramOutcome::Dropped, datagram_count);
-        self.dropped_count.fetch_add(datagram_count, Relaxed);
-    }
-
-    /// Returns the number of datagrams that it has dropped since the last call.
-    pub(super) fn take_dropped_count(&self) -> usize {
-        self.dropped_count.swap(0, Relaxed)
     }
 
     /// Only a worker may call this, because it wakes none.
@@ -120,7 +127,7 @@ impl Scheduler {
             };
             let timeout = self.limits.datagram_queue_timeout.saturating_mul(factor);
             let job = Job { work: Work::Datagram(datagram), source, queued_at: now, timeout };
-            dropped_count += drop_jobs(state.queues.push_item(class, source, job));
+            dropped_count += self.drop_jobs(state.queues.push_item(class, source, job), now);
         }
         self.record_drops(dropped_count);
     }
@@ -140,7 +147,8 @@ impl Scheduler {
 
     fn queue_work(&self, class: Class, source: IpAddr, work: Work, timeout: Duration) {
         let is_reply = matches!(work, Work::Reply(_));
-        let job = Job { work, source, queued_at: Instant::now(), timeout };
+        let now = Instant::now();
+        let job = Job { work, source, queued_at: now, timeout };
         let mut state = self.state.lock();
         let displaced = match is_reply {
             true => state.queues.push_oldest_item(class, source, job),
@@ -148,7 +156,7 @@ impl Scheduler {
         };
         let had_active_worker = std::mem::replace(&mut state.has_active_worker, true);
         drop(state);
-        self.record_drops(drop_jobs(displaced));
+        self.record_drops(self.drop_jobs(displaced, now));
         if !had_active_worker {
             self.wake_worker();
         }
@@ -163,7 +171,7 @@ impl Scheduler {
     ) -> bool {
         let Some((class, mut jobs)) = self.state.lock().queues.pop_items(classes) else { return false };
         let now = Instant::now();
-        let dropped_count = drop_jobs(jobs.extract_if(.., |job| job.is_expired(now)));
+        let dropped_count = self.drop_jobs(jobs.extract_if(.., |job| job.is_expired(now)), now);
         self.record_drops(dropped_count);
         if jobs.is_empty() {
             return true;
@@ -223,21 +231,10 @@ impl Scheduler {
     /// Drops the jobs that have waited for their timeout without reaching the front.
     pub(super) fn remove_expired(&self, now: Instant) {
         let expired = self.state.lock().queues.remove_expired(|job| job.is_expired(now));
-        self.record_drops(drop_jobs(expired));
+        self.record_drops(self.drop_jobs(expired, now));
     }
 }
 
 /// Closes the connections among `jobs`, and returns the number of datagrams. Those get no reply.
-fn drop_jobs(jobs: impl IntoIterator<Item = Job>) -> usize {
-    let mut datagram_count = 0;
-    for job in jobs {
-        match job.work {
-            Work::Datagram(_) | Work::Reply(_) => datagram_count += 1,
-            Work::Connection(task) => task.report_overload(),
-        }
-    }
-    datagram_count
-}
-
 #[cfg(test)]
 mod tests;
