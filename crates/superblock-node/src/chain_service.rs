@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use superblock_chain::{BlockRecord, ChainState, ChainView, Hash, ReadError, Work};
+use superblock_chain::{BlockRecord, BlockReference, ChainState, ChainView, Hash, ReadError, Work};
 use superblock_store::{Block, Branch, Defect, Store, StoreError, StoreView};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -23,6 +23,8 @@ pub(crate) fn contains_block(view: &StoreView, height: u64, hash: Hash) -> bool 
 pub(crate) struct ChainService {
     pub store: Store,
     pub handle: NodeHandle,
+    /// The tip on which the node may mine although it is not ready.
+    pub unready_mining_tip: Mutex<Option<BlockReference>>,
     proof_cache: ProofCache,
     /// Makes the fork choice, the flush and the publication one step.
     commit_lock: Mutex<()>,
@@ -135,6 +137,7 @@ impl ChainService {
         let service = Self {
             store,
             handle,
+            unready_mining_tip: Mutex::default(),
             proof_cache,
             commit_lock: Mutex::new(()),
             publish_lock: Mutex::new(()),

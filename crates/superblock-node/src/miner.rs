@@ -1,10 +1,10 @@
-//! The rate-limited miner. It mines only while the node is ready and its clock is not disputed.
+//! The rate-limited miner. It mines only while the node is ready or awaits a seed's fork, and its clock is not disputed.
 
 use std::{sync::Arc, time::Duration};
 
 use superblock_chain::{ChainState, ChainView, Hash, Transaction, Work, payload};
 use superblock_store::{Block, StoreError};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     MinerConfig, NodeEvent, Snapshot,
@@ -20,6 +20,8 @@ const NONCES_PER_JOB: u64 = 1 << 20;
 const GAP_COMMIT_BLOCK_LIMIT: u64 = 1 << 16;
 /// The pause after an error, and while the clock permits no block.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// How often an unready node checks whether it may mine.
+const UNREADY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// An interval below the network's raises the difficulty without bound. Beyond this factor the
 /// interval grows instead of the hash rate.
 const MAXIMUM_HASH_RATE_GROWTH: f64 = 1024.0;
@@ -54,18 +56,13 @@ pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
     }
 }
 
-/// Runs `job` on the current ready tip until it is finished.
+/// Runs `job` on the current tip until it is finished.
 async fn run_jobs(
     chain: &Arc<ChainService>,
     job: fn(&Arc<ChainService>, ChainState, &Snapshot) -> Result<Progress, StoreError>,
 ) {
     loop {
-        let (service, snapshot) = (chain.clone(), chain.handle.wait_for_snapshot(Snapshot::is_ready).await);
-        if !chain.handle.is_ready(&snapshot) {
-            // The lease expired, as after a pause, and the watchdog has not published that yet.
-            sleep(RETRY_INTERVAL).await;
-            continue;
-        }
+        let (service, snapshot) = (chain.clone(), wait_for_mining_tip(chain).await);
         let load_state = |snapshot: &Snapshot| ChainState::load(&**snapshot.view(), snapshot.tip().height);
         match run_blocking(move || job(&service, load_state(&snapshot)?, &snapshot)).await {
             Ok(Progress::Finished) => return,
@@ -74,6 +71,26 @@ async fn run_jobs(
             Err(error) => chain.report_error(&error),
         }
         sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Returns the next snapshot on whose tip the node may mine.
+async fn wait_for_mining_tip(chain: &ChainService) -> Arc<Snapshot> {
+    let handle = &chain.handle;
+    loop {
+        let is_permitted = |snapshot: &Snapshot| {
+            *chain.unready_mining_tip.lock() == Some(snapshot.tip())
+                && !handle.progress().lease.is_expired()
+                && !handle.problems().has_fault()
+        };
+        let next_snapshot =
+            handle.wait_for_snapshot(|snapshot| snapshot.is_ready() || is_permitted(snapshot));
+        match timeout(UNREADY_POLL_INTERVAL, next_snapshot).await {
+            Ok(snapshot) if handle.is_ready(&snapshot) || is_permitted(&snapshot) => return snapshot,
+            // The lease expired, as after a pause, and the watchdog has not published that yet.
+            Ok(_) => sleep(RETRY_INTERVAL).await,
+            Err(_) => {}
+        }
     }
 }
 

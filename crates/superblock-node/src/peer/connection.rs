@@ -64,7 +64,7 @@ pub(crate) struct Peer {
     pub validated_header_count: AtomicU64,
     /// The last validated header of the current attempt, once it has shown more work than the stored chain.
     pub proven_tip: Mutex<Option<BlockReference>>,
-    /// The work of the last block, with its body, that an attempt to follow this peer staged.
+    /// The work of the last block, with its body, that the latest attempt to follow this peer staged, or 0.
     pub staged_work: Mutex<Work>,
     /// The timestamp of the block at which the last attempt was deferred, or 0.
     pub deferred_timestamp: AtomicU64,
@@ -170,13 +170,11 @@ impl Peer {
     }
 
     /// Takes over the progress of the download that `leader` leads, which obtains this peer's blocks.
-    /// Staged work up to `stored_work` is that of an earlier download.
-    pub fn copy_progress(&self, leader: &Self, stored_work: Work) {
+    pub fn copy_progress(&self, leader: &Self) {
         let (proven_tip, staged_work) = (*leader.proven_tip.lock(), *leader.staged_work.lock());
         *self.proven_tip.lock() = proven_tip;
-        if staged_work > stored_work {
-            *self.staged_work.lock() = staged_work;
-        }
+        *self.staged_work.lock() = staged_work;
+        self.has_deep_fork.store(leader.has_deep_fork.load(Relaxed), Relaxed);
         self.validated_header_count.store(leader.validated_header_count.load(Relaxed), Relaxed);
     }
 

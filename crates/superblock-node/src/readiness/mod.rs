@@ -1,5 +1,6 @@
 //! Decides whether a node may vouch for its tip, and reports why not.
 
+mod fork_downloads;
 mod lease;
 mod monitor;
 mod problems;

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_chain::{ChainView, Work};
+use superblock_chain::{BlockReference, ChainView, Work};
 use superblock_wire::PublicKey;
 use tokio::{task::JoinHandle, time::Instant};
 
@@ -73,12 +73,20 @@ fn record_downloads(context: &SyncContext, peers: &[Arc<Peer>]) {
     }
 }
 
+/// Returns the work of k blocks at the difficulty of the tip of `snapshot`.
+fn compute_suffix_work(snapshot: &Snapshot) -> Work {
+    let (consensus, tip) = (snapshot.view().consensus(), snapshot.prover().sealed_tip().header);
+    consensus.compute_block_work(&tip).saturating_mul(consensus.suffix_length().into())
+}
+
 pub(crate) struct ReadinessMonitor {
     context: Arc<SyncContext>,
     config: PeerConfig,
     tracker: ReadinessTracker,
     /// The most work that validated headers have shown.
     validated_work: Work,
+    /// The tip after the last reorg of over k blocks.
+    deep_reorg_tip: Option<BlockReference>,
     rewind_task: Option<JoinHandle<()>>,
     next_rewind_time: Instant,
 }
@@ -90,6 +98,7 @@ impl ReadinessMonitor {
             config,
             tracker: ReadinessTracker::default(),
             validated_work: 0,
+            deep_reorg_tip: None,
             rewind_task: None,
             next_rewind_time: Instant::now(),
         }
@@ -123,14 +132,21 @@ impl ReadinessMonitor {
             minority_timeout: self.config.minority_timeout,
         };
         let observation = self.observe_state(snapshot, peers, is_dialing, clock_status, distant_work);
+        self.record_deep_reorg(snapshot);
         let mut stage = self.tracker.find_stage(&rules, &observation, Instant::now());
         let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
         if problems.has_fault() {
             // After the fault, the peers' claims get their whole grace again.
             (self.tracker, stage, status) = (ReadinessTracker::default(), None, SyncStatus::Behind);
         }
+        let fork_progress = self.tracker.fork_downloads.find_progress(snapshot.tip().work, Instant::now());
+        fork_progress.inspect(|progress| handle.lock_known_tips().record_progress(progress.time));
+        *chain.unready_mining_tip.lock() =
+            self.tracker.permits_mining(&observation, Instant::now()).then(|| snapshot.tip());
         if let Some(stage) = stage {
-            problems.report_problem(stage.get_problem(), stage);
+            let source = fork_progress.map(|progress| format!("; seed {} delivers its chain", progress.key));
+            problems
+                .report_problem(stage.get_problem(), format_args!("{stage}{}", source.unwrap_or_default()));
         }
         if (status == SyncStatus::Ready) != snapshot.is_ready() {
             chain.set_readiness(snapshot, status == SyncStatus::Ready);
@@ -140,6 +156,16 @@ impl ReadinessMonitor {
         }
         problems.clear_stages_except(stage.map(|stage| stage.get_problem()));
         status
+    }
+
+    fn record_deep_reorg(&mut self, snapshot: &Snapshot) {
+        let suffix_length = snapshot.view().consensus().suffix_length();
+        let reorgs = self.context.chain.handle.list_reorgs();
+        if let Some(reorg) = reorgs.iter().find(|reorg| reorg.depth > suffix_length)
+            && self.deep_reorg_tip.replace(reorg.new_tip) != Some(reorg.new_tip)
+        {
+            self.tracker.fork_downloads.record_deep_reorg();
+        }
     }
 
     fn check_clock(&self, clock_status: ClockStatus, peers: &[Arc<Peer>]) {
@@ -202,8 +228,7 @@ impl ReadinessMonitor {
     fn find_distant_work(&mut self, snapshot: &Snapshot, peers: &[Arc<Peer>]) -> Option<Work> {
         let proven_works = peers.iter().filter_map(|peer| peer.proven_tip.lock().map(|tip| tip.work));
         self.validated_work = proven_works.fold(self.validated_work, Work::max);
-        let (consensus, tip) = (snapshot.view().consensus(), snapshot.prover().sealed_tip().header);
-        let margin = consensus.compute_block_work(&tip).saturating_mul(consensus.suffix_length().into());
+        let (tip, margin) = (snapshot.tip(), compute_suffix_work(snapshot));
         let reports = self.context.chain.handle.lock_seed_reports();
         (self.validated_work > tip.work.saturating_add(margin)
             && reports.is_outvoted(tip.work, MAXIMUM_LAG, Instant::now()))
@@ -272,6 +297,7 @@ impl ReadinessMonitor {
             is_outvoted,
             is_ready: snapshot.is_ready(),
             tip_work: snapshot.tip().work,
+            suffix_work: compute_suffix_work(snapshot),
             is_tip_recent: tip_age <= snapshot.view().consensus().maximum_timestamp_step(),
             is_dialing: is_dialing || peers.iter().any(|peer| peer.is_clock_pending.load(Relaxed)),
             is_awaiting_survey: clock_status == ClockStatus::AwaitingSurvey,

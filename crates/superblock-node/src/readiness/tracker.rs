@@ -3,7 +3,8 @@
 //! Only outbound peers, whose keys are authenticated, can show that the local tip is current. Any
 //! of them may lie in both directions, so a claim of more work delays readiness for a bounded time,
 //! and a claim of no more work suffices only if enough other evidence agrees. A seed's claim lasts
-//! while new blocks of a heavier chain arrive, and for a bounded time while the headers of a deep fork do. All other keys share one grace, since keys cost nothing.
+//! while new blocks of a heavier chain arrive, or the headers of a deep fork. If the tip may be over k blocks from that chain, this
+//! also ends readiness. All other keys share one grace, since keys cost nothing.
 //! After a seed's headers have shown more work, or while most seeds claim more, `Settled` peers confirm nothing until `minority_timeout` has passed
 //! without progress. No peer confirms a tip that is far behind most seeds.
 //!
@@ -21,11 +22,8 @@ use superblock_chain::Work;
 use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
-use super::Problem;
-use crate::{
-    config::DEFAULT_PEER_TIMEOUT,
-    peer::protocol::{MAXIMUM_BATCH_LENGTH, SyncStatus},
-};
+use super::{Problem, fork_downloads::ForkDownloads};
+use crate::{config::DEFAULT_PEER_TIMEOUT, peer::protocol::SyncStatus};
 
 /// How long unfinished connection attempts delay readiness after the first one succeeded.
 const DIAL_GRACE: Duration = Duration::from_secs(3);
@@ -34,11 +32,11 @@ const CLAIM_GRACE: Duration = Duration::from_secs(5);
 /// The time that each validated header adds to [`CLAIM_GRACE`], for a deep fork.
 const GRACE_PER_HEADER: Duration = Duration::from_micros(10);
 const MAXIMUM_HEADER_GRACE: Duration = Duration::from_secs(30);
-/// How long the headers of a deep fork can renew the claim of a seed. They show no more work yet, so they can be cheap.
-const FORK_DOWNLOAD_LIMIT: Duration = Duration::from_secs(300);
+/// How long a seed's fork keeps a starting node from mining. A cheap fork must not stop the honest miners.
+const FORK_MINING_DELAY: Duration = Duration::from_secs(300);
 /// Replaces [`CLAIM_GRACE`] for a seed while validated headers show more work. It exceeds the default
 /// timeout of a response, so it does not end between two responses of a slow download.
-const DOWNLOAD_GRACE: Duration = DEFAULT_PEER_TIMEOUT.saturating_add(Duration::from_secs(2));
+pub(super) const DOWNLOAD_GRACE: Duration = DEFAULT_PEER_TIMEOUT.saturating_add(Duration::from_secs(2));
 /// Replaces [`DOWNLOAD_GRACE`] until the first block arrives, unless most seeds claim more work.
 const FIRST_BLOCK_GRACE: Duration = Duration::from_secs(8);
 /// How long a quorum of settled peers must last, so that a heavier chain can cross a few hops.
@@ -109,7 +107,7 @@ pub(crate) struct PeerObservation {
 
 impl PeerObservation {
     /// Returns the key of a seed. All other peers share `None`.
-    fn get_seed_key(&self) -> Option<PublicKey> {
+    pub(super) fn get_seed_key(&self) -> Option<PublicKey> {
         self.key.filter(|_| self.is_seed)
     }
 }
@@ -118,6 +116,8 @@ impl PeerObservation {
 pub(crate) struct Observation {
     pub is_ready: bool,
     pub tip_work: Work,
+    /// The work of k blocks at the tip's difficulty.
+    pub suffix_work: Work,
     /// Whether the tip's timestamp is within one maximal step of the clock.
     pub is_tip_recent: bool,
     /// Whether a connection attempt, or the first request for a peer's time, is unfinished.
@@ -150,19 +150,12 @@ pub(crate) struct ReadinessTracker {
     last_header_time: Option<Instant>,
     /// The highest `proven_work` of any seed, which outlasts a failed attempt and a reconnect.
     proven_work: Work,
-    /// By seed key.
-    fork_downloads: HashMap<PublicKey, ForkDownload>,
-    /// The start of the [`FORK_DOWNLOAD_LIMIT`], which all seeds share.
-    fork_download_start: Option<Instant>,
-}
-
-/// The validation of a seed's headers, while they show no more work than the tip has.
-#[derive(Default)]
-struct ForkDownload {
-    /// The last observed `validated_header_count`. It restarts when the node takes another chain first.
-    header_count: u64,
-    has_started: bool,
-    progress_time: Option<Instant>,
+    /// When a deep fork point was first found, by seed key. On a slow link, the first batch can take longer than [`CLAIM_GRACE`].
+    fork_point_times: HashMap<PublicKey, Instant>,
+    /// The only field that outlasts readiness.
+    pub(super) fork_downloads: ForkDownloads,
+    /// When `fork_downloads` first prevented readiness, and how long the miner waits from then.
+    fork_wait: Option<(Instant, Duration)>,
 }
 
 impl ReadinessTracker {
@@ -170,8 +163,10 @@ impl ReadinessTracker {
     pub fn find_stage(&mut self, rules: &ReadinessRules, state: &Observation, now: Instant) -> Option<Stage> {
         let (ReadinessRules { seed_count, minimum_work, .. }, tip_work) = (*rules, state.tip_work);
         let is_isolated = seed_count > 0 && state.peers.iter().all(|peer| peer.key.is_none());
-        if is_isolated || tip_work < minimum_work || state.is_ready {
-            *self = Self::default();
+        self.fork_downloads.record_observation(state, now);
+        let fork_work = self.fork_downloads.find_progress(tip_work, now).map(|progress| progress.work);
+        if is_isolated || tip_work < minimum_work || (state.is_ready && fork_work.is_none()) {
+            *self = Self { fork_downloads: std::mem::take(&mut self.fork_downloads), ..Self::default() };
             return match is_isolated {
                 true => Some(Stage::NoPeers { seed_count }),
                 false => {
@@ -181,9 +176,13 @@ impl ReadinessTracker {
         }
         let connected_since = *self.connected_since.get_or_insert(now);
         self.record_progress(state, now);
+        if fork_work.is_some() {
+            self.fork_wait
+                .get_or_insert((now, if state.is_ready { Duration::ZERO } else { FORK_MINING_DELAY }));
+        }
         let claimants =
             state.peers.iter().filter(|peer| self.get_claim_deadline(peer, state, now) > Some(now));
-        let claimed_work = claimants.map(|peer| peer.claimed_work).max();
+        let claimed_work = claimants.map(|peer| peer.claimed_work).max().or(fork_work);
         let claimed_work = claimed_work.or(state.distant_work).or(self.find_awaited_work(rules, state, now));
         let is_connecting =
             state.is_awaiting_survey || (state.is_dialing && now < connected_since + DIAL_GRACE);
@@ -195,6 +194,15 @@ impl ReadinessTracker {
             );
         }
         if seed_count == 0 { None } else { self.check_support(rules, state, now) }
+    }
+
+    /// Returns whether an unready node may mine on its tip, because it waits for a seed's download that may never end in a
+    /// heavier chain.
+    pub fn permits_mining(&self, state: &Observation, now: Instant) -> bool {
+        self.fork_wait.is_some_and(|(start_time, delay)| {
+            now >= start_time + delay && state.last_partial_commit_time < Some(start_time)
+        }) && state.distant_work.is_none()
+            && state.peers.iter().any(|peer| peer.key.is_some() && peer.claimed_work <= state.tip_work)
     }
 
     /// Returns the work that a seed has proved or most seeds claim, while no ready peer confirms the lighter tip.
@@ -220,25 +228,14 @@ impl ReadinessTracker {
         is_awaited.then_some(awaited_work)
     }
 
-    fn record_fork_download(&mut self, peer: &PeerObservation, tip_work: Work, now: Instant) {
-        let Some(key) = peer.get_seed_key() else { return };
-        let (download, header_count) =
-            (self.fork_downloads.entry(key).or_default(), peer.validated_header_count);
-        let has_new_batch = std::mem::replace(&mut download.header_count, header_count) < header_count
-            && header_count >= MAXIMUM_BATCH_LENGTH as u64;
-        // On a slow link, the first batch can take longer than `CLAIM_GRACE`.
-        let is_new_fork = peer.has_deep_fork && !std::mem::replace(&mut download.has_started, true);
-        if (has_new_batch || is_new_fork)
-            && (peer.proven_work..peer.claimed_work).contains(&tip_work)
-            && now < *self.fork_download_start.get_or_insert(now) + FORK_DOWNLOAD_LIMIT
-        {
-            download.progress_time = Some(now);
-        }
-    }
-
     fn record_progress(&mut self, state: &Observation, now: Instant) {
         for peer in &state.peers {
-            self.record_fork_download(peer, state.tip_work, now);
+            if let Some(key) = peer.get_seed_key()
+                && peer.has_deep_fork
+                && (peer.proven_work..peer.claimed_work).contains(&state.tip_work)
+            {
+                self.fork_point_times.entry(key).or_insert(now);
+            }
             if peer.is_seed {
                 if peer.validated_header_count > self.header_count {
                     (self.header_count, self.last_header_time) = (peer.validated_header_count, Some(now));
@@ -309,7 +306,7 @@ impl ReadinessTracker {
             .max(self.last_progress_time)
             .filter(|_| is_downloading)
             .map(|time| time + download_grace);
-        let fork_time = peer.get_seed_key().and_then(|key| self.fork_downloads.get(&key)?.progress_time);
+        let fork_time = peer.get_seed_key().and_then(|key| self.fork_point_times.get(&key).copied());
         let fork_deadline = fork_time.map(|time| time + DOWNLOAD_GRACE);
         Some(start_time? + CLAIM_GRACE + header_grace).max(download_deadline).max(fork_deadline)
     }

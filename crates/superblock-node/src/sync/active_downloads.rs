@@ -292,7 +292,7 @@ impl<'a> QueuePosition<'a> {
                     sources.waiter_ids.insert(self.peer.id);
                     sources.excluded_ids.remove(&self.peer.id);
                 }
-                self.peer.copy_progress(&status.leader, self.context.get_stored_work());
+                self.peer.copy_progress(&status.leader);
                 tokio::time::sleep(COMPARISON_INTERVAL).await;
                 if is_finished() || self.find_shared_index(vec![&status]).await.is_none() {
                     return;

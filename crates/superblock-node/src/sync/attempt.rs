@@ -110,6 +110,7 @@ async fn import_chain(
         return Err(SyncError::Overtaken);
     }
     let download = Download::new(context, registration);
+    download.record_staged_work(0);
     let Some((fork, batch)) = connect_recent_headers(context, &announcement.recent, claim)? else {
         return download_chain(context, peer, &download).await;
     };

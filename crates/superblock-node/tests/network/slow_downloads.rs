@@ -10,14 +10,17 @@ use std::{
 };
 
 use superblock_chain::MemoryChain;
-use superblock_node::peer::protocol::{PeerRequest, PeerResponse};
+use superblock_node::{
+    MinerConfig,
+    peer::protocol::{PeerRequest, PeerResponse},
+};
 use superblock_testkit::{
     hostile_peer::{PeerScript, ScriptPlayer},
     link::{Link, LinkProfile, LinkProxy},
 };
 use superblock_wire::PeerAddress;
 
-use crate::{fixture::*, scripted_peer::ScriptedPeer};
+use crate::{fixture::*, known_tips::wait_for_known_work, scripted_peer::ScriptedPeer};
 
 fn create_link(kilobits_per_second: u64) -> Link {
     Link::new(
@@ -193,4 +196,37 @@ async fn first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits() {
         "N7: the first copy took {:?}",
         start_time.elapsed()
     );
+}
+
+#[tokio::test]
+async fn ready_miner_names_a_deep_fork_and_mines_during_its_download_and_is_then_ready_on_it() {
+    let trunk = create_chain(100, 6000);
+    let (old_chain, chain) =
+        (extend_chain(&trunk, 3000), mine_branch(&trunk, 100, 6000, BLOCK_INTERVAL, "fork"));
+    let forked_seed = TestNode::start(&old_chain, &[]).await;
+    let setup = NodeSetup::new(&old_chain, &[forked_seed.address()]).change_config(|config| {
+        config.miner = Some(MinerConfig { block_interval: Some(Duration::from_millis(200)) });
+    });
+    let node = setup.start().await;
+    let count_mined_blocks = || node.node.handle().metrics().mined_block_count.get();
+    wait_until("the node mines", || count_mined_blocks() > 0 && node.is_ready()).await;
+
+    let script = PeerScript::new(&chain).unwrap();
+    let stalling_script = script.clone().filter_responses(|request, response| {
+        Some(response)
+            .filter(|_| !matches!(request, PeerRequest::Headers(range) if range.parent_height > 2000))
+    });
+    let (script_sender, scripts) = tokio::sync::watch::channel(stalling_script);
+    let (address, server) = ScriptPlayer::from(scripts).bind_listener().await.unwrap();
+    tokio::spawn(server);
+    node.node.handle().replace_seeds(vec![forked_seed.address().clone(), address]);
+    wait_for_known_work(&node, get_tip(&chain).work).await;
+    let block_count = count_mined_blocks();
+    wait_until("the unready node mines", || count_mined_blocks() > block_count + 1 && !node.is_ready()).await;
+    script_sender.send_replace(script);
+    let transaction = build_transaction("fork", 101);
+    wait_until("the node is ready on the fork", || {
+        node.find_transaction(&transaction).is_some() && node.is_ready()
+    })
+    .await;
 }

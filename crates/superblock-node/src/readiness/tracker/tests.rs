@@ -1,4 +1,5 @@
 use super::*;
+use crate::peer::protocol::MAXIMUM_BATCH_LENGTH;
 
 const TIP_WORK: Work = 100;
 const RULES: ReadinessRules = ReadinessRules {
@@ -27,6 +28,7 @@ fn create_observation(peers: &[PeerObservation]) -> Observation {
     Observation {
         is_ready: false,
         tip_work: TIP_WORK,
+        suffix_work: 32,
         is_tip_recent: false,
         is_dialing: false,
         is_awaiting_survey: false,
@@ -222,37 +224,95 @@ fn headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time() {
     let duration = Duration::from_secs(100);
     assert_eq!(find_ready_time_with_fork_download(true, duration), Some(duration + DOWNLOAD_GRACE));
     assert!(find_ready_time_with_fork_download(false, duration).is_some_and(|time| time < 2 * CLAIM_GRACE));
-    let ready_time = find_ready_time_with_fork_download(true, Duration::MAX);
-    assert!(ready_time.is_some_and(|time| time <= FORK_DOWNLOAD_LIMIT + DOWNLOAD_GRACE));
+    // The seed repeats a fork of 50 batches without end.
+    for is_ready in [false, true] {
+        let unready_seconds = list_unready_seconds(is_ready, |seconds, seed| {
+            seed.validated_header_count = (1 + seconds) % 51 * MAXIMUM_BATCH_LENGTH as u64;
+        });
+        assert_eq!(unready_seconds, Vec::from_iter(0..3 * 51 - 2 + DOWNLOAD_GRACE.as_secs()));
+    }
 }
 
 #[test]
-#[should_panic(expected = "T29: the node became ready during the download")]
 fn headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download() {
     let duration = Duration::from_secs(400);
-    let ready_time = find_ready_time_with_fork_download(true, duration);
-    assert!(ready_time > Some(duration), "T29: the node became ready during the download");
+    assert_eq!(find_ready_time_with_fork_download(true, duration), Some(duration + DOWNLOAD_GRACE));
+}
+
+/// Returns the seconds of one hour in which the node is catching up, while a quorum confirms its tip. `update_claimant` gets each
+/// second, and a seed that claims more work.
+fn list_unready_seconds(mut is_ready: bool, update_claimant: impl Fn(u64, &mut PeerObservation)) -> Vec<u64> {
+    let (mut tracker, start) = (ReadinessTracker::default(), Instant::now());
+    let mut peers =
+        [create_quorum(SyncStatus::Ready), vec![create_seed(3, 2000, SyncStatus::Ready)]].concat();
+    Vec::from_iter((0..3600).filter(|&seconds| {
+        update_claimant(seconds, &mut peers[2]);
+        let observation = Observation { is_ready, ..create_observation(&peers) };
+        let stage = tracker.find_stage(&RULES, &observation, start + Duration::from_secs(seconds));
+        assert!(matches!(stage, None | Some(Stage::CatchingUp { .. })), "{stage:?}");
+        is_ready = stage.is_none();
+        !is_ready
+    }))
 }
 
 #[test]
-#[should_panic(expected = "T29: the node stayed ready during the download")]
 fn ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork() {
-    // One seed confirms the tip. Three claim more work, and one of those delivers a batch each second.
-    let is_catching_up = |mut is_ready| {
-        let (mut tracker, start, mut stage) = (ReadinessTracker::default(), Instant::now(), None);
+    // One seed confirms the tip. Three claim more work, and one of those delivers a batch each second for 100 s.
+    for mut is_ready in [false, true] {
+        let (mut tracker, start) = (ReadinessTracker::default(), Instant::now());
         let mut peers = [(1, TIP_WORK), (2, 2000), (3, 2000), (4, 2000)]
             .map(|(index, work)| create_seed(index, work, SyncStatus::Ready));
         peers[3].has_deep_fork = true;
-        for seconds in 0..100 {
+        for seconds in 0..=100 {
             peers[3].validated_header_count += MAXIMUM_BATCH_LENGTH as u64;
-            let observation = Observation { is_ready, is_outvoted: true, ..create_observation(&peers) };
-            stage = tracker.find_stage(&RULES, &observation, start + Duration::from_secs(seconds));
+            let tip_work = if seconds < 100 { TIP_WORK } else { 2000 };
+            let observation =
+                Observation { is_ready, tip_work, is_outvoted: seconds < 100, ..create_observation(&peers) };
+            let stage = tracker.find_stage(&RULES, &observation, start + Duration::from_secs(seconds));
+            assert_eq!(stage, (seconds < 100).then_some(Stage::CatchingUp { tip_work, claimed_work: 2000 }));
             is_ready = stage.is_none();
         }
-        matches!(stage, Some(Stage::CatchingUp { .. }))
+    }
+}
+
+#[test]
+fn only_verified_progress_of_a_seed_ends_readiness() {
+    let deliver_headers = |seconds, peer: &mut PeerObservation| {
+        (peer.is_seed, peer.validated_header_count) = (false, seconds * MAXIMUM_BATCH_LENGTH as u64);
     };
-    assert!(is_catching_up(false), "a starting node did not wait for the download");
-    assert!(is_catching_up(true), "T29: the node stayed ready during the download");
+    assert!(list_unready_seconds(true, deliver_headers).is_empty());
+    assert!(list_unready_seconds(true, |seconds, seed| seed.has_deep_fork = seconds % 2 == 0).is_empty());
+}
+
+#[test]
+fn new_blocks_of_a_heavier_chain_end_readiness_if_it_is_over_k_blocks_from_the_tip() {
+    // The seed repeats 20 blocks without end.
+    for (fork_work, proven_work, is_distant) in [(60, 101, true), (100, 133, true), (70, 132, false)] {
+        let unready_seconds = list_unready_seconds(true, |seconds, seed| {
+            (seed.proven_work, seed.staged_work) = (proven_work, fork_work + 1 + Work::from(seconds % 20));
+        });
+        let end_seconds = if is_distant { 19 + DOWNLOAD_GRACE.as_secs() } else { 0 };
+        assert_eq!(unready_seconds, Vec::from_iter(0..end_seconds));
+    }
+}
+
+#[test]
+fn headers_of_a_deep_fork_stop_no_running_miner_and_delay_a_starting_one() {
+    for (was_ready, delay) in [(true, Duration::ZERO), (false, FORK_MINING_DELAY)] {
+        let (mut tracker, start) = (ReadinessTracker::default(), Instant::now());
+        let mut peers =
+            [create_seed(1, TIP_WORK, SyncStatus::Behind), create_seed(2, 2000, SyncStatus::Ready)];
+        for elapsed in (0..400).map(Duration::from_secs) {
+            peers[1].validated_header_count += MAXIMUM_BATCH_LENGTH as u64;
+            let (now, is_ready) = (start + elapsed, was_ready && elapsed.is_zero());
+            let state = Observation { is_ready, ..create_observation(&peers) };
+            assert!(tracker.find_stage(&RULES, &state, now).is_some());
+            assert_eq!(tracker.permits_mining(&state, now), elapsed >= delay);
+            assert!(
+                !tracker.permits_mining(&Observation { last_partial_commit_time: Some(now), ..state }, now)
+            );
+        }
+    }
 }
 
 #[test]

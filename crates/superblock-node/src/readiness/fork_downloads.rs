@@ -1,0 +1,122 @@
+//! The verified progress of the seeds' downloads that may replace or pass the last k blocks. This module performs no I/O
+//! and reads no clock.
+//!
+//! A deep fork's headers show more work only at their end, so a cheap fork looks like a heavier one until then. The time that
+//! a seed gains is bounded by the length of the fork that it has mined. That bound outlasts readiness and reconnects.
+
+use std::{collections::HashMap, time::Duration};
+
+use superblock_chain::Work;
+use superblock_wire::PublicKey;
+use tokio::time::Instant;
+
+use super::tracker::{DOWNLOAD_GRACE, Observation, PeerObservation};
+use crate::peer::protocol::MAXIMUM_BATCH_LENGTH;
+
+/// The headers of all of a seed's attempts count up to this multiple of its longest attempt. An interrupted one starts again.
+const ATTEMPT_COUNT: u64 = 3;
+/// The time without progress after which a seed's earlier attempts no longer count.
+const HISTORY_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The last verified progress of one seed's download.
+#[derive(Clone, Copy)]
+pub(super) struct ForkProgress {
+    pub key: PublicKey,
+    pub time: Instant,
+    /// The work that the headers have shown, or else the claimed work.
+    pub work: Work,
+}
+
+/// What makes a repeated download count as no progress.
+#[derive(Default)]
+struct AttemptHistory {
+    highest_header_count: u64,
+    total_header_count: u64,
+    highest_staged_work: Work,
+    /// The proven work of the chain of `highest_staged_work`.
+    proven_work: Work,
+}
+
+#[derive(Default)]
+struct ForkDownload {
+    /// The last observed counters, which restart with each attempt.
+    header_count: u64,
+    staged_work: Work,
+    history: AttemptHistory,
+    progress: Option<ForkProgress>,
+}
+
+impl ForkDownload {
+    /// Returns whether `peer` has delivered a further batch of a deep fork's headers.
+    fn record_headers(&mut self, peer: &PeerObservation, tip_work: Work) -> bool {
+        let (history, header_count) = (&mut self.history, peer.validated_header_count);
+        let new_count = header_count.saturating_sub(std::mem::replace(&mut self.header_count, header_count));
+        let is_fork = peer.claimed_work > tip_work && (peer.has_deep_fork || peer.proven_work <= tip_work);
+        if new_count == 0 || header_count < MAXIMUM_BATCH_LENGTH as u64 || !is_fork {
+            return false;
+        }
+        let is_longest = header_count > history.highest_header_count;
+        history.highest_header_count = history.highest_header_count.max(header_count);
+        history.total_header_count = history.total_header_count.saturating_add(new_count);
+        is_longest || history.total_header_count <= history.highest_header_count.saturating_mul(ATTEMPT_COUNT)
+    }
+
+    /// Returns whether `peer` has delivered a new block of a heavier chain that forks over k blocks deep, or leads by over k.
+    fn record_blocks(&mut self, peer: &PeerObservation, state: &Observation) -> bool {
+        let history = &mut self.history;
+        if history.proven_work <= state.tip_work {
+            history.highest_staged_work = 0;
+        }
+        let is_new = std::mem::replace(&mut self.staged_work, peer.staged_work) != peer.staged_work
+            && peer.staged_work > history.highest_staged_work;
+        let is_distant = peer.proven_work > state.tip_work.saturating_add(state.suffix_work)
+            || peer.staged_work.saturating_add(state.suffix_work) <= state.tip_work
+            || history.highest_staged_work > 0;
+        let is_progress = is_new && is_distant && peer.proven_work.min(peer.claimed_work) > state.tip_work;
+        if is_progress {
+            (history.highest_staged_work, history.proven_work) = (peer.staged_work, peer.proven_work);
+        }
+        is_progress
+    }
+}
+
+/// By seed key.
+#[derive(Default)]
+pub(super) struct ForkDownloads(HashMap<PublicKey, ForkDownload>);
+
+impl ForkDownloads {
+    pub fn record_observation(&mut self, state: &Observation, now: Instant) {
+        // The node's own key can have several connections, of which the most advanced one counts.
+        let mut seeds =
+            Vec::from_iter(state.peers.iter().filter_map(|peer| Some((peer.get_seed_key()?, peer))));
+        seeds.sort_by_key(|(_, peer)| {
+            (peer.claimed_work > state.tip_work, peer.validated_header_count, peer.staged_work)
+        });
+        for (key, peer) in HashMap::<_, _>::from_iter(seeds) {
+            let download = self.0.entry(key).or_default();
+            if download.progress.take_if(|progress| now >= progress.time + HISTORY_LIFETIME).is_some() {
+                download.history = AttemptHistory::default();
+            }
+            let has_new_headers = download.record_headers(peer, state.tip_work);
+            if download.record_blocks(peer, state) || has_new_headers {
+                let work =
+                    if peer.proven_work > state.tip_work { peer.proven_work } else { peer.claimed_work };
+                download.progress = Some(ForkProgress { key, time: now, work });
+            }
+        }
+    }
+
+    /// Records that the node has replaced over k blocks, which no minority of the miners can cause.
+    pub fn record_deep_reorg(&mut self) {
+        for ForkDownload { history, .. } in self.0.values_mut() {
+            (history.highest_header_count, history.total_header_count) = (0, 0);
+        }
+    }
+
+    /// Returns the latest progress toward more than `tip_work`, unless all such downloads have stalled.
+    pub fn find_progress(&self, tip_work: Work, now: Instant) -> Option<ForkProgress> {
+        (self.0.values().filter_map(|download| download.progress))
+            .filter(|progress| progress.work > tip_work && now < progress.time + DOWNLOAD_GRACE)
+            .max_by_key(|progress| progress.time)
+    }
+}
