@@ -29,5 +29,11 @@ Found by a model that tested that fix and wrote none of it. Case `kept_future_ch
 
 **Cost.** A backup with a kept chain has up to twice the size. Without free space for twice the kept blocks, the restoration waits with `disk_full`.
 A node cannot tell its corrected clock from one that is wrong again, so a second jump ahead restores a rejected chain. Wallets that hear that node refuse until its clock is corrected.
-That case has no expected failure. Its inputs are a heavier kept chain and a clock that steps 8 hours ahead of all seeds,
-and for those `kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow` requires the restoration.
+
+## A second jump has no safe fix
+
+Take a node whose clock is 8 hours fast, then right, then fast again, with correct seeds. Subtract 8 hours from every clock: it is now right, then slow like its seeds, then corrected.
+The node's files, messages and clock readings are the same in both histories. In the second, the kept chain is the heaviest valid one and no other node has it, so a node that hid it would let wallets adopt less work.
+`kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow` requires that restoration.
+
+The expected failure `second_clock_jump_restores_no_block_of_the_first` shows the first history. Before it fails, it checks that the node is unready meanwhile, and first vouches for the network's chain after the correction.

@@ -12,11 +12,20 @@ That did not fix a second tester's case: two restarted nodes shared 300 kbit/s, 
 So the discovery of a deep fork point, which precedes the first batch, renews the claim once too. The case then passed, but one node still ignored the claims for 27 s.
 So unready peers also confirm nothing for 60 s while most connected seeds are ready and claim more work.
 
-**Open.** The renewals end after 5 minutes, or after 12 s without a batch. Those headers need no more work than the node has, so without a limit one hostile seed could keep every starting node unready.
-A node that is already ready stays ready during such a download while one seed confirms its tip.
-The expected failure `ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork` shows that in the readiness tracker.
+**Tests.** `one_settled_seed_confirms_a_tip_against_two_ready_ones_only_after_the_minority_timeout`, `a_deep_fork_point_renews_the_claim_of_a_seed_once`.
 
-**Tests.** `one_settled_seed_confirms_a_tip_against_two_ready_ones_only_after_the_minority_timeout`,
-`a_deep_fork_point_renews_the_claim_of_a_seed_once`, `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time`, and the expected failure `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download`.
+## Ready nodes, and downloads of over 5 minutes
 
-**Cost.** A hostile seed with a cheap fork can delay a node's start by about 5 minutes instead of 35 s. The syncs that draw that node refuse meanwhile.
+**Cause.** The renewals ended after 5 minutes, and a ready node ignored them. A seed that waited for another peer's download saw none of its blocks below the stored work.
+
+**Fix.** A seed's verified progress prevents and ends readiness: a batch of a deep fork's headers, or a new block of a heavier chain that forks or leads by over k blocks. Other peers end no readiness.
+The time limit is replaced by one on repetitions: a seed's headers count up to three times its longest attempt, until a reorg of over k blocks or a day without progress.
+The miner continues, because otherwise one hostile seed could stop all honest miners with a cheap fork, and overtake them.
+
+**Tests.** `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download`, `ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork`,
+`headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time`, `ready_miner_names_a_deep_fork_and_mines_during_its_download_and_is_then_ready_on_it`. Case: `ready_during_deep_fork_download`.
+
+**Cost.** By these rules, a hostile seed keeps each node that dials it unready for up to 36 s per 1,024 blocks of its fork: 29 minutes for 50,000 blocks, and 39 hours for 4 million
+at the minimum difficulty. Wallets that draw such a node refuse. The `catching_up` message names the seed, and a reload without it ends that.
+
+**Limit.** A seed that delivers nothing for 12 s looks like one with a false claim, so other seeds can then confirm the lighter tip.

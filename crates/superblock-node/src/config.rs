@@ -65,6 +65,9 @@ pub struct PeerConfig {
     pub is_discovery_enabled: bool,
     /// The address that other nodes should dial, if it differs from the listening socket.
     pub advertised_address: Option<SocketAddr>,
+    /// Whether other machines may have the node's key. A seed that leads back to the node may then be their load balancer, and
+    /// confirms no tip.
+    pub can_have_replicas: bool,
     /// The local IP address of outbound connections. By default the routing table selects it.
     pub source_ip: Option<IpAddr>,
     /// The number of connections that the node opens.
@@ -90,6 +93,7 @@ impl Default for PeerConfig {
         Self {
             is_discovery_enabled: true,
             advertised_address: None,
+            can_have_replicas: true,
             source_ip: None,
             outbound_limit: 8,
             inbound_limit: 64,

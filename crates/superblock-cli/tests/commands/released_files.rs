@@ -38,7 +38,7 @@ impl Fixture {
     fn start_ready_node(&self) -> (Process, Value) {
         let (process, node) = self.workspace.start_server(
             "node --network network.toml --data-directory data --listen 127.0.0.1:0 --http 127.0.0.1:0 \
-             --advertise 127.0.0.1:17400",
+             --advertise 127.0.0.1:17400 --no-replicas",
         );
         assert_eq!(wait_until("the node is ready", || fetch_tip(&node)), self.expected["tip"]);
         (process, node)

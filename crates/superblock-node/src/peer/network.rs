@@ -98,7 +98,12 @@ impl PeerNetwork {
             advertised_address: config.is_discovery_enabled.then_some(GossipAddress { key, socket_address }),
             selector: PeerSelector::new(config, AddressBook::new(key, &[]), Instant::now()),
             seeds: context.chain.handle.subscribe_seeds(),
-            own_key_seeds: Arc::new(OwnKeySeeds::new(key, listen_address, socket_address)),
+            own_key_seeds: Arc::new(OwnKeySeeds::new(
+                key,
+                listen_address,
+                socket_address,
+                config.can_have_replicas,
+            )),
             monitor: ReadinessMonitor::new(context.clone(), config),
             announcement: watch::Sender::new(Announcement::from_genesis(&node_config.network.consensus)),
             relay: Arc::default(),
@@ -261,15 +266,27 @@ impl PeerNetwork {
         self.tasks.spawn(async move { ConnectionEvent::Opened(endpoint, open.await) })
     }
 
+    /// Returns false for a probe that found no better machine than the connected one.
+    fn finish_dial(&mut self, address: &PeerAddress, announcement: Option<&Announcement>) -> bool {
+        let (handle, peers) = (&self.context.chain.handle, self.list_peers());
+        let is_clock_disputed =
+            handle.lock_seed_reports().disputes_time(&address.key, handle.clock().take_sample());
+        let latest_timestamp = if is_clock_disputed { u64::MAX } else { self.context.get_latest_timestamp() };
+        let is_probe = self.selector.probed_address.as_ref() == Some(address);
+        let is_kept = self.selector.finish_dial(address, announcement, &peers, latest_timestamp);
+        if is_probe && is_kept && announcement.is_some() {
+            handle.lock_seed_reports().record_machine_change(address.key);
+        }
+        is_kept
+    }
+
     fn handle_event(&mut self, event: ConnectionEvent) {
         match event {
             ConnectionEvent::Opened(endpoint, result) => {
                 if let Endpoint::Outbound(address) = &endpoint {
-                    let (peers, hello) =
-                        (self.list_peers(), result.as_ref().ok().map(|opened| &opened.hello));
-                    let (announcement, latest_timestamp) =
-                        (hello.map(|hello| &hello.announcement), self.context.get_latest_timestamp());
-                    if !self.selector.finish_dial(address, announcement, &peers, latest_timestamp) {
+                    if !self
+                        .finish_dial(address, result.as_ref().ok().map(|opened| &opened.hello.announcement))
+                    {
                         return;
                     }
                     if address.key == self.own_key_seeds.key {
@@ -289,7 +306,12 @@ impl PeerNetwork {
                     Ok(opened) if self.own_key_seeds.has_marker(&opened.hello) => {
                         if let Endpoint::Outbound(address) = &endpoint {
                             let needs_dial = self.own_key_seeds.needs_more_markers(address);
-                            self.selector.book.record_disconnection(address, needs_dial, Instant::now());
+                            let failure_count =
+                                self.selector.book.record_disconnection(address, needs_dial, Instant::now());
+                            if failure_count >= 4 && failure_count.is_power_of_two() {
+                                let advice = "if no other machine has this key, set `no_replicas`; otherwise add their addresses as seeds";
+                                tracing::warn!(peer = %address, advice, "a seed leads back to this node");
+                            }
                         }
                     }
                     Ok(opened) => self.start_session(endpoint, *opened),
@@ -324,7 +346,7 @@ impl PeerNetwork {
             }
             if self.selector.book.is_seed(address) && failure_count >= 4 && failure_count.is_power_of_two() {
                 let advice = (address.key == self.own_key_seeds.key)
-                    .then_some("it has this node's key; if it is this node, set `advertise` to its address");
+                    .then_some("it has this node's key; if it is this node, set `no_replicas`, and `advertise` to its address");
                 tracing::warn!(peer = name, failure_count, %error, advice, "cannot stay connected to a seed");
             }
         }

@@ -5,6 +5,9 @@
 //! the listening one, the advertised one, or one whose `Hello` had this process's random *marker*. A name may also have
 //! addresses of the other IP version, on which the node need not listen. Any other seed may be a replica with more work,
 //! even while it is unreachable.
+//!
+//! A load balancer or an anycast address can return every dial to a stale replica. So unless the operator rules out replicas,
+//! only the loopback socket on which the node listens can be local.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -45,26 +48,43 @@ pub(super) struct OwnKeySeeds {
     /// Has port 0, so no node stores it or passes it on.
     pub marker: GossipAddress,
     listen_address: SocketAddr,
+    can_have_replicas: bool,
     own_sockets: Mutex<HashSet<SocketAddr>>,
     states: Mutex<HashMap<PeerAddress, SeedState>>,
 }
 
 impl OwnKeySeeds {
-    pub fn new(key: PublicKey, listen_address: SocketAddr, advertised_address: SocketAddr) -> Self {
+    pub fn new(
+        key: PublicKey,
+        listen_address: SocketAddr,
+        advertised_address: SocketAddr,
+        can_have_replicas: bool,
+    ) -> Self {
         Self {
             key,
             marker: GossipAddress { key: PublicKey(rand::random()), socket_address: ([0; 4], 0).into() },
             listen_address,
+            can_have_replicas,
             own_sockets: Mutex::new(HashSet::from([listen_address, advertised_address])),
             states: Mutex::default(),
         }
+    }
+
+    /// Returns whether `socket`, which is this node's, can be no other machine's too.
+    fn is_exclusive(&self, socket: SocketAddr) -> bool {
+        !self.can_have_replicas
+            || (socket.ip().to_canonical().is_loopback()
+                && socket.port() == self.listen_address.port()
+                && (socket == self.listen_address || self.listen_address.ip().is_unspecified()))
     }
 
     /// Returns the members of `seeds` that the node must dial.
     pub fn select_seeds(&self, seeds: &[PeerAddress]) -> Vec<PeerAddress> {
         let has_other_keys = seeds.iter().any(|seed| seed.key != self.key);
         let is_selected = |seed: &&PeerAddress| {
-            seed.key != self.key || (!has_other_keys && seed.to_socket_address() != Some(self.listen_address))
+            let is_listener = seed.to_socket_address() == Some(self.listen_address)
+                && self.is_exclusive(self.listen_address);
+            seed.key != self.key || (!has_other_keys && !is_listener)
         };
         seeds.iter().filter(is_selected).cloned().collect()
     }
@@ -83,7 +103,9 @@ impl OwnKeySeeds {
         let mut states = self.states.lock();
         let state = states.entry(seed.clone()).or_default();
         state.has_other_targets = !other_targets.is_empty();
-        state.has_only_own_sockets = !own_targets.is_empty() && !other_targets.iter().any(has_own_version);
+        state.has_only_own_sockets = !own_targets.is_empty()
+            && own_targets.iter().all(|own| self.is_exclusive(*own))
+            && !other_targets.iter().any(has_own_version);
         other_targets.shuffle(&mut rand::rng());
         if other_targets.is_empty() { own_targets } else { other_targets }
     }
@@ -138,7 +160,7 @@ mod tests {
         let announcement = Announcement::from_genesis(&Consensus::new(Parameters::default()).unwrap());
         let replica_hello = Hello { advertised_address: None, addresses: Vec::new(), announcement };
         for other_socket in [ipv4_socket, ipv6_socket] {
-            let seeds = OwnKeySeeds::new(PublicKey([1; 32]), listen_address, listen_address);
+            let seeds = OwnKeySeeds::new(PublicKey([1; 32]), listen_address, listen_address, false);
             let seed = format!("{}@node.example:1", seeds.key).parse().unwrap();
             let own_hello = Hello { addresses: vec![seeds.marker], ..replica_hello.clone() };
             for (target, hello, expected_is_local) in [
@@ -157,7 +179,7 @@ mod tests {
     #[test]
     fn reload_retires_a_replica_only_once_the_name_lacks_it() {
         let [own_socket, replica_socket] = ["20.0.0.1:1", "20.0.0.2:1"].map(|text| text.parse().unwrap());
-        let seeds = OwnKeySeeds::new(PublicKey([1; 32]), own_socket, own_socket);
+        let seeds = OwnKeySeeds::new(PublicKey([1; 32]), own_socket, own_socket, false);
         let seed = format!("{}@node.example:1", seeds.key).parse().unwrap();
         let announcement = Announcement::from_genesis(&Consensus::new(Parameters::default()).unwrap());
         let replica_hello = Hello { advertised_address: None, addresses: Vec::new(), announcement };
@@ -179,9 +201,38 @@ mod tests {
     }
 
     #[test]
+    fn only_the_listening_loopback_socket_is_local_unless_replicas_are_ruled_out() {
+        let announcement = Announcement::from_genesis(&Consensus::new(Parameters::default()).unwrap());
+        for (listen_address, socket, is_exclusive) in [
+            ("20.0.0.1:1", "20.0.0.1:1", false),
+            ("0.0.0.0:1", "20.0.0.1:1", false),
+            ("0.0.0.0:1", "127.0.0.1:2", false),
+            ("127.0.0.2:1", "127.0.0.1:1", false),
+            ("0.0.0.0:1", "127.0.0.1:1", true),
+        ] {
+            for can_have_replicas in [false, true] {
+                let [listen_address, socket] = [listen_address, socket].map(|text| text.parse().unwrap());
+                let seeds = OwnKeySeeds::new(PublicKey([1; 32]), listen_address, socket, can_have_replicas);
+                let seed = PeerAddress::new(seeds.key, socket);
+                let own_hello = Hello {
+                    advertised_address: None,
+                    addresses: vec![seeds.marker],
+                    announcement: announcement.clone(),
+                };
+                for _ in 0..REQUIRED_MARKER_COUNT {
+                    seeds.select_targets(&seed, vec![socket]);
+                    seeds.record_dial(&seed, Some((socket, &own_hello)));
+                }
+                let is_alone = seeds.select_seeds(&[seed]).iter().all(|seed| seeds.is_local(seed));
+                assert_eq!(is_alone, is_exclusive || !can_have_replicas, "{listen_address} dials {socket}");
+            }
+        }
+    }
+
+    #[test]
     fn one_failed_dial_does_not_make_a_load_balancer_local() {
         let socket = "20.0.0.1:1".parse().unwrap();
-        let seeds = OwnKeySeeds::new(PublicKey([1; 32]), ([0; 4], 1).into(), socket);
+        let seeds = OwnKeySeeds::new(PublicKey([1; 32]), ([0; 4], 1).into(), socket, false);
         let seed = PeerAddress::new(seeds.key, socket);
         let announcement = Announcement::from_genesis(&Consensus::new(Parameters::default()).unwrap());
         let own_hello = Hello { advertised_address: None, addresses: vec![seeds.marker], announcement };

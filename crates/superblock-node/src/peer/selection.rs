@@ -47,7 +47,7 @@ pub(super) struct PeerSelector {
     next_rotation_time: Instant,
     next_probe_time: Instant,
     /// The member of `dials` that is a probe.
-    probed_address: Option<PeerAddress>,
+    pub probed_address: Option<PeerAddress>,
     /// The connections that seeds ended and that have not been replaced.
     lost_seed_count: usize,
 }
@@ -135,7 +135,8 @@ impl PeerSelector {
     }
 
     /// Records the end of the dial of `address`, where a machine may have sent `announcement`. Returns false for a probe
-    /// that found no better machine than the connected one. A tip after `latest_timestamp` is worse than any other.
+    /// that found no better machine than the connected one. A tip after `latest_timestamp` is worse than any other,
+    /// unless its machine vouches for it: the local clock may be the wrong one.
     pub fn finish_dial(
         &mut self,
         address: &PeerAddress,
@@ -150,7 +151,8 @@ impl PeerSelector {
         };
         let get_rank = |announcement: &Announcement| {
             (
-                announcement.recent.headers.last().is_none_or(|tip| tip.timestamp <= latest_timestamp),
+                announcement.recent.headers.last().is_none_or(|tip| tip.timestamp <= latest_timestamp)
+                    || announcement.status != SyncStatus::Behind,
                 announcement.tip.work,
                 announcement.status != SyncStatus::Behind,
                 announcement.status == SyncStatus::Ready,

@@ -124,6 +124,19 @@ impl SeedReports {
         }
     }
 
+    /// Returns whether the latest sample of the seed with `key` disagrees with `local`.
+    pub fn disputes_time(&self, key: &PublicKey, local: TimeSample) -> bool {
+        self.reports
+            .get(key)
+            .and_then(|report| report.latest_sample)
+            .is_some_and(|sample| !sample.confirms_time(local))
+    }
+
+    /// Records that a better machine now answers for `key`, so the previous one no longer confirms the clock.
+    pub fn record_machine_change(&mut self, key: PublicKey) {
+        self.reports.entry(key).and_modify(|report| report.confirming_sample = None);
+    }
+
     pub fn record_claim(&mut self, key: PublicKey, claim: SeedClaim, tip_work: Work, now: Instant) {
         if let Some(report) = self.reports.get_mut(&key) {
             let older = report.unreached_claim.filter(|(_, work)| *work > tip_work);

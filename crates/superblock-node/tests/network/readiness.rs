@@ -168,6 +168,26 @@ async fn chain_from_a_wrong_clock_is_not_vouched_for_and_is_removed_once_the_see
     assert_eq!(node.stop().await.start().await.get_tip(), get_tip(&chain));
 }
 
+/// The node cannot tell these inputs from those of `kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow`.
+#[tokio::test]
+#[should_panic(expected = "N21: ")]
+async fn second_clock_jump_restores_no_block_of_the_first() {
+    let trunk = create_chain(100, 0);
+    let (chain, future_chain) =
+        (extend_chain(&trunk, 30), mine_future_chain(&trunk, 48 * HOUR_SECONDS as u64));
+    let seeds = start_seeds(&chain, [0; 2]).await;
+    let node = TestNode::start(&future_chain, &list_addresses(&seeds)).await;
+    node.wait_for_chain(&chain).await;
+    node.set_clock_offset(48 * HOUR_SECONDS);
+    node.wait_for_fault(Problem::ClockSkew).await;
+    let restoration = node.node.handle().wait_for_snapshot(|snapshot| snapshot.tip() != get_tip(&chain));
+    let restored_snapshot = tokio::time::timeout(TIMEOUT, restoration).await.ok();
+    assert!(!node.is_ready());
+    node.set_clock_offset(0);
+    assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+    assert!(restored_snapshot.is_none(), "N21: the node restored the blocks of the first jump");
+}
+
 #[tokio::test]
 async fn valid_blocks_outlast_a_slow_clock_on_the_node_and_all_its_seeds() {
     let old_chain = create_chain(100, 600);

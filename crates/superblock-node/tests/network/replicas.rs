@@ -40,6 +40,10 @@ async fn unreachable_seed_with_the_own_key_prevents_readiness_unless_it_is_adver
     assert!(!node.is_ready() && node.node.handle().problems().contains(Problem::NoPeers));
     let setup =
         node.stop().await.change_config(|config| config.peers.advertised_address = Some(socket_address));
+    let node = setup.start().await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(!node.is_ready(), "a restored configuration also advertises the primary's address");
+    let setup = node.stop().await.change_config(|config| config.peers.can_have_replicas = false);
     setup.start().await.wait_for_ready_tip().await;
 }
 
@@ -118,16 +122,18 @@ async fn node_changes_from_a_drained_machine_to_a_ready_one_of_the_same_key() {
     connect_to_first_machine(&chain, &drained_replica, &primary).await.wait_for_chain(&chain).await;
 }
 
-/// Returns whether a stale replica first vouches for its primary's tip. Its only seed is a load balancer that sends
-/// the first `own_dial_count` connections back to it.
-async fn check_replica_behind_load_balancer(own_dial_count: usize) -> bool {
+/// Asserts that a stale replica first vouches for its primary's tip. Its only seed is a load balancer that sends it back to
+/// itself, until that has happened `own_dial_count` times.
+async fn check_replica_behind_load_balancer(own_dial_count: usize, is_advertised: bool) {
     let old_chain = create_chain(100, 100);
     let primary = TestNode::start(&extend_chain(&old_chain, 100), &[]).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let seed = PeerAddress::new(primary.address().key, listener.local_addr().unwrap());
-    let setup = NodeSetup::new(&old_chain, &[&seed]);
-    let replica =
-        setup.change_config(|config| config.key_pair = primary.setup.config.key_pair.clone()).start().await;
+    let setup = NodeSetup::new(&old_chain, &[&seed]).change_config(|config| {
+        config.key_pair = primary.setup.config.key_pair.clone();
+        config.peers.advertised_address = seed.to_socket_address().filter(|_| is_advertised);
+    });
+    let replica = setup.start().await;
     let backends = [&replica, &primary].map(|node| node.address().to_socket_address().unwrap());
     tokio::spawn(async move {
         for index in 0.. {
@@ -137,18 +143,50 @@ async fn check_replica_behind_load_balancer(own_dial_count: usize) -> bool {
             tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut backend).await });
         }
     });
-    replica.wait_for_ready_tip().await == primary.get_tip()
+    assert_eq!(replica.wait_for_ready_tip().await, primary.get_tip());
 }
 
 #[tokio::test]
 async fn replica_finds_its_primary_although_a_load_balancer_first_selects_itself() {
-    assert!(check_replica_behind_load_balancer(10).await);
+    check_replica_behind_load_balancer(10, false).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "O19: ")]
-async fn replica_finds_its_primary_although_a_load_balancer_always_selects_itself() {
-    assert!(check_replica_behind_load_balancer(usize::MAX).await, "O19: the replica vouched for a stale tip");
+async fn replica_stays_unready_for_as_long_as_a_load_balancer_selects_itself() {
+    tokio::join!(check_replica_behind_load_balancer(32, false), check_replica_behind_load_balancer(32, true));
+}
+
+#[tokio::test]
+async fn node_with_a_slow_clock_prefers_the_current_machine_to_a_stale_one_with_the_same_clock() {
+    const OFFSET_SECONDS: i64 = -8 * 3600;
+    let old_chain = create_chain(100, 600);
+    let chain = extend_chain(&old_chain, 600);
+    let primary = TestNode::start(&chain, &[]).await;
+    for is_primary_first in [true, false] {
+        let setup = NodeSetup::new(&old_chain, &[]).change_config(|config| {
+            (config.key_pair, config.clock_offset_seconds) =
+                (primary.setup.config.key_pair.clone(), OFFSET_SECONDS);
+        });
+        let stale_replica = setup.start().await;
+        let first = if is_primary_first { &primary } else { &stale_replica };
+        let setup = NodeSetup::new(&old_chain, &[first.address()]).change_config(|config| {
+            config.clock_offset_seconds = OFFSET_SECONDS;
+            (config.peers.rotation_interval, config.peers.is_discovery_enabled) =
+                (Duration::from_millis(100), false);
+        });
+        let node = setup.start().await;
+        let has_clock_skew =
+            || node.node.handle().problems().contains(Problem::ClockSkew) && !node.is_ready();
+        wait_until("the node has compared the clocks", || has_clock_skew() || node.is_ready()).await;
+        node.node.handle().replace_seeds(vec![primary.address().clone(), stale_replica.address().clone()]);
+        wait_until("the node reports its clock", has_clock_skew).await;
+        for _ in 0..40 {
+            assert!(has_clock_skew(), "the stale replica confirmed the slow clock");
+            sleep(Duration::from_millis(50)).await;
+        }
+        node.node.handle().clock().set_offset(0);
+        assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+    }
 }
 
 #[tokio::test]

@@ -44,6 +44,9 @@ pub struct Settings {
     /// Dial only the seeds, and exchange no addresses.
     #[arg(long)]
     pub no_discovery: bool,
+    /// No other machine has this key, so the node is ready alone if its only seed is itself.
+    #[arg(long)]
+    pub no_replicas: bool,
     /// Serve this list from `superblock peer-list sign` to wallets, and pass it to other nodes.
     #[arg(long, value_name = "FILE")]
     pub peer_list: Option<PathBuf>,
@@ -82,6 +85,7 @@ impl Settings {
             advertise: self.advertise.or(file.advertise),
             source_ip: self.source_ip.or(file.source_ip),
             no_discovery: self.no_discovery || file.no_discovery,
+            no_replicas: self.no_replicas || file.no_replicas,
             peer_list: self.peer_list.or(resolve_path(file.peer_list)),
             mine: self.mine || file.mine,
             mining_interval: self.mining_interval.or(file.mining_interval),
@@ -118,6 +122,7 @@ pub fn load_config(flags: &Settings, config_path: Option<&Path>) -> anyhow::Resu
         peers: PeerConfig {
             is_discovery_enabled: !settings.no_discovery,
             advertised_address: settings.advertise,
+            can_have_replicas: !settings.no_replicas,
             source_ip: settings.source_ip,
             ..PeerConfig::default()
         },
