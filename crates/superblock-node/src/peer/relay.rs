@@ -1,6 +1,11 @@
 //! Announces the local pool's next transactions to peers, and copies theirs.
 
-use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use superblock_chain::{Hash, Transaction};
 use tokio::{
@@ -16,6 +21,7 @@ use super::{
 use crate::{
     NodeHandle, SubmitError,
     blocking::run_blocking,
+    chain_service::contains_block,
     pool::{Origin, RankClass},
 };
 
@@ -27,6 +33,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const PERIOD_RATIO: u32 = 8;
 /// How often a list checks the requests or the download for which it waits.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const CHAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a download of several blocks delays one request for transactions.
 const MAXIMUM_DOWNLOAD_WAIT: Duration = Duration::from_secs(30);
 
@@ -102,6 +109,7 @@ impl TransactionRelay {
         peer: &Arc<Peer>,
         after_sequence: u64,
     ) -> Result<Option<u64>, SubmitError> {
+        wait_for_chain(handle, peer).await;
         let PeerResponse::TransactionIds(mut entries) =
             peer.send_request(PeerRequest::TransactionIds(after_sequence)).await
         else {
@@ -130,6 +138,7 @@ impl TransactionRelay {
             if entries.is_empty() {
                 break;
             }
+            wait_for_chain(handle, peer).await;
             wait_for_downloads(handle).await;
             // Another peer may have delivered some of the transactions since the job.
             let has_pooled_id =
@@ -153,6 +162,24 @@ impl TransactionRelay {
             };
         }
         Ok(last_sequence)
+    }
+}
+
+/// Waits while `peer` has a heavier chain whose announced headers do not connect. Responses keep their order, so its
+/// transactions would delay the headers on which readiness depends.
+async fn wait_for_chain(handle: &NodeHandle, peer: &Peer) {
+    let is_awaited = || {
+        let (snapshot, announcement) = (handle.load_snapshot(), peer.announcement.borrow());
+        announcement.tip.work > snapshot.tip().work
+            && peer.deferred_timestamp.load(Relaxed) == 0
+            && !contains_block(
+                snapshot.view(),
+                announcement.recent.parent_height,
+                announcement.recent.parent_hash,
+            )
+    };
+    while is_awaited() {
+        sleep(CHAIN_POLL_INTERVAL).await;
     }
 }
 

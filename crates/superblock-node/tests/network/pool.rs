@@ -13,7 +13,10 @@ use std::{
 use superblock_chain::{MemoryChain, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_node::{
     MinerConfig,
-    peer::protocol::{Message, PeerRequest, PeerResponse},
+    peer::{
+        protocol::{Message, PeerRequest, PeerResponse},
+        respond_from_chain,
+    },
 };
 use superblock_store::Store;
 
@@ -126,6 +129,26 @@ async fn offer_transaction(
             link.writer.write_message(&Message::Response(response)).await.ok();
         }
     });
+}
+
+/// Responses keep their order, so the orphaned transactions of a deep reorg would delay its headers.
+#[tokio::test]
+async fn transactions_of_a_peer_are_requested_only_after_its_deep_fork() {
+    let trunk = create_chain(10, 3000);
+    let (old_chain, chain) =
+        (extend_chain(&trunk, 2999), mine_branch(&trunk, 10, 3000, BLOCK_INTERVAL, "fork"));
+    let node = TestNode::start(&old_chain, &[]).await;
+    let mut link = ScriptedPeer::new(&chain).connect(node.address()).await;
+    link.writer.write_message(&Message::PoolSequence(1)).await.unwrap();
+    loop {
+        let response = match link.reader.read_message().await.unwrap() {
+            Message::Request(PeerRequest::TransactionIds(_)) => break,
+            Message::Request(request) => respond_from_chain(&chain, &request).unwrap(),
+            _ => continue,
+        };
+        link.writer.write_message(&Message::Response(response)).await.unwrap();
+    }
+    assert_eq!(node.get_tip(), get_tip(&chain));
 }
 
 #[tokio::test]
