@@ -22,7 +22,7 @@ So unready peers also confirm nothing for 60 s while most connected seeds are re
 The time limit is replaced by one on repetitions: a seed's headers count up to three times its longest attempt, until a reorg of over k blocks or a day without progress.
 The miner continues, because otherwise one hostile seed could stop all honest miners with a cheap fork, and overtake them.
 
-On real processes that was not enough. The seed's pool held the orphaned transactions of its reorg, and their responses preceded the first headers: by 11 s at 128 kbit/s, and by over 5 minutes at 12 kbit/s.
+On real processes that was not enough. The seed's pool held the orphaned transactions of its reorg, and their responses preceded the first headers: by 11 s at 128 kbit/s.
 A peer's transactions now wait for its chain: `transactions_of_a_peer_are_requested_only_after_its_deep_fork`.
 
 **Tests.** `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download`, `ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork`,
