@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use superblock_testkit::port::ReservedPort;
 
-use crate::support::{Process, Workspace, fetch_status, fetch_tip, wait_until};
+use crate::support::{Process, Workspace, fetch_status, fetch_tip, has_metric, wait_until};
 
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 const UNIT: &str = include_str!("../../../../deploy/superblock.service");
@@ -263,13 +263,24 @@ fn upgrade_node(deployment: &mut Deployment, list_version: u64) {
 }
 
 fn restore_node(deployment: &mut Deployment, list_version: u64) {
+    // The first backup runs beside the miner. The second has a known tip.
+    deployment.run_block(0, "mkdir -m 700 backup");
+    deployment.change_setting(0, "mine = true", "mine = false");
+    deployment.run_script(0, "rm -r backup\nsystemctl restart superblock");
+    let expected_tip = deployment.get_node(0)["tip"].clone();
+    assert!(expected_tip["hash"].is_string(), "{expected_tip}");
     deployment.run_block(0, "mkdir -m 700 backup");
     // Without its peer and its `peer_list`, the node can have the blocks and the list only from the backup.
     deployment.control_service(2, "stop");
     deployment.change_setting(0, "\npeer_list", "\n# peer_list");
     deployment.run_script(0, "rm /etc/superblock/node.key");
     deployment.run_block(0, "systemctl stop");
-    assert_eq!(fetch_status(deployment.get_node(0))["peer_list_version"], list_version);
+    let node = deployment.get_node(0);
+    assert_eq!(node["tip"], expected_tip);
+    assert!(has_metric(node, "superblock_problem{code=\"identity_changed\"} 0"));
+    assert_eq!(fetch_status(node)["peer_list_version"], list_version);
+    deployment.change_setting(0, "mine = false", "mine = true");
+    deployment.control_service(0, "restart");
 
     let entries = fs::read_dir(deployment.workspace.get_path("0/var/lib/superblock")).unwrap();
     let path = entries.map(|entry| entry.unwrap().path()).max_by_key(|path| path.metadata().unwrap().len());

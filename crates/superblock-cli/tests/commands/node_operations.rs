@@ -9,7 +9,7 @@ use std::{
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Process, Workspace, fetch_body, fetch_status, fetch_tip, wait_until};
+use crate::support::{Process, Workspace, fetch_body, fetch_status, fetch_tip, has_metric, wait_until};
 
 const NODE_COMMAND: &str = "node --network history/network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0";
 
@@ -29,10 +29,6 @@ fn get_peer(node: &Value) -> &str {
 
 fn get_key(node: &Value) -> &str {
     &node["peer"].as_str().unwrap()[..64]
-}
-
-fn has_metric(node: &Value, line: &str) -> bool {
-    String::from_utf8(fetch_body(node, "/metrics").unwrap()).unwrap().lines().any(|actual| actual == line)
 }
 
 /// Returns the problem's line in `/v1/status`, once the metrics show it too.

@@ -182,3 +182,7 @@ pub fn fetch_tip(node: &Value) -> Option<Value> {
 pub fn fetch_status(node: &Value) -> Value {
     serde_json::from_slice(&fetch_body(node, "/v1/status").unwrap()).unwrap()
 }
+
+pub fn has_metric(node: &Value, line: &str) -> bool {
+    String::from_utf8(fetch_body(node, "/metrics").unwrap()).unwrap().lines().any(|actual| actual == line)
+}

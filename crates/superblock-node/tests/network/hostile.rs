@@ -239,7 +239,7 @@ async fn protocol_violations_are_penalized() {
     }
 }
 
-/// A fragment that is shorter than 16 KiB ends the message.
+/// A fragment that is shorter than 16 KiB ends the message. An unfinished `Hello` times out, without a penalty.
 #[tokio::test]
 async fn hello_of_more_than_one_fragment_is_refused() {
     const FRAGMENT_LENGTH: usize = 16 * 1024;
@@ -260,6 +260,7 @@ async fn hello_of_more_than_one_fragment_is_refused() {
             async { while connection.reader.read_message(FRAGMENT_LENGTH).await.is_ok() {} };
         tokio::time::timeout(TIMEOUT, wait_until_closed).await.expect("the node closes the connection");
         wait_until("the peer is penalized", || node.count_penalties() >= expected_penalty_count).await;
+        assert_eq!(node.count_penalties(), expected_penalty_count, "{lengths:?}");
         assert!(node.node.handle().list_peers().is_empty());
     }
 }
