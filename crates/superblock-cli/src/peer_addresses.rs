@@ -1,17 +1,12 @@
 //! Checks the peers of flags and signed lists.
 
-use std::{
-    collections::HashMap,
-    fs,
-    ops::RangeInclusive,
-    path::{Path, PathBuf},
-};
+use std::{cell::LazyCell, collections::HashMap, fs, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use superblock_node::AdoptListError;
 use superblock_wire::{
     KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, SignedPeerList,
-    SigningKey, count_peers, read_bounded_file,
+    SigningKey, TextFile, count_peers, parse_keys, read_bounded_file,
 };
 
 /// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
@@ -37,29 +32,33 @@ pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
 
 /// Refuses a private key, which has 64 digits like a public key without its signing key. The error omits it.
 ///
-/// One in 32 private keys of releases up to 0.4.0 is well formed as a public key, so nearby key files are compared too.
-fn check_public_keys(peers: &[PeerAddress], key_directories: &[Option<&Path>]) -> anyhow::Result<()> {
-    let mut nearby_keys = None;
+/// One in 32 private keys of releases up to 0.4.0 is well formed as a public key, so such a key must be known to be public.
+fn check_public_keys(
+    peers: &[PeerAddress],
+    known_peers: &[PeerAddress],
+    published_keys: &[PublicKey],
+    key_directories: &[Option<&Path>],
+) -> anyhow::Result<()> {
+    let nearby_keys = LazyCell::new(|| read_nearby_public_keys(key_directories));
+    let complete_peers = peers.iter().filter(|peer| peer.signing_key.is_some());
+    let known_keys = Vec::from_iter(complete_peers.chain(known_peers).map(|peer| peer.key));
     for PeerAddress { key, host, port, .. } in peers.iter().filter(|peer| peer.signing_key.is_none()) {
         ensure!(
             key.is_well_formed(),
             "--peer for {host}:{port} has a private key or a mistyped one, expected the output of `superblock key show`"
         );
-        let nearby_keys = nearby_keys.get_or_insert_with(|| read_nearby_keys(key_directories));
-        if !nearby_keys.contains_key(key)
-            && let Some(path) = nearby_keys.get(&KeyPair::from_private_key(key.0).public_key())
-        {
-            bail!(
-                "--peer for {host}:{port} has the contents of {}, which may be a private key, expected the 128 digits of `superblock key show`",
-                path.display()
-            );
-        }
+        ensure!(
+            known_keys.contains(key) || published_keys.contains(key) || nearby_keys.contains(key),
+            "--peer for {host}:{port} has 64 digits, which may be a private key, expected the 128 digits of `superblock key show`. \
+             If it is the first half of those, save it in a file named *.pub in the working directory"
+        );
     }
     Ok(())
 }
 
-/// Returns, by public key, the key files in `directories`, the working directory and its subdirectories.
-fn read_nearby_keys(directories: &[Option<&Path>]) -> HashMap<PublicKey, PathBuf> {
+/// Returns the contents of the `*.pub` files and the public keys of all other key files in `directories`, the working
+/// directory and its subdirectories.
+fn read_nearby_public_keys(directories: &[Option<&Path>]) -> Vec<PublicKey> {
     let list_directory =
         |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
     let directories = directories.iter().flatten().map(|path| path.to_path_buf());
@@ -67,34 +66,29 @@ fn read_nearby_keys(directories: &[Option<&Path>]) -> HashMap<PublicKey, PathBuf
         .chain([".".into()])
         .chain(directories)
         .flat_map(|path| list_directory(&path));
-    paths
-        .filter(|path| may_be_key_file(path))
-        .filter_map(|path| Some((KeyPair::load(&path).ok()?.public_key(), path)))
-        .collect()
+    paths.filter_map(|path| read_nearby_public_key(&path)).collect()
 }
 
-/// A file with a public key has the same format, so any but `*.key` must be private to its owner, and not `*.pub`.
-fn may_be_key_file(path: &Path) -> bool {
-    let Ok(metadata) = fs::metadata(path) else { return false };
-    #[cfg(unix)]
-    let is_private = std::os::unix::fs::MetadataExt::mode(&metadata) & 0o077 == 0;
-    #[cfg(not(unix))]
-    let is_private = false;
-    metadata.is_file()
-        && KEY_FILE_BYTES.contains(&metadata.len())
-        && path
-            .extension()
-            .map_or(is_private, |extension| extension == "key" || (is_private && extension != "pub"))
+fn read_nearby_public_key(path: &Path) -> Option<PublicKey> {
+    fs::metadata(path)
+        .ok()
+        .filter(|metadata| metadata.is_file() && KEY_FILE_BYTES.contains(&metadata.len()))?;
+    if path.extension().is_some_and(|extension| extension == "pub") {
+        parse_keys(TextFile::read(path).ok()?.get_trimmed_text()).ok().map(|(key, _)| key)
+    } else {
+        KeyPair::load(path).ok().map(|key_pair| key_pair.public_key())
+    }
 }
 
 /// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key. `key_directories`
-/// are those of the command's arguments.
+/// are those of the command's arguments, and `published_keys` those of an earlier list.
 pub fn complete_peers(
     peers: &[PeerAddress],
     known_peers: &[PeerAddress],
+    published_keys: &[PublicKey],
     key_directories: &[Option<&Path>],
 ) -> anyhow::Result<Vec<PeerAddress>> {
-    check_public_keys(peers, key_directories)?;
+    check_public_keys(peers, known_peers, published_keys, key_directories)?;
     let mut signing_keys = HashMap::new();
     for (key, signing_key) in peers.iter().filter_map(|peer| Some((peer.key, peer.signing_key?))) {
         let other_key = signing_keys.insert(key, signing_key);

@@ -20,6 +20,8 @@ fn network_file_updates_addresses_and_never_lowers_the_minimum_work() {
     let tip = workspace.run_json("generate --blocks 100 --output-directory history", 0)["tip"].clone();
     let [first_key, second_key] =
         [0; 2].map(|_| superblock_wire::KeyPair::generate().public_key().to_string());
+    workspace.write_file("first.pub", &first_key);
+    workspace.write_file("second.pub", &second_key);
     let command = "network-file --output wallet.toml --data-directory history --network";
     let peers = format!("--peer {first_key}@a.example:1 --peer {second_key}@b.example:2");
     workspace.run_command(&format!("{command} history/network.toml --depth 0 {peers}"), 0);

@@ -1,4 +1,8 @@
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    time::{Duration, SystemTime},
+};
 
 use rustix::process::Signal;
 use superblock_wire::{KeyPair, NetworkFile, PeerList, SignedPeerList};
@@ -176,6 +180,9 @@ fn replicas_count_as_one_peer_and_an_address_has_one_key() {
     let workspace = Workspace::new();
     create_network(&workspace);
     let derive_key = |index: usize| KeyPair::from_private_key([index as u8; 32]).public_key();
+    for index in (0..24).chain([99]) {
+        workspace.write_file(&format!("{index}.pub"), derive_key(index).to_string());
+    }
     let format_flag = |index: usize, port: usize| format!(" --peer {}@a.example:{port}", derive_key(index));
     let flags: String = (1..=27).map(|port| format_flag(port % 24, port)).collect();
     let network_command = "network-file --network network.toml --output network.toml";
@@ -342,7 +349,6 @@ fn a_reload_reports_a_damaged_list_with_the_version_of_the_node() {
 }
 
 #[test]
-#[should_panic(expected = "O5: ")]
 fn an_earlier_private_key_that_is_also_a_valid_public_key_is_refused_without_its_file() {
     let workspace = Workspace::new();
     create_network(&workspace);
@@ -353,8 +359,58 @@ fn an_earlier_private_key_that_is_also_a_valid_public_key_is_refused_without_its
     workspace.run_command("key show secret", 0);
     let command =
         format!("network-file --network network.toml --output public.toml --peer {key}@a.example:1");
+    workspace.assert_error(&command, &["private key", "key show"]);
+    assert!(!workspace.get_path("public.toml").exists());
+}
+
+#[test]
+fn a_key_of_64_digits_is_accepted_if_the_network_file_or_the_last_list_has_it() {
+    let workspace = Workspace::new();
+    create_network(&workspace);
+    for command in
+        ["network-file --output network.toml", "peer-list sign --key-file publisher.key --output peers.toml"]
+    {
+        let key = KeyPair::generate().public_key();
+        let command = format!("{command} --network network.toml --peer {key}@a.example:1");
+        workspace.assert_error(&command, &["private key"]);
+        workspace.write_file("node.pub", format!("{key}\n"));
+        workspace.run_command(&command, 0);
+        fs::remove_file(workspace.get_path("node.pub")).unwrap();
+        workspace.run_command(&command, 0);
+    }
+}
+
+/// Makes `next.key` the publisher without a record of the earlier one, as an editor does. Returns a `sign` command
+/// without keys.
+fn edit_publisher(workspace: &Workspace) -> String {
+    let peer_key = create_network(workspace);
+    workspace.write_file("network.toml", workspace.read_file("history/network.toml"));
+    name_next_publisher(workspace);
+    format!("peer-list sign --peer {peer_key}@a.example:1 --output peers.toml --network network.toml")
+}
+
+#[test]
+fn a_rotation_to_an_older_key_file_needs_the_last_list() {
+    let workspace = Workspace::new();
+    let command = edit_publisher(&workspace);
+    let key_file = fs::File::open(workspace.get_path("publisher.key")).unwrap();
+    key_file.set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
+    let rotation = format!("{command} --key-file publisher.key --previous-key-file next.key");
+    workspace.assert_error(&rotation, &["older", "swapped"]);
+    workspace.run_command(&format!("{command} --key-file next.key"), 0);
+    workspace.run_command(&rotation, 0);
+}
+
+#[test]
+#[should_panic(expected = "O8: ")]
+fn swapped_key_files_of_equal_age_are_refused_without_any_record_of_the_old_key() {
+    let workspace = Workspace::new();
+    let command = edit_publisher(&workspace) + " --key-file publisher.key --previous-key-file next.key";
+    for name in ["publisher.key", "next.key"] {
+        fs::File::open(workspace.get_path(name)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    }
     let output = workspace.build_command(&command).output().unwrap();
-    assert!(!output.status.success(), "O5: the private key was published");
+    assert!(!output.status.success(), "O8: a rotation from the new key to the old key was signed");
 }
 
 /// Generates `next.key`, and makes it the publisher of `network.toml`.

@@ -12,7 +12,7 @@ use superblock_node::peer::submit_chain;
 use superblock_proof::Prover;
 use superblock_store::StoreView;
 use superblock_testkit::{chains::build_branch, port::ReservedPort};
-use superblock_wire::{KeyPair, PeerAddress};
+use superblock_wire::PeerAddress;
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, UdpSocket},
@@ -135,6 +135,7 @@ fn check_names_the_fault_of_each_machine() {
     let mut hostile_nodes = HostileNodes::default();
     let mut start_hostile_node =
         |key_file, flags| hostile_nodes.start_node(&network.workspace, "history", key_file, flags);
+    let other_key = network.workspace.run_command("key generate other.key", 0).stdout;
     // The seeds select a chain that is only k + 1 blocks behind, and a fault on every connection.
     let expected = [
         (start_hostile_node("data-0/node.key", "private-fork --fault none"), "forked"),
@@ -146,7 +147,7 @@ fn check_names_the_fault_of_each_machine() {
         (unready, "unready"),
         (start_proxy(&runtime, &first, None), "dead"),
         (
-            format!("{}{}", KeyPair::generate().public_key(), &start_proxy(&runtime, &first, None)[128..]),
+            format!("{}{}", &other_key[..64], &start_proxy(&runtime, &first, None)[128..]),
             "dead",
         ),
         (second.replace(&second[64..128], &first[64..128]), "wrong_signing_key"),

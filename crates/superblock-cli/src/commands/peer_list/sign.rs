@@ -3,7 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, bail, ensure};
@@ -23,6 +23,8 @@ pub(super) const EXAMPLE: &str = "Example:\n  \
     superblock peer-list sign --network network.toml --key-file publisher.key --output peers.toml \\\n    \
     --peer \"$(superblock key show node.key)@node-a.example:7400\"";
 const NETWORK_FILE_NAME: &str = "network.toml";
+/// Key files that were copied together can have modification times in any order.
+const KEY_FILE_TIME_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// Write a signed list for `superblock node --peer-list`.
 #[derive(clap::Args)]
@@ -143,6 +145,16 @@ fn build_rotations(
     Ok(rotations)
 }
 
+/// Without an earlier list, only the files' modification times can contradict an edited network file.
+fn check_key_file_order(previous_path: &Path, path: &Path) -> anyhow::Result<()> {
+    ensure!(
+        fs::metadata(previous_path)?.modified()? <= fs::metadata(path)?.modified()? + KEY_FILE_TIME_TOLERANCE,
+        "--key-file is older than --previous-key-file and --output has no list, so the key files may be swapped. If they \
+         are not, copy the last list to --output, or first sign one with the previous key as --key-file"
+    );
+    Ok(())
+}
+
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (path, key_pair) = (&arguments.output, KeyPair::load(&arguments.key_file)?);
     let previous_key_pair = arguments.previous_key_file.as_deref().map(KeyPair::load).transpose()?;
@@ -161,8 +173,17 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let version =
         select_version(arguments.version, replaced.as_ref().map_or(0, SignedPeerList::version), &network)?;
     let rotations = build_rotations(&network, &history, replaced.as_ref(), previous_key_pair.as_ref(), key)?;
+    if let (Some(previous_path), None) = (&arguments.previous_key_file, &replaced) {
+        check_key_file_order(previous_path, &arguments.key_file)?;
+    }
     let directories = [network_path.parent(), path.parent(), arguments.key_file.parent()];
-    let bytes = PeerList { version, peers: complete_peers(&arguments.peers, &network.peers, &directories)? }
+    let replaced_list = replaced
+        .zip(network.publisher)
+        .and_then(|(list, publisher)| list.verify(&genesis_hash, &publisher).ok());
+    let published_keys =
+        Vec::from_iter(replaced_list.iter().flat_map(|list| &list.peers).map(|peer| peer.key));
+    let peers = complete_peers(&arguments.peers, &network.peers, &published_keys, &directories)?;
+    let bytes = PeerList { version, peers }
         .sign_with_rotations(genesis_hash, &key_pair, rotations, unnamed_key_pair)?
         .to_toml();
     let (PeerList { peers, .. }, _) = verify_list(&bytes, &network)
