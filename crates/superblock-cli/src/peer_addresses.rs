@@ -2,7 +2,7 @@
 
 use std::{cell::LazyCell, collections::HashMap, fs, ops::RangeInclusive, path::Path};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use superblock_node::AdoptListError;
 use superblock_wire::{
     KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, SignedPeerList,

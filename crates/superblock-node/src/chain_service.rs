@@ -36,6 +36,15 @@ pub(crate) struct ChainService {
     failures: mpsc::Sender<String>,
 }
 
+impl Drop for ChainService {
+    /// The next start would read a log that has changed since the last periodic check.
+    fn drop(&mut self) {
+        if let Err(error) = self.store.scrub_log() {
+            self.report_error(&error);
+        }
+    }
+}
+
 /// Validated blocks that are not part of the chain yet. Its methods report their own write errors,
 /// because the task that waits for them is cancelled when its peer disconnects.
 pub(crate) struct StagedBranch {
@@ -68,7 +77,8 @@ impl StagedBranch {
             return Ok(false);
         }
         let (branch_fork_height, start_time) = (self.branch.fork().header.height, Instant::now());
-        let view = store.commit_branch(self.branch).inspect_err(|error| self.service.report_error(error))?;
+        let view =
+            self.service.save_branch(self.branch).inspect_err(|error| self.service.report_error(error))?;
         let flush_time = Instant::now();
         let fork_height = find_fork_height(&old_view, &view, branch_fork_height);
         self.service.publish_view(view.clone(), Some(fork_height), !is_partial);
@@ -92,7 +102,7 @@ impl StagedBranch {
             .pool()
             .remove_mined(&*view, fork_height)
             .unwrap_or_else(|error| handle.report_read_error(&error));
-        self.service.requeue_transactions(&old_view, fork_height);
+        self.service.requeue_transactions(&old_view, fork_height, || store.view());
         Ok(true)
     }
 }
@@ -183,8 +193,8 @@ impl ChainService {
         }
         keep_chain(&old_view)?;
         tracing::warn!(block_count = old_view.tip_height() - height, "removing blocks from the future");
-        self.publish_view(self.store.commit(height, [])?, Some(height), false);
-        self.requeue_transactions(&old_view, height);
+        self.publish_view(self.save_branch(self.store.begin_branch(height)?)?, Some(height), false);
+        self.requeue_transactions(&old_view, height, || self.store.view());
         Ok(())
     }
 
@@ -194,14 +204,35 @@ impl ChainService {
         (self.store.view().get_tip().work >= work).then(job).is_some()
     }
 
+    /// Commits `branch` once the pool has disk space for the transactions that it replaces. The caller holds
+    /// `commit_lock`, and queues them after a success.
+    fn save_branch(&self, branch: Branch) -> Result<Arc<StoreView>, StoreError> {
+        let (old_view, fork_height) = (self.store.view(), branch.fork().header.height);
+        let transactions = (fork_height + 1..=old_view.tip_height())
+            .flat_map(|height| old_view.read_transactions(height).unwrap_or_default());
+        self.handle.pool().reserve_recovery_space(transactions)?;
+        self.store.commit_branch(branch).inspect_err(|error| {
+            // The next start may find either chain, and discards the transactions that it holds.
+            if matches!(error, StoreError::Io { .. }) {
+                let empty_view = Arc::new(StoreView::from_genesis(old_view.consensus()));
+                self.requeue_transactions(&old_view, fork_height, || empty_view.clone());
+            }
+        })
+    }
+
     /// Returns the transactions of the readable blocks of `old_view` above `fork_height` to the pool.
-    /// It searches the stored chain, because during a repair the published one can still be `old_view`.
-    fn requeue_transactions(&self, old_view: &StoreView, fork_height: u64) {
+    /// It omits those in the chain from `load_view`. During a repair, the published chain can still be `old_view`.
+    fn requeue_transactions(
+        &self,
+        old_view: &StoreView,
+        fork_height: u64,
+        load_view: impl Fn() -> Arc<dyn ChainView>,
+    ) {
         let mut block_count = 0u64;
         let transactions = (fork_height + 1..=old_view.tip_height()).flat_map(|height| {
             old_view.read_transactions(height).inspect_err(|_| block_count += 1).unwrap_or_default()
         });
-        self.handle.pool().recover_transactions(transactions, || self.store.view());
+        self.handle.pool().recover_transactions(transactions, load_view);
         if block_count > 0 {
             tracing::warn!(block_count, "cannot queue the transactions of unreadable replaced blocks");
         }

@@ -3,7 +3,10 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use arc_swap::ArcSwap;
@@ -66,6 +69,7 @@ pub struct NodeInbox {
 struct SharedState {
     snapshot: ArcSwap<Snapshot>,
     snapshot_changes: watch::Sender<()>,
+    is_publication_stopped: AtomicBool,
     pool: TransactionPool,
     peer_list: PeerListStore,
     peers: Mutex<BTreeMap<u64, Arc<Peer>>>,
@@ -98,6 +102,7 @@ impl NodeHandle {
         let state = SharedState {
             snapshot: ArcSwap::from_pointee(snapshot),
             snapshot_changes: watch::Sender::new(()),
+            is_publication_stopped: AtomicBool::new(false),
             pool: TransactionPool::new(&metrics, rand::random()),
             peer_list: PeerListStore::default(),
             peers: Mutex::default(),
@@ -139,6 +144,9 @@ impl NodeHandle {
 
     /// Makes `snapshot` current. Its chain must have been flushed.
     pub(crate) fn publish_snapshot(&self, snapshot: Snapshot) {
+        if self.0.is_publication_stopped.load(Relaxed) {
+            return;
+        }
         let snapshot = Arc::new(snapshot);
         self.0.snapshot.store(snapshot.clone());
         self.0.snapshot_changes.send_replace(());
@@ -243,6 +251,12 @@ impl NodeHandle {
     pub fn replace_seeds(&self, seeds: Vec<PeerAddress>) {
         self.lock_lost_peers().retain_seeds(&seeds);
         self.0.seeds.send_replace(seeds.into_iter().map(PeerAddress::remove_signing_key).collect());
+    }
+
+    /// Discards every later change of the served tip and the readiness. Call it before stopping a node whose events
+    /// can no longer be recorded.
+    pub fn stop_publication(&self) {
+        self.0.is_publication_stopped.store(true, Relaxed);
     }
 
     /// A draining node follows the chain and serves requests, but is not ready and does not mine.

@@ -37,6 +37,8 @@ pub enum NodeError {
     Save(String),
     #[error("the queued transactions are lost: {0}")]
     SavePool(FileError),
+    #[error("cannot restore the queued transactions: {0}")]
+    RestorePool(FileError),
 }
 
 /// A running full node. Dropping it stops its tasks without waiting for them.
@@ -76,7 +78,7 @@ impl Node {
         chain.handle.clock().set_offset(config.clock_offset_seconds);
         chain.handle.set_draining(config.is_draining);
         let pool_file = PoolFile::new(&config.data_directory);
-        pool_file.restore_pool(chain.handle.pool());
+        pool_file.restore_pool(chain.handle.pool()).map_err(NodeError::RestorePool)?;
         chain.remove_confirmed_transactions();
 
         // A completed connect restarts a client's timer, so the node listens only once it can answer.

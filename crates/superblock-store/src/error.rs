@@ -56,3 +56,9 @@ impl StoreError {
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 }
+
+/// Returns whether `error` says nothing about a file's contents, because the process lacks a permission or a resource.
+pub fn is_access_or_resource_error(error: &io::Error) -> bool {
+    use libc::{EACCES, EMFILE, ENFILE, ENODEV, ENOMEM, EPERM};
+    matches!(error.raw_os_error(), Some(EACCES | EPERM | EMFILE | ENFILE | ENOMEM | ENODEV))
+}

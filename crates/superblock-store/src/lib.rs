@@ -56,7 +56,7 @@ pub use block::Block;
 pub use branch::Branch;
 pub use context::Limits;
 pub use defect::Defect;
-pub use error::StoreError;
+pub use error::{StoreError, is_access_or_resource_error};
 pub use format::{FORMAT_VERSION, LOG_FILE_NAME};
 pub use scrub::{ScrubCursor, ScrubStep};
 pub use share::share_history;

@@ -9,6 +9,7 @@ use crate::{
     chain_index::{ChainIndex, IndexFile, is_index_file},
     directory::Directory,
     format::LOG_FILE_NAME,
+    is_access_or_resource_error,
     log::replay_log,
     segment::Segment,
     system_directory::SystemDirectory,
@@ -109,13 +110,8 @@ pub(crate) fn flush_files(directory: &dyn Directory, file_names: &[String]) -> H
 
 /// Describes `error` as damage to a file, or returns it if the process lacks a permission or a resource.
 fn describe_damage(error: StoreError) -> Result<String, StoreError> {
-    use libc::{EACCES, EMFILE, ENFILE, ENODEV, ENOMEM, EPERM};
     match &error {
-        StoreError::Io { cause, .. }
-            if !matches!(cause.raw_os_error(), Some(EACCES | EPERM | EMFILE | ENFILE | ENOMEM | ENODEV)) =>
-        {
-            Ok(error.to_string())
-        }
+        StoreError::Io { cause, .. } if !is_access_or_resource_error(cause) => Ok(error.to_string()),
         _ => Err(error),
     }
 }

@@ -67,6 +67,17 @@ impl Store {
         self.context.record_failure(log.restore_file(&*self.context.directory, &self.view()))
     }
 
+    /// Writes the log again if its file has changed in any way, and returns its length.
+    ///
+    /// # Errors
+    /// As for [`Self::check_files`].
+    pub fn scrub_log(&self) -> Result<u64, StoreError> {
+        let mut log = self.lock_log()?;
+        let byte_count = log.verify_content();
+        self.context.record_failure(log.restore_file(&*self.context.directory, &self.view()))?;
+        Ok(byte_count)
+    }
+
     /// Verifies the checksums of about `byte_limit` bytes from `cursor` on, and advances it. A pass
     /// covers the segments by ascending height, the index files, and then the log. Damage has the same results
     /// as in [`Self::check_files`], and [`Self::index_segments`] replaces a damaged index file.
@@ -83,10 +94,7 @@ impl Store {
                 return Ok(ScrubStep { byte_count, is_pass_complete: false });
             }
             *cursor = ScrubCursor::default();
-            let mut log = self.lock_log()?;
-            let byte_count = log.verify_content();
-            self.context.record_failure(log.restore_file(&*self.context.directory, &self.view()))?;
-            return Ok(ScrubStep { byte_count, is_pass_complete: true });
+            return Ok(ScrubStep { byte_count: self.scrub_log()?, is_pass_complete: true });
         };
         let descriptor = segment.descriptor;
         let position = cursor.position.filter(|(id, _)| *id == descriptor.id).map(|(_, position)| position);

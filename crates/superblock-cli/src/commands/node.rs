@@ -159,6 +159,7 @@ async fn run_node(
         Node::start(NodeConfig { key_pair: identity.key_pair.clone(), clock_offset_seconds, ..config })
             .await?;
     let handle = node.handle().clone();
+    logging.attach_node(&handle)?;
     identity.save(&handle)?;
     adopt_peer_list(&settings, &handle, false)?;
     offset_path.map(|path| tokio::spawn(follow_clock_offset(path, handle.clone())));

@@ -6,6 +6,8 @@ mod check;
 mod demo;
 mod deployment;
 mod devnet;
+#[cfg(target_os = "linux")]
+mod full_disks;
 mod generate;
 mod hostile_node;
 mod key_rotation;

@@ -7,7 +7,7 @@ use std::{
     collections::BTreeSet,
     fs,
     os::unix::fs::{FileExt, symlink},
-    process::Command,
+    process::{Command, Output},
 };
 
 use rustix::process::Signal;
@@ -22,6 +22,7 @@ const SETTINGS: &str = include_str!("../../../../deploy/node.toml");
 /// The addresses that the manual gives its three machines.
 const ADDRESSES: [&str; 3] = ["192.0.2.1:7400", "node-b.example:7400", "node-c.example:7400"];
 const PRELUDE: &str = "useradd() { :; }; chown() { :; }; sysctl() { :; }\n";
+const BACKUP_PREFIX: &str = "rm -rf backup.new";
 const SIGN_PREFIX: &str = "superblock peer-list sign";
 
 struct Machine {
@@ -98,19 +99,23 @@ impl Deployment {
     fn run_script(&mut self, index: usize, script: &str) -> String {
         let mut stdout = String::new();
         for line in self.adapt_text(index, script).replace("\\\n", " ").lines().map(str::trim) {
+            let line = line.trim_end_matches(" &&");
             if let Some(action) = line.strip_prefix("systemctl ") {
                 self.control_service(index, action.strip_suffix(" superblock").unwrap());
                 continue;
             }
-            let search_path =
-                self.adapt_text(index, "/usr/local/bin") + ":" + &std::env::var("PATH").unwrap();
-            let mut command = Command::new("sh");
-            command.args(["-ec", &format!("{PRELUDE}{line}")]).env("PATH", search_path).env("no_proxy", "*");
-            let output = command.current_dir(self.workspace.get_path("")).output().unwrap();
+            let output = self.run_shell(index, "-ec", line);
             stdout = String::from_utf8(output.stdout).unwrap();
             assert!(output.status.success(), "{line}\n{stdout}\n{}", String::from_utf8_lossy(&output.stderr));
         }
         stdout.trim().to_owned()
+    }
+
+    fn run_shell(&self, index: usize, flags: &str, script: &str) -> Output {
+        let search_path = self.adapt_text(index, "/usr/local/bin") + ":" + &std::env::var("PATH").unwrap();
+        let mut command = Command::new("sh");
+        command.args([flags, &format!("{PRELUDE}{script}")]).env("PATH", search_path).env("no_proxy", "*");
+        command.current_dir(self.workspace.get_path("")).output().unwrap()
     }
 
     fn control_service(&mut self, index: usize, action: &str) {
@@ -263,18 +268,27 @@ fn upgrade_node(deployment: &mut Deployment, list_version: u64) {
 }
 
 fn restore_node(deployment: &mut Deployment, list_version: u64) {
-    // The first backup runs beside the miner. The second has a known tip.
-    deployment.run_block(0, "mkdir -m 700 backup");
+    // The first backup runs beside the miner. The second has a known tip, and follows a link to another disk.
+    deployment.run_block(0, BACKUP_PREFIX);
     deployment.change_setting(0, "mine = true", "mine = false");
-    deployment.run_script(0, "rm -r backup\nsystemctl restart superblock");
+    deployment.run_script(0, "systemctl stop superblock\nmv /var/lib/superblock /var/lib/disk\nln -s disk /var/lib/superblock\nsystemctl start superblock");
     let expected_tip = deployment.get_node(0)["tip"].clone();
     assert!(expected_tip["hash"].is_string(), "{expected_tip}");
-    deployment.run_block(0, "mkdir -m 700 backup");
+    deployment.run_block(0, BACKUP_PREFIX);
     // Without its peer and its `peer_list`, the node can have the blocks and the list only from the backup.
     deployment.control_service(2, "stop");
     deployment.change_setting(0, "\npeer_list", "\n# peer_list");
     deployment.run_script(0, "rm /etc/superblock/node.key");
-    deployment.run_block(0, "systemctl stop");
+    // Without the key, a backup fails. An interactive shell continues after a failed line.
+    let script = deployment.take_block(BACKUP_PREFIX);
+    let expected_log = deployment.workspace.read_file("backup/chain.log");
+    deployment.run_script(0, "systemctl stop superblock\ntruncate -s 10 /var/lib/superblock/chain.log");
+    assert!(!deployment.run_shell(0, "-c", &deployment.adapt_text(0, script)).status.success());
+    assert!(deployment.workspace.read_file("backup/chain.log") == expected_log);
+    for _ in 0..3 {
+        deployment.run_block(0, "superblock verify-store");
+    }
+    assert!(deployment.workspace.get_path("0/var/lib/superblock").is_symlink());
     let node = deployment.get_node(0);
     assert_eq!(node["tip"], expected_tip);
     assert!(has_metric(node, "superblock_problem{code=\"identity_changed\"} 0"));

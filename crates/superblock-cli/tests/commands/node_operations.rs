@@ -11,19 +11,19 @@ use serde_json::{Value, json};
 
 use crate::support::{Process, Workspace, fetch_body, fetch_status, fetch_tip, has_metric, wait_until};
 
-const NODE_COMMAND: &str = "node --network history/network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0";
+pub const NODE_COMMAND: &str = "node --network history/network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0";
 
-fn create_workspace() -> Workspace {
+pub fn create_workspace() -> Workspace {
     let workspace = Workspace::new();
     workspace.run_command("generate --blocks 100 --output-directory history", 0);
     workspace
 }
 
-fn start_node(workspace: &Workspace, arguments: &str) -> (Process, Value) {
+pub fn start_node(workspace: &Workspace, arguments: &str) -> (Process, Value) {
     workspace.start_server(&format!("{NODE_COMMAND} --data-directory {arguments}"))
 }
 
-fn get_peer(node: &Value) -> &str {
+pub fn get_peer(node: &Value) -> &str {
     node["peer"].as_str().unwrap()
 }
 
@@ -118,10 +118,15 @@ fn node_with_a_blocked_log_follows_the_chain_keeps_its_event_log_and_stops() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn node_stops_if_it_cannot_write_its_event_log() {
-    let output = create_workspace()
-        .run_command(&format!("{NODE_COMMAND} --data-directory data --event-log /dev/full"), 1);
-    assert!(output.stderr.contains("cannot write its event log: No space left"), "{}", output.stderr);
+fn log_that_is_replaced_just_before_a_stop_loses_no_block() {
+    let workspace = create_workspace();
+    let old_log = workspace.read_file("history/chain.log");
+    let (mut process, node) = start_node(&workspace, "history");
+    workspace.run_command(&format!("reorg --peer {} --data-directory history", get_peer(&node)), 0);
+    let expected_tip = wait_until("the reorg", || fetch_tip(&node).filter(|tip| *tip != node["tip"]));
+    workspace.write_file("history/chain.log", old_log);
+    assert!(process.stop_with_signal(Signal::TERM).success());
+    assert_eq!(start_node(&workspace, "history").1["tip"], expected_tip);
 }
 
 #[test]

@@ -146,10 +146,7 @@ fn check_names_the_fault_of_each_machine() {
         (start_hostile_node("garbage.key", "garbage --fault random-message"), "wrong_reply"),
         (unready, "unready"),
         (start_proxy(&runtime, &first, None), "dead"),
-        (
-            format!("{}{}", &other_key[..64], &start_proxy(&runtime, &first, None)[128..]),
-            "dead",
-        ),
+        (format!("{}{}", &other_key[..64], &start_proxy(&runtime, &first, None)[128..]), "dead"),
         (second.replace(&second[64..128], &first[64..128]), "wrong_signing_key"),
         (first, "healthy"),
     ];

@@ -7,6 +7,7 @@ use std::{
 };
 
 use superblock_chain::{Hash, Transaction, payload};
+use superblock_store::is_access_or_resource_error;
 use superblock_wire::{FileError, decode, encode, read_bounded_file};
 
 use super::{
@@ -53,14 +54,15 @@ impl PoolFile {
 
     /// Makes `pool` use the data directory, and queues the saved transactions without searching a chain
     /// that may be corrupt. The file remains, in case this run crashes.
-    pub fn restore_pool(&self, pool: &TransactionPool) {
-        let (transactions, files) = (load_transactions(&self.path), OverflowFiles::open(&self.directory));
+    pub fn restore_pool(&self, pool: &TransactionPool) -> Result<(), FileError> {
+        let (transactions, files) = (load_transactions(&self.path)?, OverflowFiles::open(&self.directory));
         pool.change_state(|state| {
             state.overflow_transaction_count = files.count_transactions();
             transactions.into_iter().for_each(|transaction| state.queues.restore_transaction(transaction));
         });
         *pool.overflow_files.lock() = Some(files);
         *pool.reservation.lock() = Some(FileReservation::new(&self.directory));
+        Ok(())
     }
 }
 
@@ -68,24 +70,34 @@ pub(super) fn encode_transactions(transactions: &[Transaction]) -> Vec<u8> {
     encode(&(payload::compute_root(transactions), transactions))
 }
 
-/// Returns the transactions in `path`, if it exists. A corrupt file is renamed, so that nothing replaces it.
-pub(super) fn load_transactions(path: &Path) -> Vec<Transaction> {
-    read_transactions(path).unwrap_or_else(|error| {
+/// Returns the transactions in `path`, if it exists.
+pub(super) fn load_transactions(path: &Path) -> Result<Vec<Transaction>, FileError> {
+    decode_or_rename_file(path, read_bounded_file(path, TOTAL_BYTE_LIMIT))
+}
+
+/// A corrupt file is renamed, so that nothing replaces it. After an error, `path` is unchanged and may be intact.
+pub(super) fn decode_or_rename_file(
+    path: &Path,
+    read_result: Result<Vec<u8>, FileError>,
+) -> Result<Vec<Transaction>, FileError> {
+    let result = match read_result {
+        Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(FileError::Read { path, cause }) if is_access_or_resource_error(&cause) => {
+            return Err(FileError::Read { path, cause });
+        }
+        Err(error) => Err(error.into()),
+        Ok(bytes) => decode_transactions(&bytes),
+    };
+    Ok(result.unwrap_or_else(|error| {
         let new_path = path.with_extension("corrupt");
         let is_renamed = fs::rename(path, &new_path).is_ok();
         tracing::error!(%error, ?new_path, is_renamed, "cannot restore the queued transactions");
         Vec::new()
-    })
+    }))
 }
 
-fn read_transactions(path: &Path) -> Result<Vec<Transaction>, Box<dyn Error>> {
-    let bytes = match read_bounded_file(path, TOTAL_BYTE_LIMIT) {
-        Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
-            return Ok(Vec::new());
-        }
-        result => result?,
-    };
-    let (expected_root, transactions): (Hash, Vec<Transaction>) = decode(&bytes)?;
+fn decode_transactions(bytes: &[u8]) -> Result<Vec<Transaction>, Box<dyn Error>> {
+    let (expected_root, transactions): (Hash, Vec<Transaction>) = decode(bytes)?;
     let root = payload::compute_root(&transactions);
     if root != expected_root {
         return Err(format!("the transactions have the root {root}, expected {expected_root}").into());

@@ -2,18 +2,20 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use superblock_chain::{ChainView, Transaction};
+use superblock_store::StoreError;
 use superblock_wire::{FileAccess, write_atomically};
 
 use super::{
     Origin, RankClass, SubmitError, TransactionPool,
     file::{encode_transactions, load_transactions},
     queues::count_entry_bytes,
+    reservation::FileReservation,
 };
 
 const FILE_EXTENSION: &str = ".overflow";
@@ -69,6 +71,28 @@ impl OverflowFiles {
 }
 
 impl TransactionPool {
+    /// Reserves the disk space to save the pool with as many of `transactions` as it can hold.
+    pub fn reserve_recovery_space(
+        &self,
+        transactions: impl Iterator<Item = Transaction>,
+    ) -> Result<(), StoreError> {
+        let (byte_limit, mut byte_count) = (self.state.lock().queues.count_free_recovered_bytes(), 0);
+        for transaction in transactions {
+            byte_count = byte_limit.min(byte_count + count_entry_bytes(&transaction));
+            if byte_count == byte_limit {
+                break;
+            }
+        }
+        if byte_count == 0 || self.reserve_disk_space(byte_count).is_ok() {
+            return Ok(());
+        }
+        Err(StoreError::Io {
+            operation: "reserve space for the transactions of replaced blocks in",
+            path: self.reservation.lock().as_ref().map(FileReservation::get_path).unwrap_or_default(),
+            cause: io::ErrorKind::StorageFull.into(),
+        })
+    }
+
     /// Queues the `transactions` that the chain from `load_view` does not hold. If damage prevents the
     /// search, [`Self::remove_confirmed`] must follow the repair.
     pub fn recover_transactions(
@@ -125,7 +149,9 @@ impl TransactionPool {
         if !has_space || self.reserve_disk_space(2 * BATCH_BYTES).is_err() {
             return false;
         }
-        self.recover_transactions(load_transactions(&path), load_view);
+        let log_error = |error: &_| tracing::warn!(%error, "cannot load an overflow file yet");
+        let Ok(transactions) = load_transactions(&path).inspect_err(log_error) else { return false };
+        self.recover_transactions(transactions, load_view);
         let mut files = self.overflow_files.lock();
         // The next start loads a file that remains, and discards its confirmed transactions.
         fs::remove_file(&path).ok();

@@ -49,7 +49,7 @@ impl FileReservation {
             if !self.is_disk_full {
                 tracing::warn!(path = ?self.get_path(), %error, "cannot reserve disk space for the pool");
             }
-            if matches!(Errno::from_io_error(&error), Some(Errno::NOSPC | Errno::DQUOT)) {
+            if matches!(Errno::from_io_error(&error), Some(Errno::NOSPC | Errno::DQUOT | Errno::FBIG)) {
                 self.is_disk_full = true;
                 return Err(self.byte_count);
             }

@@ -160,7 +160,7 @@ fn reserved_spaces_neither_shrink_nor_evict() {
     let directory = tempfile::tempdir().unwrap();
     let (file, restored) = (PoolFile::new(directory.path()), Fixture::new(2));
     file.save_pool(&fixture.pool).unwrap();
-    file.restore_pool(&restored.pool);
+    file.restore_pool(&restored.pool).unwrap();
     assert!(ids.iter().all(|id| restored.pool.contains(id)));
 }
 
@@ -172,7 +172,7 @@ fn a_restored_flood_delays_neither_saved_nor_new_transactions() {
     let saved_id = fixture.send(HONEST, 256).unwrap();
     let file = PoolFile::new(directory.path());
     file.save_pool(&fixture.pool).unwrap();
-    file.restore_pool(&restored.pool);
+    file.restore_pool(&restored.pool).unwrap();
     assert_eq!(restored.pool.transaction_gauge.get(), fixture.pool.transaction_gauge.get());
     let new_id = restored.send(HONEST, 256).unwrap();
     assert!(restored.mine_block().is_superset(&[saved_id, new_id].into()));
@@ -184,7 +184,7 @@ fn the_pool_file_of_release_0_3_0_opens_whole_and_in_order() {
     let (fixture, directory) = (Fixture::new(1), tempfile::tempdir().unwrap());
     let bytes = include_bytes!("../../tests/fixtures/release-0.3.0.transactions");
     std::fs::write(directory.path().join("pool.transactions"), bytes).unwrap();
-    PoolFile::new(directory.path()).restore_pool(&fixture.pool);
+    PoolFile::new(directory.path()).restore_pool(&fixture.pool).unwrap();
     let expected = Vec::from_iter((0..100).map(|index| Transaction(format!("payment {index}").into())));
     assert_eq!(fixture.pool.select_payload(&*fixture.chain), Ok(expected));
 }
@@ -304,4 +304,17 @@ fn transaction_remains_pending_when_a_block_removes_it() {
     assert!(!fixture.pool.contains(&id));
     assert!(fixture.pool.is_pending(&id));
     assert!(!fixture.pool.is_pending(&Hash::ZERO));
+}
+
+#[test]
+fn file_is_kept_if_its_read_lacks_a_permission_or_a_descriptor() {
+    use rustix::io::Errno;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("pool.transactions");
+    std::fs::write(&path, "").unwrap();
+    for (errno, is_kept) in [(Errno::ACCESS, true), (Errno::MFILE, true), (Errno::IO, false)] {
+        let error = superblock_wire::FileError::Read { path: path.clone(), cause: errno.into() };
+        assert_eq!(super::file::decode_or_rename_file(&path, Err(error)).is_err(), is_kept, "{errno}");
+        assert_eq!(path.exists(), is_kept, "{errno}");
+    }
 }

@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{self, Write},
-    os::fd::AsFd,
+    os::{fd::AsFd, unix::fs::FileExt},
     path::Path,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
@@ -44,6 +44,7 @@ pub enum LogLevel {
 struct EventLog {
     file: OnceLock<File>,
     failure: OnceLock<io::Error>,
+    node: OnceLock<NodeHandle>,
 }
 
 impl Write for &EventLog {
@@ -53,6 +54,7 @@ impl Write for &EventLog {
             && let Err(error) = file.write_all(line)
         {
             self.failure.get_or_init(|| error);
+            self.node.get().inspect(|node| node.stop_publication());
         }
         Ok(line.len())
     }
@@ -60,6 +62,19 @@ impl Write for &EventLog {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// Appends a newline to `file` at `path` if a failed write has left an incomplete line.
+fn end_last_line(mut file: &File, path: &Path) -> io::Result<()> {
+    let (metadata, mut last_byte) = (file.metadata()?, *b"\n");
+    // The node may have permission only to append.
+    if metadata.is_file()
+        && metadata.len() > 0
+        && let Ok(reader) = File::open(path)
+    {
+        reader.read_exact_at(&mut last_byte, metadata.len() - 1)?;
+    }
+    if last_byte == *b"\n" { Ok(()) } else { file.write_all(b"\n") }
 }
 
 /// The process's subscriber. Dropping it flushes the queue.
@@ -106,9 +121,16 @@ impl NodeLogging {
     pub fn open_event_log(&self, path: &Path) -> anyhow::Result<()> {
         check_output_path("--event-log", path)?;
         let file = File::options().create(true).append(true).open(path);
+        let file = file.and_then(|file| end_last_line(&file, path).map(|()| file));
         let file = file.with_context(|| format!("cannot open the event log {}", path.display()))?;
         self.event_log.file.get_or_init(|| file);
         Ok(())
+    }
+
+    /// Keeps `node` from serving a tip whose event could not be appended. Fails if that has happened already.
+    pub fn attach_node(&self, node: &NodeHandle) -> anyhow::Result<()> {
+        self.event_log.node.get_or_init(|| node.clone());
+        self.check_event_log()
     }
 
     /// Fails if an event could not be appended to the event log.

@@ -1,0 +1,12 @@
+# N30: a reorg on a full disk lost transactions
+
+Found by a model that tested the node's storage and wrote none of it. Both are gaps in [N6](n6-lost-transactions.md).
+
+| Symptom and case | Cause | Fix |
+|---|---|---|
+| A clean stop after the reorg lost the whole pool: `full_disk_reorg_loses_reserved_pool`. | Orphaned transactions entered the pool without reserved space, so its file no longer fitted. | The space is reserved before the commit. Without it the node stops, with its old chain. |
+| The reorg's write failed, but the next start had the new chain and none of the 20 orphaned transactions: `failed_reorg_write_drops_orphans`. | One of the frame's two copies had been written, which suffices. | After a failed commit the node saves the replaced blocks' transactions with its pool. The next start discards those in its chain. |
+
+**Tests.** `reorg_without_space_for_its_orphaned_transactions_loses_none`, `failed_reorg_loses_no_transaction_whichever_chain_the_next_start_finds`.
+
+**Cost.** A reorg reads up to 16 MiB of the replaced transactions twice, and needs that much free space.

@@ -1,0 +1,14 @@
+# O27: a repeated backup overwrote the good one, and a restore could do nothing
+
+Found by a model that tested the operator's tools and wrote none of them.
+
+**Symptom.** The manual's commands copied a damaged segment over the last backup's. A third restore, or one into a mount point, left the damaged data in use.
+A data directory behind a symbolic link could not be backed up. Case: `repeated_backup_and_restore`.
+
+**Cause.** Pasted commands continue after a failed `mkdir` or `mv`, and `find` does not follow a link.
+
+**Fix.** Each procedure is one `&&` list. A backup gets its name only once it is verified. A restore verifies it first, moves the directory's contents, and keeps the pool.
+
+**Test.** `each_procedure_of_the_manual_works_as_written` fails a backup, and restores three times through a link.
+
+**Cost.** Earlier backups take space until the operator deletes them.
