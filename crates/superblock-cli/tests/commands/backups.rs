@@ -77,10 +77,9 @@ fn create_mined_backup() -> ListNetwork {
 fn a_log_that_is_cut_between_two_commits_differs_from_its_recorded_length() {
     let workspace = &create_mined_backup().workspace;
     let line = include_str!("../../../../docs/operations.md").lines().find(|line| line.starts_with("wc -c"));
+    let script = line.unwrap().trim_end_matches(" &&").replace("backup.new", "backup");
     let mut command = std::process::Command::new("sh");
-    assert!(
-        command.args(["-c", line.unwrap()]).current_dir(workspace.get_path("")).status().unwrap().success()
-    );
+    assert!(command.args(["-c", &script]).current_dir(workspace.get_path("")).status().unwrap().success());
     workspace.run_command(VERIFY_COMMAND, 0);
     let bytes = workspace.read_file("backup/chain.log");
     let mut copy_offsets = (0..bytes.len()).rev().filter(|offset| bytes[*offset..].starts_with(b"SBLG"));
