@@ -8,9 +8,23 @@ Found by two models that tested the wallet and wrote none of it. Both are gaps i
 | A resend brought the honest claim. 3 of 3 calls returned a fork with more committed work and less real work. | Only a claim with more committed work made the call sync again. | A claim that names none of the winner's last k blocks does, so the winner is audited against it. |
 
 **Found in the fix**, by a model that tested it and wrote none of it. One peer that mined a far lighter fork restarted `confirm` until 7 of 8 calls refused.
-A heard peer's lighter claim now counts only if it has gained the work of over k blocks, and an unready one only once. The winner is not audited against a smaller gain.
+The first remedy ignored gains of at most k blocks, so a winner with less real work than the later claim could pass.
 
 **Tests.** `peer_that_extends_a_far_lighter_fork_does_not_restart_the_call`, `claim_that_arrives_with_a_list_during_the_sync_stands`, `winner_is_audited_against_a_lighter_claim_that_a_resend_brings`,
-and the expected failure `winner_is_audited_against_a_later_claim_that_has_gained_at_most_k_blocks`.
+and `winner_is_audited_against_a_later_claim_that_has_gained_at_most_k_blocks`.
 
 **Cost.** A call syncs twice if a query reaches a stale or forked peer that its sync has not heard.
+
+## Second round
+
+**Fix.** The sync records for each peer the most work that the winner's samples show. A later claim above that makes the call sync again, whatever its gain or readiness.
+The next sync audits for up to half of the winner's lead too, within 580 headers, so a peer that mines or catches up does not restart it again. After three restarts the call refuses.
+
+**The same mistake elsewhere**, found by the model that wrote this fix. A heard peer's heavier claim was ignored if it named one of the winner's last k blocks, although it could be a fork of them.
+It now restarts the call.
+
+**Limit.** A query's claim does not name its parent. One that passes the pair check as an extension of the winner restarts only the call's first sync, or each new block would do so.
+
+**Tests.** `later_claim_of_a_heavier_fork_of_the_last_k_blocks_stands`, `peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refusal`.
+
+**Cost.** A call syncs twice if a forked peer gains a block before its query, or if any peer does before a resend or the download of a list. The margin takes one more round trip.

@@ -4,7 +4,7 @@ use superblock_chain::{BlockReference, Work};
 use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof};
 
 use crate::{
-    Evidence, OPTIONAL_HEADER_LIMIT, RememberedAudit, RequestId, StoredTipRelation, TipIndex,
+    Evidence, OPTIONAL_HEADER_LIMIT, PeerIndex, RememberedAudit, RequestId, StoredTipRelation, TipIndex,
     UndecidedReason, chain::compute_dense_work, compute_work_ratio,
 };
 
@@ -214,22 +214,50 @@ impl Evidence {
         })
     }
 
+    /// Returns the most work, from that of `requirement` on, that the samples of `tip` show after its start.
+    fn compute_sampled_work(&self, tip: TipIndex, mut requirement: Requirement) -> Work {
+        let lead = self.get_tip(tip).block.work - requirement.work;
+        for shift in 1..=16 {
+            let candidate = Requirement { work: requirement.work + (lead >> shift), ..requirement };
+            if self.count_missing_samples(tip, &candidate) == 0 {
+                requirement = candidate;
+            }
+        }
+        requirement.work
+    }
+
+    /// Returns the real work that the audits of `winner` show if `peer` is honest, or 0 without an audit against that peer.
+    /// A later claim of `peer` with at most this work needs no further audit.
+    pub fn compute_audited_work(&self, winner: TipIndex, peer: PeerIndex) -> Work {
+        let works = self.list_peer_claims(peer).filter_map(|claim| {
+            let remembered_audit = self
+                .find_remembered_audit(winner, claim.tip)
+                .filter(|_| self.is_audit_remembered(winner, claim.tip));
+            let audited_work = self.find_audited_tip(winner, claim.tip).and_then(|tip| {
+                let (requirement, proof) =
+                    (self.build_requirement(tip, claim.tip), self.get_tip(tip).proof()?);
+                let fork_height = proof.find_at_or_below(requirement.start.height).header.height;
+                Some(match proof.compute_fork_level(fork_height) {
+                    0 => self.get_tip(winner).block.work,
+                    _ => self.compute_sampled_work(tip, requirement),
+                })
+            });
+            audited_work.max(remembered_audit.map(|audit| audit.work))
+        });
+        works.max().unwrap_or(0)
+    }
+
     /// Returns the most work that the samples show after the fork point of the costliest of `audits`, each of which
     /// is an audited tip and its rival.
     pub(crate) fn summarize_audits(&self, audits: &[(TipIndex, TipIndex)]) -> Option<RememberedAudit> {
         let compute_ratio = |(tip, requirement): &(TipIndex, Requirement)| {
             compute_work_ratio(&requirement.start, self.get_tip(*tip).block.work, requirement.work)
         };
-        let (tip, mut shown) = (audits.iter().map(|&(tip, rival)| (tip, self.build_requirement(tip, rival))))
+        let (tip, shown) = (audits.iter().map(|&(tip, rival)| (tip, self.build_requirement(tip, rival))))
             .filter(|audit| {
                 self.count_missing_samples(audit.0, &audit.1) == 0 && compute_ratio(audit) > REMEMBERED_RATIO
             })
             .max_by(|first, second| compute_ratio(first).total_cmp(&compute_ratio(second)))?;
-        let lead = self.get_tip(tip).block.work - shown.work;
-        for shift in 1..=16 {
-            let candidate = Requirement { work: shown.work + (lead >> shift), ..shown };
-            shown = if self.count_missing_samples(tip, &candidate) == 0 { candidate } else { shown };
-        }
-        Some(RememberedAudit { anchor: shown.start, work: shown.work })
+        Some(RememberedAudit { anchor: shown.start, work: self.compute_sampled_work(tip, shown) })
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use superblock_chain::{Consensus, Work};
 use superblock_proof::Proof;
-use superblock_verifier::StandingClaim;
+use superblock_verifier::{Evidence, StandingClaim};
 use superblock_wire::{
     Claim, PeerAddress, PeerList, PublicKey,
     message::{get_ancestor_heights, shorten_hash},
@@ -42,8 +42,10 @@ pub(super) struct CallEvidence {
     /// The polled peer or the claimants from an earlier list, with which `drawn_keys` begins.
     additional_peer_count: usize,
     claims: Vec<StandingClaim>,
-    /// The claims that queries have added since the last draw, each with the most work that its peer had claimed before.
-    query_claims: Vec<(Claim, Option<Work>)>,
+    /// The claims that queries have added since the last draw, each with the key of its peer.
+    query_claims: Vec<(PublicKey, Claim)>,
+    /// Each peer with a claim in the last sync, and the work for which the winner has been audited against that peer.
+    audited_works: Vec<(PublicKey, Work)>,
     draw_count: usize,
     pub(super) budget: TrafficBudget,
 }
@@ -58,6 +60,7 @@ impl CallEvidence {
             additional_peer_count: 1,
             claims: claim.iter().cloned().collect(),
             query_claims: Vec::new(),
+            audited_works: Vec::new(),
             draw_count: 0,
             budget: TrafficBudget::default(),
         })
@@ -68,6 +71,7 @@ impl CallEvidence {
     /// With the same `list`, the draw continues. A new one is drawn afresh, after the claimants, listed or not.
     pub(super) fn draw_peers(&mut self, list: &PeerList) -> (Vec<PeerAddress>, usize) {
         self.query_claims.clear();
+        self.audited_works.clear();
         self.draw_count += 1;
         let mut drawn = draw_peers(&list.peers, &mut create_generator());
         let is_listed = |key: &PublicKey| list.peers.iter().any(|peer| peer.key == *key);
@@ -113,7 +117,7 @@ impl CallEvidence {
         if !self.addresses.contains(address) {
             self.addresses.push(address.clone());
         }
-        self.query_claims.push((*claim, previous_work));
+        self.query_claims.push((address.key, *claim));
         self.claims.push(standing);
     }
 
@@ -123,28 +127,47 @@ impl CallEvidence {
     /// if it is unready: only a sync asks for known tips. A node that has gained a block claims the verified tip as unready
     /// too, so that claim counts only after the call's first sync.
     ///
-    /// A peer may gain blocks after the sync has heard it. So its later claim counts only if it names none of those blocks,
-    /// and is heavier or has gained the work of over k blocks. A peer that is catching up does that in every query, so its
-    /// gain counts only after the call's first sync.
+    /// A peer may gain blocks after the sync has heard it. A later claim that names none of those blocks counts if it exceeds
+    /// the audited work. A heavier one that names one counts if it cannot extend the verified tip. If it can, it counts
+    /// only after the call's first sync, because each new block gives such a claim.
     pub(super) fn has_heavier_claim(&self, consensus: &Consensus, proof: &Proof) -> bool {
-        let stable_height = consensus.get_stable_height(proof.tip().header.height);
-        self.query_claims.iter().any(|(claim, previous_work)| {
+        let verified_header = proof.tip().header;
+        let recent_heights = consensus.get_stable_height(verified_header.height)..=verified_header.height;
+        self.query_claims.iter().any(|(key, claim)| {
             let (header, hash) = (claim.tip.header, claim.tip.compute_hash());
             let ancestors = get_ancestor_heights(consensus, header.height).into_iter().zip(claim.ancestors);
-            let is_near =
-                ancestors.chain([(header.height, shorten_hash(&hash))]).any(|(height, short_hash)| {
-                    height >= stable_height
-                        && shorten_hash(&proof.find_at_or_below(height).hash) == short_hash
-                });
-            let may_know_tips = !claim.is_ready && (self.draw_count == 1 || hash != proof.tip().hash);
-            let is_heavier = header.work > proof.tip().header.work;
-            let Some(previous_work) = previous_work else { return !is_near || is_heavier || may_know_tips };
-            let margin =
-                consensus.compute_block_work(&header).saturating_mul(consensus.suffix_length().into());
-            let needs_audit =
-                header.work - previous_work > margin && (claim.is_ready || self.draw_count == 1);
-            !is_near && (is_heavier || needs_audit)
+            let named_blocks = ancestors.chain([(header.height, shorten_hash(&hash))]);
+            let matches =
+                Vec::from_iter(named_blocks.filter(|(height, _)| recent_heights.contains(height)).map(
+                    |(height, short_hash)| shorten_hash(&proof.find_at_or_below(height).hash) == short_hash,
+                ));
+            let (is_near, is_heavier) = (matches.contains(&true), header.work > verified_header.work);
+            let Some((_, audited_work)) = self.audited_works.iter().find(|(other, _)| other == key) else {
+                let may_know_tips = !claim.is_ready && (self.draw_count == 1 || hash != proof.tip().hash);
+                return !is_near || is_heavier || may_know_tips;
+            };
+            if !is_near {
+                return header.work > *audited_work;
+            }
+            let may_extend = header.height > verified_header.height
+                && !matches.contains(&false)
+                && consensus.check_pair(&verified_header, &header).is_ok();
+            is_heavier && (!may_extend || self.draw_count == 1)
         })
+    }
+
+    /// Records what the audits of the sync with `evidence` have shown about its verified `proof`.
+    fn record_audits(&mut self, evidence: &Evidence, proof: &Proof) {
+        let mut tips = evidence.claims().iter().map(|claim| claim.tip);
+        let winner = tips
+            .find(|tip| evidence.get_tip(*tip).block().hash == proof.tip().hash)
+            .expect("a verified tip has a claim");
+        let claimants = evidence
+            .list_drawn_peers()
+            .filter(|(index, _)| evidence.list_peer_claims(*index).next().is_some());
+        self.audited_works = claimants
+            .map(|(index, peer)| (peer.candidate.key, evidence.compute_audited_work(winner, index)))
+            .collect();
     }
 }
 
@@ -196,7 +219,11 @@ impl StateMachine for RecordingMachine<'_> {
     }
 
     fn poll_outcome(&mut self) -> Option<SyncOutcome> {
-        self.inner.poll_outcome()
+        let outcome = self.inner.poll_outcome()?;
+        if let Ok(verified) = &outcome.result {
+            self.evidence.record_audits(self.inner.machine.evidence(), verified.proof());
+        }
+        Some(outcome)
     }
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {

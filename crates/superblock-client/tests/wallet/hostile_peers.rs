@@ -295,3 +295,37 @@ async fn peer_that_extends_a_far_lighter_fork_does_not_restart_the_call() {
     let report = network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap();
     assert!(report.sync.result.is_ok(), "{report:?}");
 }
+
+/// Returns the report of a `confirm`, in which one peer changes to the next of `provers` with each request over Noise.
+async fn confirm_with_rising_claims(
+    provers: Vec<Arc<superblock_proof::Prover>>,
+    is_ready: bool,
+) -> superblock_client::SyncReport {
+    let network = TestNetwork::new(8);
+    network.disable_relays();
+    network.peers[0].set_prover(&provers[0]);
+    network.peers[0].is_ready.store(is_ready, std::sync::atomic::Ordering::Relaxed);
+    network.peers[0].retained_provers.lock().unwrap().clone_from(&provers);
+    let (peer, provers) =
+        (Arc::downgrade(&network.peers[0]), std::sync::Mutex::new(provers.into_iter().skip(1)));
+    network.peers[0].set_behavior(move |_| {
+        if let Some((peer, prover)) = peer.upgrade().zip(provers.lock().unwrap().next()) {
+            peer.set_prover(&prover);
+        }
+        Reaction::Answer
+    });
+    network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refusal() {
+    let heights = || (0..12).map(|index| TIP_HEIGHT - 700 + 40 * index);
+    let forks = heights().map(|height| build_prover(build_branch("fork", TIP_HEIGHT - 1000, height)));
+    for (provers, is_ready) in [(forks.collect(), true), (heights().map(build_main_prover).collect(), false)]
+    {
+        let report = confirm_with_rising_claims(provers, is_ready).await;
+        assert!(report.result.is_ok(), "is_ready {is_ready}: {:?}", report.result);
+        let lowest_height = report.peers.iter().filter_map(|peer| peer.tip).map(|tip| tip.height).min();
+        assert!(lowest_height > heights().next(), "is_ready {is_ready}: no sync had the later claim");
+    }
+}

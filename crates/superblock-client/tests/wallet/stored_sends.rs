@@ -328,7 +328,6 @@ async fn sync_with_later_claim(first_prover: &Arc<Prover>, later_prover: &Arc<Pr
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "T30: the winner was not audited against the later claim")]
 async fn winner_is_audited_against_a_later_claim_that_has_gained_at_most_k_blocks() {
     let ancestor = build_main_prover(TIP_HEIGHT + 180);
     let [lighter_fork, heavier_fork] =
@@ -339,4 +338,13 @@ async fn winner_is_audited_against_a_later_claim_that_has_gained_at_most_k_block
     let (height, is_audited) = sync_with_later_claim(&ancestor, &lighter_fork).await;
     assert_eq!(height, TIP_HEIGHT + 200);
     assert!(is_audited, "T30: the winner was not audited against the later claim");
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_claim_of_a_heavier_fork_of_the_last_k_blocks_stands() {
+    let ancestor = build_main_prover(TIP_HEIGHT + 196);
+    for offset in [201, 203] {
+        let heavier_fork = build_prover(build_branch("fork", TIP_HEIGHT + 196, TIP_HEIGHT + offset));
+        assert_eq!(sync_with_later_claim(&ancestor, &heavier_fork).await.0, TIP_HEIGHT + offset);
+    }
 }

@@ -111,7 +111,10 @@ impl<'a> Planner<'a> {
         for requirement in &requirements {
             has_passed &= self.require_audit(leader, proof, requirement, allowance).map_err(Halt::Refuse)?;
         }
-        wait_until(has_passed)
+        wait_until(
+            has_passed
+                && requirements.iter().all(|requirement| self.require_margin(leader, proof, requirement)),
+        )
     }
 
     /// Requests the last k blocks of `tip`, unless they are known or all its claimants have sent as many
