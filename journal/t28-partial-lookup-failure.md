@@ -14,7 +14,19 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Tests.** `a_failed_ipv6_lookup_does_not_count_without_an_ipv6_route`, `a_result_without_a_routed_address_hides_no_temporary_failure_of_one_family`.
 
-**Limit.** The fix is for Unix. If the other family gives a routable address, the failed one's machines are not asked.
-The expected failure `a_routed_address_hides_no_temporary_failure_of_the_other_family` shows that.
-
 **Cost.** Up to two more queries for a missing or unroutable name, and an `unsafe` call of `getaddrinfo`.
+
+## Second round
+
+**Symptom.** If the other family gave a routable address, the failed family's machines were not asked. The model that wrote the first fix named that.
+
+**Fix.** A wallet looks up each missing family. If that fails temporarily, it asks the known machines, and one unresolved machine stands for the others.
+The sync waits for it, and refuses at its deadline. Nodes need only one machine of a name, and resolve as before.
+
+A resolver that fails every AAAA query would block each sync. So a failure is followed by both queries for `ipv4only.arpa`, which no peer controls.
+If only its AAAA query fails, IPv6 counts as unroutable after 3 s of retries. The same holds for A queries on a network without an IPv4 default route.
+
+**Tests.** `a_routed_address_hides_no_temporary_failure_of_the_other_family`, `a_family_is_unsupported_only_if_it_alone_fails_for_the_discovery_name_too`,
+`a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_lacks_that_family`.
+
+**Limit.** The fix is for Unix. A resolver that fails all AAAA queries for over 3 s looks like one that never answers them, and hides the IPv6 machines.

@@ -14,7 +14,7 @@ use rand::{
 };
 use superblock_wire::{
     PeerAddress,
-    dial::{Resolver, get_system_resolver},
+    dial::{Resolver, get_exhaustive_resolver},
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -101,7 +101,7 @@ impl Environment {
     pub fn with_clock_offset(offset_seconds: i64) -> Self {
         Self {
             clock: Arc::new(SystemClock::with_offset(offset_seconds)),
-            resolver: get_system_resolver(),
+            resolver: get_exhaustive_resolver(),
             socks5_proxy: None,
             dialer: None,
             datagram_socket: None,

@@ -12,12 +12,14 @@ use std::{
 use futures_util::{FutureExt, future::BoxFuture};
 use superblock_wire::{
     Host, PeerAddress,
-    dial::{HostAddresses, is_resource_exhaustion, is_temporary_lookup_failure, resolve_routes},
+    dial::{
+        HostAddresses, MissingFamily, is_resource_exhaustion, is_temporary_lookup_failure, resolve_routes,
+    },
 };
 
 use super::routes::RouteProbe;
 use crate::{
-    Resolver,
+    Clock, Resolver,
     sync::{Action, Candidate, Endpoint},
 };
 
@@ -26,6 +28,8 @@ const FIRST_LOOKUP_DELAY: Duration = Duration::from_millis(250);
 const MAXIMUM_LOOKUP_DELAY: Duration = Duration::from_secs(4);
 /// The limit before any answer, when the device may be offline and its lookups may reach no name server.
 const MAXIMUM_OFFLINE_LOOKUP_DELAY: Duration = Duration::from_millis(500);
+/// How long a family is looked up again if the resolver fails it for every name. After that it counts as unroutable.
+const UNSUPPORTED_FAMILY_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Replica {
     listed: PeerAddress,
@@ -39,6 +43,8 @@ struct Replica {
     /// Whether its latest lookup has had no definite result.
     is_lookup_pending: bool,
     backoff: Option<LookupBackoff>,
+    /// Set if it stands for the machines of an address family whose lookup has failed, to the start of that lookup.
+    partial_lookup_time: Option<Duration>,
 }
 
 impl Replica {
@@ -50,6 +56,7 @@ impl Replica {
             needs_translation: false,
             is_lookup_pending: false,
             backoff: None,
+            partial_lookup_time: None,
         }
     }
 
@@ -81,6 +88,7 @@ struct Lookup {
     addresses: BoxFuture<'static, io::Result<HostAddresses>>,
     actions: Vec<Action>,
     is_reported: bool,
+    start_time: Duration,
 }
 
 pub(super) struct LookupResult {
@@ -243,7 +251,7 @@ impl Directory {
                 }
             }
         });
-        self.lookups.push(Lookup { endpoint, addresses, actions, is_reported: false });
+        self.lookups.push(Lookup { endpoint, addresses, actions, is_reported: false, start_time: now });
     }
 
     /// Starts a backoff after the temporary `error` of a lookup, unless one is running.
@@ -281,11 +289,17 @@ impl Directory {
     }
 
     /// Returns a lookup that has ended. After a failure, the next action starts another.
-    pub(super) fn poll_lookups(&mut self, context: &mut Context<'_>) -> Poll<LookupResult> {
+    pub(super) fn poll_lookups(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &dyn Clock,
+    ) -> Poll<LookupResult> {
         for index in 0..self.lookups.len() {
             if let Poll::Ready(result) = self.lookups[index].addresses.poll_unpin(context) {
-                let Lookup { endpoint, actions, is_reported, .. } = self.lookups.remove(index);
-                let result = result.and_then(|addresses| self.record_addresses(endpoint, addresses));
+                let Lookup { endpoint, actions, is_reported, start_time, .. } = self.lookups.remove(index);
+                let result = result.and_then(|addresses| {
+                    self.record_lookup(endpoint, addresses, start_time, clock.get_elapsed_time())
+                });
                 self.peers[endpoint.peer][endpoint.replica].is_lookup_pending =
                     result.as_ref().is_err_and(is_temporary_lookup_failure);
                 return Poll::Ready(LookupResult { endpoint, is_reported, result, actions });
@@ -294,10 +308,49 @@ impl Directory {
         Poll::Pending
     }
 
+    /// After a partial lookup, one further replica stands for the missing family. It stays unresolved, and so keeps its
+    /// window open, until a lookup has both families.
+    fn record_lookup(
+        &mut self,
+        endpoint: Endpoint,
+        mut result: HostAddresses,
+        start_time: Duration,
+        now: Duration,
+    ) -> io::Result<()> {
+        let replicas = &self.peers[endpoint.peer];
+        let Replica { listed, partial_lookup_time, .. } = &replicas[endpoint.replica];
+        let first_time = partial_lookup_time.unwrap_or(start_time);
+        let is_partial = result.missing_family.is_some_and(|family| {
+            family == MissingFamily::Failed || now < first_time + UNSUPPORTED_FAMILY_TIMEOUT
+        });
+        let placeholder = is_partial
+            .then(|| Replica { partial_lookup_time: Some(first_time), ..Replica::new(listed.clone()) });
+        if partial_lookup_time.is_some() {
+            let is_new = |address: &SocketAddr| {
+                let mut known =
+                    replicas.iter().filter_map(|replica| replica.resolved.as_ref()?.to_socket_address());
+                known.all(|known| known != *address)
+            };
+            // Without a new address, a known machine answers for `endpoint` too.
+            if result.addresses.iter().any(is_new) {
+                result.addresses.retain(is_new);
+            } else if is_partial {
+                let message =
+                    format!("cannot resolve {}: one address family failed temporarily", listed.host);
+                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+            } else {
+                result.addresses.truncate(1);
+            }
+        }
+        self.record_addresses(endpoint, result)?;
+        self.peers[endpoint.peer].extend(placeholder);
+        Ok(())
+    }
+
     /// The first address is that of `endpoint`, and each other one is a new replica.
     /// A repeated NAT64 discovery fails unless its result is definite.
     fn record_addresses(&mut self, endpoint: Endpoint, result: HostAddresses) -> io::Result<()> {
-        let HostAddresses { addresses, unrouted_addresses, discovery_error } = result;
+        let HostAddresses { addresses, unrouted_addresses, discovery_error, .. } = result;
         let replica = &mut self.peers[endpoint.peer][endpoint.replica];
         let is_repeated = replica.resolved.is_some();
         let needs_translation =

@@ -229,3 +229,56 @@ async fn the_only_address_of_a_host_becomes_a_new_machine_when_it_gains_its_rout
         assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }).host, Host::Ip(address));
     }
 }
+
+struct ManualClock(Duration);
+
+impl crate::Clock for ManualClock {
+    fn get_elapsed_time(&self) -> Duration {
+        self.0
+    }
+
+    fn get_unix_time(&self) -> u64 {
+        0
+    }
+}
+
+/// Looks up the host of `replica` at the clock reading `seconds`. Returns its address, or `None` after a temporary failure.
+async fn resolve_replica(directory: &mut Directory, replica: usize, seconds: u64) -> Option<IpAddr> {
+    let (endpoint, clock) = (Endpoint { peer: 0, replica }, ManualClock(Duration::from_secs(seconds)));
+    directory.start_lookup(endpoint, Vec::new(), &RouteMonitor::new(|_| true).has_route, clock.0);
+    let result = poll_fn(|context| directory.poll_lookups(context, &clock)).await.result;
+    assert!(result.as_ref().err().is_none_or(is_temporary_lookup_failure), "{result:?}");
+    directory.find_resolved_address(endpoint).map(|address| address.ip())
+}
+
+#[tokio::test]
+async fn a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_lacks_that_family() {
+    use superblock_wire::dial::{MissingFamily::*, PartialLookup};
+    let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
+    for (missing_family, final_addresses, expected) in [
+        (Failed, Some(vec![ipv4, ipv6]), Some(ipv6)),
+        (Failed, Some(vec![ipv4]), Some(ipv4)),
+        (Failed, None, None),
+        (Unsupported, Some(vec![ipv4, ipv6]), Some(ipv6)),
+        (Unsupported, None, Some(ipv4)),
+    ] {
+        let (recovery_flag, has_recovered) = create_flag();
+        let resolver = Arc::new(move |_: &str| {
+            let partial = PartialLookup { addresses: vec![ipv4], missing_family };
+            let addresses = final_addresses.clone().filter(|_| has_recovered());
+            addresses.ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, partial))
+        });
+        let peer = PeerAddress {
+            host: "dual.test".parse().unwrap(),
+            ..PeerAddress::new(PublicKey([1; 32]), (ipv4, 1).into())
+        };
+        let mut directory = Directory::new(&[peer], Some(resolver));
+        assert_eq!(resolve_replica(&mut directory, 0, 0).await, Some(ipv4));
+        assert_eq!(directory.count_replicas(0), 2);
+        assert_eq!(resolve_replica(&mut directory, 1, 2).await, None);
+        recovery_flag.store(true, Relaxed);
+        assert_eq!(resolve_replica(&mut directory, 1, 40).await, expected, "{missing_family:?}");
+        assert_eq!(directory.count_replicas(0), 2);
+        assert_eq!(directory.list_unresolved_addresses().len(), usize::from(expected.is_none()));
+    }
+}

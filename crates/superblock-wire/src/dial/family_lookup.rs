@@ -1,23 +1,74 @@
 //! Lookups of one address family. A lookup of both hides the temporary failure of one behind the other's result.
 
 use std::{
+    cell::Cell,
     ffi::CString,
     io,
-    net::{IpAddr, Ipv6Addr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
     ptr,
 };
 
 use libc::{AF_INET, AF_INET6, c_int};
 
-use super::{has_route, is_resource_exhaustion, is_temporary_lookup_failure};
+use super::{
+    MissingFamily, has_route, is_resource_exhaustion, is_temporary_lookup_failure, lookup::PartialLookup,
+    nat64::DISCOVERY_NAME,
+};
 
-/// Only an IPv6 default route covers this documentation address. Nothing is sent to it.
+/// Only a default route covers these documentation addresses. Nothing is sent to them.
+const IPV4_ROUTE_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 const IPV6_ROUTE_ADDRESS: IpAddr = IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1));
 
 /// Returns the `result` of a lookup of `name` if it has an address with a route. Otherwise asks for each missing family,
 /// and fails temporarily if one of those does and no other gives such an address.
 pub(super) fn complete_lookup(name: &str, result: io::Result<Vec<IpAddr>>) -> io::Result<Vec<IpAddr>> {
-    add_missing_families(result, |family| resolve_family(name, family), |address| has_route(*address, 1))
+    let has_route = |address: &IpAddr| has_route(*address, 1);
+    if result.as_ref().is_ok_and(|addresses| addresses.iter().any(has_route)) {
+        return result;
+    }
+    add_missing_families(result, |family| resolve_family(name, family), has_route)
+}
+
+/// Asks for each family that the `result` of a lookup of `name` lacks. If one fails temporarily beside an address with a
+/// route, the error is a [`PartialLookup`]. `is_slow` says whether that lookup may have waited for a lost query.
+pub(super) fn complete_all_families(
+    name: &str,
+    result: io::Result<Vec<IpAddr>>,
+    is_slow: bool,
+) -> io::Result<Vec<IpAddr>> {
+    report_missing_family(name, result, is_slow, resolve_family, |address| has_route(*address, 1))
+}
+
+fn report_missing_family(
+    name: &str,
+    result: io::Result<Vec<IpAddr>>,
+    is_slow: bool,
+    resolve_family: impl Fn(&str, c_int) -> io::Result<Vec<IpAddr>>,
+    has_route: impl Fn(&IpAddr) -> bool,
+) -> io::Result<Vec<IpAddr>> {
+    // No peer controls `DISCOVERY_NAME`. If both of its families fail, the resolver has an outage.
+    let is_unsupported = |family| {
+        (family == AF_INET6 || !has_route(&IPV4_ROUTE_ADDRESS))
+            && resolve_family(DISCOVERY_NAME, family).is_err_and(|error| is_temporary_lookup_failure(&error))
+            && resolve_family(DISCOVERY_NAME, if family == AF_INET { AF_INET6 } else { AF_INET }).is_ok()
+    };
+    let has_routed_address = result.as_ref().is_ok_and(|addresses| addresses.iter().any(&has_route));
+    let failure = Cell::new(None);
+    let resolve_missing_family = |family| {
+        // A resolver that drops each query of `family` would cost its whole timeout once more.
+        if is_slow && has_routed_address && is_unsupported(family) {
+            failure.set(Some((family, true)));
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        resolve_family(name, family).inspect_err(|_| failure.set(Some((family, false))))
+    };
+    let addresses = add_missing_families(result, resolve_missing_family, &has_route)?;
+    let missing_family = match failure.get().filter(|_| addresses.iter().any(&has_route)) {
+        None => return Ok(addresses),
+        Some((family, is_skipped)) if is_skipped || is_unsupported(family) => MissingFamily::Unsupported,
+        Some(_) => MissingFamily::Failed,
+    };
+    Err(io::Error::new(io::ErrorKind::TimedOut, PartialLookup { addresses, missing_family }))
 }
 
 fn add_missing_families(
@@ -34,7 +85,9 @@ fn add_missing_families(
     };
     let mut temporary_error = None;
     for family in [AF_INET, AF_INET6] {
-        if !addresses.iter().any(|address| address.is_ipv4() == (family == AF_INET) || has_route(address)) {
+        let is_needed =
+            family == AF_INET || has_route(&IPV6_ROUTE_ADDRESS) || !addresses.iter().any(&has_route);
+        if is_needed && !addresses.iter().any(|address| address.is_ipv4() == (family == AF_INET)) {
             match resolve_family(family) {
                 Ok(family_addresses) => addresses.extend(family_addresses),
                 // Some resolvers of IPv4 networks fail every AAAA query.
@@ -47,7 +100,7 @@ fn add_missing_families(
     temporary_error.or(definite_error.filter(|_| addresses.is_empty())).map_or(Ok(addresses), Err)
 }
 
-/// Returns the addresses of `name` in `family`. A definite failure gives none, and only `EAI_AGAIN` is an error.
+/// Returns the addresses of `name` in `family`. A definite failure gives none. A temporary or a local one is an error.
 #[expect(unsafe_code, reason = "the standard library cannot look up one address family")]
 fn resolve_family(name: &str, family: c_int) -> io::Result<Vec<IpAddr>> {
     let Ok(name) = CString::new(name) else { return Ok(Vec::new()) };
@@ -63,6 +116,9 @@ fn resolve_family(name: &str, family: c_int) -> io::Result<Vec<IpAddr>> {
                 io::ErrorKind::TimedOut,
                 "the lookup of one address family failed temporarily",
             ));
+        }
+        libc::EAI_MEMORY | libc::EAI_SYSTEM => {
+            return Err(io::Error::new(io::ErrorKind::QuotaExceeded, io::Error::last_os_error()));
         }
         _ => return Ok(Vec::new()),
     }
@@ -126,13 +182,42 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "T28: the lookup succeeded without the failed family")]
     fn a_routed_address_hides_no_temporary_failure_of_the_other_family() {
         let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
         // The A query failed in the lookup of both families, and a retry succeeds.
         let resolve_family = |family| Ok(vec![if family == AF_INET { ipv4 } else { ipv6 }]);
         let addresses = add_missing_families(Ok(vec![ipv6]), resolve_family, |_| true).unwrap();
         assert!(addresses.contains(&ipv4), "T28: the lookup succeeded without the failed family");
+    }
+
+    #[test]
+    fn a_family_is_unsupported_only_if_it_alone_fails_for_the_discovery_name_too() {
+        use MissingFamily::{Failed, Unsupported};
+        let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
+        for (address, failed_families, unrouted_address, expected) in [
+            (ipv4, &[][..], None, Some(Failed)),
+            (ipv6, &[], None, Some(Failed)),
+            (ipv4, &[AF_INET6], None, Some(Unsupported)),
+            (ipv4, &[AF_INET, AF_INET6], None, Some(Failed)),
+            (ipv6, &[AF_INET], None, Some(Failed)),
+            (ipv6, &[AF_INET], Some(IPV4_ROUTE_ADDRESS), Some(Unsupported)),
+            (ipv4, &[AF_INET6], Some(IPV6_ROUTE_ADDRESS), None),
+        ] {
+            for is_slow in [false, true] {
+                let resolve_family = |name: &str, family| match name == DISCOVERY_NAME {
+                    true if !failed_families.contains(&family) => Ok(Vec::new()),
+                    _ => Err(TimedOut.into()),
+                };
+                let has_route = |address: &IpAddr| Some(*address) != unrouted_address;
+                let result =
+                    report_missing_family("dual.test", Ok(vec![address]), is_slow, resolve_family, has_route);
+                let summary = result.map(|addresses| (addresses, None)).unwrap_or_else(|error| {
+                    let partial = error.downcast::<PartialLookup>().unwrap();
+                    (partial.addresses, Some(partial.missing_family))
+                });
+                assert_eq!(summary, (vec![address], expected), "{failed_families:?}, {unrouted_address:?}");
+            }
+        }
     }
 
     #[test]

@@ -29,21 +29,64 @@ pub fn is_temporary_lookup_failure(error: &io::Error) -> bool {
         || TEMPORARY_FAILURE_MESSAGES.iter().any(|message| error.to_string().ends_with(message))
 }
 
-/// Returns the operating system's resolver.
+/// Why a lookup lacks one address family.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MissingFamily {
+    /// Its query failed temporarily, so the name may have further machines.
+    Failed,
+    /// The resolver fails that family's queries for other names too, and answers those of the other family.
+    Unsupported,
+}
+
+/// The payload of a [`Resolver`]'s `TimedOut` error if only one address family has failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the lookup of one address family failed temporarily")]
+pub struct PartialLookup {
+    /// The addresses of the other family.
+    pub addresses: Vec<IpAddr>,
+    /// The kind of the failure.
+    pub missing_family: MissingFamily,
+}
+
+fn resolve_both_families(name: &str) -> io::Result<Vec<IpAddr>> {
+    let addresses = (name, 0).to_socket_addrs().map_err(|error| {
+        // `EAI_SYSTEM`: a system call failed, and later calls may have overwritten its `errno`.
+        if error.raw_os_error().is_some() {
+            return io::Error::new(io::ErrorKind::QuotaExceeded, error);
+        }
+        // `getaddrinfo` can report a missing name when it could open no file or socket. Only `errno` shows that.
+        Some(io::Error::last_os_error()).filter(is_resource_exhaustion).unwrap_or(error)
+    })?;
+    Ok(addresses.map(|address| address.ip()).collect())
+}
+
+/// Returns the operating system's resolver, for a caller that needs any one machine of a name.
 pub fn get_system_resolver() -> Resolver {
     static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| {
         Arc::new(|name| {
-            let addresses = (name, 0).to_socket_addrs().map_err(|error| {
-                // `EAI_SYSTEM`: a system call failed, and later calls may have overwritten its `errno`.
-                if error.raw_os_error().is_some() {
-                    return io::Error::new(io::ErrorKind::QuotaExceeded, error);
-                }
-                // `getaddrinfo` can report a missing name when it could open no file or socket. Only `errno` shows that.
-                Some(io::Error::last_os_error()).filter(is_resource_exhaustion).unwrap_or(error)
-            });
-            let result = addresses.map(|addresses| addresses.map(|address| address.ip()).collect());
+            let result = resolve_both_families(name);
             #[cfg(unix)]
             let result = super::family_lookup::complete_lookup(name, result);
+            result
+        })
+    });
+    RESOLVER.clone()
+}
+
+/// Like [`get_system_resolver`], for a caller that must ask every machine. On Unix it reports a [`PartialLookup`].
+pub fn get_exhaustive_resolver() -> Resolver {
+    static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| {
+        Arc::new(|name| {
+            // No resolver waits less than a second for a lost query.
+            #[cfg(unix)]
+            let slow_time = std::time::Instant::now() + std::time::Duration::from_secs(1);
+            let result = resolve_both_families(name);
+            #[cfg(unix)]
+            let result = super::family_lookup::complete_all_families(
+                name,
+                result,
+                std::time::Instant::now() >= slow_time,
+            );
             result
         })
     });
@@ -57,7 +100,10 @@ fn lock_running_lookups() -> MutexGuard<'static, RunningLookups> {
 
 /// Returns at least one address. Callers share a running lookup, so a name that never resolves holds
 /// one thread in the whole process, until the resolver's own timeout.
-pub(super) async fn resolve_name(resolver: &Resolver, name: &str) -> io::Result<Vec<IpAddr>> {
+pub(super) async fn resolve_name(
+    resolver: &Resolver,
+    name: &str,
+) -> io::Result<(Vec<IpAddr>, Option<MissingFamily>)> {
     let key = (std::process::id(), Arc::as_ptr(resolver).addr(), name.to_owned());
     let create_error =
         |kind, cause: &dyn std::fmt::Display| io::Error::new(kind, format!("cannot resolve {name}: {cause}"));
@@ -80,8 +126,15 @@ pub(super) async fn resolve_name(resolver: &Resolver, name: &str) -> io::Result<
         }
         lookups[&key].clone()
     };
-    match &*receiver.wait_for(Option::is_some).await.map_err(io::Error::other)? {
-        Some(Ok(addresses)) if !addresses.is_empty() => Ok(addresses.clone()),
+    let result = receiver.wait_for(Option::is_some).await.map_err(io::Error::other)?;
+    if let Some(Err(error)) = &*result
+        && let Some(partial) = error.get_ref().and_then(|cause| cause.downcast_ref::<PartialLookup>())
+        && !partial.addresses.is_empty()
+    {
+        return Ok((partial.addresses.clone(), Some(partial.missing_family)));
+    }
+    match &*result {
+        Some(Ok(addresses)) if !addresses.is_empty() => Ok((addresses.clone(), None)),
         Some(Err(cause)) if is_resource_exhaustion(cause) => {
             Err(create_error(io::ErrorKind::QuotaExceeded, cause))
         }

@@ -15,7 +15,10 @@ use std::{
 
 pub use exhaustion::{get_error_kind, is_resource_exhaustion};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-pub use lookup::{Resolver, get_system_resolver, is_temporary_lookup_failure};
+pub use lookup::{
+    MissingFamily, PartialLookup, Resolver, get_exhaustive_resolver, get_system_resolver,
+    is_temporary_lookup_failure,
+};
 use tokio::{
     net::{TcpSocket, TcpStream},
     time::timeout,
@@ -40,6 +43,8 @@ pub struct HostAddresses {
     pub unrouted_addresses: Vec<SocketAddr>,
     /// Set if the IPv4 `addresses` have no route, with the error of the NAT64 discovery.
     pub discovery_error: Option<io::Error>,
+    /// Set if the lookup of one address family has failed temporarily.
+    pub missing_family: Option<MissingFamily>,
 }
 
 /// Returns at least one address of `host`, in the order in which to try them.
@@ -57,9 +62,12 @@ pub async fn resolve_routes(
     port: u16,
     has_route: impl Fn(IpAddr, u16) -> bool,
 ) -> io::Result<HostAddresses> {
-    let addresses = match host {
-        Host::Ip(address) => vec![*address],
-        Host::Name(name) => order_addresses(lookup::resolve_name(resolver, name).await?),
+    let (addresses, missing_family) = match host {
+        Host::Ip(address) => (vec![*address], None),
+        Host::Name(name) => {
+            let (addresses, missing_family) = lookup::resolve_name(resolver, name).await?;
+            (order_addresses(addresses), missing_family)
+        }
     };
     let (mut addresses, unrouted): (Vec<_>, Vec<_>) =
         addresses.into_iter().partition(|address| has_route(*address, port));
@@ -78,7 +86,7 @@ pub async fn resolve_routes(
     let [addresses, unrouted_addresses] = [addresses, unrouted].map(|addresses| {
         addresses.into_iter().take(MAXIMUM_ADDRESSES_PER_NAME).map(|address| (address, port).into()).collect()
     });
-    Ok(HostAddresses { addresses, unrouted_addresses, discovery_error })
+    Ok(HostAddresses { addresses, unrouted_addresses, discovery_error, missing_family })
 }
 
 /// Returns a UDP socket on a free port that can send to `target`'s address family.
