@@ -38,9 +38,7 @@ The model that wrote the first fix named the first three, and the one that wrote
 
 **Rejected.** Naming the 8 hashes takes 160 bytes for each tip, and a reply has 100 for all.
 
-**Open.** A node without a chain or a seed knows of no tip. Its answers beside seven forked peers are the same as beside seven honest ones, so only refusing both helps.
-That rule was tried, and stops the fork. But one new node then blocks every sync that draws it: of 5,000 simulated syncs, 1,576 refused instead of 1,142.
-The expected failure is `a_peer_that_knows_of_no_tip_prevents_a_lighter_fork`.
+**A failed attempt.** A node without a chain or a seed knows of no tip. Refusing whenever an unready peer names none stops the fork, but of 5,000 simulated syncs, 1,576 refused instead of 1,142.
 
 **Tests.** `a_catching_up_peer_prevents_a_lighter_fork_of_the_last_blocks_of_its_known_tip`, `polled_known_tip_stands_in_the_sync_that_it_starts`,
 `known_tip_of_a_peer_that_a_resend_reaches_prevents_a_lighter_fork`, `a_known_tip_expires_only_by_a_ready_answer_to_a_request_after_its_arrival`.
@@ -48,3 +46,19 @@ Two tests required the adoption of a tip below a known one. They now require the
 
 **Cost.** A sync widens its sample, and can wait 2 s, if an unready peer learns of a block before the ready ones do. If none gets it within 16 s, the sync refuses.
 A poll over Noise has about 100 more bytes.
+
+## Third round
+
+**Symptom.** The only honest peer had no chain or an old one, and had heard no seed. 10 of 10 syncs adopted the fork.
+
+**Cause.** Its answer equalled that of a drained node that has caught up.
+
+**Fix.** The node tells them apart. It names the entry `KnownTip::UNHEARD` until it has heard the network's tip, and again after 5 minutes of isolation.
+The sync asks it directly every 2 s, and refuses after 16 s. Any machine of that key that has heard the tip ends the wait.
+
+**Tests.** `a_peer_that_knows_of_no_tip_prevents_a_lighter_fork`, whose peer now names that entry, `node_names_the_unheard_tip_until_it_has_heard_a_seed`,
+`a_sync_waits_until_a_starting_peer_has_heard_a_seed`, `a_starting_machine_with_a_ready_replica_blocks_no_sync`, `the_tip_is_unheard_until_the_seeds_have_answered_and_after_a_long_isolation`.
+
+**Limit.** A node of release 0.4.0 or older names nothing.
+
+**Cost.** A sync that draws a starting node waits for it. A listed node that reaches no ready seed blocks each sync that draws it, and the refusal names it.

@@ -13,6 +13,10 @@ use crate::peer::protocol::{Announcement, SyncStatus};
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(300);
 /// The announcement of a connected peer is recorded again within this time.
 const CURRENT_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(1);
+/// How long pending connects may still bring a heavier tip after the first announcement of a ready peer.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this time without the network's tip, a node names [`KnownTip::UNHEARD`] as it does at its start.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The heaviest tip from one source.
 #[derive(Clone, Copy)]
@@ -23,6 +27,13 @@ struct Entry {
     oldest_unreached: (Instant, Work),
     /// When the source last announced that it was ready.
     ready_time: Option<Instant>,
+}
+
+impl Entry {
+    /// Returns whether the source is connected and ready.
+    fn is_current(&self, now: Instant) -> bool {
+        self.ready_time.is_some_and(|time| now <= time + CURRENT_ANNOUNCEMENT_AGE)
+    }
 }
 
 /// The highest counters of one source's downloads, so that a repeated download is no progress.
@@ -41,6 +52,10 @@ pub(crate) struct KnownTips {
     entries: HashMap<Option<PublicKey>, Entry>,
     downloads: HashMap<PublicKey, DownloadProgress>,
     last_progress_time: Option<Instant>,
+    /// Since when some ready seed or listed peer has been connected.
+    connected_since: Option<Instant>,
+    /// When the node last knew the network's tip.
+    last_contact_time: Option<Instant>,
 }
 
 fn describe_block(block: BlockReference) -> KnownTip {
@@ -107,6 +122,22 @@ impl KnownTips {
         self.last_progress_time = self.last_progress_time.max(Some(time));
     }
 
+    /// Records whether the node knows the network's tip: it `is_caught_up`, whether or not a fault keeps it unready, or a
+    /// ready peer has announced that tip. While it `is_dialing`, the first such peer may be the only hostile one.
+    pub fn record_contact(&mut self, is_caught_up: bool, is_dialing: bool, now: Instant) {
+        let has_ready_peer = self.entries.values().any(|entry| entry.is_current(now));
+        self.connected_since = has_ready_peer.then(|| self.connected_since.unwrap_or(now));
+        if is_caught_up || self.connected_since.is_some_and(|time| !is_dialing || now >= time + DIAL_TIMEOUT)
+        {
+            self.last_contact_time = Some(now);
+        }
+    }
+
+    /// Returns [`KnownTip::UNHEARD`] if the node has not known the network's tip since its start, or for [`ISOLATION_TIMEOUT`].
+    pub fn find_unheard_tip(&self, now: Instant) -> Option<KnownTip> {
+        self.last_contact_time.is_none_or(|time| now >= time + ISOLATION_TIMEOUT).then_some(KnownTip::UNHEARD)
+    }
+
     /// Returns the tips to name at `now` with a claim of `claimed_work`.
     ///
     /// The stored tip, the kept one, the heaviest one and the current announcements of ready peers are always among them. The others only
@@ -119,10 +150,8 @@ impl KnownTips {
             entry.tip.work > claimed_work && now < renewal_time + PROGRESS_TIMEOUT
         }));
         entries.sort_by_key(|entry| Reverse(entry.tip.work));
-        let is_current =
-            |entry: &Entry| entry.ready_time.is_some_and(|time| now <= time + CURRENT_ANNOUNCEMENT_AGE);
         let (required, optional): (Vec<_>, Vec<_>) =
-            entries.into_iter().enumerate().partition(|(rank, entry)| *rank == 0 || is_current(entry));
+            entries.into_iter().enumerate().partition(|(rank, entry)| *rank == 0 || entry.is_current(now));
         let mut tips = Vec::from_iter(self.stored_tip.filter(|tip| tip.work > claimed_work));
         tips.extend(
             self.kept_work.filter(|work| *work > claimed_work).map(|work| KnownTip { work, ancestor: None }),
@@ -170,6 +199,28 @@ mod tests {
         assert_eq!(list_works(&tips, now), [1012, 1011, 1010, 1009]);
         (21..=25).for_each(|index| announce_tip(&mut tips, index, index.into(), now));
         assert_eq!(list_works(&tips, now), [1012, 25, 24, 23, 22, 21]);
+    }
+
+    #[test]
+    fn the_tip_is_unheard_until_the_seeds_have_answered_and_after_a_long_isolation() {
+        let (mut tips, start) = (KnownTips::default(), Instant::now());
+        for (seconds, status, is_caught_up, is_dialing, is_unheard) in [
+            (0, None, false, false, true),
+            (900, Some(SyncStatus::Behind), false, false, true),
+            (901, Some(SyncStatus::Ready), false, true, true),
+            (904, Some(SyncStatus::Ready), false, true, false),
+            (1203, None, false, false, false),
+            (1204, None, false, false, true),
+            (1205, Some(SyncStatus::Ready), false, false, false),
+            (2000, None, true, true, false),
+        ] {
+            let now = start + Duration::from_secs(seconds);
+            if let Some(status) = status {
+                tips.record_announcement(SEED, &Announcement { status, ..create_announcement(1000) }, now);
+            }
+            tips.record_contact(is_caught_up, is_dialing, now);
+            assert_eq!(tips.find_unheard_tip(now).is_some(), is_unheard, "after {seconds} s");
+        }
     }
 
     #[test]

@@ -68,6 +68,8 @@ pub struct Peer {
     pub(crate) failed_replicas: BTreeSet<usize>,
     /// The first request after it last named a known tip.
     pub(crate) known_tips_fresh_from: RequestId,
+    /// Whether any of its machines has answered as ready, or directly and without [`KnownTip::UNHEARD`].
+    pub(crate) has_heard_network: bool,
 }
 
 impl Peer {
@@ -172,6 +174,7 @@ impl Evidence {
             stated_signing_key: None,
             failed_replicas: BTreeSet::new(),
             known_tips_fresh_from: RequestId::default(),
+            has_heard_network: false,
         };
         Self {
             consensus,
@@ -237,6 +240,7 @@ impl Evidence {
             self.insert_claim(peer, tip, list_named_ancestors(&self.consensus, claim, details), request);
         if claim.is_ready {
             self.expire_known_tips(peer, origin, request);
+            self.peers[peer.0].has_heard_network = true;
         }
         let (record, peer) = (&mut self.claims[index], &mut self.peers[peer.0]);
         let is_first_claim = !std::mem::replace(&mut peer.has_claimed, true);

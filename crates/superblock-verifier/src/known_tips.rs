@@ -11,7 +11,8 @@ use crate::{
 /// What a tip lacks against one [`KnownTip`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KnownTipGap {
-    /// It has less work. Nothing shows whether it is an ancestor of the known tip, or a fork of its last blocks.
+    /// It has less work, or the tip is [`KnownTip::UNHEARD`]. Nothing shows whether it is an ancestor of the known tip, or
+    /// a fork of its last blocks.
     Work,
     /// The opening of the block at this height.
     Block(u64),
@@ -63,6 +64,20 @@ impl Evidence {
                 recorded.push(entry);
             }
         }
+        // A relayed claim has no known tips, so it shows nothing by lacking one.
+        self.peers[peer.0].has_heard_network |=
+            origin.get_replica().is_some() && !known_tips.contains(&KnownTip::UNHEARD);
+    }
+
+    /// Returns the known tips of `claim`. [`KnownTip::UNHEARD`] is among them only until any machine of that peer has
+    /// heard the network.
+    pub(crate) fn list_known_tips<'a>(
+        &self,
+        claim: &'a ClaimRecord,
+    ) -> impl Iterator<Item = &'a KnownTip> + use<'a> {
+        let has_heard_network = self.peers[claim.peer.0].has_heard_network;
+        let known_tips = claim.known_tips.iter().map(|(_, known)| known);
+        known_tips.filter(move |known| !(has_heard_network && **known == KnownTip::UNHEARD))
     }
 
     /// Returns the known tips that `winner`, whose proof is `proof`, has not beaten. A peer's own claim replaces its known
@@ -70,10 +85,12 @@ impl Evidence {
     pub fn list_unbeaten_tips(&self, winner: TipIndex, proof: &Proof) -> Vec<UnbeatenTip> {
         let known_tips = self
             .list_valid_claims()
-            .flat_map(|claim| claim.known_tips.iter().map(move |(_, known)| (claim, known)));
+            .flat_map(|claim| self.list_known_tips(claim).map(move |known| (claim, known)));
         let unbeaten = known_tips.filter_map(|(claim, known)| {
             let mut own_claims = self.list_peer_claims(claim.peer);
-            if own_claims.any(|own| self.get_tip(own.tip).block.work >= known.work) {
+            if *known != KnownTip::UNHEARD
+                && own_claims.any(|own| self.get_tip(own.tip).block.work >= known.work)
+            {
                 return None;
             }
             let gap = self.find_known_tip_gap(winner, proof, claim, known)?;
@@ -96,7 +113,7 @@ impl Evidence {
             named.0 >= self.consensus.get_stable_height(tip.block.height)
                 && tip.check_ancestor(named) == Some(true)
         };
-        if tip.block.work < known.work {
+        if tip.block.work < known.work || *known == KnownTip::UNHEARD {
             return Some(KnownTipGap::Work);
         }
         if known.ancestor.is_some_and(is_recent) || is_recent(claimed_block) {

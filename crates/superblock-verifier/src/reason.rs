@@ -15,8 +15,9 @@ pub enum UndecidedReason {
     #[error("only {completed_count} of the {tried_count} peers asked have answered")]
     TooFewPeers { completed_count: usize, tried_count: usize },
     #[error(
-        "{} of the peers claimed up to work {claimed_work} and did not serve it, so the chain with work {work} may not be the heaviest",
-        peers.len()
+        "{} of the peers {}, so the chain with work {work} may not be the heaviest",
+        peers.len(),
+        describe_unserved_work(*claimed_work)
     )]
     SilentHigherClaim { claimed_work: Work, work: Work, peers: Vec<usize> },
     #[error(
@@ -44,6 +45,14 @@ pub enum UndecidedReason {
     #[deprecated(note = "no sync returns it since 0.4.0")]
     #[error("peers delayed the decision")]
     Delayed,
+}
+
+/// `claimed_work` is 0 if the peers have named only [`KnownTip::UNHEARD`](superblock_wire::KnownTip::UNHEARD).
+fn describe_unserved_work(claimed_work: Work) -> String {
+    match claimed_work {
+        0 => "had not heard the network's tip from any seed".to_owned(),
+        _ => format!("claimed up to work {claimed_work} and did not serve it"),
+    }
 }
 
 impl UndecidedReason {

@@ -60,7 +60,7 @@ impl Evidence {
                 header: *tip.header(),
                 hash: tip.block.hash,
                 ancestors: claim.ancestors,
-                known_tips: claim.known_tips.iter().map(|(_, known)| *known).collect(),
+                known_tips: self.list_known_tips(claim).copied().collect(),
             }
         });
         claims.collect()

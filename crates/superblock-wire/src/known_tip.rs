@@ -27,6 +27,11 @@ pub struct KnownTip {
     pub ancestor: Option<(u64, ShortHash)>,
 }
 
+impl KnownTip {
+    /// Stands for the network's tip, of which the node has not heard. No chain beats it.
+    pub const UNHEARD: Self = Self { work: 0, ancestor: None };
+}
+
 /// Returns `nonce` with the marker that asks for known tips.
 pub fn mark_nonce(mut nonce: Nonce) -> Nonce {
     nonce[..NONCE_MARKER.len()].copy_from_slice(&NONCE_MARKER);
@@ -38,19 +43,23 @@ pub(crate) fn is_marked_nonce(nonce: &Nonce) -> bool {
 }
 
 /// Returns those of `tips` that exceed `claimed_work`, heaviest first, within [`MAXIMUM_KNOWN_TIPS_BYTES`].
+/// [`KnownTip::UNHEARD`] follows them if `tips` has it.
 ///
 /// The tips that do not fit become one entry without an ancestor. If they were omitted, hostile seeds could displace an
 /// honest seed's tip by announcing heavier ones.
 pub(crate) fn select_known_tips(mut tips: Vec<KnownTip>, claimed_work: Work) -> Vec<KnownTip> {
+    let marker = tips.contains(&KnownTip::UNHEARD).then_some(KnownTip::UNHEARD);
+    let byte_limit = MAXIMUM_KNOWN_TIPS_BYTES - marker.map_or(0, |marker| encode(&marker).len());
     tips.retain(|tip| tip.work > claimed_work);
     tips.sort_by_key(|tip| (Reverse(tip.work), tip.ancestor));
     tips.dedup();
-    while encode(&tips).len() > MAXIMUM_KNOWN_TIPS_BYTES {
+    while encode(&tips).len() > byte_limit {
         let last_index = tips.len() - 1;
         if tips[last_index].ancestor.take().is_none() {
             tips.pop();
             tips[last_index - 1].ancestor = None;
         }
     }
+    tips.extend(marker);
     tips
 }

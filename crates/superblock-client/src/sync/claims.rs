@@ -69,13 +69,14 @@ pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
 }
 
 /// Returns whether `plan` needs the answer to `id`, a request for a claim. A relayed claim can replace the refresh of a peer's
-/// only machine.
+/// only machine, unless its known tips are needed.
 pub(super) fn is_awaiting_claim(state: &SyncState, plan: &Plan, id: RequestId) -> bool {
     match state.get_request(id) {
         Some((endpoint, Purpose::Claim(ClaimKind::Refresh))) => {
             let peer = PeerIndex(endpoint.peer);
             plan.refreshed_peers.contains(&peer)
                 && (state.list_machines(peer).count() > 1
+                    || plan.known_tip_peers.contains(&peer)
                     || state.evidence().list_peer_claims(peer).all(|claim| claim.request < id))
         }
         Some((endpoint, _)) => plan.awaited_machines.contains(&endpoint),

@@ -179,10 +179,38 @@ fn peers_that_lag_behind_a_known_tip_are_asked_again() {
     }
 }
 
-/// The inputs are those of a sync with seven honest peers and one new node.
 #[test]
-#[should_panic(expected = "T7: a node without a chain or a seed did not prevent the lighter fork")]
 fn a_peer_that_knows_of_no_tip_prevents_a_lighter_fork() {
-    let record = set_up_new_client(oppose_peer(create_catching_up_peer(0, Vec::new()), 7)).run_sync();
-    assert!(record.outcome.result.is_err(), "T7: a node without a chain or a seed did not prevent the lighter fork");
+    for height in [0, 20_000] {
+        for record in run_both_clients(oppose_peer(create_catching_up_peer(height, vec![KnownTip::UNHEARD]), 7)) {
+            assert_blocked_by(&record, [0]);
+        }
+    }
+}
+
+#[test]
+fn a_sync_waits_until_a_starting_peer_has_heard_a_seed() {
+    let peer = create_unready_peer(20_000, vec![KnownTip::UNHEARD], to_duration(3000));
+    run_both_clients(oppose_peer(peer, 7)).iter().for_each(assert_adopts_honest_tip);
+
+    let prover = build_branch(&HONEST, 0, 0, 0);
+    let peer = SimulatedPeer::from_source(move |context| {
+        let known = if context.now < to_duration(3000) { KnownTip::UNHEARD } else { announce_tip(&HONEST) };
+        CatchingUpSource { prover: prover.clone(), known_tips: vec![known] }
+    });
+    for silent_count in [0, 1] {
+        let peers = [vec![peer.clone()], list_silent_peers(silent_count), list_peers(&HONEST, 7)];
+        for record in run_both_clients(peers.concat()) {
+            assert_adopts_honest_tip(&record);
+            assert_ends_within(&record, 7000);
+        }
+    }
+    run_both_clients(oppose_peer(peer, 7)).iter().for_each(|record| assert_blocked_by(record, [0]));
+}
+
+#[test]
+fn a_starting_machine_with_a_ready_replica_blocks_no_sync() {
+    let starting = create_catching_up_peer(0, vec![KnownTip::UNHEARD]);
+    let peer = SimulatedPeer { replicas: list_peers(&HONEST, 1), ..starting };
+    run_both_clients(oppose_peer(peer, 7)).iter().for_each(assert_adopts_honest_tip);
 }

@@ -134,6 +134,7 @@ impl ReadinessMonitor {
         let observation = self.observe_state(snapshot, peers, is_dialing, clock_status, distant_work);
         self.record_deep_reorg(snapshot);
         let mut stage = self.tracker.find_stage(&rules, &observation, Instant::now());
+        handle.lock_known_tips().record_contact(stage.is_none(), observation.is_dialing, Instant::now());
         let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
         if problems.has_fault() {
             // After the fault, the peers' claims get their whole grace again.

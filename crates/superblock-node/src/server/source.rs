@@ -115,7 +115,10 @@ impl TipSource for NodeSource {
     }
 
     fn list_known_tips(&self) -> Vec<KnownTip> {
-        self.server.node.lock_known_tips().list_tips(self.snapshot.tip().work, tokio::time::Instant::now())
+        let (known_tips, now) = (self.server.node.lock_known_tips(), tokio::time::Instant::now());
+        let mut tips = known_tips.list_tips(self.snapshot.tip().work, now);
+        tips.extend(known_tips.find_unheard_tip(now));
+        tips
     }
 
     fn get_list_version(&self) -> u64 {

@@ -74,9 +74,38 @@ async fn unready_node_names_the_tip_of_a_seed_and_not_that_of_a_stranger() {
         .start_session(node.address())
         .await;
     wait_until("both peers are connected", || node.node.handle().list_peers().len() == 2).await;
+    let wait_for_contact = async {
+        while fetch_known_tips(&node).await.contains(&KnownTip::UNHEARD) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_for_contact).await.expect("the node hears its seed");
     let summaries = wait_for_known_work(&node, get_tip(&heavier).work)
         .await
         .into_iter()
         .map(|tip| (tip.work, tip.ancestor.unwrap().0));
     assert_eq!(Vec::from_iter(summaries), [(get_tip(&heavier).work, 142)]);
+}
+
+#[tokio::test]
+async fn node_names_the_unheard_tip_until_it_has_heard_a_seed() {
+    let chain = create_chain(100, 100);
+    let seed = TestNode::start(&extend_chain(&chain, 50), &[]).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent_seed = superblock_wire::PeerAddress::new(seed.address().key, listener.local_addr().unwrap());
+    for stored in [MemoryChain::new(chain.consensus().clone()), chain] {
+        let node = TestNode::start(&stored, &[&silent_seed]).await;
+        assert_eq!(fetch_known_tips(&node).await, [KnownTip::UNHEARD]);
+
+        let handle = node.node.handle();
+        handle.problems().report_problem(superblock_node::Problem::Draining, "drained by the test");
+        handle.replace_seeds(vec![seed.address().clone()]);
+        let wait_for_empty_list = async {
+            while !fetch_known_tips(&node).await.is_empty() {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(TIMEOUT, wait_for_empty_list).await.expect("a drained node that has caught up names no tip");
+        assert_eq!(node.get_tip(), seed.get_tip());
+    }
 }

@@ -50,6 +50,7 @@ impl Planner<'_> {
         if self.state.now() >= (self.get_blocker_timeout() / 3).saturating_mul(4) {
             return Halt::Refuse(reason);
         }
+        self.plan.known_tip_peers.clone_from(&peers);
         peers.extend(self.evidence.list_claimants(&[winner]));
         self.refresh_claims(peers, RequestId::default()).ok();
         Halt::Pending

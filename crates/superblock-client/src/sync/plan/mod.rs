@@ -59,6 +59,8 @@ pub(super) struct Plan {
     /// The peers whose answers to a request from `fresh_from` on are needed.
     pub(super) refreshed_peers: Vec<PeerIndex>,
     pub(super) fresh_from: RequestId,
+    /// Those of them that have named known tips. A relayed claim has none, so it cannot replace their own answers.
+    pub(super) known_tip_peers: Vec<PeerIndex>,
     draw_count: usize,
     /// The rivals whose close races are being checked with new claims, each with its first such request.
     race_checks: BTreeMap<TipIndex, RequestId>,
