@@ -8,7 +8,7 @@ use super::{Client, peer_list::Source};
 use crate::{
     NetworkFailure, Phase, Progress,
     io::NetworkMonitor,
-    sync::{Action, ConnectionId, Input, StateMachine, SyncMachine, SyncOutcome},
+    sync::{Action, ConnectionId, Endpoint, Input, StateMachine, SyncMachine, SyncOutcome},
 };
 
 /// Ends a sync whose list seems dead, so that the call has time left for a newer list.
@@ -55,7 +55,12 @@ impl StateMachine for ProgressMachine<'_> {
         }
         self.machine.handle_input(now, input);
         self.progress.received_byte_count += byte_count as u64;
-        let answers: Vec<_> = self.machine.list_answers().collect();
+        // The receiver has its own session, which lacks the replicas that this session's lookups have added.
+        let answers = Vec::from_iter(self.machine.list_answers().map(|(endpoint, version)| {
+            let is_listed =
+                endpoint.replica < self.machine.evidence().peers()[endpoint.peer].candidate.replica_count;
+            (if is_listed { endpoint } else { Endpoint { replica: 0, ..endpoint } }, version)
+        }));
         if answers.len() > std::mem::replace(&mut self.progress.answered_peer_count, answers.len()) {
             self.answers.send_replace(answers);
             self.monitor.record_answer();

@@ -391,3 +391,22 @@ async fn send_waits_for_a_slow_lookup() {
     let report = network.open_with_options(options).send(b"payment", TIMEOUT).await.unwrap();
     assert_eq!(report.accepted_peer_count, 1, "{report:?}");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn list_is_requested_during_a_sync_from_a_name_with_two_addresses() {
+    let mut network = TestNetwork::new(16);
+    network.disable_relays();
+    network.network_file.publisher = Some(create_key_pair(200).signing_key());
+    for index in 0..16 {
+        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), "node.test");
+        network.peers[index].peer_list.lock().unwrap().0 = 5;
+    }
+    // The window of the dead address outlasts the delay of the request for the list.
+    let mut options = build_socket_options(&network, None).0;
+    options.environment.resolver = Arc::new(|_| Ok(vec![Ipv4Addr::LOCALHOST.into(), [127, 0, 0, 2].into()]));
+    (options.sync.peer_count, options.sync.direct_peer_count) = (16, 16);
+    options.sync.claim_timeout = TIMEOUT;
+    let report = network.open_with_options(options).sync(Duration::from_secs(6)).await.unwrap();
+    assert_eq!(report.result.unwrap_err().get_code(), "deadline");
+}
