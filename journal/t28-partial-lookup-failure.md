@@ -30,3 +30,8 @@ If only its AAAA query fails, IPv6 counts as unroutable after 3 s of retries. Th
 `a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_lacks_that_family`.
 
 **Limit.** The fix is for Unix. A resolver that fails all AAAA queries for over 3 s looks like one that never answers them, and hides the IPv6 machines.
+
+**Result.** With the honest machine behind a failing AAAA query, 9 of 9 syncs adopted the fork before, and none does now.
+
+**Cost.** One more query for a name of one family. A name whose one family always fails blocks the syncs that draw it.
+With an IPv6 route, a sync takes 4 s instead of 0.01 s if the resolver fails every AAAA query, and 25 s instead of 15 s if it drops them.

@@ -17,6 +17,8 @@ const CURRENT_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(1);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this time without the network's tip, a node names [`KnownTip::UNHEARD`] as it does at its start.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a ready node withdraws the tips that it has named. A wallet's call ends within that time by default.
+const WITHDRAWAL_DURATION: Duration = Duration::from_secs(45);
 
 /// The heaviest tip from one source.
 #[derive(Clone, Copy)]
@@ -56,6 +58,8 @@ pub(crate) struct KnownTips {
     connected_since: Option<Instant>,
     /// When the node last knew the network's tip.
     last_contact_time: Option<Instant>,
+    /// When the node last named its tips, and the most work among those of that period.
+    named_work: Option<(Instant, Work)>,
 }
 
 fn describe_block(block: BlockReference) -> KnownTip {
@@ -136,6 +140,17 @@ impl KnownTips {
     /// Returns [`KnownTip::UNHEARD`] if the node has not known the network's tip since its start, or for [`ISOLATION_TIMEOUT`].
     pub fn find_unheard_tip(&self, now: Instant) -> Option<KnownTip> {
         self.last_contact_time.is_none_or(|time| now >= time + ISOLATION_TIMEOUT).then_some(KnownTip::UNHEARD)
+    }
+
+    /// Records that the node names `tips` to a wallet.
+    pub fn record_named_tips(&mut self, tips: &[KnownTip], now: Instant) {
+        let work = tips.iter().map(|tip| tip.work).fold(self.get_named_work(now), Work::max);
+        self.named_work = Some((now, work));
+    }
+
+    /// Returns the most work that a running call of a wallet may have been told, or 0.
+    pub fn get_named_work(&self, now: Instant) -> Work {
+        self.named_work.filter(|(time, _)| now < *time + WITHDRAWAL_DURATION).map_or(0, |(_, work)| work)
     }
 
     /// Returns the tips to name at `now` with a claim of `claimed_work`.

@@ -238,10 +238,7 @@ impl Evidence {
         let tip = self.insert_tip(claim.tip.header, claim.tip.compute_hash())?;
         let index =
             self.insert_claim(peer, tip, list_named_ancestors(&self.consensus, claim, details), request);
-        if claim.is_ready {
-            self.expire_known_tips(peer, origin, request);
-            self.peers[peer.0].has_heard_network = true;
-        }
+        self.peers[peer.0].has_heard_network |= claim.is_ready;
         let (record, peer) = (&mut self.claims[index], &mut self.peers[peer.0]);
         let is_first_claim = !std::mem::replace(&mut peer.has_claimed, true);
         record.is_late &= !(is_first_claim && peer.windows.contains(&Window::Open));

@@ -32,22 +32,30 @@ pub struct UnbeatenTip {
 }
 
 impl Evidence {
-    /// Handles the ready answer of `peer` to `request`. That machine has obtained the tips that it named before, or has found
-    /// that no seed serves them, so they expire. The answer to an older request may predate them, because a relay or the
-    /// path can delay it.
-    pub(crate) fn expire_known_tips(&mut self, peer: PeerIndex, origin: Origin, request: RequestId) {
+    /// Handles the ready answer of `peer` to `request`. With `withdrawals`, that machine states that no seed has served the
+    /// tips that it named, so they expire. Readiness alone does not show that: behind a load balancer, another machine may
+    /// have answered. The answer to an older request may predate them, because the path can delay it.
+    pub(crate) fn expire_known_tips(
+        &mut self,
+        peer: PeerIndex,
+        origin: Origin,
+        request: RequestId,
+        withdrawals: &[KnownTip],
+    ) {
         if request < self.peers[peer.0].known_tips_fresh_from {
             return;
         }
+        let Some(withdrawn_work) = withdrawals.iter().map(|withdrawal| withdrawal.work).max() else { return };
         let (replica, has_one_machine) = (origin.get_replica(), self.has_one_machine(peer));
         for claim in self.claims.iter_mut().filter(|claim| claim.peer == peer) {
-            claim
-                .known_tips
-                .retain(|(source, _)| !has_one_machine && (replica.is_none() || *source != replica));
+            claim.known_tips.retain(|(source, known)| {
+                known.work > withdrawn_work || (!has_one_machine && *source != replica)
+            });
         }
     }
 
-    /// Adds the `known_tips` that have come with the recorded claim of `tip` by `peer`. `next_id` is that of the next request.
+    /// Adds the `known_tips` that have come with the recorded, unready claim of `tip` by `peer`. `next_id` is that of the next
+    /// request.
     pub(crate) fn add_known_tips(
         &mut self,
         peer: PeerIndex,

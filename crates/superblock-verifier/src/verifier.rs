@@ -347,7 +347,12 @@ impl Verifier {
             }
             (Expected::Claim, Response::Claim(claim)) => {
                 let tip = evidence.add_claim(peer, origin, id, &claim, &state.details)?;
-                evidence.add_known_tips(peer, tip, origin, &state.known_tips, self.timeouts.next_id());
+                match claim.is_ready {
+                    true => evidence.expire_known_tips(peer, origin, id, &state.known_tips),
+                    false => {
+                        evidence.add_known_tips(peer, tip, origin, &state.known_tips, self.timeouts.next_id())
+                    }
+                }
                 state.claimed_tip = Some(tip);
             }
             (Expected::RelayedClaims, Response::RelayedClaims(relayed)) => {
@@ -417,7 +422,16 @@ impl Verifier {
             signing_key.and_then(|signing_key| signed.verify(&genesis, &key, &signing_key, &nonce));
         let is_valid = verified.is_some_and(|(claim, details)| {
             let Ok(tip) = self.evidence.add_claim(peer, origin, id, &claim, &details) else { return false };
-            self.evidence.add_known_tips(peer, tip, origin, signed.known_tips(), self.timeouts.next_id());
+            match claim.is_ready {
+                true => self.evidence.expire_known_tips(peer, origin, id, signed.known_tips()),
+                false => self.evidence.add_known_tips(
+                    peer,
+                    tip,
+                    origin,
+                    signed.known_tips(),
+                    self.timeouts.next_id(),
+                ),
+            }
             true
         });
         self.record_first_answer();

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 use superblock_chain::Work;
 
-use crate::{claim::ShortHash, encode, nonce_tree::Nonce};
+use crate::{TipSource, claim::ShortHash, encode, nonce_tree::Nonce};
 
 /// The size limit of an encoded list of [`KnownTip`]s. In a datagram, the list replaces the longest path of a nonce.
 pub const MAXIMUM_KNOWN_TIPS_BYTES: usize = 100;
@@ -42,12 +42,21 @@ pub(crate) fn is_marked_nonce(nonce: &Nonce) -> bool {
     nonce.starts_with(&NONCE_MARKER)
 }
 
+/// Returns the list that `source` sends with a claim of `claimed_work`. With a ready claim, it is a withdrawal.
+pub(crate) fn build_known_tips(source: &dyn TipSource, claimed_work: Work, is_ready: bool) -> Vec<KnownTip> {
+    if !is_ready {
+        return select_known_tips(source.list_known_tips(), claimed_work);
+    }
+    let work = source.get_named_work();
+    Vec::from_iter((work > claimed_work).then_some(KnownTip { work, ancestor: None }))
+}
+
 /// Returns those of `tips` that exceed `claimed_work`, heaviest first, within [`MAXIMUM_KNOWN_TIPS_BYTES`].
 /// [`KnownTip::UNHEARD`] follows them if `tips` has it.
 ///
 /// The tips that do not fit become one entry without an ancestor. If they were omitted, hostile seeds could displace an
 /// honest seed's tip by announcing heavier ones.
-pub(crate) fn select_known_tips(mut tips: Vec<KnownTip>, claimed_work: Work) -> Vec<KnownTip> {
+fn select_known_tips(mut tips: Vec<KnownTip>, claimed_work: Work) -> Vec<KnownTip> {
     let marker = tips.contains(&KnownTip::UNHEARD).then_some(KnownTip::UNHEARD);
     let byte_limit = MAXIMUM_KNOWN_TIPS_BYTES - marker.map_or(0, |marker| encode(&marker).len());
     tips.retain(|tip| tip.work > claimed_work);

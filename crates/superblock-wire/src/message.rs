@@ -144,7 +144,7 @@ pub enum Response {
     /// The claims that the node has fetched from the named peers.
     RelayedClaims(RelayedClaims),
     /// Replaces [`Self::Details`] for a client that has sent [`MARKED_DETAILS_REQUEST`](crate::MARKED_DETAILS_REQUEST), if the
-    /// node is unready and knows of more work.
+    /// node is unready and knows of more work, or is ready and withdraws that.
     KnownTips {
         /// The details of the connection's tip.
         details: ClaimDetails,

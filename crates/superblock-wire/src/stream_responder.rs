@@ -6,7 +6,7 @@ use superblock_proof::Prover;
 
 use crate::{
     MARKED_DETAILS_REQUEST, SigningKey, TipSource,
-    known_tip::select_known_tips,
+    known_tip::build_known_tips,
     message::{MAXIMUM_BATCH_LENGTH, Request, Response, decode},
     responder::{RespondError, build_details, build_responses, encode_responses},
 };
@@ -74,8 +74,8 @@ impl StreamResponder {
             }
             Request::Details => {
                 let details = build_details(prover, source.get_list_version());
-                let known_tips = match accepts_known_tips && !(*is_ready && source.is_ready()) {
-                    true => select_known_tips(source.list_known_tips(), prover.tip().work),
+                let known_tips = match accepts_known_tips {
+                    true => build_known_tips(source, prover.tip().work, *is_ready && source.is_ready()),
                     false => Vec::new(),
                 };
                 Ok(vec![match known_tips.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use superblock_chain::{Hash, ReadError};
+use superblock_chain::{Hash, ReadError, Work};
 use superblock_proof::{Prover, Update};
 
 use crate::{
@@ -31,6 +31,12 @@ pub trait TipSource {
     /// Returns the tips that the node knows of, in any order. The responders name those that are heavier than an unready claim.
     fn list_known_tips(&self) -> Vec<KnownTip> {
         Vec::new()
+    }
+
+    /// Returns the most work that the node has named in a known tip lately. If that exceeds a ready claim, the responders
+    /// state it, and so withdraw those tips.
+    fn get_named_work(&self) -> Work {
+        0
     }
 
     /// Returns the version of [`Self::get_peer_list`], or 0.

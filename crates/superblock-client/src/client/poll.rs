@@ -93,7 +93,7 @@ impl Client {
             claim: authentic.and_then(|(claim, details)| {
                 Some(
                     StandingClaim::new(consensus, peer.key, &claim, details.as_ref())?
-                        .with_known_tips(&known_tips),
+                        .with_known_tips(if claim.is_ready { &[] } else { &known_tips }),
                 )
             }),
         })

@@ -31,6 +31,10 @@ impl TipSource for CatchingUpSource {
     fn list_known_tips(&self) -> Vec<KnownTip> {
         self.known_tips.clone()
     }
+
+    fn get_named_work(&self) -> u128 {
+        self.known_tips.iter().map(|tip| tip.work).max().unwrap_or(0)
+    }
 }
 
 /// Returns what a node learns from the announcement of `prover`.
@@ -213,4 +217,16 @@ fn a_starting_machine_with_a_ready_replica_blocks_no_sync() {
     let starting = create_catching_up_peer(0, vec![KnownTip::UNHEARD]);
     let peer = SimulatedPeer { replicas: list_peers(&HONEST, 1), ..starting };
     run_both_clients(oppose_peer(peer, 7)).iter().for_each(assert_adopts_honest_tip);
+}
+
+#[test]
+fn another_machine_behind_the_same_address_does_not_expire_a_known_tip() {
+    let (prover, known_tips) = (build_branch(&HONEST, 0, 0, 0), vec![announce_tip(&build_fork(100, 300))]);
+    let balancer = SimulatedPeer::from_source(move |context| match context.now < to_duration(1000) {
+        true => CatchingUpSource { prover: prover.clone(), known_tips: known_tips.clone() },
+        false => CatchingUpSource { prover: HONEST.clone(), known_tips: Vec::new() },
+    });
+    for record in run_both_clients([vec![balancer], list_peers(&HONEST, 7)].concat()) {
+        assert_blocked_by(&record, [0]);
+    }
 }

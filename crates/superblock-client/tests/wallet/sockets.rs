@@ -397,7 +397,7 @@ async fn send_waits_for_a_slow_lookup() {
 async fn list_is_requested_during_a_sync_from_a_name_with_two_addresses() {
     let mut network = TestNetwork::new(16);
     network.disable_relays();
-    network.network_file.publisher = Some(create_key_pair(200).signing_key());
+    network.network_file.publisher = Some(network.peers[0].key_pair.signing_key());
     for index in 0..16 {
         listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), "node.test");
         network.peers[index].peer_list.lock().unwrap().0 = 5;

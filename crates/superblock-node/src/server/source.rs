@@ -115,10 +115,15 @@ impl TipSource for NodeSource {
     }
 
     fn list_known_tips(&self) -> Vec<KnownTip> {
-        let (known_tips, now) = (self.server.node.lock_known_tips(), tokio::time::Instant::now());
+        let (mut known_tips, now) = (self.server.node.lock_known_tips(), tokio::time::Instant::now());
         let mut tips = known_tips.list_tips(self.snapshot.tip().work, now);
         tips.extend(known_tips.find_unheard_tip(now));
+        known_tips.record_named_tips(&tips, now);
         tips
+    }
+
+    fn get_named_work(&self) -> superblock_chain::Work {
+        self.server.node.lock_known_tips().get_named_work(tokio::time::Instant::now())
     }
 
     fn get_list_version(&self) -> u64 {

@@ -109,3 +109,16 @@ async fn node_names_the_unheard_tip_until_it_has_heard_a_seed() {
         assert_eq!(node.get_tip(), seed.get_tip());
     }
 }
+
+#[tokio::test]
+async fn ready_node_withdraws_the_tip_that_its_seed_has_not_served() {
+    let chain = create_chain(100, 100);
+    let heavier = extend_chain(&chain, 50);
+    let seed = ScriptedPeer::new(&heavier).filter_responses(|_, _| None).start_listener().await;
+    let (node, work) = (TestNode::start(&chain, &[&seed]).await, get_tip(&heavier).work);
+    wait_for_known_work(&node, work).await;
+    let handle = node.node.handle();
+    handle.replace_seeds(Vec::new());
+    wait_until("the node is ready", || handle.load_snapshot().is_ready()).await;
+    assert_eq!(fetch_known_tips(&node).await, [KnownTip { work, ancestor: None }]);
+}

@@ -94,11 +94,21 @@ fn a_known_tip_expires_only_by_a_ready_answer_to_a_request_after_its_arrival() {
     let known_tips = Response::KnownTips { details, signing_key, known_tips: vec![known] };
     sync.driver
         .send_responses(unready_id, &[known_tips, Response::Claim(ready.clone().mark_unready().claim)]);
-    for id in [earlier_id, concurrent_id] {
-        sync.driver.answer_claim_request(id, &ready);
-        assert_eq!(sync.list_gaps(), [KnownTipGap::Work]);
-    }
+    // Behind a load balancer, this answer may be another machine's.
     sync.driver.send_claim(endpoint, ClaimKind::Refresh, &ready);
+    let [lighter_id, later_id] =
+        [(); 2].map(|()| sync.driver.verifier.open_claim_request(endpoint, ClaimKind::Refresh));
+    for (id, work) in [
+        (earlier_id, known.work),
+        (concurrent_id, known.work),
+        (lighter_id, known.work - 1),
+        (later_id, known.work),
+    ] {
+        assert_eq!(sync.list_gaps(), [KnownTipGap::Work]);
+        let withdrawal =
+            Response::KnownTips { details, signing_key, known_tips: vec![KnownTip { work, ancestor: None }] };
+        sync.driver.send_responses(id, &[withdrawal, Response::Claim(ready.claim)]);
+    }
     assert_eq!(sync.list_gaps(), []);
 }
 

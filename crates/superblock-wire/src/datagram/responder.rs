@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     KeyPair, TipSource, encode,
-    known_tip::{is_marked_nonce, select_known_tips},
+    known_tip::{build_known_tips, is_marked_nonce},
     message::shorten_hash,
 };
 
@@ -61,10 +61,7 @@ impl DatagramResponder {
     ) {
         let (claim, details) = source.get_claim();
         let current_tip = shorten_hash(&claim.tip.compute_hash());
-        let known_tips = match claim.is_ready {
-            true => Vec::new(),
-            false => select_known_tips(source.list_known_tips(), claim.tip.header.work),
-        };
+        let known_tips = build_known_tips(source, claim.tip.header.work, claim.is_ready);
         let needs_known_tips = |nonce: &Nonce| !known_tips.is_empty() && is_marked_nonce(nonce);
         let nonces = requests.iter().filter_map(|(_, request)| match request {
             DatagramRequest::Claim { nonce, .. } if !needs_known_tips(nonce) => Some(*nonce),

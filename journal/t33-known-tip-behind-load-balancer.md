@@ -1,0 +1,19 @@
+# T33: another machine's ready answer expired a known tip
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** One address balanced two machines of a key. One was catching up, and named the heavier tip. The next request reached the other, which was ready on an orphaned branch.
+3 of 3 syncs adopted that branch. Case: `load_balancer_expires_known_tip`.
+
+**Cause.** Any ready answer from the address expired its known tips.
+
+**Fix.** Only a withdrawal does. A node that has named a tip, and becomes ready without it, states that work with its claims for 45 s.
+
+**Rejected.** Never expiring a tip. The hostile seeds of a restarted node then caused 867 refusals in 28,127 syncs ([T7](t7-catching-up-peer.md)).
+
+**Tests.** `another_machine_behind_the_same_address_does_not_expire_a_known_tip`, `ready_node_withdraws_the_tip_that_its_seed_has_not_served`,
+`a_known_tip_expires_only_by_a_ready_answer_to_a_request_after_its_arrival`.
+
+**Limit.** If the other machine withdraws a heavier false tip in the same 45 s, that expires the first one's too.
+
+**Cost.** In those 45 s the node signs each claim by itself. A ready node takes one more lock for each signature.
