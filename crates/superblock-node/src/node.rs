@@ -63,7 +63,15 @@ fn bind_socket(address: SocketAddr) -> Result<(TcpListener, SocketAddr), NodeErr
 impl Node {
     /// Opens the data directory, binds the sockets and spawns the services on the current runtime.
     /// The stored chain's proof is served when this returns.
-    pub async fn start(mut config: NodeConfig) -> Result<Self, NodeError> {
+    pub async fn start(config: NodeConfig) -> Result<Self, NodeError> {
+        Self::start_with_setup(config, |_| Ok(())).await
+    }
+
+    /// Like [`Self::start`], but calls `set_up_node` once the data directory is locked, before any network traffic.
+    pub async fn start_with_setup<E: From<NodeError>>(
+        mut config: NodeConfig,
+        set_up_node: impl FnOnce(&NodeHandle) -> Result<(), E>,
+    ) -> Result<Self, E> {
         config.peers.inbound_limit = fit_reserved_count(config.peers.inbound_limit);
         let (directory, consensus) = (config.data_directory.clone(), config.network.consensus.clone());
         let store =
@@ -80,6 +88,9 @@ impl Node {
         let pool_file = PoolFile::new(&config.data_directory);
         pool_file.restore_pool(chain.handle.pool()).map_err(NodeError::RestorePool)?;
         chain.remove_confirmed_transactions();
+        chain.handle.peer_list().set_publisher(&config.network, &config.data_directory);
+        chain.handle.peer_list().set_configured_peers(&config.network, &config.relayed_peers);
+        set_up_node(&chain.handle)?;
 
         // A completed connect restarts a client's timer, so the node listens only once it can answer.
         let mut sockets = ServerSockets::bind(config.listen_address)
@@ -98,8 +109,6 @@ impl Node {
         if let Some(miner_config) = config.miner {
             tasks.spawn(run_miner(chain, miner_config));
         }
-        handle.peer_list().set_publisher(&config.network, &config.data_directory);
-        handle.peer_list().set_configured_peers(&config.network, &config.relayed_peers);
         tasks.spawn(exchange_lists(handle.clone(), config.peers.source_ip));
         if let Some(listener) = http_listener {
             tasks.spawn(http::run(listener, handle.clone(), metrics.clone()));

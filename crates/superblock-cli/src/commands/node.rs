@@ -155,13 +155,14 @@ async fn run_node(
     let identity = Identity::load(settings.key_file.as_deref(), &config.data_directory)?;
     let offset_path = arguments.clock_offset_file.clone();
     let clock_offset_seconds = offset_path.as_deref().and_then(read_clock_offset).unwrap_or(0);
-    let node =
-        Node::start(NodeConfig { key_pair: identity.key_pair.clone(), clock_offset_seconds, ..config })
-            .await?;
+    let config = NodeConfig { key_pair: identity.key_pair.clone(), clock_offset_seconds, ..config };
+    let node = Node::start_with_setup(config, |handle| {
+        logging.attach_node(handle)?;
+        identity.save(handle)?;
+        adopt_peer_list(&settings, handle, false)
+    })
+    .await?;
     let handle = node.handle().clone();
-    logging.attach_node(&handle)?;
-    identity.save(&handle)?;
-    adopt_peer_list(&settings, &handle, false)?;
     offset_path.map(|path| tokio::spawn(follow_clock_offset(path, handle.clone())));
     announce_node(&node, output);
     let reload_on_hangup = async {

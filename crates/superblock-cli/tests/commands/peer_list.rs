@@ -495,3 +495,16 @@ fn a_public_key_in_an_owner_only_file_is_accepted_if_its_extension_or_its_key_fi
         );
     }
 }
+
+/// Otherwise a list from a peer can arrive first, and fail the start.
+#[test]
+fn a_node_saves_its_configured_list_and_its_new_key_before_it_listens() {
+    let network = ListNetwork::start(1, "");
+    let peer = network.get_address(0);
+    network.sign_list("--key-file publisher.key", std::slice::from_ref(&peer));
+    let (workspace, (_, used_address)) = (&network.workspace, peer.split_once('@').unwrap());
+    let command = "node --network network.toml --data-directory data --peer-list peers.toml --listen";
+    workspace.assert_error(&format!("{command} {used_address}"), &["cannot listen"]);
+    assert_eq!(workspace.read_file("data/peer-list.toml"), workspace.read_file("peers.toml"));
+    workspace.run_command("key show data/node.key", 0);
+}
