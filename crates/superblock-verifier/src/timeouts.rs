@@ -267,6 +267,11 @@ impl Timeouts {
         }
     }
 
+    /// Records that the client's device or proxy has held back the attempt at `id` until now. Its timer starts again.
+    pub fn record_unsent_request(&mut self, id: RequestId) {
+        self.update_timer(id, |timer, _| timer.counted_duration = Duration::ZERO);
+    }
+
     /// Records that the driver starts a pass over its sockets, which reads all that is queued now. With a backlog,
     /// only the requests whose time was up before the start of the last complete pass can expire.
     pub fn record_read_pass(&mut self, has_backlog: bool) {

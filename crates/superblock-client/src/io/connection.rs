@@ -4,6 +4,7 @@ use std::{
     io, mem,
     pin::pin,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
@@ -13,7 +14,7 @@ use superblock_wire::{
     transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
 };
 
-use super::routes::Route;
+use super::{proxy::GreetingFlag, routes::Route};
 use crate::Stream;
 
 type BoxedStream = Box<dyn Stream>;
@@ -41,6 +42,9 @@ pub(super) struct PeerConnection {
     queued_requests: Vec<Vec<u8>>,
     /// The routes on which it depends, as they were at its connect.
     pub(super) routes: Vec<Route>,
+    pub(super) greeting: GreetingFlag,
+    /// The clock reading at its connect.
+    pub(super) opened_at: Duration,
 }
 
 impl PeerConnection {
@@ -51,6 +55,8 @@ impl PeerConnection {
         key: PublicKey,
         counter: ByteCounter,
         routes: Vec<Route>,
+        greeting: GreetingFlag,
+        opened_at: Duration,
     ) -> Self {
         Self {
             phase: Phase::Dialing(stream),
@@ -59,6 +65,8 @@ impl PeerConnection {
             counter,
             queued_requests: Vec::new(),
             routes,
+            greeting,
+            opened_at,
         }
     }
 

@@ -11,6 +11,7 @@ use superblock_wire::{
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_socks::{TargetAddr, tcp::Socks5Stream};
 
+use super::proxy::{GreetingFlag, ProxyStream};
 use crate::{Environment, Stream, environment::create_generator};
 
 /// Bounds the bytes that a peer can put on the link before the client reads them. A whole proof fits.
@@ -29,30 +30,35 @@ pub(super) fn open_stream(
     environment: &Environment,
     peer: &PeerAddress,
     proxy_password: u128,
+    greeting: GreetingFlag,
 ) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
     if let Some(dialer) = &environment.dialer {
         return dialer(peer);
     }
     let (environment, peer) = (environment.clone(), peer.clone());
+    greeting.set_pending(environment.socks5_proxy.is_some());
     Box::pin(async move {
-        Ok(Box::new(connect_to_peer(&environment, &peer, proxy_password).await?) as Box<dyn Stream>)
+        Ok(Box::new(connect_to_peer(&environment, &peer, proxy_password, greeting).await?) as Box<dyn Stream>)
     })
 }
 
 /// Opens a TCP stream to `peer`. It ignores `environment.dialer`, so a dialer can wrap it.
 pub async fn dial_tcp(environment: &Environment, peer: &PeerAddress) -> io::Result<TcpStream> {
-    connect_to_peer(environment, peer, draw_proxy_password()).await
+    connect_to_peer(environment, peer, draw_proxy_password(), GreetingFlag::default()).await
 }
 
 async fn connect_to_peer(
     environment: &Environment,
     peer: &PeerAddress,
     proxy_password: u128,
+    greeting: GreetingFlag,
 ) -> io::Result<TcpStream> {
     match environment.socks5_proxy {
-        Some(proxy) => Box::pin(connect_through_proxy(proxy, peer, proxy_password)).await.map_err(|cause| {
-            io::Error::new(get_error_kind(&cause), format!("SOCKS5 proxy {proxy}: {cause}"))
-        }),
+        Some(proxy) => {
+            Box::pin(connect_through_proxy(proxy, peer, proxy_password, greeting)).await.map_err(|cause| {
+                io::Error::new(get_error_kind(&cause), format!("SOCKS5 proxy {proxy}: {cause}"))
+            })
+        }
         None => {
             let addresses = resolve_host(&environment.resolver, &peer.host, peer.port).await?;
             connect_first(&addresses, configure_socket).await
@@ -73,28 +79,33 @@ fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
     Ok(())
 }
 
+pub(super) async fn connect_to_proxy(proxy: SocketAddr) -> io::Result<TcpStream> {
+    // `HostUnreachable` is reserved for the proxy's reply about the peer.
+    connect_first(&[proxy], configure_socket).await.map_err(|cause| match cause.kind() {
+        io::ErrorKind::HostUnreachable | io::ErrorKind::TimedOut => {
+            io::Error::new(io::ErrorKind::NetworkUnreachable, cause)
+        }
+        _ => cause,
+    })
+}
+
 /// The user name is the peer's key. Tor gives each user name circuits of its own, so that one exit
 /// does not carry all peers. A proxy that needs no credentials does not ask for them.
 async fn connect_through_proxy(
     proxy: SocketAddr,
     peer: &PeerAddress,
     password: u128,
+    greeting: GreetingFlag,
 ) -> io::Result<TcpStream> {
     use tokio_socks::Error::*;
     let target = match &peer.host {
         Host::Ip(ip_address) => TargetAddr::Ip((*ip_address, peer.port).into()),
         Host::Name(name) => TargetAddr::Domain(name.into(), peer.port),
     };
-    // `HostUnreachable` is reserved for the proxy's reply about the peer.
-    let stream = connect_first(&[proxy], configure_socket).await.map_err(|cause| match cause.kind() {
-        io::ErrorKind::HostUnreachable | io::ErrorKind::TimedOut => {
-            io::Error::new(io::ErrorKind::NetworkUnreachable, cause)
-        }
-        _ => cause,
-    })?;
+    let stream = ProxyStream { stream: connect_to_proxy(proxy).await?, greeting };
     let (user_name, password) = (peer.key.to_string(), format!("{password:032x}"));
     match Socks5Stream::connect_with_password_and_socket(stream, target, &user_name, &password).await {
-        Ok(tunnel) => Ok(tunnel.into_inner()),
+        Ok(tunnel) => Ok(tunnel.into_inner().stream),
         Err(cause @ (ConnectionRefused | HostUnreachable | NetworkUnreachable)) => {
             Err(io::Error::new(io::ErrorKind::HostUnreachable, cause))
         }

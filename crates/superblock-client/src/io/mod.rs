@@ -10,6 +10,7 @@ mod dial;
 mod directory;
 mod firewall;
 mod portal_probe;
+mod proxy;
 mod read_pass;
 mod routes;
 #[cfg(test)]
@@ -39,6 +40,7 @@ use self::{
     diagnosis::{Contact, ContactLog},
     directory::{Directory, LookupResult},
     firewall::FirewallMonitor,
+    proxy::{GreetingFlag, ProxyMonitor},
     read_pass::ReadPass,
     routes::{DEFAULT_ROUTE_ADDRESSES, RouteMonitor},
 };
@@ -71,6 +73,7 @@ pub struct Session {
     connections: Vec<(ConnectionId, PeerConnection)>,
     routes: RouteMonitor,
     firewall: FirewallMonitor,
+    proxy: ProxyMonitor,
     events: VecDeque<Event>,
     read_pass: ReadPass,
     has_received_datagram: bool,
@@ -98,6 +101,7 @@ impl Session {
             connections: Vec::new(),
             routes: RouteMonitor::default(),
             firewall: FirewallMonitor::default(),
+            proxy: ProxyMonitor::default(),
             events: VecDeque::new(),
             read_pass: ReadPass::default(),
             has_received_datagram: false,
@@ -207,6 +211,7 @@ impl Session {
                 self.connections.clear();
                 self.events.clear();
                 self.read_pass = ReadPass::default();
+                self.proxy = ProxyMonitor::default();
                 self.directory.cancel_lookups();
                 return outcome;
             }
@@ -261,11 +266,12 @@ impl Session {
                     addresses.into_iter().filter_map(|address| self.routes.find_route(address)).collect();
                 let target = self.directory.get_target(connection.endpoint);
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
-                let stream = dial::open_stream(&self.environment, target, proxy_password);
+                let greeting = GreetingFlag::default();
+                let stream = dial::open_stream(&self.environment, target, proxy_password, greeting.clone());
                 let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
                 self.connections.push((
                     connection,
-                    PeerConnection::new(stream, genesis_hash, target.key, counter, routes),
+                    PeerConnection::new(stream, genesis_hash, target.key, counter, routes, greeting, now),
                 ));
             }
             Some(Action::Send { connection, request }) => {
@@ -334,7 +340,10 @@ impl Session {
     }
 
     fn fail_connection(&mut self, connection: ConnectionId, error: &TransportError, cause: String) {
+        let is_greeting_pending =
+            self.connections.iter().any(|(id, open)| *id == connection && open.greeting.is_pending());
         let failure = match error {
+            _ if is_greeting_pending && self.has_answer() => ConnectionFailure::Local,
             TransportError::Io(error)
                 if self.firewall.record_connection_error(connection.endpoint, error) =>
             {

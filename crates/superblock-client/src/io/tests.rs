@@ -13,8 +13,8 @@ use std::{
 use superblock_chain::Parameters;
 use superblock_wire::PublicKey;
 use tokio::{
-    io::{AsyncWriteExt, duplex},
-    net::UdpSocket,
+    io::{AsyncReadExt, AsyncWriteExt, duplex},
+    net::{TcpListener, TcpStream, UdpSocket},
 };
 
 use super::*;
@@ -281,4 +281,75 @@ async fn a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_la
         assert_eq!(directory.count_replicas(0), 2);
         assert_eq!(directory.list_unresolved_addresses().len(), usize::from(expected.is_none()));
     }
+}
+
+/// Returns a session that has had an answer and has a pending connect, and the listener of its proxy.
+async fn create_proxy_session() -> (Session, TcpListener) {
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = proxy.local_addr().unwrap();
+    let mut session =
+        create_session(address, Environment { socks5_proxy: Some(address), ..Environment::default() });
+    (session.environment.dialer, session.has_received_datagram) = (None, true);
+    session.environment.clock = Arc::new(ManualClock(Duration::ZERO));
+    session.perform_action(Action::Connect { connection: CONNECTION });
+    (session, proxy)
+}
+
+/// Returns the first input that `is_expected` accepts, or `None` after 200 timeouts.
+async fn wait_for_input(
+    session: &mut Session,
+    is_expected: impl Fn(&Input<'_>) -> bool,
+) -> Option<Input<'static>> {
+    let mut timeout_count = 0;
+    while timeout_count < 200 {
+        match session.read_event(Duration::from_millis(150), |_| 0).await {
+            Event::Other(input) if is_expected(&input) => return Some(input),
+            Event::Other(Input::Timeout) => timeout_count += 1,
+            _ => {}
+        }
+    }
+    None
+}
+
+/// Answers the next greeting at `proxy`, and reads its CONNECT to an IPv4 address.
+async fn accept_connect_request(proxy: &TcpListener) -> TcpStream {
+    let mut stream = proxy.accept().await.unwrap().0;
+    stream.read_exact(&mut [0; 4]).await.unwrap();
+    stream.write_all(&[5, 0]).await.unwrap();
+    stream.read_exact(&mut [0; 10]).await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn a_proxy_that_closes_is_a_local_failure_only_before_the_connect_request() {
+    for (reads_request, expected) in [(false, ConnectionFailure::Local), (true, ConnectionFailure::Reset)] {
+        let (mut session, proxy) = create_proxy_session().await;
+        tokio::spawn(async move {
+            drop(if reads_request {
+                accept_connect_request(&proxy).await
+            } else {
+                proxy.accept().await.unwrap().0
+            });
+        });
+        let input = wait_for_input(&mut session, |input| !matches!(input, Input::ReadPass { .. })).await;
+        assert!(matches!(input, Some(Input::Disconnect { failure, .. }) if failure == expected), "{input:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_request_is_unsent_while_the_proxy_has_not_answered_its_greeting() {
+    let (mut session, _proxy) = create_proxy_session().await;
+    session.environment.clock = Arc::new(ManualClock(Duration::from_secs(4)));
+    assert_eq!(read_inputs(&mut session).await, [Input::UnsentRequest(CONNECTION)]);
+}
+
+#[tokio::test]
+async fn a_request_is_unsent_if_the_proxy_hangs_after_the_connect_request() {
+    let (mut session, proxy) = create_proxy_session().await;
+    let _stream = tokio::select! {
+        stream = accept_connect_request(&proxy) => stream,
+        _ = wait_for_input(&mut session, |_| false) => panic!("the proxy received no CONNECT"),
+    };
+    session.events.clear();
+    assert!(wait_for_input(&mut session, |input| *input == Input::UnsentRequest(CONNECTION)).await.is_some());
 }

@@ -38,6 +38,8 @@ pub enum Input<'a> {
     DatagramError(Endpoint),
     /// The client lacked a descriptor, a buffer or memory for a datagram.
     UnsentDatagram(Endpoint),
+    /// The device or its proxy holds back what was sent on this connection, which stays open.
+    UnsentRequest(ConnectionId),
     /// The driver starts to read all that its sockets hold now, which is nothing unless `has_backlog`. A driver that
     /// passes on each input when it arrives need not report this.
     ReadPass { has_backlog: bool },

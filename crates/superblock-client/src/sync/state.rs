@@ -154,7 +154,11 @@ impl SyncState {
         }
 
         match input {
-            Input::Datagram(_) | Input::Bytes { .. } | Input::Connected(_) | Input::ReadPass { .. } => {
+            Input::Datagram(_)
+            | Input::Bytes { .. }
+            | Input::Connected(_)
+            | Input::UnsentRequest(_)
+            | Input::ReadPass { .. } => {
                 return summarize(self) != summary;
             }
             Input::ReplicaCount { peer, count } => self.verifier.add_replicas(PeerIndex(peer), count),

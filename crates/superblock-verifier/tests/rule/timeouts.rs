@@ -324,3 +324,11 @@ fn an_unsent_datagram_delays_no_request_to_which_udp_does_not_apply() {
     timeouts.clock_mut().advance_to(to_duration(400));
     assert_eq!(timeouts.expire_requests(), ids[..2]);
 }
+
+#[test]
+fn an_unsent_request_restarts_its_timer() {
+    let mut timeouts = create_timeouts(&[10]);
+    let id = run_request(&mut timeouts, &[FullAttempt, Wait(3000)]);
+    timeouts.record_unsent_request(id);
+    assert_eq!(timeouts.find_next_expiry(), Some(to_duration(6400)));
+}
