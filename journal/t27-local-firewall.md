@@ -17,3 +17,6 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Cost.** A sync that stays blocked refuses at its deadline. A model that tested the fix found that one with a dead peer does so too if only UDP becomes denied; the next call verifies.
 That stays, because a firewall that rejects all packets also refuses connects, like a dead peer. The expected failure is `a_dead_peer_times_out_if_only_udp_becomes_denied_during_the_sync`.
+
+A probe that shows TCP to work would pass that test, but is unsafe. The inputs are the same if the peer is honest, answers only datagrams, and the denial ends later.
+`a_peer_that_answers_only_datagrams_is_heard_after_a_denial_of_udp` is that twin.

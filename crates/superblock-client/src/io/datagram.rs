@@ -40,11 +40,7 @@ impl DatagramSocket for UdpSockets {
             }
         };
         // The runtime would refuse to send until it has seen that a new socket is writable.
-        match SockRef::from(&*socket).send_to(datagram, &address.into()) {
-            // A full buffer is a loss like any other.
-            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
-            _ => Ok(()),
-        }
+        SockRef::from(&*socket).send_to(datagram, &address.into()).map(drop)
     }
 
     fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
@@ -85,7 +81,8 @@ impl DatagramSocket for UdpSockets {
 
 /// Carries the datagrams of one sync. A request can have several replies, or none.
 pub trait DatagramSocket: Send {
-    /// Sends `datagram` to `peer`, or loses it. Must not block. After an error the peer is asked by TCP.
+    /// Sends `datagram` to `peer`, or loses it. Must not block. A full buffer gives `WouldBlock`.
+    /// After an error that is no failure of the device, the peer is asked by TCP.
     fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()>;
     /// Returns the next received datagram with its source. The client ignores the source, and
     /// authenticates the contents.

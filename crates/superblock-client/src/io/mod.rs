@@ -345,7 +345,8 @@ impl Session {
         let failure = match error {
             _ if is_greeting_pending && self.has_answer() => ConnectionFailure::Local,
             TransportError::Io(error)
-                if self.firewall.record_connection_error(connection.endpoint, error) =>
+                if self.firewall.record_connection_error(connection.endpoint, error)
+                    || self.probe_connect_denial(connection.endpoint, error) =>
             {
                 ConnectionFailure::Local
             }
@@ -356,7 +357,9 @@ impl Session {
     }
 
     fn fail_datagram(&mut self, endpoint: Endpoint, error: &io::Error) {
-        let is_blocked = self.firewall.record_datagram_error(endpoint, error);
+        let is_blocked = self.firewall.record_datagram_error(endpoint, error)
+            || self.probe_datagram_denial(endpoint, error)
+            || error.kind() == io::ErrorKind::WouldBlock;
         self.events.push_back(Event::Other(
             match is_blocked || is_resource_exhaustion(error) || self.is_interrupted(endpoint) {
                 true => Input::UnsentDatagram(endpoint),

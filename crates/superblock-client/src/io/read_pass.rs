@@ -160,7 +160,10 @@ impl Session {
         let poll = connection.poll_message(context, read_limit);
         self.report_bytes(Some(id));
         match poll {
-            Poll::Ready(Ok(None)) => self.events.push_back(Event::Other(Input::Connected(id))),
+            Poll::Ready(Ok(None)) => {
+                self.firewall.record_connect(id.endpoint);
+                self.events.push_back(Event::Other(Input::Connected(id)));
+            }
             Poll::Ready(Ok(Some(message))) => {
                 self.contact_log.send_if_modified(|log| !mem::replace(&mut log.has_answer, true));
                 self.events.push_back(Event::Message(id, message));

@@ -296,3 +296,25 @@ async fn a_dead_peer_times_out_if_only_udp_becomes_denied_during_the_sync() {
     let height = find_adopted_height(&network, options).await.expect("T27: a dead peer did not time out");
     assert_eq!(height, TIP_HEIGHT);
 }
+
+/// Until UDP is permitted again, the inputs are those of the expected failure of T27. A rule that passes that test fails this one.
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_answers_only_datagrams_is_heard_after_a_denial_of_udp() {
+    let (network, start_time) = (create_split_network(8), Instant::now());
+    let (denial_start, denial_end) = (Duration::from_millis(100), Duration::from_secs(20));
+    network.peers[0]
+        .set_datagram_filter(move |_, reply| (start_time.elapsed() >= denial_end).then_some(reply));
+    let mut options = network.build_options();
+    deny_datagrams(&mut options, move || (denial_start..denial_end).contains(&start_time.elapsed()));
+    let (dialer, honest_port) =
+        (options.environment.dialer.take().unwrap(), network.network_file.peers[0].port);
+    options.environment.dialer = Some(Arc::new(move |peer| match peer.port == honest_port {
+        true => Box::pin(async {
+            let (stream, mut peer_stream) = tokio::io::duplex(1024);
+            tokio::spawn(async move { tokio::io::copy(&mut peer_stream, &mut tokio::io::sink()).await });
+            Ok(Box::new(stream) as _)
+        }),
+        false => dialer(peer),
+    }));
+    assert_eq!(find_adopted_height(&network, options).await, Some(HONEST_HEIGHT));
+}
