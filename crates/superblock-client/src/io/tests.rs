@@ -350,7 +350,7 @@ async fn a_request_is_unsent_if_the_proxy_hangs_after_the_connect_request() {
         stream = accept_connect_request(&proxy) => stream,
         _ = wait_for_input(&mut session, |_| false) => panic!("the proxy received no CONNECT"),
     };
-    session.events.clear();
+    session.environment.clock = Environment::default().clock;
     assert!(wait_for_input(&mut session, |input| *input == Input::UnsentRequest(CONNECTION)).await.is_some());
 }
 
