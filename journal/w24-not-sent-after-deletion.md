@@ -10,10 +10,20 @@ another process had created a new file. In the last case the app also dropped it
 **Fix.** A missing file counts as lost if the client has read one before, or if the lock file shows that the state has held a send. A valid file counts as a replacement
 if it has no record of a send that the client has read and that was no longer discardable.
 
-**Limit.** After an older copy of the state file is restored, a new process says `not_sent` for an offline repeat of a later, accepted send.
-The expected failure `new_client_never_reports_an_accepted_send_as_not_sent_after_an_older_state_is_restored` shows that.
-It does so too if both files are deleted. That case has no expected failure: its inputs equal those of a new wallet, for which `send_is_not_sent_only_if_no_peer_can_have_it` requires `not_sent`.
+**Restored copies.** The lock file now holds the state file's checksum, inode and change time, which no copy shares. A provisional stamp, written before the rename, covers a kill after it.
+A state without a matching stamp has lost ids. A generation counter was rejected, because a restore of both files restores it too.
 
-**Tests.** `open_client_never_reports_a_send_of_a_deleted_state_as_not_sent`, `new_client_detects_the_deletion_of_a_state_that_has_held_a_send`.
+The model that fixed this found the same mistake in four more places, each now with a test:
 
-**Cost.** A write with sends also reads the lock file. After a deletion, offline sends are always `unknown` and stay stored.
+- A failed write was an error, which permits another payment, although the state had lost ids or was unreadable. It now gives `unknown` with `save_error`.
+- A client without a state file said `not_sent` for a mined transaction. A test of the command line even expected that.
+- A copy from during a first attempt resent a transaction that was then reported as `not_sent`. A restored state also resent one whose withdrawal the lock file showed.
+- A restore during a `send` left it unstored.
+
+**Limit.** If both files are deleted, the next process has exactly the inputs of a new wallet. So it can avoid `not_sent` only if a new wallet never returns it, and every state starts as a new one.
+A rollback of the whole file system is the same. The only fix is to return neither `not_sent` nor an error, ever. That was rejected: no offline payment could then be replaced, and each would leave later.
+The expected failure is `new_client_never_reports_an_accepted_send_as_not_sent_after_both_files_are_deleted`.
+
+**Tests.** In `tests/wallet/send_storage.rs`, from `open_client_never_reports_a_send_of_a_deleted_state_as_not_sent` to `client_without_a_state_file_never_reports_not_sent`.
+
+**Cost.** Each write of the state also writes the lock file twice, without a flush. After a deletion, a copy, a `chmod` or a power failure that loses the stamp, offline sends are always `unknown` and stay stored.

@@ -145,7 +145,13 @@ impl WalletClient {
         timeout_ms: u32,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SendResult, WalletError> {
-        run_started_call(cancellation, self.0.send(&transaction, convert_milliseconds(timeout_ms)))
+        match run_started_call(cancellation, self.0.send(&transaction, convert_milliseconds(timeout_ms))) {
+            // An error permits another payment.
+            Err(error @ WalletError::System(_)) => {
+                self.0.describe_unstarted_send(&transaction, error.to_string()).map(Into::into).ok_or(error)
+            }
+            result => result,
+        }
     }
 
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.

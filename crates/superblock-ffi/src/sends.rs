@@ -41,7 +41,7 @@ pub struct SentPayment {
     block: Option<BlockId>,
     /// Set if `status` is confirmed.
     confirmation_count: Option<u64>,
-    /// Whether `block` is at or below the stable tip.
+    /// Whether `block` is at or below the stable tip, with at least k confirmations. The count then stops growing.
     is_stable: bool,
     /// The number of times that the wallet has tried to send it.
     attempt_count: u32,

@@ -85,7 +85,13 @@ fn sent_payments_are_followed_and_confirmed_together() {
     assert_eq!([&report["status"], &report["payments"][2]["status"]], ["unconfirmed", "not_found"]);
 
     drop(devnet);
-    assert_eq!(workspace.run_json(&format!("{send} --timeout 0s"), 3)["status"], "not_accepted");
+    // Without a state, the command cannot tell this mined transaction from a new one.
+    assert_eq!(workspace.run_json(&format!("{send} --timeout 0s"), 3)["status"], "unknown");
+    workspace.write_file("payment", "unsent");
+    assert_eq!(
+        workspace.run_json(&format!("{send} --state new.state --timeout 0s"), 3)["status"],
+        "not_accepted"
+    );
     workspace.write_file("payment", "");
     workspace.assert_error(send, &["0 bytes"]);
     workspace.write_file("payment", [0; 16 * 1024 + 1]);

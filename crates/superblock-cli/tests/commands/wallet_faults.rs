@@ -1,6 +1,6 @@
 //! Kills the wallet's commands at each operation on the state's files, and fails each one, before a reorg.
 
-use std::{fs, process::Command};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -33,6 +33,15 @@ fn send_transaction(workspace: &Workspace, transaction: &str) -> String {
     report["id"].as_str().unwrap().to_owned()
 }
 
+/// Gives the lock file in `directory` the stamp of the copied state. A copy would never permit another payment.
+fn update_stamp(directory: &Path) {
+    let [state_path, lock_path] = ["state", "state.lock"].map(|name| directory.join(name));
+    let (metadata, mut record) = (fs::metadata(state_path).unwrap(), fs::read(&lock_path).unwrap());
+    let fields = [metadata.ino(), metadata.ctime() as u64, metadata.ctime_nsec() as u64];
+    record[9..33].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
+    fs::write(lock_path, record).unwrap();
+}
+
 /// Returns `None` if the command has at most `index` file operations.
 fn run_trial(
     workspace: &Workspace,
@@ -43,6 +52,7 @@ fn run_trial(
     let name = format!("errno{errno}-count{count}-index{index}");
     let directory = workspace.get_path("").canonicalize().unwrap().join(&name);
     copy_directory(&workspace.get_path("base"), &directory);
+    update_stamp(&directory);
     workspace.write_file("payment", &name);
     let mut command =
         workspace.build_command(&format!("{command_line} {NETWORK} --state {name}/state --json"));
@@ -62,7 +72,7 @@ fn run_trial(
 
 /// Runs `command_line` with each fault at each operation. The state has a send that a sync finds stable, and an
 /// unmined one. A reorg then orphans the first, and `check_trial` gets each trial with its sends after a sync.
-fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Value)) {
+fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Value)) -> Vec<Trial> {
     let workspace = Workspace::new();
     let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/file_faults.c");
     let mut compiler = Command::new("cc");
@@ -110,6 +120,7 @@ fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Va
         let file_count = fs::read_dir(workspace.get_path(name)).unwrap().count();
         assert_eq!(file_count, 2, "{name} has more than the state and its lock");
     }
+    trials
 }
 
 fn check_send(workspace: &Workspace, Trial { name, report, has_error }: &Trial, list: &Value) {
@@ -130,12 +141,13 @@ fn check_send(workspace: &Workspace, Trial { name, report, has_error }: &Trial, 
 
 #[test]
 fn faulty_send_is_stored_unless_it_permits_another_payment() {
-    check_faults("send --file payment", check_send);
+    assert!(check_faults("send --file payment", check_send).iter().any(|trial| trial.has_error));
 }
 
 #[test]
 fn faulty_offline_send_is_stored_unless_it_permits_another_payment() {
-    check_faults("send --file payment --timeout 0s", check_send);
+    let trials = check_faults("send --file payment --timeout 0s", check_send);
+    assert!(trials.iter().any(|trial| trial.report["payment_status"] == "not_sent"));
 }
 
 #[test]

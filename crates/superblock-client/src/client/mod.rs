@@ -167,7 +167,7 @@ impl Client {
             options,
             state_file,
             state_cache: ProcessLocal::new(Mutex::new(state_cache)),
-            unsaved_sends: std::sync::Mutex::default(),
+            unsaved_sends: SendLedger::without_history().into(),
             network_change: Notify::new(),
             network_hint: Default::default(),
         })

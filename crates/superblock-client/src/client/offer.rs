@@ -28,6 +28,8 @@ const BYTE_DURATION: Duration = Duration::from_micros(600);
 const MAXIMUM_GROUP_COUNT: usize = 4;
 /// A peer is late after 1.5 times the majority's time, and at least this much later.
 const MINIMUM_LATENESS: Duration = Duration::from_millis(100);
+/// An open upload looks for a withdrawal at most this often, because that reads the state.
+const WITHDRAWAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Transactions and their receipts. It outlives a restart of the call.
 pub(super) struct Offer {
@@ -94,6 +96,7 @@ struct OfferRun<'a> {
     upload_times: BTreeMap<usize, Duration>,
     /// The durations of the answered uploads of the current group.
     answer_durations: Vec<Duration>,
+    withdrawal_check_time: Duration,
 }
 
 impl OfferRun<'_> {
@@ -119,9 +122,15 @@ impl OfferRun<'_> {
             matches!(exchanges.get_state(*peer), ExchangeState::Idle(_))
                 && !self.offer.list_unanswered(*peer).is_empty()
         };
-        if self.start_times.keys().any(is_ready) && self.has_withdrawn_transaction() {
-            self.unasked_peers.clear();
-            exchanges.close_all();
+        // A reconnect repeats an open upload.
+        let is_check_due = !self.upload_times.is_empty()
+            && exchanges.get_time() >= self.withdrawal_check_time + WITHDRAWAL_CHECK_INTERVAL;
+        if is_check_due || self.start_times.keys().any(is_ready) {
+            self.withdrawal_check_time = exchanges.get_time();
+            if self.has_withdrawn_transaction() {
+                self.unasked_peers.clear();
+                exchanges.close_all();
+            }
         }
         self.start_times.retain(|&peer, _| {
             match (exchanges.get_state(peer), self.offer.list_unanswered(peer)) {
@@ -239,6 +248,7 @@ impl Queries<'_> {
             upload_duration: BYTE_DURATION * (byte_count * group_size) as u32,
             upload_times: BTreeMap::new(),
             answer_durations: Vec::new(),
+            withdrawal_check_time: Duration::ZERO,
         };
         self.run_handler(SEND_TIMEOUT, MAXIMUM_RESPONSE_BYTES, &mut run).await?;
         // Otherwise the device's own network may be at fault.

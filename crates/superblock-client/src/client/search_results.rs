@@ -26,6 +26,8 @@ pub(super) struct DenialCounts {
 #[derive(Clone, Default)]
 pub(super) struct SearchResults {
     pub(super) stable_height: u64,
+    /// A stable send needs so many confirmations too, because its count no longer changes.
+    pub(super) stable_confirmation_count: u64,
     /// By height.
     pub(super) blocks: BTreeMap<u64, ProvenBlock>,
     /// The blocks above the verified tip that an earlier chain of this client contained.

@@ -18,7 +18,7 @@ use crate::{
     query::Suspended,
     report::draw_retry_delay,
     requests::TrafficBudget,
-    state::{FileContents, ListPublisher, Sends, State},
+    state::{ListPublisher, Sends, State},
     sync::Endpoint,
 };
 
@@ -38,8 +38,8 @@ impl Client {
     /// until it is confirmed or withdrawn. That also holds after a cancellation, once the future has been polled:
     /// dropping it waits until the transaction is stored.
     ///
-    /// Fails, before anything is sent or stored, if the transaction is empty, has more than 16 KiB, or is new and
-    /// cannot be stored.
+    /// Fails, before anything is sent or stored, if the transaction is empty, has more than 16 KiB, or is known to be
+    /// new and cannot be stored.
     pub async fn send(&self, bytes: &[u8], timeout: Duration) -> Result<SendReport, ClientError> {
         let transaction = Transaction(bytes.to_vec());
         transaction.check_size().map_err(ClientError::Transaction)?;
@@ -53,7 +53,7 @@ impl Client {
         };
         // An error permits another payment, so it is none if an earlier attempt has left, or a later call can make one.
         let mut save_error = match self.update_sends(deadline, store).await.flatten() {
-            Err(error) if !self.stage_update(|ledger| ledger.sends.has_record(id)) => return Err(error),
+            Err(error) if self.is_unsent(id) => return Err(error),
             result => result.err(),
         };
         // The first poll must not discard the transaction: the bindings store one with a call that is already cancelled.
@@ -63,7 +63,7 @@ impl Client {
         if save_error.is_some() {
             self.stage_update(|ledger| {
                 offer.is_stored = ledger.sends.iter().any(|send| send.payment.id == id);
-                may_transmit = !ledger.sends.is_discardable(id, unix_time);
+                may_transmit = ledger.sends.has_record(id) && !ledger.sends.is_discardable(id, unix_time);
             });
         }
         let mut report = SendReport::new(id);
@@ -77,6 +77,10 @@ impl Client {
             report.status = SendStatus::NotSent;
         } else {
             let (is_saved, is_accepted) = (save_error.is_none(), report.accepted_peer_count > 0);
+            if is_saved && !self.stage_update(|ledger| ledger.sends.has_record(id)) {
+                // An older copy has replaced the file during the attempt.
+                save_error = self.restore_send(bytes, deadline).err();
+            }
             report.status =
                 self.stage_update(|ledger| ledger.sends.finish_attempt(id, is_saved, is_accepted));
             save_error = save_error.or(self.update_sends(deadline, |_| ()).await.err());
@@ -99,12 +103,35 @@ impl Client {
             Ok(true) if self.get_unix_time() <= discard_deadline => true,
             // The removal is not durable, or another process has had time to transmit the transaction.
             _ => {
-                let _ = self.update_sends_blocking(deadline, |sends| {
-                    (!sends.has_record(id)).then(|| sends.begin_attempt(id, bytes.to_vec(), unix_time, None))
-                });
+                let _ = self.restore_send(bytes, deadline);
                 false
             }
         }
+    }
+
+    /// Stores the transaction with `bytes` as not discardable, if the state has no record of it.
+    fn restore_send(&self, bytes: &[u8], deadline: Duration) -> Result<(), ClientError> {
+        let (id, unix_time) = (compute_transaction_id(bytes), self.get_unix_time());
+        self.update_sends_blocking(deadline, |sends| {
+            if sends.has_record(id) {
+                Ok(())
+            } else {
+                sends.begin_attempt(id, bytes.to_vec(), unix_time, None)
+            }
+        })?
+    }
+
+    /// Returns whether the state shows that the transaction with `id` has never left, and that no call can transmit it.
+    fn is_unsent(&self, id: Hash) -> bool {
+        self.state_file.as_ref().is_some_and(|state_file| state_file.is_unsent(id))
+    }
+
+    /// Returns the report of a send of `bytes` that `cause` has kept from starting, or `None` if that may be an error.
+    #[doc(hidden)]
+    pub fn describe_unstarted_send(&self, bytes: &[u8], cause: String) -> Option<SendReport> {
+        let id = compute_transaction_id(bytes);
+        let (save_error, retry_after) = (Some(cause), Some(draw_retry_delay()));
+        (!self.is_unsent(id)).then(|| SendReport { save_error, retry_after, ..SendReport::new(id) })
     }
 
     /// Runs `offer` for a call that began at the clock reading `start`, and fills in what the peers answered.
@@ -204,12 +231,13 @@ impl Client {
 
     /// Waits for a running call only if there is no state file.
     async fn read_state(&self, timeout: Duration) -> State {
-        let timeout = match self.state_file.as_ref().map(|file| file.read_contents()) {
-            Some(Ok(FileContents::Valid(state))) => return *state,
-            Some(_) => Duration::ZERO,
-            None => timeout / 2,
-        };
-        self.lock_state_cache(timeout).await.map(|state_cache| state_cache.state.clone()).unwrap_or_default()
+        if let Some(state_file) = &self.state_file {
+            return state_file.read_latest_state();
+        }
+        self.lock_state_cache(timeout / 2)
+            .await
+            .map(|state_cache| state_cache.state.clone())
+            .unwrap_or_default()
     }
 
     /// Does nothing during another call, and ignores errors: the next send then learns the same again.

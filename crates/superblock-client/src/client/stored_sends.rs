@@ -231,8 +231,10 @@ fn apply_search_results(send: &mut StoredSend, search_results: &SearchResults) {
     };
     (sent.block, send.unchecked_block) = (block, None);
     sent.confirmation_count = payment.confirmation.map(|found| found.confirmation_count);
-    sent.is_stable =
-        payment.confirmation.is_some_and(|found| found.block.height <= search_results.stable_height);
+    sent.is_stable = payment.confirmation.is_some_and(|found| {
+        found.block.height <= search_results.stable_height
+            && found.confirmation_count >= search_results.stable_confirmation_count
+    });
     send.discard_deadline.take_if(|_| block.is_some());
 }
 

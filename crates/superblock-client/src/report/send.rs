@@ -38,7 +38,8 @@ pub struct SentPayment {
     pub block: Option<BlockId>,
     /// As in [`Confirmation`](crate::Confirmation). Set exactly if `status` is [`SendStatus::Confirmed`].
     pub confirmation_count: Option<u64>,
-    /// Whether `block` is at or below the stable tip. It is then checked again only after a reorg that deep.
+    /// Whether `block` is at or below the stable tip, with at least k confirmations. It is then checked and counted
+    /// again only after a reorg that deep.
     pub is_stable: bool,
     /// The number of times that the wallet has tried to send it.
     pub attempt_count: u32,

@@ -8,20 +8,22 @@ use std::{
     time::Instant,
 };
 
-use superblock_chain::Consensus;
+use superblock_chain::{Consensus, Hash};
 use superblock_wire::follow_links;
 
 use super::{
-    LedgerChanges, ListPublisher, SendLedger, Sends, State,
+    LedgerChanges, ListPublisher, SendLedger, Sends, SignedList, State,
     chain_fields::FormatError,
     format::{FORMAT_VERSION, decode_state, encode_state, is_same_version},
     replacement::{CommitError, MAXIMUM_CONFLICT_COUNT, Replacement, remove_if_present, wait_for_retry},
-    send_record::{read_send_record, write_send_record},
+    send_record::{FileStamp, SendRecord, read_send_record, write_send_record},
 };
-use crate::{ClientError, ProcessLocal};
+use crate::{ClientError, ProcessLocal, SendStatus};
 
 /// A longer file is read only this far, and so fails its checksum.
 const MAXIMUM_READ_BYTES: u64 = 4 << 20;
+/// A file counts as a copy if other writers overtake so many reads in a row.
+const MAXIMUM_READ_COUNT: usize = 16;
 
 pub(crate) enum FileContents {
     Missing,
@@ -53,8 +55,14 @@ struct Memory {
     corruption: Option<String>,
     /// Whether the last read found no file, although there has been one.
     is_deleted: bool,
+    /// The stamp of the last file that was known to be the result of the latest write.
+    stamp: Option<FileStamp>,
+    /// The lock file's record, if the last file that was read does not match it, and so may be an older copy.
+    mismatched_record: Option<SendRecord>,
     /// What this client has learned, and the next write stores.
     unsaved: LedgerChanges,
+    /// The list of this client's last save, which may have failed.
+    peer_list: Option<SignedList>,
 }
 
 /// The last valid bytes read or written, so that an unchanged file's proof is verified only once, and the
@@ -77,7 +85,7 @@ impl StateFile {
     ) -> Result<Self, ClientError> {
         let create_error = |cause| ClientError::StateAccess { path: path.to_owned(), cause };
         let path = follow_links(path).map_err(create_error)?;
-        path.parent().map_or(Ok(()), fs::create_dir_all).map_err(create_error)?;
+        create_parent_directory(&path).map_err(create_error)?;
         Ok(Self { path, consensus, publisher, locks: ProcessLocal::new(Locks::default()) })
     }
 
@@ -85,28 +93,67 @@ impl StateFile {
         self.read_into_memory(&mut self.lock_memory())
     }
 
+    /// Returns the last valid contents, with this client's list if that is newer.
+    pub(crate) fn read_latest_state(&self) -> State {
+        let mut memory = self.lock_memory();
+        let _ = self.read_into_memory(&mut memory);
+        let mut state = memory.cache.as_ref().map(|cache| cache.state.clone()).unwrap_or_default();
+        let lists = [memory.peer_list.clone(), state.peer_list].into_iter().flatten();
+        state.peer_list = lists.max_by_key(|list| list.get_rank(self.publisher));
+        state
+    }
+
     fn read_into_memory(&self, memory: &mut Memory) -> Result<FileContents, ClientError> {
         let mut bytes = Vec::new();
-        let read =
-            File::open(&self.path).and_then(|file| file.take(MAXIMUM_READ_BYTES).read_to_end(&mut bytes));
+        let read = self.read_and_check_stamp(&mut bytes, memory);
         (memory.corruption, memory.is_deleted) = (None, false);
         let contents = match read {
-            Ok(_) => self.decode_with_cache(&bytes, memory)?,
+            Ok(()) => self.decode_with_cache(&bytes, memory)?,
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => FileContents::Missing,
             Err(cause) => return Err(self.create_access_error(cause)),
         };
         // Another process may have written its first state and the record since the read.
         memory.is_deleted = matches!(contents, FileContents::Missing)
-            && (memory.cache.is_some() || (read_send_record(&self.path).is_some() && !self.path.exists()));
+            && (memory.cache.is_some()
+                || (read_send_record(&self.path).has_held_send && !self.path.exists()));
         let is_lost = !matches!(contents, FileContents::Valid(_));
         if let Some(cache) = memory.cache.as_mut().filter(|_| is_lost) {
-            cache.sends.evict_discardable_sends();
-            if !is_same_version(&cache.bytes, &bytes) {
-                cache.sends.disable_resends(&read_send_record(&self.path).unwrap_or_default());
+            if is_same_version(&cache.bytes, &bytes) {
+                cache.sends.prevent_discards(|_| true);
+            } else {
+                cache.sends.evict_discardable_sends();
+                cache.sends.disable_resends(&read_send_record(&self.path).withdrawn_ids);
             }
             cache.needs_save = true;
         }
         Ok(contents)
+    }
+
+    /// Reads the file into `bytes`. A mismatch with the lock file counts once it repeats, because a write can come
+    /// between the reads of the two files.
+    fn read_and_check_stamp(&self, bytes: &mut Vec<u8>, memory: &mut Memory) -> io::Result<()> {
+        let mut mismatch = None;
+        for _ in 0..MAXIMUM_READ_COUNT {
+            bytes.clear();
+            let metadata = File::open(&self.path).and_then(|file| {
+                (&file).take(MAXIMUM_READ_BYTES).read_to_end(bytes)?;
+                file.metadata()
+            })?;
+            let stamp = Some(FileStamp::new(bytes, &metadata));
+            let record = (memory.stamp != stamp).then(|| read_send_record(&self.path)).filter(|record| {
+                record.stamp != stamp
+                    && record.provisional_stamp != Some(FileStamp::new_provisional(bytes, &metadata))
+            });
+            let Some(record) = record else {
+                (memory.stamp, memory.mismatched_record) = (stamp, None);
+                return Ok(());
+            };
+            if mismatch.replace((stamp, record)) == mismatch {
+                break;
+            }
+        }
+        (memory.stamp, memory.mismatched_record) = (None, mismatch.map(|(_, record)| record));
+        Ok(())
     }
 
     fn get_locks(&self) -> &Locks {
@@ -140,7 +187,7 @@ impl StateFile {
         let path = self.path.clone();
         match decode_state(bytes, &self.consensus) {
             Ok((state, mut sends)) => {
-                let read_withdrawn_ids = || read_send_record(&self.path).unwrap_or_default();
+                let read_withdrawn_ids = || read_send_record(&self.path).withdrawn_ids;
                 let needs_save = cache
                     .as_ref()
                     .is_some_and(|cache| sends.restore_lost_sends(&cache.sends, read_withdrawn_ids));
@@ -180,6 +227,9 @@ impl StateFile {
             ledger.sends.record_corruption(self.describe_corruption(cause));
         } else if memory.is_deleted {
             ledger.sends.record_corruption(self.describe_loss());
+        } else if memory.mismatched_record.as_ref().is_some_and(|record| ledger.sends.record_copy(record)) {
+            let description = format!("state file {} may be an older copy", self.path.display());
+            ledger.sends.state_recovery.get_or_insert(description);
         }
         ledger
     }
@@ -199,6 +249,11 @@ impl StateFile {
             Some(cause) => Err(ClientError::StateCorrupt { path: self.path.clone(), cause }),
             None => Ok(self.build_ledger(&memory)),
         }
+    }
+
+    /// Returns whether the file is readable, and shows that the transaction with `id` has never left.
+    pub(crate) fn is_unsent(&self, id: Hash) -> bool {
+        self.read_ledger().is_ok_and(|ledger| !ledger.sends.may_have_sent(id))
     }
 
     /// Applies `update` in memory, to the last valid contents if the file is unreadable. The next write stores it.
@@ -222,6 +277,7 @@ impl StateFile {
         base: &State,
         wait_deadline: Option<Instant>,
     ) -> Result<State, ClientError> {
+        self.lock_memory().peer_list.clone_from(&state.peer_list);
         self.update_contents(wait_deadline, |current, _| {
             let mut merged = state.clone();
             merged.merge_changes(base, current, self.publisher);
@@ -249,6 +305,7 @@ impl StateFile {
         let create_error = |cause| self.create_access_error(cause);
         let _writer = self.lock_writer(wait_deadline).map_err(create_error)?;
         for conflict_count in 0..MAXIMUM_CONFLICT_COUNT {
+            create_parent_directory(&self.path).map_err(create_error)?;
             let replacement =
                 Replacement::begin(&self.path, conflict_count, wait_deadline).map_err(create_error)?;
             let mut memory = self.lock_memory();
@@ -261,19 +318,36 @@ impl StateFile {
             state.chain.clone_from(&ledger.chain);
             let result = update(&mut state, &mut ledger.sends);
             ledger.replace_chain(state.chain.as_ref(), None);
+            ledger.sends.prevent_discards(|send| send.payment.status != SendStatus::Unknown);
             let bytes = encode_state(&state, &ledger.sends, &self.consensus);
-            let is_unchanged =
-                memory.cache.as_ref().is_some_and(|cache| !cache.needs_save && cache.bytes == bytes);
+            let is_unchanged = memory.mismatched_record.is_none()
+                && memory.cache.as_ref().is_some_and(|cache| !cache.needs_save && cache.bytes == bytes);
+            let (lock_file, old_record) = (replacement.get_lock_file(), read_send_record(&self.path));
+            let mut record =
+                SendRecord { stamp: memory.stamp, provisional_stamp: None, ..old_record.clone() };
+            if !is_unchanged && let Ok(metadata) = replacement.read_metadata() {
+                let provisional_stamp = Some(FileStamp::new_provisional(&bytes, &metadata));
+                let _ = write_send_record(lock_file, &SendRecord { provisional_stamp, ..record.clone() });
+            }
             let result = match if is_unchanged { Ok(()) } else { replacement.commit(&bytes) } {
                 Ok(()) => Ok(result),
                 Err(CommitError::Conflict) => continue,
                 Err(CommitError::Unwritten(cause)) => return Err(create_error(cause)),
                 Err(CommitError::Unflushed(cause)) => Err(create_error(cause)),
             };
-            // The next write repeats this after a failure.
-            let _ = write_send_record(&self.path, replacement.get_lock_file(), &ledger.sends);
+            if !is_unchanged {
+                record.stamp =
+                    replacement.read_metadata().ok().map(|metadata| FileStamp::new(&bytes, &metadata));
+            }
+            record.record_sends(&self.path, lock_file, &ledger.sends);
+            if !is_unchanged || record != old_record {
+                // The next write repeats this after a failure.
+                let _ = write_send_record(lock_file, &record);
+            }
             *memory = Memory {
                 cache: Some(Cache { bytes, needs_save: false, state, sends: ledger.sends }),
+                stamp: record.stamp,
+                peer_list: memory.peer_list.take(),
                 ..Memory::default()
             };
             return result;
@@ -295,4 +369,14 @@ impl StateFile {
     pub(crate) fn create_access_error(&self, cause: io::Error) -> ClientError {
         ClientError::StateAccess { path: self.path.clone(), cause }
     }
+}
+
+/// Creates the missing ancestors of `path`. Flushing their entries can fail, because a parent need not be readable.
+fn create_parent_directory(path: &Path) -> io::Result<()> {
+    let missing_count = path.ancestors().skip(1).take_while(|directory| !directory.is_dir()).count();
+    path.parent().filter(|_| missing_count > 0).map_or(Ok(()), fs::create_dir_all)?;
+    for directory in path.ancestors().skip(2).take(missing_count) {
+        let _ = File::open(directory).and_then(|directory| directory.sync_all());
+    }
+    Ok(())
 }

@@ -52,14 +52,20 @@ pub(super) fn encode_state(state: &State, sends: &Sends, consensus: &Consensus) 
 pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State, Sends), FormatError> {
     let content =
         bytes.split_last_chunk::<32>().filter(|(content, hash)| Sha256::digest(content)[..] == hash[..]);
-    match content.and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first()) {
+    let (state, mut sends) = match content.and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first())
+    {
         None => Err(FormatError::Corrupt(format!("its {} bytes have no valid checksum", bytes.len()))),
         Some((1, body)) => Ok((convert_version_1(decode(body)?, consensus)?, Sends::with_lost_ids())),
         Some((2, body)) => Ok((convert_version_2(decode(body)?, consensus)?, Sends::with_lost_ids())),
         Some((3, body)) => convert_body(decode(body)?, consensus).map(convert_version_3),
         Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus),
         Some((&version, _)) => Err(FormatError::Version(version)),
+    }?;
+    // Earlier builds ignored the count.
+    for send in sends.iter_mut() {
+        send.payment.is_stable &= send.payment.confirmation_count >= Some(consensus.suffix_length());
     }
+    Ok((state, sends))
 }
 
 /// Returns whether `corrupt_bytes` are a damaged copy of `valid_bytes`, and not of a later write.

@@ -45,6 +45,11 @@ impl LedgerChanges {
 }
 
 impl SendLedger {
+    /// Returns the ledger of a client without a state file. An earlier client may have sent any transaction.
+    pub(crate) fn without_history() -> Self {
+        Self { chain: None, sends: Sends::with_lost_ids() }
+    }
+
     pub(crate) fn get_tip_hash(&self) -> Option<Hash> {
         self.chain.as_ref().map(|chain| chain.proof.tip().hash)
     }

@@ -16,6 +16,7 @@ use fs4::{FileExt, TryLockError};
 use rand::Rng;
 use superblock_wire::copy_file_access;
 
+use super::send_record::read_record_bytes;
 use crate::environment::create_generator;
 
 /// The lock is held for one write. A process that holds it longer has probably been suspended. The time doubles
@@ -38,18 +39,23 @@ pub(super) enum CommitError {
 struct Lock(File);
 
 impl Lock {
-    /// Replaces the lock file of `path` if one writer has held it for too long.
+    /// Replaces the lock file of `path` with a copy if one writer has held it for too long.
     fn acquire(path: &Path, conflict_count: u32, wait_deadline: Option<Instant>) -> io::Result<Self> {
         let lock_path = path.with_added_extension("lock");
         let (mut start, mut holder_files) = (Instant::now(), None);
-        let mut timeout = Duration::ZERO;
+        let (mut timeout, mut record_bytes) = (Duration::ZERO, Vec::new());
         loop {
-            let file = OpenOptions::new().append(true).create(true).open(&lock_path);
+            let file = OpenOptions::new().write(true).create(true).truncate(false).open(&lock_path);
             // Another user may own it.
             let file = file.or_else(|cause| File::open(&lock_path).map_err(|_| cause))?;
             // The standard library's method of this name always fails on Android.
             match FileExt::try_lock(&file) {
-                Ok(()) => return Ok(Self(file)),
+                Ok(()) => {
+                    if !record_bytes.is_empty() && file.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+                        let _ = (&file).write_all(&record_bytes);
+                    }
+                    return Ok(Self(file));
+                }
                 Err(TryLockError::Error(cause)) => return Err(cause),
                 Err(TryLockError::WouldBlock) => wait_for_retry(wait_deadline)?,
             }
@@ -58,6 +64,7 @@ impl Lock {
                 timeout = LOCK_TIMEOUT * (1 << files.values().copied().fold(conflict_count, u32::max));
                 let current_files = Some(files);
                 if current_files == holder_files {
+                    record_bytes = read_record_bytes(path).unwrap_or_default();
                     remove_if_present(&lock_path)?;
                 }
                 (start, holder_files) = (Instant::now(), current_files);
@@ -102,6 +109,11 @@ impl<'a> Replacement<'a> {
 
     pub(super) fn get_lock_file(&self) -> &File {
         &self.lock.0
+    }
+
+    /// Returns the metadata of the new file, also after its rename.
+    pub(super) fn read_metadata(&self) -> io::Result<fs::Metadata> {
+        self.temporary_file.metadata()
     }
 
     pub(super) fn commit(&self, contents: &[u8]) -> Result<(), CommitError> {

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use superblock_chain::Hash;
 
-use super::evicted_ids::EvictedIds;
+use super::{evicted_ids::EvictedIds, send_record::SendRecord};
 use crate::{BlockId, ClientError, SendStatus, SentPayment};
 
 /// The most sends in a state, and the most bytes of their transactions.
@@ -158,7 +158,7 @@ impl StoredSend {
 }
 
 impl Sends {
-    /// For versions 1 and 2, whose clients kept no record of the transactions that they sent.
+    /// For versions 1 and 2, and for clients without a state file, which have no record of earlier transactions.
     pub(super) fn with_lost_ids() -> Self {
         Self { has_lost_ids: true, ..Self::default() }
     }
@@ -186,6 +186,30 @@ impl Sends {
         self.find_index(id).is_some() || self.evicted_ids.may_contain(id)
     }
 
+    /// Returns false only if the transaction with `id` has never left, and no later call can transmit it.
+    pub(crate) fn may_have_sent(&self, id: Hash) -> bool {
+        self.has_lost_ids || self.has_record(id)
+    }
+
+    pub(super) fn find_last_retained_id(&self) -> Option<Hash> {
+        self.entries.iter().rfind(|send| send.discard_deadline.is_none()).map(|send| send.payment.id)
+    }
+
+    /// For a file that may be an older copy, beside a lock file with `record`. A later file can have held any send, and
+    /// can have discarded a discardable one. Returns whether the app must repeat its sends.
+    pub(super) fn record_copy(&mut self, record: &SendRecord) -> bool {
+        self.has_lost_ids = true;
+        let withdrawn_ids = HashSet::<_>::from_iter(&record.withdrawn_ids);
+        let mut needs_repeat = record.last_id.is_some_and(|id| !self.has_record(id));
+        for send in self.iter_mut() {
+            if send.discard_deadline.is_some() || withdrawn_ids.contains(&send.payment.id) {
+                (send.is_resend_disabled, needs_repeat) = (true, true);
+            }
+        }
+        self.prevent_discards(|_| true);
+        needs_repeat
+    }
+
     pub(crate) fn is_discardable(&self, id: Hash, unix_time: u64) -> bool {
         self.find_index(id).is_some_and(|index| self.entries[index].is_discardable(unix_time))
     }
@@ -201,6 +225,14 @@ impl Sends {
         for send in self.entries.extract_if(.., |send| send.discard_deadline.is_some()) {
             self.evicted_ids.insert(send.payment.id);
         }
+    }
+
+    /// Keeps the first attempts of the selected sends from ending as "not sent".
+    pub(super) fn prevent_discards(&mut self, is_selected: impl Fn(&StoredSend) -> bool) {
+        self.entries
+            .iter_mut()
+            .filter(|send| is_selected(send))
+            .for_each(|send| send.discard_deadline = None);
     }
 
     pub(super) fn list_withdrawn_ids(&self) -> Vec<Hash> {
@@ -256,7 +288,7 @@ impl Sends {
         unix_time: u64,
         discard_deadline: Option<u64>,
     ) -> Result<(), ClientError> {
-        let is_first_attempt = !self.has_record(id) && !self.has_lost_ids;
+        let is_first_attempt = !self.may_have_sent(id);
         if self.iter().all(|send| send.payment.id != id) {
             self.reserve_capacity(id, bytes.len())?;
         }

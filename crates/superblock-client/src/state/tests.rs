@@ -120,3 +120,15 @@ fn send_is_not_discarded_from_a_version_2_state_that_was_converted_to_version_3(
     sends.begin_attempt(Hash::ZERO, vec![0], 0, Some(9)).unwrap();
     assert!(!sends.discard_send(Hash::ZERO), "W8: a transaction that 0.3.0 may have sent is not_sent");
 }
+
+#[test]
+fn stored_send_with_fewer_than_k_confirmations_is_checked_again() {
+    let ((consensus, state), mut sends) = (open_released_state(), Sends::default());
+    sends.begin_attempt(Hash::ZERO, vec![0], 0, None).unwrap();
+    for (count, is_active) in [(consensus.suffix_length() - 1, true), (consensus.suffix_length(), false)] {
+        let payment = &mut sends.iter_mut().next().unwrap().payment;
+        (payment.confirmation_count, payment.is_stable) = (Some(count), true);
+        let (_, decoded) = decode_state(&encode_state(&state, &sends, &consensus), &consensus).ok().unwrap();
+        assert_eq!(decoded.iter().all(StoredSend::is_active), is_active);
+    }
+}

@@ -557,3 +557,17 @@ async fn excluded_sources_are_retried_one_at_a_time_and_only_if_most_peers_name_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn send_uses_a_newer_list_whose_save_has_failed() {
+    let listed = ListedNetwork::new(8);
+    let (network, client) = (&listed.network, listed.network.open_client());
+    expect_verified(&client).await;
+    listed.publish_list(1, 8..16);
+    network.set_state_writable(false);
+    assert!(client.sync(TIMEOUT).await.unwrap().save_error.is_some());
+    network.set_state_writable(true);
+    assert_eq!(client.send(b"pay 5", TIMEOUT).await.unwrap().accepted_peer_count, 8);
+    let holders = (0..32).filter(|&index| !network.peers[index].transactions.lock().unwrap().is_empty());
+    assert_eq!(Vec::from_iter(holders), Vec::from_iter(8..16));
+}

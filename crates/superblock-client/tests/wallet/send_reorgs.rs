@@ -289,3 +289,31 @@ async fn confirmed_send_of_a_lost_state_is_resent_after_a_reorg_unless_it_was_wi
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn send_gains_confirmations_until_it_has_k_although_the_difficulty_has_collapsed() {
+    let mut network = TestNetwork::new(8);
+    // The app was released after the collapse.
+    network.network_file.reference_difficulty = Some(2);
+    let mut chain = build_branch("main", TIP_HEIGHT, TIP_HEIGHT);
+    for _ in 0..132 {
+        chain.mine_block(chain.read_tip().unwrap().header.timestamp + 600, Vec::new());
+    }
+    let start_time = chain.read_tip().unwrap().header.timestamp;
+    network.clock.offset_seconds.store(80_000, std::sync::atomic::Ordering::Relaxed);
+    let _ = network.open_client().send(&build_transaction("easy", 2).0, TIMEOUT).await.unwrap();
+    let mut sends = Vec::new();
+    for offsets in [1..30, 30..60, 60..150] {
+        for offset in offsets {
+            chain.mine_block(start_time + 60 * offset, vec![build_transaction("easy", offset)]);
+        }
+        network.set_prover(&build_prover(chain.clone()));
+        expect_verified(&network.open_client()).await;
+        sends.extend(network.open_client().list_sends().unwrap());
+    }
+    assert!(
+        sends.is_sorted_by(|earlier, later| earlier.confirmation_count < later.confirmation_count),
+        "{sends:?}"
+    );
+    assert!(!sends[0].is_stable && sends[2].is_stable && sends[2].confirmation_count >= Some(SUFFIX_LENGTH));
+}

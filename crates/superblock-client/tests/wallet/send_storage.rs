@@ -4,9 +4,14 @@ use std::{fs, time::Duration};
 
 use futures_util::{FutureExt, future::join_all};
 use superblock_client::{Client, ClientOptions, SendStatus::*, compute_transaction_id};
+use superblock_wire::Request;
 use tokio::time::sleep;
 
-use crate::{send::count_holders, stored_sends::clear_pools, support::*};
+use crate::{
+    send::count_holders,
+    stored_sends::{clear_pools, withhold_receipts},
+    support::*,
+};
 
 const PAYMENT: &[u8] = b"pay 5 to the bakery";
 
@@ -330,7 +335,6 @@ async fn new_client_detects_the_deletion_of_a_state_that_has_held_a_send() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "W24: an accepted send was reported as not_sent")]
 async fn new_client_never_reports_an_accepted_send_as_not_sent_after_an_older_state_is_restored() {
     let network = TestNetwork::new(8);
     assert_eq!(network.open_client().send(b"earlier", TIMEOUT).await.unwrap().status, Pending);
@@ -338,10 +342,151 @@ async fn new_client_never_reports_an_accepted_send_as_not_sent_after_an_older_st
     assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
     assert_ne!(count_holders(&network, PAYMENT), 0);
     assert_eq!(network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap().status, Pending);
-    // The lock file stays current, so it could show that the state file is older.
+    // The lock file stays current, so it shows that the state file is older.
     fs::write(network.get_state_path(), older_state).unwrap();
     let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
     assert_ne!(report.status, NotSent, "W24: an accepted send was reported as not_sent");
+    assert!(report.state_recovery.unwrap().contains("older copy"));
+    expect_verified(&network.open_client()).await;
+}
+
+/// Returns a function that restores the present state and lock file with their modification times. Its argument says
+/// whether it creates new files.
+fn back_up_files(network: &TestNetwork) -> impl Fn(bool) + use<> {
+    let files = [network.get_state_path(), network.get_state_path().with_added_extension("lock")]
+        .map(|path| (fs::read(&path).unwrap(), fs::metadata(&path).unwrap().modified().unwrap(), path));
+    move |creates_files| {
+        for (bytes, time, path) in &files {
+            if creates_files {
+                fs::remove_file(path).unwrap();
+            }
+            fs::write(path, bytes).unwrap();
+            fs::File::options().write(true).open(path).unwrap().set_modified(*time).unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_after_both_files_are_restored_permits_no_other_payment() {
+    for (creates_files, is_writable) in [(false, true), (true, true), (false, false)] {
+        let network = TestNetwork::new(8);
+        let app = network.open_client();
+        expect_verified(&app).await;
+        let restore_files = back_up_files(&network);
+        assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
+        restore_files(creates_files);
+        if !is_writable {
+            network.set_state_writable(false);
+        }
+        for client in [app, network.open_client()] {
+            let report = client.send(PAYMENT, Duration::ZERO).await.unwrap();
+            assert_eq!((report.status, report.save_error.is_none()), (Unknown, is_writable));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_files_do_not_revive_a_send_that_was_reported_as_not_sent() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_secs(1));
+    let client = network.open_client();
+    let (report, restore_files) = tokio::join!(client.send(PAYMENT, Duration::from_millis(500)), async {
+        sleep(Duration::from_millis(100)).await;
+        back_up_files(&network)
+    });
+    assert_eq!(report.unwrap().status, NotSent);
+    restore_files(true);
+    network.set_round_trip(Duration::ZERO);
+    for is_first in [true, false] {
+        sleep(Duration::from_secs(100)).await;
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert_eq!((count_holders(&network, PAYMENT), report.state_recovery.is_some()), (0, is_first));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_state_resends_only_what_was_not_withdrawn_since() {
+    let network = TestNetwork::new(8);
+    let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
+    let _ = network.open_client().send(b"other", TIMEOUT).await.unwrap();
+    let older_state = fs::read(network.get_state_path()).unwrap();
+    network.open_client().withdraw_send(id).await.unwrap().unwrap();
+    fs::write(network.get_state_path(), older_state).unwrap();
+    clear_pools(&network);
+    sleep(Duration::from_secs(100)).await;
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert_eq!([PAYMENT, b"other"].map(|bytes| count_holders(&network, bytes)), [0, 8]);
+    assert!(report.state_recovery.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_stays_stored_if_older_files_are_restored_during_it() {
+    let network = TestNetwork::new(8);
+    let client = network.open_client();
+    expect_verified(&client).await;
+    let restore_files = back_up_files(&network);
+    network.set_round_trip(Duration::from_millis(400));
+    let (report, ()) = tokio::join!(client.send(PAYMENT, TIMEOUT), async {
+        sleep(Duration::from_millis(100)).await;
+        restore_files(true);
+    });
+    assert_ne!(report.unwrap().status, NotSent);
+    assert_eq!(network.open_client().list_sends().unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_does_not_count_as_a_copy_after_its_lock_is_taken_from_a_suspended_process() {
+    let network = TestNetwork::new(8);
+    let client = network.open_client();
+    let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+    let lock = fs::File::open(network.get_state_path().with_added_extension("lock")).unwrap();
+    fs4::FileExt::lock(&lock).unwrap();
+    assert_eq!(client.send(b"new", Duration::ZERO).await.unwrap().status, NotSent);
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_is_no_error_and_does_not_leave_while_the_state_is_unreadable() {
+    let network = TestNetwork::new(8);
+    let app = network.open_client();
+    let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+    clear_pools(&network);
+    fs::remove_file(network.get_state_path()).unwrap();
+    fs::create_dir(network.get_state_path()).unwrap();
+    let report = app.send(PAYMENT, TIMEOUT).await.unwrap();
+    assert_eq!((report.status, count_holders(&network, PAYMENT)), (Unknown, 0));
+    assert!(report.save_error.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_without_a_state_file_never_reports_not_sent() {
+    let network = TestNetwork::new(8);
+    for (timeout, expected_status) in [(TIMEOUT, Pending), (Duration::ZERO, Unknown)] {
+        let client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
+        assert_eq!(client.send(PAYMENT, timeout).await.unwrap().status, expected_status);
+    }
+}
+
+/// The new client's inputs equal those of a new wallet.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "W24: an accepted send was reported as not_sent")]
+async fn new_client_never_reports_an_accepted_send_as_not_sent_after_both_files_are_deleted() {
+    let network = TestNetwork::new(8);
+    assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
+    fs::remove_dir_all(network.directory.path()).unwrap();
+    let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
+    assert_ne!(report.status, NotSent, "W24: an accepted send was reported as not_sent");
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_client_recreates_a_deleted_state_directory() {
+    let network = TestNetwork::new(8);
+    let app = network.open_client();
+    let _ = app.send(PAYMENT, TIMEOUT).await.unwrap();
+    fs::remove_dir_all(network.directory.path()).unwrap();
+    let report = app.sync(TIMEOUT).await.unwrap();
+    assert_eq!((report.save_error, report.state_recovery.is_some()), (None, true));
+    assert_eq!(app.send(b"other", TIMEOUT).await.unwrap().status, Pending);
+    assert_eq!(network.open_client().list_sends().unwrap().len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -351,4 +496,39 @@ async fn first_poll_of_a_send_without_time_stores_it_although_its_write_has_ende
     let client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
     assert!(client.send(PAYMENT, Duration::ZERO).now_or_never().is_none());
     assert_eq!(client.list_sends().unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_client_keeps_a_cancelled_send_of_a_corrupt_state_if_no_call_can_have_discarded_it() {
+    for is_pending in [false, true] {
+        let network = TestNetwork::new(8);
+        let app = network.open_client();
+        withhold_receipts(&network);
+        tokio::time::timeout(Duration::from_secs(1), app.send(PAYMENT, TIMEOUT)).await.unwrap_err();
+        if is_pending {
+            assert_eq!(app.sync(TIMEOUT).await.unwrap().sends[0].status, Pending);
+            fs::write(network.get_state_path(), "corrupt").unwrap();
+        } else {
+            corrupt_state(&network);
+        }
+        assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+        assert_eq!(app.list_sends().unwrap().len(), 1, "is_pending is {is_pending}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn withdrawal_ends_an_upload_before_its_reconnect() {
+    let network = TestNetwork::new(1);
+    network.set_round_trip(Duration::from_millis(400));
+    network.set_behavior(|request| match request {
+        Request::OfferTransaction => Reaction::Disconnect,
+        _ => Reaction::Answer,
+    });
+    let count_offers = || network.count_requests(|request| *request == Request::OfferTransaction);
+    let (app, extension) = (network.open_client(), network.open_client());
+    let (report, ()) = tokio::join!(app.send(PAYMENT, TIMEOUT), async {
+        sleep(Duration::from_millis(850)).await;
+        extension.withdraw_send(compute_transaction_id(PAYMENT)).await.unwrap().unwrap();
+    });
+    assert_eq!((report.unwrap().status, count_offers()), (Unknown, 1));
 }

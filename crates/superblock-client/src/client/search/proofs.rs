@@ -55,6 +55,7 @@ impl<'a> Proofs<'a> {
             scope: SearchScope::Waves,
             search_results: SearchResults {
                 stable_height: verified.stable_tip().height,
+                stable_confirmation_count: consensus.suffix_length(),
                 ..SearchResults::default()
             },
             unproven: BTreeSet::new(),
