@@ -57,4 +57,5 @@ and in `reorg-burst` only 993 of the 1,000 syncs overlapped the reorg.
 | `a_link_that_loses_a_fifth_of_its_packets_settles_a_dispute` | Deleted with the first congestion mode. Restored, and passes. |
 | `a_send_error_moves_only_the_sent_requests_of_its_machine_to_noise` | Lost the assertion that a claim's timer runs. Restored, and passes. |
 | `a_known_tip_near_the_winner_costs_no_round_trip`, and the verifier's test of a heavier known tip | Justified: both required the adoption of less work than a known tip (T7). New tests require a refusal. |
+| `hello_of_more_than_one_fragment_is_refused` | An unfinished oversized `Hello` is discarded until its timeout, and no longer penalized at once. Its other cases are stricter. |
 | `version_3_opens_with_every_send_...` | Justified: format 3 cannot prove `not_sent` (W8). |

@@ -7,6 +7,9 @@ Found by a model that tested the node's storage and wrote none of it. Both are g
 | A clean stop after the reorg lost the whole pool: `full_disk_reorg_loses_reserved_pool`. | Orphaned transactions entered the pool without reserved space, so its file no longer fitted. | The space is reserved before the commit. Without it the node stops, with its old chain. |
 | The reorg's write failed, but the next start had the new chain and none of the 20 orphaned transactions: `failed_reorg_write_drops_orphans`. | One of the frame's two copies had been written, which suffices. | After a failed commit the node saves the replaced blocks' transactions with its pool. The next start discards those in its chain. |
 
-**Tests.** `reorg_without_space_for_its_orphaned_transactions_loses_none`, `failed_reorg_loses_no_transaction_whichever_chain_the_next_start_finds`.
+**Found in the fix**, by a model that tested it and wrote none of it. Beyond 16 MiB, 576 of 1,600 orphaned transactions were evicted (`full_disk_evicts_orphans`).
+The node now also checks the free space for their overflow files. Another writer can still take it; those evictions are logged and counted.
 
-**Cost.** A reorg reads up to 16 MiB of the replaced transactions twice, and needs that much free space.
+**Tests.** `reorg_needs_free_space_for_its_overflow_files`, `reorg_without_space_for_its_orphaned_transactions_loses_none`, `failed_reorg_loses_no_transaction_whichever_chain_the_next_start_finds`.
+
+**Cost.** A reorg reads up to 1 GiB of the replaced transactions twice, and needs that much free space.

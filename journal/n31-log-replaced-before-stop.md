@@ -6,8 +6,10 @@ Found by a model that tested the node's storage and wrote none of it.
 
 **Cause.** The node checked the file each second and at commits, but not when it stopped.
 
-**Fix.** It verifies the log's contents when it closes the store.
+**Fix.** It verifies the log's contents when it closes the store. A model that tested that found that a removed segment was still lost, so the node rewrites those too.
 
-**Test.** `log_that_is_replaced_just_before_a_stop_loses_no_block`.
+**Limit.** On a full disk it cannot write the log again, and exits with an error. It then needs its peers for those blocks.
 
-**Cost.** A stop reads the log once.
+**Test.** `files_that_change_just_before_a_stop_lose_no_block`.
+
+**Cost.** A stop reads the log and each damaged segment once.

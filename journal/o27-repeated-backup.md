@@ -9,6 +9,9 @@ A data directory behind a symbolic link could not be backed up. Case: `repeated_
 
 **Fix.** Each procedure is one `&&` list. A backup gets its name only once it is verified. A restore verifies it first, moves the directory's contents, and keeps the pool.
 
+**Found in the fix**, by a model that tested it and wrote none of it. Moving a mount point's files filled the system disk (`restore_fills_root_disk`), so they now stay on theirs.
+Merges failed each slow backup (`backup_fails_during_merges`), so it now copies from hard links.
+
 **Test.** `each_procedure_of_the_manual_works_as_written` fails a backup, and restores three times through a link.
 
 **Cost.** Earlier backups take space until the operator deletes them.

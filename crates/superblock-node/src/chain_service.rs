@@ -37,10 +37,15 @@ pub(crate) struct ChainService {
 }
 
 impl Drop for ChainService {
-    /// The next start would read a log that has changed since the last periodic check.
+    /// Rewrites the files that another program has changed. After this, their intact mappings are gone.
     fn drop(&mut self) {
-        if let Err(error) = self.store.scrub_log() {
-            self.report_error(&error);
+        if let Err(error) = self.store.scrub_log().and_then(|_| self.store.check_files()) {
+            return self.report_error(&error);
+        }
+        for Defect { first_height, .. } in self.store.view().list_damage() {
+            if let Err(error) = self.store.rewrite_segment(first_height) {
+                tracing::warn!(first_height, %error, "a segment remains damaged");
+            }
         }
     }
 }
@@ -210,7 +215,7 @@ impl ChainService {
         let (old_view, fork_height) = (self.store.view(), branch.fork().header.height);
         let transactions = (fork_height + 1..=old_view.tip_height())
             .flat_map(|height| old_view.read_transactions(height).unwrap_or_default());
-        self.handle.pool().reserve_recovery_space(transactions)?;
+        self.handle.pool().reserve_recovery_space(transactions, || self.store.count_free_bytes())?;
         self.store.commit_branch(branch).inspect_err(|error| {
             // The next start may find either chain, and discards the transactions that it holds.
             if matches!(error, StoreError::Io { .. }) {

@@ -118,14 +118,18 @@ fn node_with_a_blocked_log_follows_the_chain_keeps_its_event_log_and_stops() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn log_that_is_replaced_just_before_a_stop_loses_no_block() {
-    let workspace = create_workspace();
+fn files_that_change_just_before_a_stop_lose_no_block() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 4000 --output-directory history", 0);
     let old_log = workspace.read_file("history/chain.log");
     let (mut process, node) = start_node(&workspace, "history");
     workspace.run_command(&format!("reorg --peer {} --data-directory history", get_peer(&node)), 0);
     let expected_tip = wait_until("the reorg", || fetch_tip(&node).filter(|tip| *tip != node["tip"]));
     workspace.write_file("history/chain.log", old_log);
+    let mut paths = fs::read_dir(workspace.get_path("history")).unwrap().map(|entry| entry.unwrap().path());
+    fs::remove_file(paths.find(|path| path.extension() == Some("segment".as_ref())).unwrap()).unwrap();
     assert!(process.stop_with_signal(Signal::TERM).success());
+    workspace.run_command("verify-store --data-directory history", 0);
     assert_eq!(start_node(&workspace, "history").1["tip"], expected_tip);
 }
 

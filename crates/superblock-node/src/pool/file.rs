@@ -61,7 +61,10 @@ impl PoolFile {
             transactions.into_iter().for_each(|transaction| state.queues.restore_transaction(transaction));
         });
         *pool.overflow_files.lock() = Some(files);
-        *pool.reservation.lock() = Some(FileReservation::new(&self.directory));
+        let reservation = FileReservation::new(&self.directory);
+        // A killed run of another user may have left a file that this one cannot open.
+        fs::remove_file(reservation.get_path()).ok();
+        *pool.reservation.lock() = Some(reservation);
         Ok(())
     }
 }

@@ -71,19 +71,25 @@ impl OverflowFiles {
 }
 
 impl TransactionPool {
-    /// Reserves the disk space to save the pool with as many of `transactions` as it can hold.
+    /// Reserves the disk space to save the pool with as many of `transactions` as it can hold, and checks that
+    /// the overflow files of the others fit the space that then remains free.
     pub fn reserve_recovery_space(
         &self,
         transactions: impl Iterator<Item = Transaction>,
+        count_free_bytes: impl FnOnce() -> Option<u64>,
     ) -> Result<(), StoreError> {
-        let (byte_limit, mut byte_count) = (self.state.lock().queues.count_free_recovered_bytes(), 0);
+        let (pool_limit, mut byte_count) = (self.state.lock().queues.count_free_recovered_bytes(), 0);
         for transaction in transactions {
-            byte_count = byte_limit.min(byte_count + count_entry_bytes(&transaction));
-            if byte_count == byte_limit {
+            byte_count += count_entry_bytes(&transaction);
+            if byte_count >= pool_limit + MAXIMUM_FILE_COUNT * BATCH_BYTES {
                 break;
             }
         }
-        if byte_count == 0 || self.reserve_disk_space(byte_count).is_ok() {
+        let overflow_byte_count = byte_count.saturating_sub(pool_limit) as u64;
+        if byte_count == 0
+            || (self.reserve_disk_space(byte_count.min(pool_limit)).is_ok()
+                && count_free_bytes().is_none_or(|free_byte_count| free_byte_count >= overflow_byte_count))
+        {
             return Ok(());
         }
         Err(StoreError::Io {

@@ -318,3 +318,24 @@ fn file_is_kept_if_its_read_lacks_a_permission_or_a_descriptor() {
         assert_eq!(path.exists(), is_kept, "{errno}");
     }
 }
+
+#[test]
+fn reorg_needs_free_space_for_its_overflow_files() {
+    let pool = TransactionPool::new(&NodeMetrics::default(), 0);
+    for (mebibyte_count, free_mebibyte_count, is_allowed) in [(15, 0, true), (25, 8, false), (25, 10, true)] {
+        let transactions = std::iter::repeat_n(Transaction(vec![0; 16 << 10]), 64 * mebibyte_count);
+        let result = pool.reserve_recovery_space(transactions, || Some(free_mebibyte_count << 20));
+        assert_eq!(result.is_ok(), is_allowed, "{mebibyte_count} MiB with {free_mebibyte_count} MiB free");
+    }
+}
+
+#[test]
+fn unusable_reservation_of_an_earlier_run_is_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    // Not even root can open this.
+    std::os::unix::fs::symlink("pool.reserved", directory.path().join("pool.reserved")).unwrap();
+    let (pool, file) = (TransactionPool::new(&NodeMetrics::default(), 0), PoolFile::new(directory.path()));
+    file.restore_pool(&pool).unwrap();
+    pool.change_state(|state| state.queues.restore_transaction(Transaction(vec![0])));
+    file.save_pool(&pool).unwrap();
+}
