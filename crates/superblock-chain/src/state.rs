@@ -114,17 +114,18 @@ impl ChainState {
 
     /// Returns the next block with nonce 0.
     pub fn build_template(&self, timestamp: u64, payload_root: Hash) -> BlockTemplate {
+        let template = self.build_partial_template(timestamp, payload_root);
+        BlockTemplate { interlink_root: self.compute_interlink_root(template.content_hash), ..template }
+    }
+
+    /// Leaves the interlink root zero, which costs most of a block's hashes.
+    fn build_partial_template(&self, timestamp: u64, payload_root: Hash) -> BlockTemplate {
         let parent = &self.tip.header;
         let height = parent.height + 1;
         let work = parent.work.saturating_add(self.consensus.compute_difficulty(height, parent.timestamp));
         let header = Header { height, timestamp, parent_timestamp: parent.timestamp, work, nonce: 0 };
         let content_hash = compute_content_hash(&payload_root, &self.history_root);
-        BlockTemplate {
-            header,
-            payload_root,
-            content_hash,
-            interlink_root: self.compute_interlink_root(content_hash),
-        }
+        BlockTemplate { header, payload_root, content_hash, interlink_root: Hash::ZERO }
     }
 
     /// Validates the next header and makes it the tip. On error the state is unchanged.
@@ -149,6 +150,13 @@ impl ChainState {
         }
         self.consensus.check_header(&template.header, &derived_hash)?;
         Ok(self.connect_unchecked(&template, derived_hash))
+    }
+
+    /// Makes `compact` the tip without validating it again. [`Self::connect_header`] must have derived `hash` from an equal state.
+    pub fn reconnect_header(&mut self, compact: &CompactHeader, hash: Hash) -> ConnectedBlock {
+        let mut template = self.build_partial_template(compact.timestamp, compact.payload_root);
+        template.header.nonce = compact.nonce;
+        self.connect_unchecked(&template, hash)
     }
 
     /// Mines the next block, at the valid timestamp nearest to `timestamp`, and makes it the tip.

@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
-use superblock_chain::{ChainView, CompactHeader, Transaction, payload};
+use superblock_chain::{ChainView, CompactHeader, Hash, Transaction, payload};
 
 use crate::{
     Block, Limits, Store, StoreError, StoreView,
@@ -36,6 +36,22 @@ impl Store {
         height: u64,
         blocks: impl IntoIterator<Item = (CompactHeader, Vec<Transaction>)>,
     ) -> Result<Arc<StoreView>, StoreError> {
+        self.repair_with_hashes(
+            height,
+            blocks.into_iter().map(|(header, transactions)| (header, None, transactions)),
+        )
+    }
+
+    /// As [`Self::repair_segment`], but a header that the caller has validated comes with its hash, and is not validated
+    /// again. The last header always is, and commits to all those hashes.
+    ///
+    /// # Errors
+    /// As for [`Self::repair_segment`].
+    pub fn repair_with_hashes(
+        &self,
+        height: u64,
+        blocks: impl IntoIterator<Item = (CompactHeader, Option<Hash>, Vec<Transaction>)>,
+    ) -> Result<Arc<StoreView>, StoreError> {
         let view = self.view();
         let segment = view.find_segment(height).ok_or(StoreError::NotSealed { height })?;
         let descriptor = segment.descriptor;
@@ -45,9 +61,13 @@ impl Store {
         if descriptor.first_height == 0 {
             sealer.append_block(&Block::from_genesis(&view.consensus))?;
         }
-        for (header, transactions) in blocks.into_iter().take(block_count as usize) {
+        for (header, hash, transactions) in blocks.into_iter().take(block_count as usize) {
             payload::check_payload(&transactions, header.payload_root)?;
-            sealer.append_block(&Block { connected: state.connect_header(&header, None)?, transactions })?;
+            let connected = match hash.filter(|_| state.tip().header.height + 2 < descriptor.end_height) {
+                Some(hash) => state.reconnect_header(&header, hash),
+                None => state.connect_header(&header, None)?,
+            };
+            sealer.append_block(&Block { connected, transactions })?;
         }
         let tip = state.tip();
         if tip.hash != descriptor.last_hash {

@@ -58,7 +58,8 @@ impl SourceRotation {
 /// The first headers of a segment, and the state after them.
 struct HeaderPrefix {
     state: ChainState,
-    headers: Vec<CompactHeader>,
+    /// Each with its hash.
+    headers: Vec<(CompactHeader, Hash)>,
     last_height: u64,
 }
 
@@ -72,7 +73,7 @@ impl HeaderPrefix {
             && let Ok(record) = view.read_record(self.get_height() + 1)
             && self.state.connect_header(&record.to_compact_header(), Some(record.hash)).is_ok()
         {
-            self.headers.push(record.to_compact_header());
+            self.headers.push((record.to_compact_header(), record.hash));
         }
         self
     }
@@ -98,12 +99,12 @@ impl HeaderPrefix {
                     break 'lengths;
                 }
                 let state = self.state.clone();
-                let validate =
-                    move || validate_batch(state, &batch, u64::MAX).map(|(state, _)| (state, batch));
+                let validate = move || validate_batch(state, &batch, u64::MAX);
                 match context.run_for_peer(peer, validate).await {
                     Ok((state, batch)) => {
                         self.state = state;
-                        self.headers.extend(batch.headers);
+                        let records = batch.blocks.iter().map(|block| &block.record);
+                        self.headers.extend(records.map(|record| (record.to_compact_header(), record.hash)));
                     }
                     // The headers may be valid on another chain.
                     Err(_) if !has_parent => break 'lengths,
@@ -148,7 +149,7 @@ impl<'a> SegmentDownload<'a> {
             }
         };
         let (missing_payloads, headers, read_body) = run_blocking(move || {
-            let payloads = (first_height.max(1)..).zip(headers.iter().map(|header| header.payload_root));
+            let payloads = (first_height.max(1)..).zip(headers.iter().map(|(header, _)| header.payload_root));
             let missing_payloads = payloads.filter(|(height, root)| read_body(*height, *root).is_none());
             (Arc::<[_]>::from_iter(missing_payloads), headers, read_body)
         })
@@ -157,14 +158,14 @@ impl<'a> SegmentDownload<'a> {
         let (chain, payloads) = (self.context.chain.clone(), missing_payloads.clone());
         let write = run_blocking(move || {
             let mut received_bodies = std::iter::from_fn(|| receiver.blocking_recv()).flatten();
-            let blocks = (first_height.max(1)..).zip(headers).map_while(|(height, header)| {
+            let blocks = (first_height.max(1)..).zip(headers).map_while(|(height, (header, hash))| {
                 let body = match payloads.binary_search_by_key(&height, |(height, _)| *height) {
                     Ok(_) => received_bodies.next(),
                     Err(_) => read_body(height, header.payload_root),
                 };
-                Some((header, body?))
+                Some((header, Some(hash), body?))
             });
-            chain.store.repair_segment(first_height, blocks).map(drop)
+            chain.store.repair_with_hashes(first_height, blocks).map(drop)
         });
         let (fetched, written) = join(fetch_bodies(self.context, &missing_payloads, sender), write).await;
         fetched.and(written.map_err(SyncError::from))
@@ -177,7 +178,7 @@ impl<'a> SegmentDownload<'a> {
         view: &Arc<StoreView>,
         first_height: u64,
         last_height: u64,
-    ) -> Result<Vec<CompactHeader>, SyncError> {
+    ) -> Result<Vec<(CompactHeader, Hash)>, SyncError> {
         let last_hash =
             view.find_segment_last_hash(last_height).ok_or(StoreError::NotSealed { height: last_height })?;
         let mut prefix =
