@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 
 use super::{
     PeerError, Violation,
-    protocol::{Hello, MAXIMUM_MESSAGE_BYTES, Message, check_length},
+    protocol::{Hello, MAXIMUM_MESSAGE_BYTES, Message, PeerRequest, PeerResponse, check_length},
 };
 
 const FRAGMENT_LENGTH: usize = 16 * 1024;
@@ -33,14 +33,21 @@ pub struct Link {
 }
 
 /// The receiving half of a [`Link`].
-pub struct LinkReader(MessageReader);
+pub struct LinkReader {
+    reader: MessageReader,
+    /// The message that the next read returns.
+    unread_message: Option<Box<Message>>,
+}
 
 /// The sending half of a [`Link`].
 pub struct LinkWriter(MessageWriter);
 
 impl From<Connection> for Link {
     fn from(connection: Connection) -> Self {
-        Self { reader: LinkReader(connection.reader), writer: LinkWriter(connection.writer) }
+        Self {
+            reader: LinkReader { reader: connection.reader, unread_message: None },
+            writer: LinkWriter(connection.writer),
+        }
     }
 }
 
@@ -78,6 +85,21 @@ impl Link {
     /// Sends `hello` and returns the peer's.
     pub async fn exchange_hello(&mut self, hello: Hello) -> Result<Hello, PeerError> {
         self.writer.write_message(&Message::Hello(hello)).await?;
+        self.read_hello().await
+    }
+
+    /// Answers a survey's one request with `unix_seconds`. Returns only if the peer sends more, and so is no survey.
+    pub(super) async fn answer_survey(&mut self, unix_seconds: u64) -> Result<(), PeerError> {
+        let mut message = self.reader.read_fragments(MAXIMUM_HELLO_BYTES, |_| {}).await?;
+        if matches!(&message, Message::Request(request) if *request == PeerRequest::TIME) {
+            self.writer.write_message(&Message::Response(PeerResponse::Time(unix_seconds))).await?;
+            message = self.reader.read_fragments(MAXIMUM_HELLO_BYTES, |_| {}).await?;
+        }
+        self.reader.unread_message = Some(Box::new(message));
+        Ok(())
+    }
+
+    pub(super) async fn read_hello(&mut self) -> Result<Hello, PeerError> {
         match self.reader.read_fragments(MAXIMUM_HELLO_BYTES, |_| {}).await? {
             Message::Hello(hello) => Ok(hello),
             _ => Err(Violation::MessageOrder.into()),
@@ -118,7 +140,7 @@ impl LinkReader {
     }
 
     pub(super) fn get_byte_counter(&self) -> ByteCounter {
-        self.0.get_byte_counter().clone()
+        self.reader.get_byte_counter().clone()
     }
 
     /// Returns the next message, of at most `length_limit` bytes. After each fragment, `record_fragment` receives
@@ -128,9 +150,12 @@ impl LinkReader {
         length_limit: usize,
         record_fragment: impl Fn(bool),
     ) -> Result<Message, PeerError> {
+        if let Some(message) = self.unread_message.take() {
+            return Ok(*message);
+        }
         let mut buffer = MessageBuffer { bytes: Vec::new(), length: 0, length_limit };
         loop {
-            let fragment = self.0.read_message(FRAGMENT_LENGTH).await?;
+            let fragment = self.reader.read_message(FRAGMENT_LENGTH).await?;
             buffer.append_fragment(&fragment)?;
             record_fragment(buffer.bytes.first() == Some(&RESPONSE_TAG));
             if fragment.len() < FRAGMENT_LENGTH {

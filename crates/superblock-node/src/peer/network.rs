@@ -24,7 +24,8 @@ use super::{
     link::{Link, resolve_targets},
     own_key_seeds::{LOCAL_SEED_DIAL_INTERVAL, OwnKeySeeds},
     protocol::{
-        Announcement, GossipAddress, Hello, MAXIMUM_ADDRESS_COUNT, PeerRequest, PeerResponse, SyncStatus,
+        Announcement, GossipAddress, Hello, MAXIMUM_ADDRESS_COUNT, Message, PeerRequest, PeerResponse,
+        SyncStatus,
     },
     relay::TransactionRelay,
     responder::respond_from_node,
@@ -55,11 +56,13 @@ enum Endpoint {
     Inbound(SocketAddr),
 }
 
-/// A connection after both `Hello` messages.
+/// A connection after the peer's `Hello`.
 struct OpenedLink {
     link: Link,
     socket_address: SocketAddr,
     hello: Hello,
+    /// A probe sends its `Hello` only if it keeps the connection, because a full node evicts an inbound peer for it.
+    unsent_hello: Option<Hello>,
     feeds: LocalFeeds,
     latency: Duration,
 }
@@ -257,11 +260,25 @@ impl PeerNetwork {
         let pool_sequence = self.context.chain.handle.pool().subscribe();
         let mut feeds = LocalFeeds { announcement: self.announcement.subscribe(), pool_sequence };
         let (advertised_address, start_time) = (self.advertised_address, Instant::now());
+        let is_probe = matches!(&endpoint, Endpoint::Outbound(address) if self.selector.probed_address.as_ref() == Some(address));
+        let inbound_limit = matches!(endpoint, Endpoint::Inbound(_)).then_some(self.config.inbound_limit);
+        let handle = self.context.chain.handle.clone();
         let open = PeerError::apply_timeout("Hello", self.config.timeout / 2, async move {
             let (mut link, socket_address) = connect.await?;
             let announcement = feeds.announcement.borrow_and_update().clone();
-            let hello = link.exchange_hello(Hello { advertised_address, addresses, announcement }).await?;
-            Ok(Box::new(OpenedLink { link, socket_address, hello, feeds, latency: start_time.elapsed() / 2 }))
+            let own_hello = Hello { advertised_address, addresses, announcement };
+            let (hello, unsent_hello) = match is_probe {
+                true => (link.read_hello().await?, Some(own_hello)),
+                false => (link.exchange_hello(own_hello).await?, None),
+            };
+            let latency = start_time.elapsed() / 2;
+            let count_inbound_peers =
+                || handle.list_connections().iter().filter(|peer| !peer.is_outbound()).count();
+            let can_be_survey = hello.announcement.tip.height == 0 && hello.advertised_address.is_none();
+            if can_be_survey && inbound_limit.is_some_and(|limit| count_inbound_peers() >= limit) {
+                link.answer_survey(handle.clock().read_time().as_secs()).await?;
+            }
+            Ok(Box::new(OpenedLink { link, socket_address, hello, unsent_hello, feeds, latency }))
         });
         self.tasks.spawn(async move { ConnectionEvent::Opened(endpoint, open.await) })
     }
@@ -375,7 +392,7 @@ impl PeerNetwork {
     }
 
     fn start_session(&mut self, endpoint: Endpoint, opened: OpenedLink) {
-        let OpenedLink { link, socket_address, hello, feeds, latency } = opened;
+        let OpenedLink { mut link, socket_address, hello, unsent_hello, feeds, latency } = opened;
         let address = match &endpoint {
             Endpoint::Outbound(address) => Some(address.clone()),
             Endpoint::Inbound(_) => None,
@@ -413,8 +430,15 @@ impl PeerNetwork {
                     }
                 }
             };
+            let run_connection = async {
+                if let Some(hello) = unsent_hello.map(Message::Hello) {
+                    PeerError::apply_timeout("completed write", timeout, link.writer.write_message(&hello))
+                        .await?;
+                }
+                Err(driver.run(link, feeds, timeout, respond).await)
+            };
             let Err(error) = tokio::select! {
-                error = driver.run(link, feeds, timeout, respond) => Err(error),
+                result = run_connection => result,
                 result = sample_clock(handle, &peer) => result,
                 result = relay.pull_transactions(handle, &peer) => result,
             };

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
-use superblock_chain::MemoryChain;
-use superblock_node::Problem;
+use superblock_chain::{ChainView, MemoryChain};
+use superblock_node::{
+    Problem,
+    peer::protocol::{Message, PeerRequest, PeerResponse},
+};
 use superblock_wire::{KeyPair, PeerAddress};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     time::sleep,
 };
 
-use crate::{fixture::*, readiness::mine_future_chain};
+use crate::{fixture::*, readiness::mine_future_chain, scripted_peer::ScriptedPeer};
 
 #[tokio::test]
 async fn replica_catches_up_with_a_seed_that_has_its_key() {
@@ -197,4 +200,47 @@ async fn node_prefers_a_healthy_machine_to_one_of_the_same_key_with_future_block
     let primary = TestNode::start(&chain, &[]).await;
     let future_replica = start_replica(&future_chain, &primary).await;
     connect_to_first_machine(&trunk, &future_replica, &primary).await.wait_for_chain(&chain).await;
+}
+
+/// Starts a machine whose only inbound slot is in use, and returns it with a function that asserts that it still is.
+async fn start_full_machine(chain: &MemoryChain, key_pair: KeyPair) -> (TestNode, impl Fn()) {
+    let setup = NodeSetup::new(chain, &[]);
+    let machine = setup
+        .change_config(|config| (config.key_pair, config.peers.inbound_limit) = (key_pair, 1))
+        .start()
+        .await;
+    ScriptedPeer::new(chain).start_session(machine.address()).await;
+    let handle = machine.node.handle().clone();
+    let list_sockets = move || Vec::from_iter(handle.list_peers().iter().map(|info| info.socket_address));
+    wait_until("the slot is in use", || !list_sockets().is_empty()).await;
+    let sockets = list_sockets();
+    (machine, move || assert_eq!(list_sockets(), sockets, "the inbound peer was evicted"))
+}
+
+#[tokio::test]
+async fn probe_evicts_no_inbound_peer() {
+    let chain = create_chain(100, 0);
+    let primary = TestNode::start(&chain, &[]).await;
+    let (replica, assert_same_peer) = start_full_machine(&chain, primary.setup.config.key_pair.clone()).await;
+    let _node = connect_to_first_machine(&chain, &primary, &replica).await;
+    sleep(Duration::from_secs(2)).await;
+    assert_same_peer();
+}
+
+#[tokio::test]
+async fn survey_gets_the_time_and_evicts_no_inbound_peer_but_an_empty_node_does() {
+    let chain = create_chain(100, 0);
+    let (seed, assert_same_peer) = start_full_machine(&chain, KeyPair::generate()).await;
+    let empty_chain = MemoryChain::new(chain.consensus().clone());
+    let mut link = ScriptedPeer::new(&empty_chain).connect(seed.address()).await;
+    link.writer.write_message(&Message::Request(PeerRequest::TIME)).await.unwrap();
+    while !matches!(link.reader.read_message().await.unwrap(), Message::Response(PeerResponse::Time(_))) {}
+    assert_same_peer();
+    let setup = NodeSetup::new(&empty_chain, &[seed.address()]);
+    setup
+        .change_config(|config| config.peers.is_discovery_enabled = false)
+        .start()
+        .await
+        .wait_for_chain(&chain)
+        .await;
 }
