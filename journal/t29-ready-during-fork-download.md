@@ -28,6 +28,13 @@ A peer's transactions now wait for its chain: `transactions_of_a_peer_are_reques
 **Tests.** `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download`, `ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork`,
 `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time`, `ready_miner_names_a_deep_fork_and_mines_during_its_download_and_is_then_ready_on_it`. Case: `ready_during_deep_fork_download`.
 
+| node | link | ready on the fork after its first 5 s, before | now | syncs that adopted it, before | now |
+|---|---|---|---|---|---|
+| ready | 128 kbit/s | 79 of 84 s | 0 of 75 s | 79 of 79 | 0 of 4 |
+| starting | 24 kbit/s | 370 of 380 s | 0 of 380 s | 370 of 370 | 0 of 22 |
+
+The ready node became unready after 0.8 s. Both were then ready on the heavier chain.
+
 **Cost.** By these rules, a hostile seed keeps each node that dials it unready for up to 36 s per 1,024 blocks of its fork: 29 minutes for 50,000 blocks, and 39 hours for 4 million
 at the minimum difficulty. Wallets that draw such a node refuse. The `catching_up` message names the seed, and a reload without it ends that.
 

@@ -251,6 +251,35 @@ fn the_status_page_reports_a_node_that_gets_little_cpu_time() {
     assert!(!page.expect("the page names the lack of CPU time").contains("<h2>Healthy</h2>"));
 }
 
+/// Beside one busy thread, a thread of the lowest priority gets 1.4% of a core.
+#[test]
+#[cfg(target_os = "linux")]
+fn the_first_scrub_has_no_thread_of_the_lowest_priority() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 800000 --output-directory history", 0);
+    let (process, node) = start_node(&workspace, "history");
+    let read_nice_value = |path: &std::path::Path| {
+        fs::read_to_string(path.join("stat"))
+            .ok()?
+            .rsplit_once(") ")?
+            .1
+            .split(' ')
+            .nth(16)?
+            .parse::<i32>()
+            .ok()
+    };
+    let process_directory = std::path::PathBuf::from(format!("/proc/{}", process.get_pid().as_raw_nonzero()));
+    wait_until("the first scrub ends", || {
+        let has_idle_thread = (0..100).any(|_| {
+            let mut threads = fs::read_dir(process_directory.join("task")).unwrap().flatten();
+            threads.any(|thread| read_nice_value(&thread.path()) == Some(19))
+        });
+        let is_first_pass = has_metric(&node, "superblock_scrub_passes_total 0");
+        assert!(!(has_idle_thread && is_first_pass) || read_nice_value(&process_directory) == Some(19));
+        (!is_first_pass).then_some(())
+    });
+}
+
 /// Only a read finds a fault of the disk itself, and the scrub takes 20 s for this chain.
 #[test]
 #[should_panic(expected = "N16: ")]

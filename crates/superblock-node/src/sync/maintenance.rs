@@ -20,7 +20,7 @@ const FUTURE_CHAIN_INTERVAL: Duration = Duration::from_secs(2);
 const POOL_INTERVAL: Duration = Duration::from_secs(1);
 const PROOF_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
-/// The first pass is fast, because nothing is known about the time during which the node was stopped.
+/// The first pass is fast and has normal priority, because nothing is known about the time during which the node was stopped.
 const FIRST_SCRUB_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
 const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// The pause between passes, which keeps a node with a short chain idle.
@@ -123,19 +123,19 @@ fn index_segments(chain: &ChainService) -> Result<(), StoreError> {
 async fn scrub_store(chain: &Arc<ChainService>) {
     // The proof's blocks are spread over the whole chain, so they show extensive damage at once.
     run_job(chain, |chain| Ok(Prover::new(chain.store.view()).map(drop)?)).await;
-    // These are the likeliest to be damaged, so they do not wait for idle time.
+    // These are the likeliest to be damaged.
     let scrub_changes = |chain: &ChainService| Ok(chain.store.scrub_changed_segments(SCRUB_STEP_BYTES));
     while let Some(Some(byte_count)) = run_job(chain, scrub_changes).await {
         chain.handle.metrics().scrubbed_byte_count.inc_by(byte_count);
         sleep(Duration::from_secs_f64(byte_count as f64 / FIRST_SCRUB_BYTES_PER_SECOND)).await;
     }
-    let (mut cursor, mut bytes_per_second) = (ScrubCursor::default(), FIRST_SCRUB_BYTES_PER_SECOND);
+    let (mut cursor, mut is_first_pass) = (ScrubCursor::default(), true);
     loop {
         let start_time = Instant::now();
         let scrub_next = move |chain: &ChainService| {
             let is_at_log = cursor.is_at_log(&chain.store.view());
             let mut run_step = || chain.store.scrub_next(&mut cursor, SCRUB_STEP_BYTES);
-            let step = if is_at_log { run_step() } else { run_on_idle_time(run_step) }?;
+            let step = if is_at_log || is_first_pass { run_step() } else { run_on_idle_time(run_step) }?;
             Ok((step, cursor))
         };
         // The store has failed, which stops the node.
@@ -143,10 +143,12 @@ async fn scrub_store(chain: &Arc<ChainService>) {
         cursor = next_cursor;
         let metrics = chain.handle.metrics();
         metrics.scrubbed_byte_count.inc_by(step.byte_count);
+        let bytes_per_second =
+            if is_first_pass { FIRST_SCRUB_BYTES_PER_SECOND } else { SCRUB_BYTES_PER_SECOND };
         sleep_until(start_time + Duration::from_secs_f64(step.byte_count as f64 / bytes_per_second)).await;
         if step.is_pass_complete {
             metrics.scrub_pass_count.inc();
-            bytes_per_second = SCRUB_BYTES_PER_SECOND;
+            is_first_pass = false;
             sleep(SCRUB_PAUSE).await;
         }
     }
