@@ -16,7 +16,9 @@ to another peer after at most 2 s. A response had 10 s to arrive whole, and a di
   12 batches in flight still took 3 to 5 times the bytes at 300 kbit/s. Test: `headers_cross_a_very_slow_link_once`.
 - If the stored chain overtakes a fork during its download, the staged blocks are continued to the leader's newer tip, once its headers show more work again.
   Another model had found that a mining node discarded such a fork each time, and had not converged after four downloads. Test: `fork_crosses_the_link_once_although_both_chains_grow_during_its_download`.
-- A repair continues with its headers if the next source has them too.
+- A repair continues with its headers if the next source has them too, and validates them once.
+- Each new block had a budget of its own, so one that took over 3 s always arrived twice. Until some source is fast, all downloads together repeat only one steady response in eight.
+  Test: `single_block_that_takes_over_3_s_crosses_the_link_once`. An outbound peer can therefore delay blocks by up to 12 s, until a repetition reaches a fast source.
 
 **Result.** That fork takes 69 MB and 28 s, of which the link needs 26 s. A catch-up or a repair at 800 kbit/s takes 1.0 times the bytes of a fast one.
 One full block at 1 Mbit/s takes 2.6 s, in 10 of 10 runs. `recovery_starves_under_overload` has not been run on the fix.
@@ -29,8 +31,7 @@ One full block at 1 Mbit/s takes 2.6 s, in 10 of 10 runs. `recovery_starves_unde
 A block with transactions that only inbound peers have arrives 200 ms later.
 At 4 million blocks, on 3 cores of a busy machine shared with 3 seeds, a catch-up took 20, 30 and 17 s, and with 0.4.0 15, 26 and 17 s in alternation. A restart took at most 0.2 s with either.
 
-**Limits.** A single block can arrive twice: if an outbound peer announces it over 200 ms after an inbound one, or if it takes over 3 s.
-A slow link then looks like a slow source. `single_block_that_takes_over_3_s_crosses_the_link_once` is an expected failure.
+**Limits.** A single block can arrive twice: if an outbound peer announces it over 200 ms after an inbound one, or at under 23 KiB/s, or within an hour of a fast response.
 A peer that lies about its hashes still gets a download of its own, and each inbound peer sends the first pass of a deep fork that no outbound peer has.
 A node with an uplink of 1 Mbit/s serves its new full block to several peers at once, so the first had it after 14 s instead of 2 s.
 Sending one large response at a time, until its peer answers a later request, cut that to 2.6 s. It was not kept: any peer that does not answer would delay each full block for all others.

@@ -21,7 +21,7 @@ use tokio::{
 
 use super::{
     PeerError, Violation,
-    link::{Link, LinkReader, LinkWriter, split_fragments},
+    link::{FRAGMENT_LENGTH, Link, LinkReader, LinkWriter, split_fragments},
     protocol::{
         Announcement, GossipAddress, MAXIMUM_MESSAGE_BYTES, MAXIMUM_PENDING_REQUESTS, Message, PeerRequest,
         PeerResponse,
@@ -32,6 +32,10 @@ use super::{
 const KEEPALIVE_COUNT: u32 = 4;
 /// The messages per second, besides responses, above which a connection is read more slowly.
 const MAXIMUM_MESSAGE_RATE: u32 = 4096;
+
+/// A response at this rate, and of half this length or more, shows that the link carries a full block in under 3 s.
+const FAST_RESPONSE_BYTES: u64 = 96 << 10;
+const FAST_RESPONSE_DURATION: Duration = Duration::from_secs(1);
 
 /// What the local node publishes to every peer.
 #[derive(Clone)]
@@ -72,6 +76,10 @@ pub(crate) struct Peer {
     pub is_clock_pending: AtomicBool,
     /// Whether an attempt to follow this peer is downloading its chain.
     pub is_leader: AtomicBool,
+    /// The bytes of the response that is arriving, in whole fragments.
+    pub response_byte_count: AtomicU64,
+    /// When a long response last arrived quickly.
+    pub fast_response_time: Mutex<Option<Instant>>,
     byte_counter: OnceLock<ByteCounter>,
     latency: Mutex<Duration>,
     request_permits: Arc<Semaphore>,
@@ -111,6 +119,8 @@ impl Peer {
             staged_work: Mutex::default(),
             deferred_timestamp: AtomicU64::new(0),
             is_leader: AtomicBool::new(false),
+            response_byte_count: AtomicU64::new(0),
+            fast_response_time: Mutex::default(),
             byte_counter: OnceLock::new(),
             latency: Mutex::new(latency),
             request_permits: Arc::new(Semaphore::new(MAXIMUM_PENDING_REQUESTS)),
@@ -248,6 +258,7 @@ impl Exchange<'_> {
             let record_fragment = |is_response| {
                 *self.last_message_time.lock() = Instant::now();
                 if is_response {
+                    self.peer.response_byte_count.fetch_add(FRAGMENT_LENGTH as u64, Relaxed);
                     *self.last_response_time.lock() = Instant::now();
                 }
             };
@@ -279,6 +290,10 @@ impl Exchange<'_> {
             .ok_or(Violation::UnexpectedResponse)?;
         let (mut latency, duration) = (self.peer.latency.lock(), pending.start_time.elapsed());
         *latency = (*latency * 3 + duration) / 4;
+        let length_ratio = self.peer.response_byte_count.swap(0, Relaxed) as f64 / FAST_RESPONSE_BYTES as f64;
+        if length_ratio >= 0.5 && duration <= FAST_RESPONSE_DURATION.mul_f64(length_ratio) {
+            *self.peer.fast_response_time.lock() = Some(Instant::now());
+        }
         pending.response_sender.send((response, duration)).ok();
         Ok(())
     }

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::peer::protocol::MAXIMUM_MESSAGE_BYTES;
+
 /// The bounds on the silence before a repetition. The upper one applies once a response has begun.
 const MINIMUM_SILENCE: Duration = Duration::from_millis(200);
 pub(super) const MAXIMUM_SILENCE: Duration = Duration::from_secs(2);
@@ -18,6 +20,8 @@ const UNBUDGETED_DELAY: Duration = Duration::from_secs(12);
 /// The credit that one repetition costs. Each response earns 1.
 const HEDGE_COST: u32 = 8;
 const MAXIMUM_CREDIT: u32 = 2 * HEDGE_COST;
+/// How long a fast response shows that the local link is fast.
+const FAST_LINK_LIFETIME: Duration = Duration::from_secs(60 * 60);
 
 /// Why a request is repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +58,41 @@ impl HedgeBudget {
         let is_source_slow = reason.is_some_and(|reason| reason != HedgeReason::Silence);
         self.credit = if is_source_slow { MAXIMUM_CREDIT } else { MAXIMUM_CREDIT.min(self.credit + 1) };
         self.mean_duration = Some(self.mean_duration.map_or(duration, |mean| (mean * 3 + duration) / 4));
+    }
+}
+
+/// Returns whether `byte_count` bytes in `duration` complete any response before [`UNBUDGETED_DELAY`].
+pub(super) fn is_steady_response(byte_count: u64, duration: Duration) -> bool {
+    duration <= UNBUDGETED_DELAY.mul_f64(byte_count as f64 / MAXIMUM_MESSAGE_BYTES as f64)
+}
+
+/// The steady responses that all downloads may await beyond [`SLOW_DELAY`]. Each new block is a download with its own
+/// [`HedgeBudget`], so a slow link would otherwise carry every full block twice.
+pub(super) struct SlowLinkBudget {
+    wait_count: u32,
+    fast_response_time: Option<Instant>,
+}
+
+impl Default for SlowLinkBudget {
+    fn default() -> Self {
+        Self { wait_count: 1, fast_response_time: None }
+    }
+}
+
+impl SlowLinkBudget {
+    pub fn record_fast_response(&mut self, time: Option<Instant>) {
+        self.fast_response_time = self.fast_response_time.max(time);
+    }
+
+    /// Returns false if the request must be repeated, which also measures the link with another source.
+    pub fn take_wait(&mut self, now: Instant) -> bool {
+        if self.fast_response_time.is_some_and(|time| now < time + FAST_LINK_LIFETIME) {
+            self.wait_count = 0;
+            return false;
+        }
+        let remaining_count = self.wait_count.checked_sub(1);
+        self.wait_count = remaining_count.unwrap_or(HEDGE_COST - 1);
+        remaining_count.is_some()
     }
 }
 
@@ -142,6 +181,15 @@ mod tests {
     fn silent_and_dripping_sources_lose_a_request() {
         assert_eq!(list_hedge_times(&mut HedgeBudget::default(), 0, 2), [200, 600, 1200]);
         assert_eq!(list_hedge_times(&mut HedgeBudget::default(), 8000, 31), [3000, 6000, 18_000, 30_000]);
+    }
+
+    #[test]
+    fn steady_responses_are_awaited_only_until_one_source_was_fast() {
+        let (mut budget, now) = (SlowLinkBudget::default(), Instant::now());
+        assert_eq!(Vec::from_iter((0..20).filter(|_| !budget.take_wait(now))), [1, 9, 17]);
+        budget.record_fast_response(Some(now));
+        assert!((0..20).all(|_| !budget.take_wait(now)));
+        assert_eq!([(); 2].map(|()| budget.take_wait(now + FAST_LINK_LIFETIME)), [false, true]);
     }
 
     #[test]

@@ -40,8 +40,8 @@ use tokio::{
 
 pub use self::future_chains::verify_kept_chains;
 use self::{
-    active_downloads::ActiveDownloads, keyed_mutex::KeyedMutex, saturation::SaturationTimer,
-    staging::StagingBudget,
+    active_downloads::ActiveDownloads, hedging::SlowLinkBudget, keyed_mutex::KeyedMutex,
+    saturation::SaturationTimer, staging::StagingBudget,
 };
 pub(crate) use self::{
     future_chains::{record_kept_work, remove_future_blocks},
@@ -79,6 +79,7 @@ pub(crate) struct SyncContext {
     /// Staggers the downloads of one tip, separately for inbound and outbound peers.
     start_locks: KeyedMutex<(Hash, bool)>,
     downloads: ActiveDownloads,
+    slow_link_budget: Mutex<SlowLinkBudget>,
     inbound_staging: StagingBudget,
     /// Limited only by the free space, so that none of these peers cancels the download of another without need.
     outbound_staging: StagingBudget,
@@ -127,6 +128,7 @@ impl SyncContext {
             unproven_payload_limit: config.peers.unproven_payload_limit,
             start_locks: KeyedMutex::default(),
             downloads: ActiveDownloads::default(),
+            slow_link_budget: Mutex::default(),
             inbound_staging: StagingBudget::new(config.peers.inbound_staging_limit),
             outbound_staging: StagingBudget::new(u64::MAX),
             inbound_threads: Arc::new(Semaphore::new(1)),
@@ -165,6 +167,7 @@ impl SyncContext {
 pub(crate) async fn follow_peer(context: &SyncContext, peer: &Arc<Peer>) {
     let wait_until_unused = async {
         peer.wait_until_closed().await;
+        context.slow_link_budget.lock().record_fast_response(*peer.fast_response_time.lock());
         while context.downloads.has_waiters(peer) {
             sleep(WAITER_POLL_INTERVAL).await;
         }

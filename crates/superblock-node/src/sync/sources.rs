@@ -1,6 +1,10 @@
 //! Sends each request of one download to the source that should answer soonest, and hedges it.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -10,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     SyncContext, SyncError,
     active_downloads::DownloadStatus,
-    hedging::{HedgeBudget, HedgeReason, HedgeTimer, Reception},
+    hedging::{HedgeBudget, HedgeReason, HedgeTimer, Reception, is_steady_response},
 };
 use crate::peer::{
     Peer,
@@ -95,9 +99,17 @@ impl<'a> Sources<'a> {
     ) -> Result<Delivery, SyncError> {
         let (mut sent_requests, mut responses) = (Vec::<SentRequest>::new(), FuturesUnordered::new());
         let mut timer = HedgeTimer::new(self.count_received_bytes(), Instant::now());
-        let (mut has_leader_refused, mut needs_source) = (false, true);
+        let (mut has_leader_refused, mut needs_source, mut can_wait) = (false, true, None);
         loop {
             let reason = self.find_hedge_reason(&mut timer, &sent_requests).filter(|_| !needs_source);
+            let is_steady = |sent: &SentRequest| {
+                sent.source.is_outbound()
+                    && is_steady_response(sent.source.response_byte_count.load(Relaxed), sent.time.elapsed())
+            };
+            let is_awaited = reason == Some(HedgeReason::SlowResponse)
+                && matches!(&sent_requests[..], [sent] if is_steady(sent))
+                && *can_wait.get_or_insert_with(|| self.take_wait());
+            let reason = reason.filter(|_| !is_awaited);
             let is_eligible = |peer: &Peer| {
                 !(has_leader_refused && peer.id == self.status.leader.id)
                     && sent_requests.iter().all(|sent| sent.source.id != peer.id)
@@ -129,6 +141,13 @@ impl<'a> Sources<'a> {
             self.budget.lock().record_response(duration, answered.reason);
             return Ok(Delivery { source, response, duration });
         }
+    }
+
+    fn take_wait(&self) -> bool {
+        let (peers, mut budget) =
+            (self.context.chain.handle.list_connections(), self.context.slow_link_budget.lock());
+        peers.iter().for_each(|peer| budget.record_fast_response(*peer.fast_response_time.lock()));
+        budget.take_wait(Instant::now())
     }
 
     fn find_hedge_reason(

@@ -136,7 +136,6 @@ async fn nearest_seed_loses_the_download_if_it_sends_one_body_per_response() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "N7: ")]
 async fn single_block_that_takes_over_3_s_crosses_the_link_once() {
     let old_chain = create_chain(100, 1);
     let chain = extend_with_full_blocks(&old_chain, 1);
