@@ -21,7 +21,7 @@ to another peer after at most 2 s. A response had 10 s to arrive whole, and a di
   Test: `single_block_that_takes_over_3_s_crosses_the_link_once`. An outbound peer can therefore delay blocks by up to 12 s, until a repetition reaches a fast source.
 
 **Result.** That fork takes 69 MB and 28 s, of which the link needs 26 s. A catch-up or a repair at 800 kbit/s takes 1.0 times the bytes of a fast one.
-One full block at 1 Mbit/s takes 2.6 s, in 10 of 10 runs. `recovery_starves_under_overload` has not been run on the fix.
+One full block at 1 Mbit/s takes 2.6 s, in 10 of 10 runs.
 
 **Tests.** These failed before the fix: `slow_catch_up_downloads_each_body_about_once`, `fork_of_full_blocks_crosses_a_slow_link_once_although_its_leader_disconnects`,
 `response_may_take_longer_than_the_timeout_while_its_fragments_arrive`, `slow_repair_keeps_its_headers_when_an_attempt_times_out`.
@@ -37,3 +37,10 @@ A node with an uplink of 1 Mbit/s serves its new full block to several peers at 
 Sending one large response at a time, until its peer answers a later request, cut that to 2.6 s. It was not kept: any peer that does not answer would delay each full block for all others.
 `first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits` is an expected failure.
 A catch-up of 4 million blocks from one seed on loopback took 10.6 to 11.7 s at 7f224cd, and 10.8 to 12.5 s at a475eb0, in three alternating runs.
+
+## Recovery in an overload
+
+`recovery_starves_under_overload` still fails. Nothing is downloaded twice: 815 to 853 batches are counted for the 841 needed. The limit is the CPU.
+The case puts 20 nodes and their link on one core, where each busy thread gets 1.2% to 1.6%. Validating 600,000 headers takes about 1 s of SHA-256, and each hash depends on the previous one.
+A repair no longer validates its headers twice, which cut its CPU time by about a third. With that, four runs took 63 to 67 s for an empty disk and 58 to 63 s for a lost segment, against limits of 39 to 53 s.
+When the two nodes shared the clients' cores instead (`OWN_CORE=1`), they took 10 and 13 s, and passed.

@@ -9,11 +9,14 @@ Found by a model that tested the node and wrote none of it.
 **Fix.** That needs 16 markers. A random choice between two machines returns so many in one of 65,536 starts.
 Another model found that one failed dial still sufficed. Failures now count only at an advertised address that has never answered, and three are needed.
 
-A load balancer or an anycast address that always selects the dialing machine looks exactly like a single node's own address, so only the operator can tell.
-A seed now counts as the node itself only with `no_replicas`, or if it is the loopback socket on which the node listens.
+A load balancer that always selects the dialing machine looks exactly like a single node's port forwarding, so only the operator can tell.
+A seed now counts as the node itself only with `no_replicas`, or if the node listens on that socket.
 
-**Tests.** `replica_stays_unready_for_as_long_as_a_load_balancer_selects_itself`, `only_the_listening_loopback_socket_is_local_unless_replicas_are_ruled_out`,
+**Still open.** With anycast or direct server return, each replica listens on the shared address. A first version required `no_replicas` there too, which made every single node unready after its upgrade.
+`replica_that_listens_on_a_shared_address_keeps_it_as_a_seed` is an expected failure.
+
+**Tests.** `replica_stays_unready_for_as_long_as_a_load_balancer_selects_itself`, `only_a_listening_socket_is_local_unless_replicas_are_ruled_out`,
 `replica_finds_its_primary_although_a_load_balancer_first_selects_itself`, `one_failed_dial_does_not_make_a_load_balancer_local`.
 
-**Cost.** A network of one node must set `no_replicas` when it upgrades. Until then it reports `no_peers`, and logs that remedy.
+**Cost.** A single node behind NAT or a proxy must set `no_replicas` when it upgrades. Until then it reports `no_peers`, and logs that remedy.
 A single node that dials itself is ready about 1 s later. One whose packets to its advertised address are dropped is ready after 15 s instead of 5 s.

@@ -19,13 +19,14 @@ So unready peers also confirm nothing for 60 s while most connected seeds are re
 **Cause.** The renewals ended after 5 minutes, and a ready node ignored them. A seed that waited for another peer's download saw none of its blocks below the stored work.
 
 **Fix.** A seed's verified progress prevents and ends readiness: a batch of a deep fork's headers, or a new block of a heavier chain that forks or leads by over k blocks. Other peers end no readiness.
-The time limit is replaced by one on repetitions: a seed's headers count up to three times its longest attempt, until a reorg of over k blocks or a day without progress.
+Headers that show no more work yet count without a time limit only while most seeds claim more work, or half of them for a starting node. A survey finds that number, because hostile seeds can dominate the connected ones.
+A minority shares one grace a day: 60 s, or 5 minutes for a starting node. In any case a seed's headers count up to three times its longest attempt, until a reorg of over k blocks or a day without progress.
 The miner continues, because otherwise one hostile seed could stop all honest miners with a cheap fork, and overtake them.
 
 On real processes that was not enough. The seed's pool held the orphaned transactions of its reorg, and their responses preceded the first headers: by 11 s at 128 kbit/s.
 A peer's transactions now wait for its chain: `transactions_of_a_peer_are_requested_only_after_its_deep_fork`.
 
-**Tests.** `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download`, `ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork`,
+**Tests.** `starting_node_awaits_the_whole_download_if_half_of_its_seeds_claim_more_work`, `ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork`,
 `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time`, `ready_miner_names_a_deep_fork_and_mines_during_its_download_and_is_then_ready_on_it`. Case: `ready_during_deep_fork_download`.
 
 | node | link | ready on the fork after its first 5 s, before | now | syncs that adopted it, before | now |
@@ -35,7 +36,12 @@ A peer's transactions now wait for its chain: `transactions_of_a_peer_are_reques
 
 The ready node became unready after 0.8 s. Both were then ready on the heavier chain.
 
-**Cost.** By these rules, a hostile seed keeps each node that dials it unready for up to 36 s per 1,024 blocks of its fork: 29 minutes for 50,000 blocks, and 39 hours for 4 million
-at the minimum difficulty. Wallets that draw such a node refuse. The `catching_up` message names the seed, and a reload without it ends that.
+**Failed attempt.** At first one seed's headers counted without a time limit. By that rule, one hostile seed with a fork of 50,000 blocks could keep every node unready for 29 minutes, and with 4 million cheap blocks for 39 hours.
+Test: `minority_that_drips_the_headers_of_a_fork_gets_one_grace`.
+
+**Cost.** A hostile seed can make the nodes that dial it unready for 60 s a day, and a hostile majority for those longer times. Wallets that draw such a node refuse. The `catching_up` message names the seed.
+
+**Still open.** If only a minority has the heavier fork, the node is ready from the end of the grace until the headers show more work. Until its last batch, a lighter fork gives the same inputs,
+so any rule that awaits the heavier one also gives a hostile seed that time. `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download` is an expected failure.
 
 **Limit.** A seed that delivers nothing for 12 s looks like one with a false claim, so other seeds can then confirm the lighter tip.

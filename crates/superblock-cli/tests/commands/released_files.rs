@@ -78,6 +78,20 @@ fn node_keeps_its_key_and_chain_and_serves_the_released_proof() {
     }
 }
 
+#[test]
+fn node_that_only_advertises_its_seed_keeps_its_tip_and_is_unready_without_no_replicas() {
+    for fixture in VERSIONS.map(Fixture::copy_release) {
+        let (_process, node) = fixture.workspace.start_server(
+            "node --network network.toml --data-directory data --listen 127.0.0.1:0 --http 127.0.0.1:0 \
+             --advertise 127.0.0.1:17400",
+        );
+        // Three failed dials, which make the seed local with `--no-replicas`, take 0.3 s.
+        std::thread::sleep(Duration::from_secs(2));
+        let status: Value = serde_json::from_slice(&fetch_body(&node, "/v1/status").unwrap()).unwrap();
+        assert_eq!((&status["tip"], &status["reason"]), (&fixture.expected["tip"], &json!("no_peers")));
+    }
+}
+
 #[tokio::test]
 async fn wallet_keeps_its_tip_and_proves_a_stored_payment() {
     for fixture in VERSIONS.map(Fixture::copy_release) {

@@ -6,12 +6,12 @@
 //! addresses of the other IP version, on which the node need not listen. Any other seed may be a replica with more work,
 //! even while it is unreachable.
 //!
-//! A load balancer or an anycast address can return every dial to a stale replica. So unless the operator rules out replicas,
-//! only the loopback socket on which the node listens can be local.
+//! A load balancer can return every dial to a stale replica. So unless the operator rules out replicas,
+//! only a socket on which the node itself listens can be local.
 
 use std::{
     collections::{HashMap, HashSet},
-    net::SocketAddr,
+    net::{SocketAddr, UdpSocket},
     time::Duration,
 };
 
@@ -70,12 +70,13 @@ impl OwnKeySeeds {
         }
     }
 
-    /// Returns whether `socket`, which is this node's, can be no other machine's too.
+    /// Returns whether `socket`, which is this node's, counts as no other machine's. Only an address of a local interface can be bound.
     fn is_exclusive(&self, socket: SocketAddr) -> bool {
         !self.can_have_replicas
-            || (socket.ip().to_canonical().is_loopback()
-                && socket.port() == self.listen_address.port()
-                && (socket == self.listen_address || self.listen_address.ip().is_unspecified()))
+            || (socket.port() == self.listen_address.port()
+                && (socket == self.listen_address
+                    || (self.listen_address.ip().is_unspecified()
+                        && UdpSocket::bind((socket.ip().to_canonical(), 0)).is_ok())))
     }
 
     /// Returns the members of `seeds` that the node must dial.
@@ -201,10 +202,11 @@ mod tests {
     }
 
     #[test]
-    fn only_the_listening_loopback_socket_is_local_unless_replicas_are_ruled_out() {
+    fn only_a_listening_socket_is_local_unless_replicas_are_ruled_out() {
         let announcement = Announcement::from_genesis(&Consensus::new(Parameters::default()).unwrap());
         for (listen_address, socket, is_exclusive) in [
-            ("20.0.0.1:1", "20.0.0.1:1", false),
+            ("20.0.0.1:1", "20.0.0.1:1", true),
+            ("0.0.0.0:1", "127.0.0.2:1", true),
             ("0.0.0.0:1", "20.0.0.1:1", false),
             ("0.0.0.0:1", "127.0.0.1:2", false),
             ("127.0.0.2:1", "127.0.0.1:1", false),
@@ -227,6 +229,16 @@ mod tests {
                 assert_eq!(is_alone, is_exclusive || !can_have_replicas, "{listen_address} dials {socket}");
             }
         }
+    }
+
+    /// With anycast or direct server return, every replica listens on the shared address, like a single node on its own.
+    #[test]
+    #[should_panic(expected = "O19: ")]
+    fn replica_that_listens_on_a_shared_address_keeps_it_as_a_seed() {
+        let socket = "20.0.0.1:1".parse().unwrap();
+        let seeds = OwnKeySeeds::new(PublicKey([1; 32]), socket, socket, true);
+        let selected_seeds = seeds.select_seeds(&[PeerAddress::new(seeds.key, socket)]);
+        assert!(!selected_seeds.is_empty(), "O19: the replica has no seed, and is ready alone");
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //! and reads no clock.
 //!
 //! A deep fork's headers show more work only at their end, so a cheap fork looks like a heavier one until then. The time that
-//! a seed gains is bounded by the length of the fork that it has mined. That bound outlasts readiness and reconnects.
+//! a seed gains is bounded by the length of the fork that it has mined. A minority of the seeds gains only one shared grace.
+//! Both bounds outlast readiness and reconnects.
 
 use std::{collections::HashMap, time::Duration};
 
@@ -17,6 +18,10 @@ use crate::peer::protocol::MAXIMUM_BATCH_LENGTH;
 const ATTEMPT_COUNT: u64 = 3;
 /// The time without progress after which a seed's earlier attempts no longer count.
 const HISTORY_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+/// How long headers that show no more work yet count without a majority of the seeds, for a ready node and for a starting one.
+/// There is one such grace per [`HISTORY_LIFETIME`] or deep reorg.
+pub(super) const READY_FORK_GRACE: Duration = Duration::from_secs(60);
+pub(super) const STARTING_FORK_GRACE: Duration = Duration::from_secs(300);
 
 /// The last verified progress of one seed's download.
 #[derive(Clone, Copy)]
@@ -25,6 +30,8 @@ pub(super) struct ForkProgress {
     pub time: Instant,
     /// The work that the headers have shown, or else the claimed work.
     pub work: Work,
+    /// Whether the headers have shown `work`.
+    pub is_proven: bool,
 }
 
 /// What makes a repeated download count as no progress.
@@ -80,12 +87,16 @@ impl ForkDownload {
     }
 }
 
-/// By seed key.
 #[derive(Default)]
-pub(super) struct ForkDownloads(HashMap<PublicKey, ForkDownload>);
+pub(super) struct ForkDownloads {
+    /// By seed key.
+    downloads: HashMap<PublicKey, ForkDownload>,
+    grace_deadline: Option<Instant>,
+}
 
 impl ForkDownloads {
     pub fn record_observation(&mut self, state: &Observation, now: Instant) {
+        self.grace_deadline.take_if(|deadline| now >= *deadline + HISTORY_LIFETIME);
         // The node's own key can have several connections, of which the most advanced one counts.
         let mut seeds =
             Vec::from_iter(state.peers.iter().filter_map(|peer| Some((peer.get_seed_key()?, peer))));
@@ -93,30 +104,42 @@ impl ForkDownloads {
             (peer.claimed_work > state.tip_work, peer.validated_header_count, peer.staged_work)
         });
         for (key, peer) in HashMap::<_, _>::from_iter(seeds) {
-            let download = self.0.entry(key).or_default();
+            let download = self.downloads.entry(key).or_default();
             if download.progress.take_if(|progress| now >= progress.time + HISTORY_LIFETIME).is_some() {
                 download.history = AttemptHistory::default();
             }
             let has_new_headers = download.record_headers(peer, state.tip_work);
             if download.record_blocks(peer, state) || has_new_headers {
-                let work =
-                    if peer.proven_work > state.tip_work { peer.proven_work } else { peer.claimed_work };
-                download.progress = Some(ForkProgress { key, time: now, work });
+                let is_proven = peer.proven_work > state.tip_work;
+                let work = if is_proven { peer.proven_work } else { peer.claimed_work };
+                download.progress = Some(ForkProgress { key, time: now, work, is_proven });
+                if !is_proven {
+                    let grace = if state.is_ready { READY_FORK_GRACE } else { STARTING_FORK_GRACE };
+                    self.grace_deadline.get_or_insert(now + grace);
+                }
             }
         }
     }
 
     /// Records that the node has replaced over k blocks, which no minority of the miners can cause.
     pub fn record_deep_reorg(&mut self) {
-        for ForkDownload { history, .. } in self.0.values_mut() {
+        self.grace_deadline = None;
+        for ForkDownload { history, .. } in self.downloads.values_mut() {
             (history.highest_header_count, history.total_header_count) = (0, 0);
         }
     }
 
-    /// Returns the latest progress toward more than `tip_work`, unless all such downloads have stalled.
-    pub fn find_progress(&self, tip_work: Work, now: Instant) -> Option<ForkProgress> {
-        (self.0.values().filter_map(|download| download.progress))
+    /// Returns the latest progress toward more than `tip_work`, unless all such downloads have stalled. After the grace, unproven work
+    /// counts only with `has_seed_support`.
+    pub fn find_progress(
+        &self,
+        tip_work: Work,
+        has_seed_support: bool,
+        now: Instant,
+    ) -> Option<ForkProgress> {
+        (self.downloads.values().filter_map(|download| download.progress))
             .filter(|progress| progress.work > tip_work && now < progress.time + DOWNLOAD_GRACE)
+            .filter(|progress| progress.is_proven || has_seed_support || Some(now) < self.grace_deadline)
             .max_by_key(|progress| progress.time)
     }
 }

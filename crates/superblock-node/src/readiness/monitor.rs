@@ -140,7 +140,11 @@ impl ReadinessMonitor {
             // After the fault, the peers' claims get their whole grace again.
             (self.tracker, stage, status) = (ReadinessTracker::default(), None, SyncStatus::Behind);
         }
-        let fork_progress = self.tracker.fork_downloads.find_progress(snapshot.tip().work, Instant::now());
+        let fork_progress =
+            self.tracker.fork_downloads.find_progress(snapshot.tip().work, true, Instant::now());
+        if fork_progress.is_some_and(|progress| !progress.is_proven) {
+            handle.survey_requests().notify_waiters();
+        }
         fork_progress.inspect(|progress| handle.lock_known_tips().record_progress(progress.time));
         *chain.unready_mining_tip.lock() =
             self.tracker.permits_mining(&observation, Instant::now()).then(|| snapshot.tip());
@@ -294,8 +298,11 @@ impl ReadinessMonitor {
         let tip_age = handle.clock().read_time().as_secs().saturating_sub(tip_timestamp);
         let is_outvoted =
             handle.lock_seed_reports().is_outvoted(snapshot.tip().work, Duration::ZERO, Instant::now());
+        let claimant_ordering =
+            handle.lock_seed_reports().compare_claimants(snapshot.tip().work, Instant::now());
         Observation {
             is_outvoted,
+            claimant_ordering,
             is_ready: snapshot.is_ready(),
             tip_work: snapshot.tip().work,
             suffix_work: compute_suffix_work(snapshot),

@@ -4,7 +4,7 @@
 //! small sample that hostile ones can dominate, so they only raise a suspicion. A *survey* of all seeds
 //! decides.
 
-use std::{collections::HashMap, time::Duration};
+use std::{cmp::Ordering, collections::HashMap, time::Duration};
 
 use superblock_chain::{Hash, Work};
 use superblock_wire::PublicKey;
@@ -240,6 +240,17 @@ impl SeedReports {
     /// A seed opposes the tip if that has not reached what the seed claimed [`MAXIMUM_LAG`] ago.
     pub fn count_tip_votes(&self, tip_work: Work, now: Instant) -> Votes {
         self.compare_tips(tip_work, REPORT_LIFETIME, MAXIMUM_LAG, now)
+    }
+
+    /// Compares the number of seeds that oppose `tip_work` with that of the others. Only a survey excludes the unheard ones.
+    pub fn compare_claimants(&self, tip_work: Work, now: Instant) -> Ordering {
+        let opposing_count = self.count_tip_votes(tip_work, now).opposing_count;
+        let seed_count = if self.has_survey(now) {
+            self.list_claims(REPORT_LIFETIME, now).count()
+        } else {
+            self.count_seeds()
+        };
+        (2 * opposing_count).cmp(&seed_count)
     }
 
     /// Returns whether the seeds that have claimed more than `tip_work` for `lag` outnumber the node and the other heard seeds.

@@ -4,7 +4,8 @@
 //! of them may lie in both directions, so a claim of more work delays readiness for a bounded time,
 //! and a claim of no more work suffices only if enough other evidence agrees. A seed's claim lasts
 //! while new blocks of a heavier chain arrive, or the headers of a deep fork. If the tip may be over k blocks from that chain, this
-//! also ends readiness. All other keys share one grace, since keys cost nothing.
+//! also ends readiness. A minority's headers do either for one grace only, until they show more work.
+//! All other keys share one grace, since keys cost nothing.
 //! After a seed's headers have shown more work, or while most seeds claim more, `Settled` peers confirm nothing until `minority_timeout` has passed
 //! without progress. No peer confirms a tip that is far behind most seeds.
 //!
@@ -16,7 +17,7 @@
 //!
 //! A quorum is a majority of the node and its seeds, or of a full set of outbound peers. A node without seeds needs no peer.
 
-use std::{collections::HashMap, time::Duration};
+use std::{cmp::Ordering, collections::HashMap, time::Duration};
 
 use superblock_chain::Work;
 use superblock_wire::PublicKey;
@@ -131,6 +132,8 @@ pub(crate) struct Observation {
     pub distant_work: Option<Work>,
     /// Whether most seeds that were heard claim more work.
     pub is_outvoted: bool,
+    /// How the number of seeds with a lasting claim of more work compares with that of the other seeds.
+    pub claimant_ordering: Ordering,
     pub peers: Vec<PeerObservation>,
 }
 
@@ -154,8 +157,8 @@ pub(crate) struct ReadinessTracker {
     fork_point_times: HashMap<PublicKey, Instant>,
     /// The only field that outlasts readiness.
     pub(super) fork_downloads: ForkDownloads,
-    /// When `fork_downloads` first prevented readiness, and how long the miner waits from then.
-    fork_wait: Option<(Instant, Duration)>,
+    /// When `fork_downloads` first prevented readiness, and whether the node was ready until then.
+    fork_wait: Option<(Instant, bool)>,
 }
 
 impl ReadinessTracker {
@@ -164,7 +167,11 @@ impl ReadinessTracker {
         let (ReadinessRules { seed_count, minimum_work, .. }, tip_work) = (*rules, state.tip_work);
         let is_isolated = seed_count > 0 && state.peers.iter().all(|peer| peer.key.is_none());
         self.fork_downloads.record_observation(state, now);
-        let fork_work = self.fork_downloads.find_progress(tip_work, now).map(|progress| progress.work);
+        let was_ready = state.is_ready || self.fork_wait.is_some_and(|(_, was_ready)| was_ready);
+        let has_seed_support =
+            if was_ready { state.claimant_ordering.is_gt() } else { state.claimant_ordering.is_ge() };
+        let fork_work =
+            self.fork_downloads.find_progress(tip_work, has_seed_support, now).map(|progress| progress.work);
         if is_isolated || tip_work < minimum_work || (state.is_ready && fork_work.is_none()) {
             *self = Self { fork_downloads: std::mem::take(&mut self.fork_downloads), ..Self::default() };
             return match is_isolated {
@@ -177,8 +184,7 @@ impl ReadinessTracker {
         let connected_since = *self.connected_since.get_or_insert(now);
         self.record_progress(state, now);
         if fork_work.is_some() {
-            self.fork_wait
-                .get_or_insert((now, if state.is_ready { Duration::ZERO } else { FORK_MINING_DELAY }));
+            self.fork_wait.get_or_insert((now, state.is_ready));
         }
         let claimants =
             state.peers.iter().filter(|peer| self.get_claim_deadline(peer, state, now) > Some(now));
@@ -199,8 +205,9 @@ impl ReadinessTracker {
     /// Returns whether an unready node may mine on its tip, because it waits for a seed's download that may never end in a
     /// heavier chain.
     pub fn permits_mining(&self, state: &Observation, now: Instant) -> bool {
-        self.fork_wait.is_some_and(|(start_time, delay)| {
-            now >= start_time + delay && state.last_partial_commit_time < Some(start_time)
+        self.fork_wait.is_some_and(|(start_time, was_ready)| {
+            (was_ready || now >= start_time + FORK_MINING_DELAY)
+                && state.last_partial_commit_time < Some(start_time)
         }) && state.distant_work.is_none()
             && state.peers.iter().any(|peer| peer.key.is_some() && peer.claimed_work <= state.tip_work)
     }

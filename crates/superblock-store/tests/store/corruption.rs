@@ -121,6 +121,20 @@ fn repair_rejects_blocks_of_another_chain() {
 }
 
 #[test]
+fn repair_with_hashes_writes_the_same_blocks_and_rejects_a_wrong_hash() {
+    let (directory, model) = create_directory();
+    let store = open_store(&directory).unwrap();
+    let blocks =
+        Vec::from_iter((17..33).zip(model.list_peer_blocks(17)).map(|(height, (header, transactions))| {
+            (header, Some(store.view().read_record(height).unwrap().hash), transactions)
+        }));
+    let mut wrong_blocks = blocks.clone();
+    wrong_blocks[3].1 = blocks[4].1;
+    assert!(store.repair_with_hashes(17, wrong_blocks).is_err());
+    model.assert_matches(&store.repair_with_hashes(17, blocks).unwrap());
+}
+
+#[test]
 fn missing_truncated_and_cut_segments_are_repaired_oldest_first() {
     let (directory, model) = create_directory();
     let model = model.mine_branch(36, 2, 1);

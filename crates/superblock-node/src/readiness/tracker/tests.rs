@@ -1,5 +1,8 @@
 use super::*;
-use crate::peer::protocol::MAXIMUM_BATCH_LENGTH;
+use crate::{
+    peer::protocol::MAXIMUM_BATCH_LENGTH,
+    readiness::fork_downloads::{READY_FORK_GRACE, STARTING_FORK_GRACE},
+};
 
 const TIP_WORK: Work = 100;
 const RULES: ReadinessRules = ReadinessRules {
@@ -35,6 +38,7 @@ fn create_observation(peers: &[PeerObservation]) -> Observation {
         last_partial_commit_time: None,
         distant_work: None,
         is_outvoted: false,
+        claimant_ordering: Ordering::Less,
         peers: peers.to_vec(),
     }
 }
@@ -224,19 +228,58 @@ fn headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time() {
     let duration = Duration::from_secs(100);
     assert_eq!(find_ready_time_with_fork_download(true, duration), Some(duration + DOWNLOAD_GRACE));
     assert!(find_ready_time_with_fork_download(false, duration).is_some_and(|time| time < 2 * CLAIM_GRACE));
+    assert_eq!(find_ready_time_with_fork_download(true, Duration::MAX), Some(STARTING_FORK_GRACE));
     // The seed repeats a fork of 50 batches without end.
-    for is_ready in [false, true] {
+    let unready_seconds = list_unready_seconds(false, |seconds, seed| {
+        seed.validated_header_count = (1 + seconds) % 51 * MAXIMUM_BATCH_LENGTH as u64;
+    });
+    assert_eq!(unready_seconds, Vec::from_iter(0..3 * 51 - 2 + DOWNLOAD_GRACE.as_secs()));
+}
+
+#[test]
+fn minority_that_drips_the_headers_of_a_fork_gets_one_grace() {
+    for (is_ready, grace) in [(true, READY_FORK_GRACE), (false, STARTING_FORK_GRACE)] {
         let unready_seconds = list_unready_seconds(is_ready, |seconds, seed| {
-            seed.validated_header_count = (1 + seconds) % 51 * MAXIMUM_BATCH_LENGTH as u64;
+            seed.validated_header_count = (1 + seconds / 11) * MAXIMUM_BATCH_LENGTH as u64;
+            seed.has_deep_fork = true;
         });
-        assert_eq!(unready_seconds, Vec::from_iter(0..3 * 51 - 2 + DOWNLOAD_GRACE.as_secs()));
+        assert_eq!(unready_seconds, Vec::from_iter(0..grace.as_secs()));
     }
 }
 
 #[test]
+fn headers_that_show_more_work_end_readiness_after_the_grace_too() {
+    let unready_seconds = list_unready_seconds(true, |seconds, seed| {
+        seed.validated_header_count = (1 + seconds.min(1000)) * MAXIMUM_BATCH_LENGTH as u64;
+        (seed.has_deep_fork, seed.proven_work) = (true, if seconds < 500 { 0 } else { TIP_WORK + 1 });
+    });
+    assert_eq!(
+        unready_seconds,
+        Vec::from_iter((0..READY_FORK_GRACE.as_secs()).chain(500..1000 + DOWNLOAD_GRACE.as_secs()))
+    );
+}
+
+#[test]
+fn starting_node_awaits_the_whole_download_if_half_of_its_seeds_claim_more_work() {
+    let ready_time = find_ready_time(|elapsed, _| {
+        let validated_header_count = (1 + elapsed.as_secs().min(400)) * MAXIMUM_BATCH_LENGTH as u64;
+        let claimants = [3, 4].map(|index| PeerObservation {
+            validated_header_count,
+            ..create_seed(index, 2000, SyncStatus::Ready)
+        });
+        let peers = [create_quorum(SyncStatus::Ready), claimants.into()].concat();
+        Observation { claimant_ordering: Ordering::Equal, ..create_observation(&peers) }
+    });
+    assert_eq!(ready_time, Some(Duration::from_secs(400) + DOWNLOAD_GRACE));
+}
+
+/// Until the download ends, the inputs are those of `minority_that_drips_the_headers_of_a_fork_gets_one_grace`.
+#[test]
+#[should_panic(expected = "T29: the node became ready during the download")]
 fn headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download() {
     let duration = Duration::from_secs(400);
-    assert_eq!(find_ready_time_with_fork_download(true, duration), Some(duration + DOWNLOAD_GRACE));
+    let ready_time = find_ready_time_with_fork_download(true, duration).expect("the node becomes ready");
+    assert!(ready_time > duration, "T29: the node became ready during the download");
 }
 
 /// Returns the seconds of one hour in which the node is catching up, while a quorum confirms its tip. `update_claimant` gets each
@@ -266,8 +309,13 @@ fn ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork()
         for seconds in 0..=100 {
             peers[3].validated_header_count += MAXIMUM_BATCH_LENGTH as u64;
             let tip_work = if seconds < 100 { TIP_WORK } else { 2000 };
-            let observation =
-                Observation { is_ready, tip_work, is_outvoted: seconds < 100, ..create_observation(&peers) };
+            let observation = Observation {
+                is_ready,
+                tip_work,
+                is_outvoted: seconds < 100,
+                claimant_ordering: 100.cmp(&seconds),
+                ..create_observation(&peers)
+            };
             let stage = tracker.find_stage(&RULES, &observation, start + Duration::from_secs(seconds));
             assert_eq!(stage, (seconds < 100).then_some(Stage::CatchingUp { tip_work, claimed_work: 2000 }));
             is_ready = stage.is_none();
@@ -305,7 +353,8 @@ fn headers_of_a_deep_fork_stop_no_running_miner_and_delay_a_starting_one() {
         for elapsed in (0..400).map(Duration::from_secs) {
             peers[1].validated_header_count += MAXIMUM_BATCH_LENGTH as u64;
             let (now, is_ready) = (start + elapsed, was_ready && elapsed.is_zero());
-            let state = Observation { is_ready, ..create_observation(&peers) };
+            let state =
+                Observation { is_ready, claimant_ordering: Ordering::Greater, ..create_observation(&peers) };
             assert!(tracker.find_stage(&RULES, &state, now).is_some());
             assert_eq!(tracker.permits_mining(&state, now), elapsed >= delay);
             assert!(
