@@ -200,6 +200,7 @@ impl RequestTable {
             Insertion::Complete => Some(protocol.accept_body(id, part, &body.bytes)),
             Insertion::Invalid => Some(false),
         };
+        self.round_chunk_count += usize::from(!matches!(part, Part::Relay(_)));
         entry.progress_at = Some(protocol.timeouts_mut().clock().now());
         if is_valid.is_some() {
             entry.bodies.remove(&part_index);

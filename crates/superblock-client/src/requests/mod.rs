@@ -158,6 +158,11 @@ pub(crate) struct RequestTable {
     prompt_machines: BTreeSet<Endpoint>,
     /// The other new connections that have been answered.
     slow_handshake_count: usize,
+    /// For each machine that has answered a new connection, whether the last such connect had lost a packet.
+    connect_losses: BTreeMap<Endpoint, bool>,
+    last_connect_time: Duration,
+    /// The new chunks of all answers but those of relays.
+    round_chunk_count: usize,
     connection_count: u32,
     session: u32,
     /// Draws the tags.
@@ -185,6 +190,9 @@ impl RequestTable {
             slow_handshake_count: 0,
             idle_connections: Vec::new(),
             wasted_read_counts: BTreeMap::new(),
+            connect_losses: BTreeMap::new(),
+            last_connect_time: Duration::ZERO,
+            round_chunk_count: 0,
             connection_count: 0,
             session: generator.random(),
             generator,
@@ -245,6 +253,19 @@ impl RequestTable {
 
     pub(crate) fn slow_handshake_count(&self) -> usize {
         self.slow_handshake_count
+    }
+
+    /// Returns whether the connects to most of the machines that have answered over Noise had lost a packet.
+    pub(crate) fn has_connect_losses(&self) -> bool {
+        2 * self.connect_losses.values().filter(|has_loss| **has_loss).count() > self.connect_losses.len()
+    }
+
+    pub(crate) fn last_connect_time(&self) -> Duration {
+        self.last_connect_time
+    }
+
+    pub(crate) fn round_chunk_count(&self) -> usize {
+        self.round_chunk_count
     }
 
     pub(crate) fn has_cookie(&self, endpoint: Endpoint) -> bool {

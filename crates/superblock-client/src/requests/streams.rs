@@ -16,6 +16,9 @@ const MINIMUM_READ_COUNT_ALLOWANCE: u32 = 4;
 /// A handshake that takes more than two round trips and this time has waited in a queue, or has lost a packet.
 const PROMPT_HANDSHAKE_DELAY: Duration = Duration::from_millis(150);
 
+/// A connect that takes this much longer than its handshake has lost a packet: its second socket starts after 300 ms.
+const LOST_CONNECT_DELAY: Duration = Duration::from_millis(280);
+
 /// The connection of one request.
 #[derive(Debug)]
 pub(super) struct Connection {
@@ -23,6 +26,8 @@ pub(super) struct Connection {
     is_connected: bool,
     /// The run time of its connect, until its first message.
     opened_at: Option<Duration>,
+    /// The run time at which its connect completed.
+    connected_at: Option<Duration>,
     /// The number of round trips that its next message completes.
     round_trip_count: usize,
     /// The bytes since its last message, and their reads.
@@ -65,6 +70,7 @@ impl RequestTable {
             id: connection,
             is_connected: idle.is_some(),
             opened_at: idle.is_none().then(|| protocol.timeouts_mut().clock().run_time()),
+            connected_at: None,
             round_trip_count: self.round_trip_count + 1 + usize::from(idle.is_none()),
             unconfirmed_byte_count: 0,
             unconfirmed_read_count: 0,
@@ -114,7 +120,7 @@ impl RequestTable {
 
     pub(super) fn record_connect(&mut self, timeouts: &mut Timeouts, connection: ConnectionId) {
         if let Some((id, connection)) = self.find_connection(connection) {
-            connection.is_connected = true;
+            (connection.is_connected, connection.connected_at) = (true, Some(timeouts.clock().run_time()));
             timeouts.record_connect(id);
         }
     }
@@ -142,10 +148,15 @@ impl RequestTable {
             return self.actions.extend(unrequested.map(|connection| Action::Close { connection }));
         };
         (state.unconfirmed_byte_count, state.unconfirmed_read_count) = (0, 0);
-        let (opened_at, round_trip_count) = (state.opened_at.take(), state.round_trip_count);
+        let (opened_at, connected_at, round_trip_count) =
+            (state.opened_at.take(), state.connected_at, state.round_trip_count);
         self.round_trip_count = self.round_trip_count.max(round_trip_count);
         if let Some(opened_at) = opened_at {
             let timeouts = protocol.timeouts_mut();
+            let has_loss = connected_at.is_some_and(|time| {
+                time - opened_at >= timeouts.clock().run_time() - time + LOST_CONNECT_DELAY
+            });
+            self.connect_losses.insert(connection.endpoint, has_loss);
             self.record_round_trip(timeouts, (timeouts.clock().run_time() - opened_at) / 2);
             if timeouts.clock().run_time() - opened_at
                 <= 2 * timeouts.round_trip().unwrap_or_default() + PROMPT_HANDSHAKE_DELAY

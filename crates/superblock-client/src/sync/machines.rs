@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use superblock_verifier::{
-    ATTEMPT_DATAGRAM_COUNT, ClaimState, Endpoint, PeerIndex, RequestId, TipIndex, UndecidedReason,
-    WIDE_SAMPLE_SIZE, Window,
+    ATTEMPT_DATAGRAM_COUNT, ClaimState, Endpoint, PeerIndex, RequestId, TipIndex, WIDE_SAMPLE_SIZE, Window,
 };
 
 use super::{
     Transport,
-    plan::ProofExtent,
+    congestion::CONNECT_INTERVAL,
+    plan::{ProofExtent, may_extend},
     retry::is_in_flight,
     state::{Purpose, SyncState},
 };
@@ -24,9 +24,6 @@ const UNANSWERED_FLOOD_DURATION: Duration = Duration::from_secs(2);
 
 /// From this time on, a congested sync uses its idle connections too, because its link may filter datagrams.
 const CONNECTION_REUSE_TIME: Duration = Duration::from_secs(18);
-
-/// The connects that a closed port refuses within the timeout of one round.
-const TIMEOUT_FAILURE_COUNT: u32 = 20;
 
 /// How the claimants of a tip serve it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -135,6 +132,13 @@ impl SyncState {
             is_serving[claim.peer.0] |=
                 *results.entry(claim.tip).or_insert_with(|| evidence.is_recent_ancestor(tip, claim.tip));
         }
+        // Peers that have the blocks before `tip`, and serve no data either, are as busy as its claimants.
+        if self.count_data_replies() == 0 {
+            for claim in evidence.list_valid_claims().filter(|claim| may_extend(evidence, tip, claim.tip)) {
+                is_serving[claim.peer.0] |= self.is_slow(claim.peer)
+                    && !evidence.list_claims(claim.tip).all(|other| other.peer == claim.peer);
+            }
+        }
         let others = evidence.list_drawn_peers().filter(|(index, peer)| {
             let is_resolved =
                 peer.has_answered() || peer.is_skipped() || !peer.windows.contains(&Window::Open);
@@ -193,26 +197,6 @@ impl SyncState {
             ClaimState::Stalled { .. } => Service::Stalled,
         });
         services.min().unwrap_or(Service::Stalled)
-    }
-
-    /// Returns the refusal of a sync that has used its traffic budget, from its `deadline_reason`. The sync may have
-    /// ended early, so it names only the peers that have timed out, or whose connections have failed as often as in a timeout.
-    pub(super) fn explain_exhausted_budget(&self, mut deadline_reason: UndecidedReason) -> UndecidedReason {
-        if let UndecidedReason::SilentHigherClaim { peers, .. } = &mut deadline_reason {
-            let evidence = self.evidence();
-            let count_failures = |peer| -> u32 {
-                let entries = self.table.entries().values().filter(|entry| entry.endpoint.peer == peer);
-                entries.map(|entry| entry.remote_failure_count).sum()
-            };
-            peers.retain(|peer| {
-                evidence.list_peer_claims(PeerIndex(*peer)).any(|claim| evidence.has_expired(claim))
-                    || count_failures(*peer) >= TIMEOUT_FAILURE_COUNT
-            });
-            if peers.is_empty() {
-                return UndecidedReason::Deadline;
-            }
-        }
-        deadline_reason
     }
 
     /// Returns the wait for a request, its connect included, before others are asked too.
@@ -285,11 +269,21 @@ impl SyncState {
             (machine.is_overdue, machine.is_slow) = (true, machine.is_slow || is_slow);
             machine.longest_delay = machine.longest_delay.max(delay);
         }
+        if self.has_connect_losses() {
+            // TCP repeats what is lost, and further claimants would each need a connection.
+            self.machines
+                .values_mut()
+                .for_each(|machine| machine.is_slow &= machine.longest_delay >= CONNECT_INTERVAL);
+        }
         if self.is_congested {
             // A lost datagram then says nothing about its machine, and the plan for slow claimants takes more rounds.
             let limit = self.evidence().policy().claim_timeout / 2;
-            for (endpoint, machine) in &mut self.machines {
-                machine.is_slow &= machine.longest_delay >= limit || self.table.has_spare_capacity(*endpoint);
+            let congested_machines =
+                self.machines.keys().copied().filter(|endpoint| self.is_congested_machine(*endpoint));
+            for endpoint in Vec::from_iter(congested_machines) {
+                self.machines
+                    .entry(endpoint)
+                    .and_modify(|machine| machine.is_slow &= machine.longest_delay >= limit);
             }
         }
     }

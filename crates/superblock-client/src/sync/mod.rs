@@ -197,11 +197,11 @@ impl SyncMachine {
         self.state.update_machines();
         match self.run_policy(has_news || self.state.is_congested != was_congested) {
             Some(result) => self.finish(result),
-            None if self.state.clock().elapsed() >= self.state.options.deadline => {
-                self.finish(Err(self.plan.explain_deadline(&self.state)))
-            }
-            None if self.state.table.is_over_budget() => {
-                self.finish(Err(self.state.explain_exhausted_budget(self.plan.explain_deadline(&self.state))))
+            None if self.state.clock().elapsed() >= self.state.options.deadline
+                || self.state.table.is_over_budget() =>
+            {
+                let reason = self.plan.explain_deadline(&self.state);
+                self.finish(Err(self.retry_policy.remove_unproven_stalls(&self.state, reason)))
             }
             None => self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time),
         }

@@ -70,6 +70,8 @@ pub(super) struct SyncState {
     pub(super) race_checks: BTreeMap<TipIndex, RequestId>,
     /// Whether the nodes [report an overload](super::congestion).
     pub(super) is_congested: bool,
+    /// By peer, the time at which it last failed the stall check of a congested sync.
+    pub(super) stall_times: BTreeMap<usize, Duration>,
 
     start_unix_time: u64,
     purposes: BTreeMap<RequestId, (Endpoint, Purpose)>,
@@ -95,6 +97,7 @@ impl SyncState {
 
             race_checks: BTreeMap::new(),
             is_congested: false,
+            stall_times: BTreeMap::new(),
             start_unix_time: unix_time,
             purposes: BTreeMap::new(),
             machines: BTreeMap::new(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use superblock_client::sync::Transport;
 use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::chains::build_false_claim;
 use superblock_verifier::UndecidedReason;
@@ -114,7 +115,6 @@ fn lossy_slow_and_filtering_links_sync_although_all_nodes_mark() {
 
 /// Nodes of earlier releases send no mark.
 #[test]
-#[should_panic(expected = "L1: a sync whose data is dropped makes many connects")]
 fn a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects() {
     let peer = SimulatedPeer::from_tip_change(&build_fork(1, 0), to_duration(1000), &HONEST);
     let [record, _] = run_both_clients(vec![peer.withhold_data_from(Duration::ZERO); 20]);
@@ -159,7 +159,6 @@ fn a_filtering_link_syncs_past_a_dead_peer_although_all_nodes_mark() {
 }
 
 #[test]
-#[should_panic(expected = "L4: a congested sync named honest peers as stalled")]
 fn a_lossy_link_makes_no_marking_honest_peer_a_staller() {
     let stale = SimulatedPeer::from_prover(&LIGHTER).add_overload_marks();
     let setups = set_up_both_clients([list_marking_peers(7), vec![stale]].concat());
@@ -169,5 +168,81 @@ fn a_lossy_link_makes_no_marking_honest_peer_a_staller() {
             !matches!(record.outcome.result, Err(UndecidedReason::SilentHigherClaim { .. })),
             "L4: a congested sync named honest peers as stalled, with seed {seed}"
         );
+    }
+}
+
+/// Returns honest peers that mark, answer their first claim request, and then drop three datagrams of four.
+fn list_overloaded_peers(count: usize) -> Vec<SimulatedPeer> {
+    let peer = list_marking_peers(1).remove(0).alter_datagrams(|context, _, actions| {
+        if context.index == 0 || context.seed.is_multiple_of(4) { actions } else { Vec::new() }
+    });
+    vec![peer; count]
+}
+
+#[test]
+fn overloaded_peers_beside_a_fork_get_few_requests_with_a_quorum_too() {
+    let setups = set_up_both_clients(
+        [list_peers(&LIGHTER, 3), list_overloaded_peers(13), list_peers(&LIGHTER, 4)].concat(),
+    );
+    for supporter_count in [None, Some(12)] {
+        let (sync_count, mut early_datagram_count) = (40, 0);
+        for (setup, seed) in setups.iter().cycle().zip(0..sync_count) {
+            let record = SyncSetup { seed, ..setup.clone() }.with_supporter_count(supporter_count).run_sync();
+            if record.outcome.result.is_ok() {
+                assert_adopts_honest_tip(&record);
+            }
+            let datagrams = record.peers[3..16].iter().flat_map(|peer| &peer.datagrams);
+            early_datagram_count += datagrams.filter(|(time, _)| *time < to_duration(10_000)).count() as u64;
+            let asked_peers = record
+                .peers
+                .iter()
+                .filter(|peer| peer.asked_time.is_some_and(|time| time < to_duration(2000)));
+            assert_eq!(asked_peers.count(), 8, "seed {seed}, supporter_count {supporter_count:?}");
+        }
+        assert!(
+            early_datagram_count < 16 * sync_count,
+            "{early_datagram_count} datagrams, supporter_count {supporter_count:?}"
+        );
+    }
+}
+
+#[test]
+fn a_congested_sync_asks_no_relay_for_the_replica_of_a_peer_that_has_answered() {
+    let peer = SimulatedPeer { replicas: list_silent_peers(1), ..list_marking_peers(1).remove(0) };
+    for record in run_both_clients(vec![peer; 20]) {
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 10_000);
+        let mut datagrams = record.peers.iter().flat_map(|peer| &peer.datagrams);
+        assert!(!datagrams.any(|(_, request)| matches!(request, DatagramRequest::Relay { .. })));
+    }
+}
+
+/// Runs the syncs of phones that remember blocked UDP. Each connect takes as long as one that has lost its first packet.
+fn run_with_connect_losses(mut peers: Vec<SimulatedPeer>) -> [SyncRecord; 2] {
+    peers.iter_mut().for_each(|peer| peer.connect_delay += to_duration(300));
+    set_up_both_clients(peers).map(|mut setup| {
+        (setup.options.transport, setup.options.direct_peer_count) = (Transport::Streams, 1);
+        setup.run_sync()
+    })
+}
+
+#[test]
+fn a_sync_without_udp_whose_packets_are_lost_makes_few_connects() {
+    for record in run_with_connect_losses(vec![delay_rounds(&HONEST, to_duration(3000)); 20]) {
+        assert_adopts_honest_tip(&record);
+        assert!(count_connects(&record) <= 3, "{} connects", count_connects(&record));
+    }
+}
+
+#[test]
+fn held_connects_hide_no_honest_peer_and_no_staller() {
+    let staller = stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0));
+    for index in [0, 3, 7] {
+        let mut peers = list_peers(&LIGHTER, 20);
+        peers[index] = SimulatedPeer::from_prover(&HONEST);
+        run_with_connect_losses(peers).iter().for_each(assert_adopts_honest_tip);
+        let mut peers = list_peers(&HONEST, 20);
+        peers[index] = staller.clone();
+        run_with_connect_losses(peers).iter().for_each(|record| assert_blocked_by(record, [index]));
     }
 }

@@ -97,3 +97,19 @@ fn a_link_that_loses_a_fifth_of_its_packets_settles_a_dispute() {
         assert_adopts_honest_tip(&SyncSetup { loss_probability: 0.2, seed, ..setup.clone() }.run_sync());
     }
 }
+
+/// The first address of each name is of a family that the network drops.
+#[test]
+fn a_link_without_udp_and_one_address_family_syncs() {
+    let peer = SimulatedPeer { replicas: list_peers(&HONEST, 1), ..SimulatedPeer::new_silent() };
+    for (has_used_datagrams, limit_milliseconds) in [(false, 10_000), (true, 45_000)] {
+        for seed in 0..10 {
+            let mut setup =
+                SyncSetup { seed, blocks_udp: true, ..create_setup(&HONEST, vec![peer.clone(); 20]) };
+            setup.options.has_used_datagrams = has_used_datagrams;
+            let record = setup.run_sync();
+            assert_adopts_honest_tip(&record);
+            assert_ends_within(&record, limit_milliseconds);
+        }
+    }
+}

@@ -88,7 +88,6 @@ fn phones_that_meet_an_overload_during_a_fork_send_few_requests() {
 }
 
 #[test]
-#[should_panic(expected = "L2: phones in an overload make too many connects")]
 fn phones_that_meet_an_overload_during_a_fork_make_few_connects() {
     for row in run_overload_during_fork().rows {
         let connect_count = row.connections_per_sync;

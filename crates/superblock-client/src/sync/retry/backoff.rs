@@ -21,6 +21,8 @@ const LONGEST_SPREAD: Duration = Duration::from_secs(6);
 const INHERITED_BACKOFF_COUNT: u32 = 2;
 /// The backoffs over which a sync without any answer spreads its search for a live peer.
 const SEARCH_BACKOFF_COUNT: usize = 3;
+/// Without UDP, each of those is followed by at most this many connects, because the kernel repeats every one of them.
+const EARLY_SEARCH_CONNECT_COUNT: usize = 2;
 /// While the round-trip time is unknown, an abandoned connect may only have been too short for the link.
 const SLOW_LINK_CONNECT_TIMEOUT: Duration = Duration::from_millis(3950);
 
@@ -39,6 +41,8 @@ pub(super) struct Backoff {
     /// The pending connects, each with the time at which it is abandoned.
     connect_deadlines: Vec<(RequestId, Duration)>,
     abandoned_ids: Vec<RequestId>,
+    /// The connects to even and to odd replica indexes. The addresses of a name alternate between the families.
+    family_connect_counts: [usize; 2],
 }
 
 impl Backoff {
@@ -112,7 +116,10 @@ impl Backoff {
             return state.now();
         }
         let unsent_count = ids.iter().filter(|id| !state.table.entries()[id].is_sent()).count();
-        (1..unsent_count.min(count_search_peers(state).1))
+        let is_limited =
+            !state.evidence().policy().uses_datagrams && self.backoff_count as usize <= SEARCH_BACKOFF_COUNT;
+        let limit = if is_limited { EARLY_SEARCH_CONNECT_COUNT } else { usize::MAX };
+        (1..unsent_count.min(count_search_peers(state).1).min(limit))
             .for_each(|_| send_once(state, select_least_tried(state, ids)));
         let id = select_least_tried(state, ids);
         send_once(state, id);
@@ -162,11 +169,21 @@ impl Backoff {
         // During congestion, only a connection without a loss is followed by another, even after its request has ended.
         let ended_count = self.abandoned_ids.iter().filter(|id| !ids.contains(id)).count()
             + state.table.slow_handshake_count();
-        let used_count = used_count + ended_count * usize::from(state.is_congested);
-        if used_count < limit
-            && let Some(&id) =
-                idle_ids.min_by_key(|id| (is_used(id), may_be_dead(id), entries[id].failed_attempt_count))
+        // A request leaves `ids` while a relay is asked for its claim.
+        let is_relayed = |(id, _): &&(RequestId, Duration)| {
+            !ids.contains(id) && entries.get(id).is_some_and(|entry| entry.has_connection())
+        };
+        let relayed_count = self.connect_deadlines.iter().filter(is_relayed).count();
+        let used_count = used_count + if state.is_congested { ended_count } else { relayed_count };
+        // Until a peer answers, the network may lack the address family of the earlier connects.
+        let counts = if state.evidence().claims().is_empty() { self.family_connect_counts } else { [0; 2] };
+        let get_family = |id: &RequestId| entries[id].endpoint.replica % 2;
+        if let Some(&id) = idle_ids.min_by_key(|id| {
+            (counts[get_family(id)], is_used(id), may_be_dead(id), entries[id].failed_attempt_count)
+        }) && (used_count < limit
+            || (limit > 0 && has_ended && counts != [0; 2] && counts[get_family(&id)] == 0))
         {
+            self.family_connect_counts[get_family(&id)] += 1;
             let minimum_timeout = match state.verifier.timeouts().round_trip() {
                 Some(round_trip) => 2 * round_trip,
                 None if self.abandoned_ids.is_empty() => Duration::ZERO,

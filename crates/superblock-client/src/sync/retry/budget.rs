@@ -25,13 +25,18 @@ pub(super) struct AttemptBudget {
 }
 
 impl AttemptBudget {
-    /// Ends the pending connects when the sync first becomes congested, and discards the time that they have counted.
+    /// Ends the pending connects when the sync first becomes congested or has connect losses, and discards the time that they have counted.
     pub(super) fn abandon_connects(&mut self, state: &mut SyncState) {
-        if !state.is_congested || std::mem::replace(&mut self.was_congested, true) {
+        if !(state.is_congested || state.has_connect_losses())
+            || std::mem::replace(&mut self.was_congested, true)
+        {
             return;
         }
         let requests = state.list_requests().filter(|(_, entry, _)| {
-            entry.uses_datagrams && !entry.has_datagram_failure && state.is_congested_machine(entry.endpoint)
+            state.has_connect_losses()
+                || (entry.uses_datagrams
+                    && !entry.has_datagram_failure
+                    && state.is_congested_machine(entry.endpoint))
         });
         for id in Vec::from_iter(requests.map(|(id, ..)| id)) {
             if state.table.abandon_connect(state.verifier.timeouts_mut(), id) {

@@ -9,19 +9,23 @@
 //! 5. Only once a quorum has been heard do omitted peers, and the claimants of a minority's tip, get the full
 //!    attempt after which they can time out.
 //! 6. During [congestion](super::congestion), each loss starts a backoff, and full attempts need a budget.
+//! 7. Without UDP, connects that have lost packets delay the next one.
 //!
-//! Steps 4 to 6 prevent a collapse, and small changes undo that: test each with `simulate population` and on real processes.
+//! Steps 4 to 7 prevent a collapse, and small changes undo that: test each with `simulate population` and on real processes.
 
 mod backoff;
 mod budget;
 mod probes;
 mod relays;
+mod stall_check;
 
 use std::time::Duration;
 
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, PeerIndex, RequestId, TipIndex, UndecidedReason};
 
-use self::{backoff::Backoff, budget::AttemptBudget, probes::Probes, relays::Relays};
+use self::{
+    backoff::Backoff, budget::AttemptBudget, probes::Probes, relays::Relays, stall_check::StallCheck,
+};
 use super::{
     claims::is_awaiting_claim,
     plan::Plan,
@@ -40,6 +44,9 @@ const NODE_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The most that slow peers add to the wait for a direct claim, before a source is asked for it.
 const CLAIM_SPREAD_ALLOWANCE: Duration = Duration::from_millis(50);
 
+/// The connects that a closed port refuses within the timeout of one round.
+const TIMEOUT_FAILURE_COUNT: u32 = 20;
+
 #[derive(Debug, Default)]
 pub(super) struct RetryPolicy {
     has_started: bool,
@@ -48,6 +55,7 @@ pub(super) struct RetryPolicy {
     backoff: Backoff,
     probes: Probes,
     budget: AttemptBudget,
+    stall_check: StallCheck,
 }
 
 /// How a request that the plan needs is sent.
@@ -103,6 +111,12 @@ impl RetryPolicy {
                     classify_claim(state, plan, entry, is_omitted)
                 }
             };
+            if entry.first_attempt_at.is_none()
+                && is_connect_held(state, id)
+                && !self.relays.list_dead_machines(state).contains(&entry.endpoint)
+            {
+                continue;
+            }
             let send_mode = match send_mode {
                 SendMode::BudgetedAttempt => match self.budget.start_attempt(state, id, &self.relays) {
                     Ok(()) => SendMode::FullAttempt,
@@ -135,7 +149,32 @@ impl RetryPolicy {
             Some(id) => wake_time.min(compute_loss_time(state, *id)),
             None => wake_time.min(self.backoff.send_request(state, &deferred_ids, &mut self.relays)),
         };
-        wake_time.min(self.backoff.find_connect_deadline())
+        let connect_time = state.find_next_connect_time().unwrap_or(Duration::MAX);
+        wake_time
+            .min(self.backoff.find_connect_deadline())
+            .min(self.stall_check.send_flight(state))
+            .min(connect_time)
+    }
+
+    /// A sync with congestion, connect losses or no budget has held requests back, so a slow peer may be honest. This removes those peers
+    /// from `reason` that have neither timed out, nor failed as many connects as in a timeout, nor failed the stall check.
+    pub(super) fn remove_unproven_stalls(
+        &self,
+        state: &SyncState,
+        mut reason: UndecidedReason,
+    ) -> UndecidedReason {
+        let UndecidedReason::SilentHigherClaim { peers, .. } = &mut reason else { return reason };
+        if !state.is_congested && !state.has_connect_losses() && !state.table.is_over_budget() {
+            return reason;
+        }
+        let evidence = state.evidence();
+        peers.retain(|peer| {
+            let entries = state.table.entries().values().filter(|entry| entry.endpoint.peer == *peer);
+            evidence.list_peer_claims(PeerIndex(*peer)).any(|claim| evidence.has_expired(claim))
+                || entries.map(|entry| entry.remote_failure_count).sum::<u32>() >= TIMEOUT_FAILURE_COUNT
+                || state.has_failed_stall_check(*peer)
+        });
+        if peers.is_empty() { UndecidedReason::Deadline } else { reason }
     }
 
     /// Returns whether the sync has backed off as often as only an overload or an outage causes.
@@ -170,7 +209,12 @@ impl RetryPolicy {
         let uses_stream = !entry.uses_datagrams
             || state.reuses_connection(entry.endpoint)
             || (entry.is_sent() && entry.flight_count == 0);
-        let has_heavy_loss = entry.flight_count > ATTEMPT_DATAGRAM_COUNT && entry.has_partial_body();
+        // During congestion, the repeats count as flights too, and the other chunks of their answer may be about to arrive.
+        let has_gap = !state.is_congested
+            || entry.first_attempt_at.is_some()
+            || find_gap_time(state, id) <= Some(state.now());
+        let has_heavy_loss =
+            entry.flight_count > ATTEMPT_DATAGRAM_COUNT && entry.has_partial_body() && has_gap;
         if uses_stream || has_heavy_loss {
             SendMode::FullAttempt
         } else if has_quorum(state) && state.is_minority_tip(tip) {
@@ -281,7 +325,15 @@ fn send_once(state: &mut SyncState, id: RequestId) {
     } else {
         Carrier::Stream
     };
-    state.table.send(&mut state.verifier, id, carrier);
+    if carrier == Carrier::Datagram || !is_connect_held(state, id) {
+        state.table.send(&mut state.verifier, id, carrier);
+    }
+}
+
+/// Returns whether `id` would need a new connection, which must wait.
+fn is_connect_held(state: &SyncState, id: RequestId) -> bool {
+    !state.table.has_idle_connection(state.table.entries()[&id].endpoint)
+        && state.find_next_connect_time().is_some()
 }
 
 /// Returns the further time for which a round about the majority's tip may wait in a busy node. It doubles with

@@ -3,11 +3,14 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rand::seq::IteratorRandom;
-use superblock_verifier::{Endpoint, PeerIndex, RequestId};
+use superblock_verifier::{ClaimKind, Endpoint, PeerIndex, RequestId};
 use superblock_wire::relay::MAXIMUM_RELAYED_PEERS;
 
-use super::{NODE_QUEUE_TIMEOUT, compute_loss_time, compute_relay_lead, is_undisputed};
-use crate::{requests::Carrier, sync::state::SyncState};
+use super::{NODE_QUEUE_TIMEOUT, compute_loss_time, compute_relay_lead, is_in_flight, is_undisputed};
+use crate::{
+    requests::Carrier,
+    sync::state::{Purpose, SyncState},
+};
 
 /// The longest time for which a relay gathers requests.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -52,6 +55,19 @@ fn has_most_direct_answers(state: &SyncState) -> bool {
         >= state.options.peer_count.min(state.evidence().peers().len())
 }
 
+/// Returns whether `id` asks for the first claim of a machine whose peer has answered a congested sync directly from another.
+/// A relay would only repeat that claim.
+fn is_further_replica(state: &SyncState, id: RequestId) -> bool {
+    state.is_congested
+        && matches!(state.get_request(id), Some((endpoint, Purpose::Claim(ClaimKind::First)))
+        if state.table.list_datagram_sources().any(|other| other.peer == endpoint.peer && other != endpoint))
+}
+
+/// Returns whether `id` is such a request, and its datagram is lost.
+fn is_silent_replica(state: &SyncState, id: RequestId) -> bool {
+    is_further_replica(state, id) && state.table.entries()[&id].is_sent() && !is_in_flight(state, id)
+}
+
 /// Returns the machines that have answered. During congestion it excludes those on a lighter chain, which have a reason to omit claims.
 fn list_credible_machines(state: &SyncState) -> BTreeSet<Endpoint> {
     let tip = state.is_congested.then(|| state.find_credible_tip()).flatten();
@@ -93,7 +109,8 @@ impl Relays {
                 && (!state.evidence().peers()[endpoint.peer].has_answered()
                     || state.table.list_answering_machines().any(|other| other.peer == endpoint.peer))
         });
-        claims.map(|(_, endpoint)| *endpoint).collect()
+        let replicas = state.list_requests().filter(|(id, ..)| is_silent_replica(state, *id));
+        claims.map(|(_, endpoint)| *endpoint).chain(replicas.map(|(_, entry, _)| entry.endpoint)).collect()
     }
 
     pub(super) fn count_answering_sources(&self) -> usize {
@@ -133,6 +150,7 @@ impl Relays {
             && missing_count <= FEW_CLAIMS_COUNT
             && has_most_direct_answers(state);
         lacks_relays
+            || is_silent_replica(state, id)
             || omission_count >= OMISSION_LIMIT
             || (omission_count > 0 && (missing_count <= FEW_CLAIMS_COUNT || !self.is_pending(state, peer)))
     }
@@ -190,6 +208,7 @@ impl Relays {
         });
         let is_pending = pending.clone().next().is_some();
         let is_relayable = state.evidence().peers()[entry.endpoint.peer].candidate.signing_key.is_some()
+            && !is_further_replica(state, id)
             && self.count_omissions(id) + pending.count() < OMISSION_LIMIT
             && !(state.is_congested && is_pending);
         let loss_time = compute_loss_time(state, id)
