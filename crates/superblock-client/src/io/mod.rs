@@ -74,6 +74,8 @@ pub struct Session {
     routes: RouteMonitor,
     firewall: FirewallMonitor,
     proxy: ProxyMonitor,
+    /// The peers whose connections have had a failure of the device or its proxy since their last message.
+    pub(crate) interrupted_peers: BTreeSet<usize>,
     events: VecDeque<Event>,
     read_pass: ReadPass,
     has_received_datagram: bool,
@@ -102,6 +104,7 @@ impl Session {
             routes: RouteMonitor::default(),
             firewall: FirewallMonitor::default(),
             proxy: ProxyMonitor::default(),
+            interrupted_peers: BTreeSet::new(),
             events: VecDeque::new(),
             read_pass: ReadPass::default(),
             has_received_datagram: false,
@@ -229,6 +232,16 @@ impl Session {
                 }
                 Event::Other(input) => input,
             };
+            match input {
+                Input::Disconnect { connection, failure: ConnectionFailure::Local, .. }
+                | Input::UnsentRequest(connection)
+                    if machine.get_read_limit(connection) > 0 =>
+                {
+                    _ = self.interrupted_peers.insert(connection.endpoint.peer)
+                }
+                Input::Message(connection, _) => _ = self.interrupted_peers.remove(&connection.endpoint.peer),
+                _ => {}
+            }
             on_input(&input);
             now = self.environment.clock.get_elapsed_time().saturating_sub(start);
             machine.handle_input(now, input);

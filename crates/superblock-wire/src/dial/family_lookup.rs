@@ -39,6 +39,84 @@ pub(super) fn complete_all_families(
     report_missing_family(name, result, is_slow, resolve_family, |address| has_route(*address, 1))
 }
 
+/// Returns whether the resolver may append a search domain to a name.
+pub(super) fn has_search_domain() -> bool {
+    let read_text = |path| std::fs::read_to_string(path).unwrap_or_default();
+    let lists_domain = |line: &str| {
+        let mut words = line.split_whitespace();
+        matches!(words.next(), Some("search" | "domain")) && words.any(|domain| domain != ".")
+    };
+    std::env::var_os("LOCALDOMAIN").is_some()
+        || read_text("/etc/resolv.conf").lines().any(lists_domain)
+        || read_text("/proc/sys/kernel/hostname").contains('.')
+}
+
+/// A search domain with a wildcard answers for any `name`, and hides its addresses or its temporary failure. So unless
+/// `is_exact`, this adds the lookup of the absolute name to the `result` for `name`.
+pub(super) fn add_absolute_lookup(
+    name: &str,
+    result: io::Result<Vec<IpAddr>>,
+    is_exact: impl FnOnce() -> bool,
+    resolve_name: impl FnOnce(&str) -> io::Result<Vec<IpAddr>>,
+) -> io::Result<Vec<IpAddr>> {
+    let split_result = |result: &io::Result<Vec<IpAddr>>| match result {
+        Ok(addresses) => (addresses.clone(), None),
+        Err(error) => match error.get_ref().and_then(|cause| cause.downcast_ref::<PartialLookup>()) {
+            Some(partial) => (partial.addresses.clone(), Some(partial.missing_family)),
+            None => {
+                let is_temporary = is_temporary_lookup_failure(error) || is_resource_exhaustion(error);
+                (Vec::new(), is_temporary.then_some(MissingFamily::Failed))
+            }
+        },
+    };
+    let (addresses, failure) = split_result(&result);
+    let is_temporary = addresses.is_empty() && failure.is_some();
+    if is_temporary || !name.contains('.') || name.ends_with('.') || is_exact() {
+        return result;
+    }
+    let absolute_result = resolve_name(&format!("{name}."));
+    match split_result(&absolute_result) {
+        (absolute_addresses, _) if !absolute_addresses.is_empty() => absolute_result,
+        (_, Some(missing_family)) => {
+            Err(io::Error::new(io::ErrorKind::TimedOut, PartialLookup { addresses, missing_family }))
+        }
+        (_, None) => result,
+    }
+}
+
+/// Returns whether the hosts file has `name`. Its entries match no absolute name.
+pub(super) fn is_in_hosts_file(name: &str) -> bool {
+    let text = std::fs::read_to_string("/etc/hosts").unwrap_or_default();
+    let entries = text.lines().filter_map(|line| line.split('#').next());
+    entries.flat_map(str::split_whitespace).any(|word| word.eq_ignore_ascii_case(name))
+}
+
+/// Returns whether this thread's last lookup ended with a name server's error, such as FORMERR, and clears that state.
+/// glibc reports such an error as a missing name.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[expect(unsafe_code, reason = "the standard library does not expose `h_errno`")]
+fn take_server_error() -> bool {
+    const NO_RECOVERY: c_int = 3;
+    // SAFETY: the pointer is to a thread-local integer, which is valid for the life of this thread.
+    unsafe { __h_errno_location().replace(0) == NO_RECOVERY }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[expect(unsafe_code, reason = "the crate `libc` does not declare this function")]
+unsafe extern "C" {
+    fn __h_errno_location() -> *mut c_int;
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn take_server_error() -> bool {
+    false
+}
+
+/// Returns whether the `error_code` of this thread's last `getaddrinfo` shows nothing about the name.
+fn is_resolver_failure(error_code: c_int) -> bool {
+    take_server_error() || matches!(error_code, libc::EAI_AGAIN | libc::EAI_FAIL)
+}
+
 fn report_missing_family(
     name: &str,
     result: io::Result<Vec<IpAddr>>,
@@ -108,10 +186,11 @@ fn resolve_family(name: &str, family: c_int) -> io::Result<Vec<IpAddr>> {
     let mut hints: libc::addrinfo = unsafe { std::mem::zeroed() };
     (hints.ai_family, hints.ai_socktype) = (family, libc::SOCK_STREAM);
     let mut first_entry = ptr::null_mut();
+    take_server_error();
     // SAFETY: `name`, `hints` and `first_entry` outlive the call, and the service may be null.
     match unsafe { libc::getaddrinfo(name.as_ptr(), ptr::null(), &hints, &mut first_entry) } {
         0 => {}
-        libc::EAI_AGAIN => {
+        error_code if is_resolver_failure(error_code) => {
             return Err(io::Error::new(
                 io::ErrorKind::TimedOut,
                 "the lookup of one address family failed temporarily",
@@ -218,6 +297,49 @@ mod tests {
                 assert_eq!(summary, (vec![address], expected), "{failed_families:?}, {unrouted_address:?}");
             }
         }
+    }
+
+    #[test]
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code, reason = "it sets `h_errno` as a lookup does")]
+    fn a_format_error_of_the_name_server_is_no_missing_name() {
+        // The results of glibc 2.36 for FORMERR and NXDOMAIN.
+        for (host_error, expected) in [(3, true), (1, false)] {
+            // SAFETY: the pointer is to an integer of this thread.
+            unsafe { __h_errno_location().write(host_error) };
+            assert_eq!(is_resolver_failure(libc::EAI_NONAME), expected);
+        }
+        assert!(is_resolver_failure(libc::EAI_FAIL));
+    }
+
+    #[test]
+    fn a_wildcard_search_domain_hides_no_result_of_the_absolute_name() {
+        let [wildcard, real]: [IpAddr; 2] = ["192.0.2.7", "192.0.2.8"].map(|text| text.parse().unwrap());
+        for (name, is_exact, absolute_result, expected) in [
+            ("node.test", false, Ok(vec![real]), Ok(vec![real])),
+            ("node.test", false, Err(TimedOut), Err(TimedOut)),
+            ("node.test", false, Err(NotFound), Ok(vec![wildcard])),
+            ("node.test", true, Err(TimedOut), Ok(vec![wildcard])),
+            ("node", false, Err(TimedOut), Ok(vec![wildcard])),
+        ] {
+            let result = add_absolute_lookup(
+                name,
+                Ok(vec![wildcard]),
+                || is_exact,
+                |absolute_name| {
+                    assert_eq!(absolute_name, "node.test.");
+                    absolute_result.map_err(io::Error::from)
+                },
+            );
+            assert_eq!(result.map_err(|error| error.kind()), expected);
+        }
+    }
+
+    #[test]
+    fn a_wildcard_without_addresses_hides_no_temporary_failure() {
+        let result =
+            add_absolute_lookup("node.test", Err(NotFound.into()), || false, |_| Err(TimedOut.into()));
+        assert_eq!(result.unwrap_err().kind(), TimedOut);
     }
 
     #[test]

@@ -77,20 +77,28 @@ pub fn get_system_resolver() -> Resolver {
 pub fn get_exhaustive_resolver() -> Resolver {
     static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| {
         Arc::new(|name| {
-            // No resolver waits less than a second for a lost query.
+            let result = resolve_all_families(name);
             #[cfg(unix)]
-            let slow_time = std::time::Instant::now() + std::time::Duration::from_secs(1);
-            let result = resolve_both_families(name);
-            #[cfg(unix)]
-            let result = super::family_lookup::complete_all_families(
-                name,
-                result,
-                std::time::Instant::now() >= slow_time,
-            );
+            let result = {
+                use super::family_lookup::{add_absolute_lookup, has_search_domain, is_in_hosts_file};
+                let is_exact = || !has_search_domain() || is_in_hosts_file(name);
+                add_absolute_lookup(name, result, is_exact, resolve_all_families)
+            };
             result
         })
     });
     RESOLVER.clone()
+}
+
+fn resolve_all_families(name: &str) -> io::Result<Vec<IpAddr>> {
+    // No resolver waits less than a second for a lost query.
+    #[cfg(unix)]
+    let slow_time = std::time::Instant::now() + std::time::Duration::from_secs(1);
+    let result = resolve_both_families(name);
+    #[cfg(unix)]
+    let result =
+        super::family_lookup::complete_all_families(name, result, std::time::Instant::now() >= slow_time);
+    result
 }
 
 fn lock_running_lookups() -> MutexGuard<'static, RunningLookups> {

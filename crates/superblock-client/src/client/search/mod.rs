@@ -79,12 +79,14 @@ impl Queries<'_> {
             proofs.scope = call.scope;
         }
         proofs.unproven = payments.iter().map(|(id, _)| Item::Payment(*id)).collect();
+        self.session.interrupted_peers.clear();
         let asked_peer_count = self.ask_peers(verified, &mut proofs).await?;
         for (id, _) in payments {
             proofs.search_results.payments.entry(*id).or_insert(Payment::new_unknown(*id)).asked_peer_count =
                 asked_peer_count;
         }
-        if self.session.budget.is_exhausted(Allowance::Queries) {
+        if self.session.budget.is_exhausted(Allowance::Queries) || !self.session.interrupted_peers.is_empty()
+        {
             // The peers that were not asked may have the payments.
             proofs.search_results.denial_counts.clear();
         }
