@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `verifier`, `request`, `replies` | requests, and the replies that answer them |
 //! | `evidence`, `tip` | the facts |
-//! | `timeouts`, `clock` | when a window closes or a claim stalls |
+//! | `timeouts`, `clock`, `uplink` | when a window closes or a claim stalls |
 //! | `check` | the conditions of an adoption |
 //! | `peers` | who must be heard, and who supports a tip |
 //! | `fork`, `audit` | the comparison of a tip with a lighter one |
@@ -34,6 +34,7 @@ mod stalls;
 mod standing_claims;
 mod timeouts;
 mod tip;
+mod uplink;
 mod verifier;
 
 pub use audit::{AuditGap, FORK_SAMPLE_COUNT, Requirement};
@@ -52,4 +53,5 @@ pub use request::{ClaimKind, ProofRange, Round};
 pub use standing_claims::StandingClaim;
 pub use timeouts::{ATTEMPT_DATAGRAM_COUNT, ConnectionFailure, Endpoint, RequestId, TimeLimit, Timeouts};
 pub use tip::Tip;
+pub use uplink::UplinkQueue;
 pub use verifier::Verifier;

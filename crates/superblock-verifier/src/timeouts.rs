@@ -218,7 +218,7 @@ impl Timeouts {
         timer.update_count(now);
         let (was_counting, counted_duration) =
             (is_counting(timer) && timer.first_sent_at.is_some(), timer.counted_duration);
-        timer.first_sent_at.get_or_insert(now);
+        timer.first_sent_at.get_or_insert_with(|| self.clock.compute_window_start());
         update(timer, self.machines.entry(timer.endpoint).or_default());
         if is_counting(timer) && (!was_counting || timer.counted_duration < counted_duration) {
             // Time from before this attempt or restart must not be refunded into it.
@@ -228,7 +228,8 @@ impl Timeouts {
 
     /// Records that a lookup for `endpoint` has begun or ended. No window starts during the first.
     pub fn record_lookup(&mut self, endpoint: Endpoint, is_pending: bool) {
-        let time = self.clock.now() + if is_pending { LOOKUP_LIMIT } else { Duration::ZERO };
+        let time =
+            if is_pending { self.clock.now() + LOOKUP_LIMIT } else { self.clock.compute_window_start() };
         let machine = self.machines.entry(endpoint).or_default();
         let is_awaited = self.awaits_lookups && !machine.has_lookup_result;
         machine.is_lookup_pending = is_pending;
@@ -312,6 +313,7 @@ impl Timeouts {
     /// Records that the connect for `id` has completed. The first restarts its timer, until the machine's answers
     /// have together taken one whole timeout more than their limits.
     pub fn record_connect(&mut self, id: RequestId) {
+        self.clock.uplink_mut().complete_connect(id);
         self.update_timer(id, |timer, machine| {
             if timer.restarted_duration.is_none() {
                 let duration =
@@ -324,6 +326,9 @@ impl Timeouts {
 
     /// Records that the connection of `id` has failed, after `wasted_byte_count` bytes that formed no message.
     pub fn record_failure(&mut self, id: RequestId, failure: ConnectionFailure, wasted_byte_count: u32) {
+        self.clock
+            .uplink_mut()
+            .end_connect(id, matches!(failure, ConnectionFailure::Unreachable | ConnectionFailure::Local));
         let run_time = self.clock.run_time();
         self.update_timer(id, |timer, machine| {
             machine.wasted_byte_count = machine.wasted_byte_count.saturating_add(wasted_byte_count);
@@ -364,6 +369,7 @@ impl Timeouts {
     /// Received bytes stop the clock for as long as a slow link would need for them, so on a fast link a
     /// modest flood could stop it for good. A prompt answer shows that the flood has built no queue.
     pub fn record_answer(&mut self, id: RequestId) {
+        self.clock.uplink_mut().end_request(id, true);
         let limit = PROMPT_ANSWER_DURATION.max(2 * self.round_trip.unwrap_or_default());
         let Some(mut timer) = self.timers.remove(&id) else { return };
         timer.update_count(self.clock.now());
@@ -377,6 +383,7 @@ impl Timeouts {
 
     /// Closes `id` without an answer. Its time counts against nobody.
     pub fn cancel_request(&mut self, id: RequestId) {
+        self.clock.uplink_mut().end_request(id, false);
         self.timers.remove(&id);
     }
 

@@ -44,7 +44,7 @@ impl RequestTable {
     }
 
     /// Sends one datagram for each unanswered part, or the request for a claim and its cookie.
-    pub(super) fn send_flight(&mut self, timeouts: &Timeouts, id: RequestId) {
+    pub(super) fn send_flight(&mut self, timeouts: &mut Timeouts, id: RequestId) {
         let timeout = self.get_retransmission_timeout();
         let entry = self.entries.get_mut(&id).expect("the caller has found the entry");
         let (endpoint, run_time, round_trip_count) =
@@ -62,6 +62,7 @@ impl RequestTable {
             let follows_loss = lost.map(|sent| sent.is_reported = true).is_some();
             let datagram = build_request(tag)
                 .encode_with_flags(RequestFlags { accepts_overload_mark: true, follows_loss });
+            timeouts.clock_mut().uplink_mut().record_send(id, datagram.len());
             self.actions.push_back(Action::SendDatagram { endpoint, datagram });
             self.sent_datagrams.push(SentDatagram {
                 tag,

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use superblock_verifier::{ConnectionFailure, RequestId, Timeouts};
 
-use super::{Action, Allowance, ConnectionId, Entry, Protocol, RequestTable, Traffic};
+use super::{
+    Action, Allowance, ConnectionId, Entry, Protocol, RequestTable, Traffic, budget::count_stream_bytes,
+};
 
 /// Each read stops the link clock for the time of a packet's headers. So a message may arrive in this many reads,
 /// and in one more for each [`MINIMUM_READ_LENGTH`] bytes.
@@ -55,6 +57,12 @@ impl RequestTable {
         let messages = protocol.start_attempt(id, is_new_connection);
         if !self.deduct_traffic(id, allowance, Traffic::from_messages(&messages, is_new_connection)) {
             return;
+        }
+        let uplink = protocol.timeouts_mut().clock_mut().uplink_mut();
+        let byte_count = count_stream_bytes(&messages, is_new_connection);
+        match is_new_connection {
+            true => uplink.start_connect(id, byte_count),
+            false => uplink.record_send(id, byte_count),
         }
         let entry = self.entries.get_mut(&id).expect("the caller has found the entry");
         let idle = self.idle_connections.extract_if(.., |idle| idle.endpoint == entry.endpoint).next();

@@ -1,0 +1,20 @@
+# T43: the wallet's own retries filled its uplink
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** Seven forked peers had 7 dead addresses each. The full attempts at those queued for 12 s on an uplink of 32 kbit/s, and the honest request waited behind them.
+3 of 3 syncs adopted the fork. Case: `own_requests_fill_uplink`.
+
+**Cause.** The link clock counted only received bytes.
+
+**Fix.** `UplinkQueue` bounds the queue from the sent bytes, the SYNs that the kernel repeats, and the rate that the answers have shown. A window starts at most 1 s before its first packet has left by that bound.
+
+**Rejected.** Reading the socket's queue with `SIOCOUTQ`. It does not show a queue in a modem or a router.
+Stopping the link clock while the bound is high passed the case, but slowed the backoffs, exhausted the traffic budget, and failed six tests of availability.
+
+**Tests.** `queued_packets_delay_a_timeout_until_a_later_one_is_answered`, `the_repeated_syns_of_many_pending_connects_delay_a_timeout`.
+
+**Limit.** Only the wait of a request's first packet is excluded. If that is lost, its repeats can still wait beyond the window.
+An uplink that becomes slower during the sync is not detected. Neither are the packets of other apps, or of a list's download beside the sync.
+
+**Cost.** Many dead addresses take longer to time out, also on a fast link, and more so with a long round trip.
