@@ -15,6 +15,7 @@ Stopping the link clock while the bound is high passed the case, but slowed the 
 **Tests.** `queued_packets_delay_a_timeout_until_a_later_one_is_answered`, `the_repeated_syns_of_many_pending_connects_delay_a_timeout`.
 
 **Limit.** Only the wait of a request's first packet is excluded. If that is lost, its repeats can still wait beyond the window.
+The expected failure `a_request_does_not_time_out_while_its_repeats_are_queued` shows that.
 An uplink that becomes slower during the sync is not detected. Neither are the packets of other apps, or of a list's download beside the sync.
 
-**Cost.** Many dead addresses take longer to time out, also on a fast link, and more so with a long round trip.
+**Cost.** On a fast link with a round trip of 300 ms, a sync with 56 dead addresses took 27.2 s instead of 7.3 s. With 8, or at 40 ms, the difference was under 0.1 s. Each is one sync.

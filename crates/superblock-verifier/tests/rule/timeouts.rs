@@ -377,3 +377,13 @@ fn the_repeated_syns_of_many_pending_connects_delay_a_timeout() {
         assert_eq!(timeouts.has_expired(ids[0]), expects_timeout);
     }
 }
+
+#[test]
+#[should_panic(expected = "T43: the request timed out")]
+fn a_request_does_not_time_out_while_its_repeats_are_queued() {
+    let mut timeouts = create_slow_uplink();
+    let [id, other_id] = [(); 2].map(|()| run_request(&mut timeouts, &[Datagram]));
+    (0..40).for_each(|_| timeouts.clock_mut().uplink_mut().record_send(other_id, 940));
+    apply_events(&mut timeouts, id, &[FullAttempt, Wait(8000)]);
+    assert!(timeouts.expire_requests().is_empty(), "T43: the request timed out");
+}
