@@ -19,7 +19,7 @@ Found by a model that compared the documents with the project's goals, and wrote
 | 9 | The comparison at the fork level does not decide. | Impossible together with "never a lighter fork": that comparison picked 1,817 of 20,061 simulated lighter forks. An audit needs the prover, so `verify` refuses a deep fork. |
 | 10 | Durability assumes honoured flushes. | Impossible otherwise: a disk that drops a flushed end looks like a crash before the flush. Whoever can alter a block can alter a local checksum. An unacknowledged commit that survives loses nothing. The late report of a flipped bit is N16. |
 | 11 | A node whose peers all lie vouches for an old tip; floods from many addresses win. | The first is impossible, as 2 is. Without fees or identities, a flood from n prefixes looks like n users, and phones behind a NAT like one. Known issue C7c. |
-| 12 | Without an honest claim, any recent chain above the floor is accepted. | Impossible, as 2 is. So is telling the publisher from a thief with the same key. The limit of 1,152 confirmations on a forgery's cost across syncs is known issue C7d. |
+| 12 | Without an honest claim, any recent chain above the floor is accepted. | Impossible, as 2 is. So is telling the publisher from a thief with the same key. The limit of 1,152 confirmations on a forgery's cost across syncs is fixed ([C7d](c7d-cheap-deep-confirmations.md)). |
 | 13 | The phone packages have never been run. | Known issue C7e. No phone or Apple machine was available. |
 
 ## Contradictions
@@ -33,7 +33,7 @@ Found by a model that compared the documents with the project's goals, and wrote
 | 5 | `minimum_peers` | security.md names it. It changes neither promise. |
 | 6 | Stable tip, confirmations | Both are limited by work, and the bindings' rustdoc says so. |
 | 7 | `pending` | It includes a proved block with too little work, in every document. |
-| 8 | Cancellation | A dropped future or a `Cancellation` loses nothing. A cancelled task or Ctrl-C can discard an update that has already been returned: known issue C7f, by reading. A fix needs an acknowledgement in each language, and was not tried. |
+| 8 | Cancellation | A dropped future or a `Cancellation` loses nothing. Nor does a cancelled task or Ctrl-C, since [C7f](c7f-discarded-results.md). |
 | 9 | `reorg` | It is reported once, so it suffices until a restart; then `check_blocks` does. Both documents say so. |
 | 10 | Failed writes | A write of blocks stops the node. Derived files, merges and repairs are retried. |
 | 11 | `chain.log` | A running node survives its replacement; damaged contents can prevent a start. operations.md separates them. |

@@ -11,7 +11,7 @@ The first now stops at its precondition, a write that [W22](w22-discarded-fork-s
 chains are known to contain: the send becomes `unknown`, and remembers its block until a proof confirms or orphans it. Format 3 does not record which chain
 proved a status, so its migration revokes each one whose block is no header of the stored proof.
 
-**Tests.** `deep_reorg_reaches_a_send_that_an_interrupted_sync_found_stable`, `imported_chain_keeps_no_status_of_the_chain_that_it_replaces`, `version_3_opens_with_every_send_and_its_falsely_stable_one_is_corrected`, `stable_send_needs_no_check_while_the_chain_grows`, `faulty_sync_loses_no_send_and_keeps_no_false_status`.
+**Tests.** `deep_reorg_reaches_a_send_that_an_interrupted_sync_found_stable`, `deep_reorg_directly_after_an_interrupted_sync_resends_its_send`, `imported_chain_keeps_no_status_of_the_chain_that_it_replaces`, `version_3_opens_with_every_send_and_its_falsely_stable_one_is_corrected`, `stable_send_needs_no_check_while_the_chain_grows`, `faulty_sync_loses_no_send_and_keeps_no_false_status`.
 
 **Cost.** Format 4, which older code refuses. After the upgrade, older confirmed sends are `unknown` until the first sync has opened their blocks.
 

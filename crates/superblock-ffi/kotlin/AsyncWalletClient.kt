@@ -5,10 +5,12 @@ import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.DelicateCoroutinesApi
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.ExperimentalCoroutinesApi
+import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.async
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.Flow
-import kotlinx.coroutines.flow.flow
+import kotlinx.coroutines.flow.FlowCollector
+import kotlinx.coroutines.withContext
 
 private const val DEFAULT_TIMEOUT_MS = 45000u
 
@@ -17,22 +19,23 @@ class AsyncWalletClient(
     val client: WalletClient,
 ) {
     /** See [WalletClient.sync]. */
-    suspend fun sync(timeoutMs: UInt = DEFAULT_TIMEOUT_MS): SyncResult = runCall { client.sync(timeoutMs, it) }
+    suspend fun sync(timeoutMs: UInt = DEFAULT_TIMEOUT_MS): SyncResult = runCall(client::restoreResult) { client.sync(timeoutMs, it) }
 
     /** See [WalletClient.send]. */
     suspend fun send(
         transaction: ByteArray,
         timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
-    ): SendResult {
-        var status: SendStatus? = null
-        try {
-            return runCall { cancellation -> client.send(transaction, timeoutMs, cancellation).also { status = it.status } }
-        } catch (error: CancellationException) {
-            // A cancelled send must stay stored, also if the call had just discarded it.
-            if (status == SendStatus.NOT_SENT) {
-                runCall { cancellation -> client.send(transaction, timeoutMs, cancellation.apply { cancel() }) }
-            }
-            throw error
+    ): SendResult = runCall({ restoreSend(transaction, timeoutMs, it) }) { client.send(transaction, timeoutMs, it) }
+
+    private fun restoreSend(
+        transaction: ByteArray,
+        timeoutMs: UInt,
+        result: SendResult,
+    ) {
+        result.stateRecovery?.let(client::restoreStateRecovery)
+        // A cancelled send must stay stored, also if the call had just discarded it.
+        if (result.status == SendStatus.NOT_SENT) {
+            Cancellation().use { client.send(transaction, timeoutMs, it.apply { cancel() }) }
         }
     }
 
@@ -46,35 +49,52 @@ class AsyncWalletClient(
     suspend fun confirm(
         transactionId: String,
         timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
-    ): PaymentResult = runCall { client.confirm(transactionId, timeoutMs, it) }
+    ): PaymentResult = runCall({ client.restoreResult(it.sync) }) { client.confirm(transactionId, timeoutMs, it) }
 
     /** See [WalletClient.confirmMany]. */
     suspend fun confirmMany(
         transactionIds: List<String>,
         timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
-    ): PaymentsResult = runCall { client.confirmMany(transactionIds, timeoutMs, it) }
+    ): PaymentsResult = runCall({ client.restoreResult(it.sync) }) { client.confirmMany(transactionIds, timeoutMs, it) }
 
     /** See [WalletClient.checkBlocks]. */
     suspend fun checkBlocks(
         blocks: List<BlockId>,
         timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
-    ): BlocksResult = runCall { client.checkBlocks(blocks, timeoutMs, it) }
+    ): BlocksResult = runCall({ client.restoreResult(it.sync) }) { client.checkBlocks(blocks, timeoutMs, it) }
 }
 
 /** Returns the updates as a flow that never completes. Each update goes to one collector. */
-fun Follower.asFlow(): Flow<FollowUpdate> = flow { while (true) emit(runCall(::waitForUpdate)) }
-
-// The call starts even in a cancelled coroutine, so that a cancelled send is stored.
-@OptIn(DelicateCoroutinesApi::class, ExperimentalCoroutinesApi::class)
-private suspend fun <T> runCall(call: (Cancellation) -> T): T =
-    Cancellation().use { cancellation ->
-        coroutineScope {
-            // A thrown `WalletException.Cancelled` would fail the parent job instead of cancelling this one.
-            val result = async(Dispatchers.IO, CoroutineStart.ATOMIC) { runCatching { call(cancellation) } }
-            try {
-                result.await().getOrThrow()
-            } finally {
-                cancellation.cancel()
-            }
+fun Follower.asFlow(): Flow<FollowUpdate> =
+    // The `flow` builder would discard an update if the coroutine were cancelled just before `emit`.
+    object : Flow<FollowUpdate> {
+        override suspend fun collect(collector: FlowCollector<FollowUpdate>) {
+            while (true) collector.emit(runCall(::restoreUpdate, ::waitForUpdate))
         }
     }
+
+// The call starts even in a cancelled coroutine, so that a cancelled send is stored.
+// `undo` gets a result that the cancellation discards.
+@OptIn(DelicateCoroutinesApi::class, ExperimentalCoroutinesApi::class)
+private suspend fun <T> runCall(
+    undo: (T) -> Unit = {},
+    call: (Cancellation) -> T,
+): T {
+    var outcome: Result<T>? = null
+    try {
+        return Cancellation().use { cancellation ->
+            coroutineScope {
+                // A thrown `WalletException.Cancelled` would fail the parent job instead of cancelling this one.
+                val result = async(Dispatchers.IO, CoroutineStart.ATOMIC) { runCatching { call(cancellation) }.also { outcome = it } }
+                try {
+                    result.await().getOrThrow()
+                } finally {
+                    cancellation.cancel()
+                }
+            }
+        }
+    } catch (error: CancellationException) {
+        outcome?.onSuccess { withContext(NonCancellable + Dispatchers.IO) { runCatching { undo(it) } } }
+        throw error
+    }
+}

@@ -222,6 +222,17 @@ impl WalletClient {
         }
     }
 
+    /// Takes back a `result` that the app has not seen, so that later calls report its `reorg`, `state_recovery` and
+    /// stable sends again. The asynchronous calls do that when they are cancelled.
+    pub fn restore_result(&self, result: SyncResult) -> Result<(), WalletError> {
+        result.restore_notices(&self.0).map(drop)
+    }
+
+    /// Like `restore_result`, for the `state_recovery` of a send.
+    pub fn restore_state_recovery(&self, state_recovery: String) {
+        self.0.restore_state_recovery(state_recovery);
+    }
+
     /// Restarts a running call on new connections. Call it when the device changes its network.
     pub fn notify_network_change(&self) {
         self.0.notify_network_change();

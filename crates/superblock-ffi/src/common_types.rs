@@ -34,6 +34,14 @@ pub struct Block {
     work: String,
 }
 
+impl Block {
+    pub(crate) fn parse(&self, argument_name: &str) -> Result<BlockReference, WalletError> {
+        let (hash, work) =
+            (parse_argument(argument_name, &self.hash)?, parse_argument(argument_name, &self.work)?);
+        Ok(BlockReference { hash, height: self.height, work })
+    }
+}
+
 impl From<BlockReference> for Block {
     fn from(block: BlockReference) -> Self {
         Self { hash: block.hash.to_string(), height: block.height, work: block.work.to_string() }

@@ -74,6 +74,17 @@ impl Follower {
         Ok(())
     }
 
+    /// Like `WalletClient.restore_result`. The next wait syncs at once, and its events begin with those of `update`.
+    pub fn restore_update(&self, update: FollowUpdate) -> Result<(), WalletError> {
+        let mut events = Vec::new();
+        for PaymentEvent { id, kind, block } in update.events {
+            let (id, block) = (parse_argument("events", &id)?, block.parse("events")?);
+            events.extend(superblock_client::PaymentEvent::from_code(id, &kind, block));
+        }
+        self.watchlist.restore_update(events, update.sync.restore_notices(&self.client)?);
+        Ok(())
+    }
+
     /// Blocks until there is a new tip, a changed payment or an undecided sync.
     #[uniffi::method(default(cancellation = None))]
     pub fn wait_for_update(

@@ -1,9 +1,10 @@
 //! The results of a sync, in types that every language has.
 
-use superblock_client::{Phase, Progress, SyncReport};
+use superblock_client::{Client, Hash, Phase, Progress, SyncReport};
 
 use crate::{
     common_types::{Block, NetworkFailure, convert_all, convert_delay, convert_duration, get_code},
+    error::{WalletError, parse_argument},
     sends::SentPayment,
 };
 
@@ -112,6 +113,26 @@ pub struct SyncResult {
     /// The stored sends that this call checked.
     #[uniffi(default = [])]
     sends: Vec<SentPayment>,
+}
+
+impl SyncResult {
+    /// Returns its notices to `client`, and the ids of its sends to the caller.
+    pub(crate) fn restore_notices(self, client: &Client) -> Result<Vec<Hash>, WalletError> {
+        let send_ids: Vec<_> =
+            self.sends.iter().map(|send| parse_argument("sends", &send.id)).collect::<Result<_, _>>()?;
+        let reorg = match self.verified.and_then(|verified| verified.reorg) {
+            Some(reorg) => Some(superblock_client::Reorg {
+                orphaned_tip: reorg.orphaned_tip.parse("orphaned_tip")?,
+                common_block: reorg.common_block.parse("common_block")?,
+            }),
+            None => None,
+        };
+        client.restore_notices(reorg, &send_ids);
+        if let Some(state_recovery) = self.state_recovery {
+            client.restore_state_recovery(state_recovery);
+        }
+        Ok(send_ids)
+    }
 }
 
 impl From<SyncReport> for SyncResult {

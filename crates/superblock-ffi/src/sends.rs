@@ -34,7 +34,7 @@ pub enum SendStatus {
 #[derive(uniffi::Record)]
 pub struct SentPayment {
     /// The transaction id.
-    id: String,
+    pub(crate) id: String,
     /// The last status that a call found.
     status: SendStatus,
     /// The block that is proved to contain it.

@@ -2,9 +2,13 @@
 // Arguments: NETWORK_FILE STATE_FILE SILENT_PEER
 
 import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.CoroutineDispatcher
 import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.cancel
 import kotlinx.coroutines.cancelAndJoin
+import kotlinx.coroutines.cancelChildren
+import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
@@ -23,6 +27,7 @@ import superblock.WalletOptions
 import superblock.asFlow
 import superblock.computeTransactionId
 import java.io.File
+import kotlin.coroutines.CoroutineContext
 
 private class SignallingListener : ProgressListener {
     val started = CompletableDeferred<Unit>()
@@ -65,6 +70,72 @@ private suspend fun checkCalls(wallet: AsyncWalletClient) {
     check(wallet.listSends().isEmpty())
 }
 
+/** Cancels [call] after the library has returned, and before its coroutine resumes. */
+private suspend fun cancelFinishedCall(call: suspend () -> Unit) =
+    coroutineScope {
+        val dispatcher =
+            object : CoroutineDispatcher() {
+                override fun dispatch(
+                    context: CoroutineContext,
+                    block: Runnable,
+                ) {
+                    this@coroutineScope.coroutineContext.cancelChildren()
+                    Dispatchers.Default.dispatch(context, block)
+                }
+            }
+        // The listener keeps the library from returning before the coroutine has suspended.
+        synchronized(BlockingListener) {
+            launch(dispatcher, CoroutineStart.UNDISPATCHED) {
+                call()
+                error("expected a cancellation")
+            }
+        }
+    }
+
+private object BlockingListener : ProgressListener {
+    override fun onProgress(progress: SyncProgress) = synchronized(this) {}
+}
+
+private suspend fun checkDiscardedResults(
+    networkPath: String,
+    statePath: String,
+) = WalletClient(networkPath, statePath, WalletOptions(progressListener = BlockingListener)).use { client ->
+    val wallet = AsyncWalletClient(client)
+    val id = computeTransactionId("pay from Kotlin".toByteArray())
+    Follower(client, intervalMs = 100u).use { follower ->
+        follower.watchPayment(id)
+        cancelFinishedCall { follower.asFlow().first() }
+        val update = follower.asFlow().first()
+        checkEqual(listOf("confirmed"), update.events.map { it.kind })
+    }
+    val calls =
+        listOf<suspend () -> Unit>(
+            { wallet.sync() },
+            { wallet.confirm(id) },
+            { wallet.confirmMany(listOf(id)) },
+            { wallet.checkBlocks(listOf()) },
+        )
+    for (call in calls) {
+        File(statePath).writeText("corrupt")
+        cancelFinishedCall(call)
+        checkEqual(listOf(true, false), List(2) { wallet.sync().stateRecovery != null })
+    }
+}
+
+private suspend fun checkRestoredState(
+    networkPath: String,
+    statePath: String,
+) {
+    WalletClient(networkPath, statePath).use { client ->
+        checkEqual(SendStatus.NOT_SENT, client.send(byteArrayOf(2), timeoutMs = 0u).status)
+        val olderState = File(statePath).readBytes()
+        checkEqual(SendStatus.PENDING, client.send(byteArrayOf(2)).status)
+        File(statePath).writeBytes(olderState)
+    }
+    val result = WalletClient(networkPath, statePath).use { AsyncWalletClient(it).send(byteArrayOf(2), timeoutMs = 0u) }
+    check(result.status == SendStatus.UNKNOWN && result.stateRecovery != null) { "$result" }
+}
+
 fun main(arguments: Array<String>) =
     runBlocking {
         val (networkPath, statePath, silentPeer) = arguments
@@ -79,6 +150,8 @@ fun main(arguments: Array<String>) =
                 job.cancelAndJoin()
             }
         }
+        checkDiscardedResults(networkPath, "$statePath.discarded")
+        checkRestoredState(networkPath, "$statePath.restored")
         val listener = SignallingListener()
         WalletClient(networkPath, statePath, WalletOptions(listOf(silentPeer), progressListener = listener)).use { client ->
             val job = launch { error("expected a cancellation, got ${AsyncWalletClient(client).sync()}") }

@@ -209,6 +209,12 @@ impl VerifiedChain {
         let depth = (self.tip().height + 1).saturating_sub(block_height);
         let height = root_height.saturating_sub(1);
         let difficulty = self.difficulty.max(compute_earlier_reference(consensus, self.proof(), height));
-        depth.min(count_shown_blocks(consensus, self.proof(), height, difficulty))
+        // Two half-lives of work can lower the reference to any value. They pay for twice as many confirmations, so
+        // a higher count must hold at the highest difficulty of the proof.
+        let headers = self.proof().headers().iter();
+        let peak =
+            headers.map(|header| consensus.compute_block_work(&header.header)).fold(difficulty, Work::max);
+        let count_blocks = |difficulty| count_shown_blocks(consensus, self.proof(), height, difficulty);
+        depth.min(count_blocks(difficulty)).min(count_blocks(peak).max(4 * consensus.parameters().half_life))
     }
 }

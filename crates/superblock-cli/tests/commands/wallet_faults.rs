@@ -1,6 +1,11 @@
 //! Kills the wallet's commands at each operation on the state's files, and fails each one, before a reorg.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    process::{Command, Output},
+};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -42,6 +47,23 @@ fn update_stamp(directory: &Path) {
     fs::write(lock_path, record).unwrap();
 }
 
+/// Runs `command_line` with the state in the directory `name`, and a clock that makes every resend due.
+fn run_with_fault(
+    workspace: &Workspace,
+    command_line: &str,
+    name: &str,
+    (errno, count): (i32, i32),
+    index: u32,
+) -> Output {
+    let directory = workspace.get_path(name).canonicalize().unwrap();
+    let mut command =
+        workspace.build_command(&format!("{command_line} {NETWORK} --state {name}/state --json"));
+    command.env("LD_PRELOAD", workspace.get_path("file_faults.so")).env("FAULT_DIRECTORY", directory);
+    command
+        .envs([("FAULT_ERRNO", errno), ("FAULT_COUNT", count)].map(|(key, value)| (key, value.to_string())));
+    command.env("FAULT_INDEX", index.to_string()).output().unwrap()
+}
+
 /// Returns `None` if the command has at most `index` file operations.
 fn run_trial(
     workspace: &Workspace,
@@ -50,16 +72,11 @@ fn run_trial(
     index: u32,
 ) -> Option<Trial> {
     let name = format!("errno{errno}-count{count}-index{index}");
-    let directory = workspace.get_path("").canonicalize().unwrap().join(&name);
+    let directory = workspace.get_path(&name);
     copy_directory(&workspace.get_path("base"), &directory);
     update_stamp(&directory);
     workspace.write_file("payment", &name);
-    let mut command =
-        workspace.build_command(&format!("{command_line} {NETWORK} --state {name}/state --json"));
-    command.env("LD_PRELOAD", workspace.get_path("file_faults.so")).env("FAULT_DIRECTORY", directory);
-    command
-        .envs([("FAULT_ERRNO", errno), ("FAULT_COUNT", count)].map(|(key, value)| (key, value.to_string())));
-    let output = command.env("FAULT_INDEX", index.to_string()).output().unwrap();
+    let output = run_with_fault(workspace, command_line, &name, (errno, count), index);
     let stderr = String::from_utf8(output.stderr).unwrap();
     let has_fault = stderr.contains("injected a fault");
     match output.status.code() {
@@ -70,10 +87,8 @@ fn run_trial(
     has_fault.then_some(Trial { name, report, has_error: output.status.code() == Some(1) })
 }
 
-/// Runs `command_line` with each fault at each operation. The state has a send that a sync finds stable, and an
-/// unmined one. A reorg then orphans the first, and `check_trial` gets each trial with its sends after a sync.
-fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Value)) -> Vec<Trial> {
-    let workspace = Workspace::new();
+/// Builds the fault library, and a state with a send that a sync would find stable. Returns that send's height.
+fn prepare_state(workspace: &Workspace) -> u64 {
     let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/file_faults.c");
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", source_path, "-ldl", "-o"]).arg(workspace.get_path("file_faults.so"));
@@ -82,12 +97,31 @@ fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Va
     let (mut devnet, manifest) = workspace.start_server(&format!("{DEVNET} --mining-interval 20ms"));
     workspace.run_json(&format!("sync {NETWORK} --state base/state"), 0);
     let (node, path) =
-        (&manifest["nodes"][0], format!("/v1/transactions/{}", send_transaction(&workspace, "mined")));
+        (&manifest["nodes"][0], format!("/v1/transactions/{}", send_transaction(workspace, "mined")));
     let mined: Value =
         serde_json::from_slice(&wait_until("it is mined", || fetch_body(node, &path))).unwrap();
     let height = mined["block"]["height"].as_u64().unwrap();
     wait_until("it is stable", || fetch_tip(node).filter(|tip| tip["height"].as_u64() > Some(height + 40)));
     devnet.stop_with_signal(Signal::TERM);
+    height
+}
+
+fn orphan_block(workspace: &Workspace, manifest: &Value, height: u64) {
+    let node = &manifest["nodes"][0];
+    let depth = fetch_tip(node).unwrap()["height"].as_u64().unwrap() + 1 - height;
+    let [peer, directory] = ["peer", "data_directory"].map(|key| node[key].as_str().unwrap());
+    let reorg =
+        workspace.run_json(&format!("reorg --peer {peer} --data-directory {directory} --depth {depth}"), 0);
+    wait_until("the node serves the branch", || {
+        fetch_tip(node).filter(|tip| tip["hash"] == reorg["tip"]["hash"])
+    });
+}
+
+/// Runs `command_line` with each fault at each operation. The state has a send that a sync finds stable, and an
+/// unmined one. A reorg then orphans the first, and `check_trial` gets each trial with its sends after a sync.
+fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Value)) -> Vec<Trial> {
+    let workspace = Workspace::new();
+    let height = prepare_state(&workspace);
     let (_devnet, manifest) = workspace.start_server(&format!("{DEVNET} --no-mine"));
     send_transaction(&workspace, "unmined");
 
@@ -102,14 +136,7 @@ fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Va
         );
     }
 
-    let node = &manifest["nodes"][0];
-    let depth = fetch_tip(node).unwrap()["height"].as_u64().unwrap() + 1 - height;
-    let [peer, directory] = ["peer", "data_directory"].map(|key| node[key].as_str().unwrap());
-    let reorg =
-        workspace.run_json(&format!("reorg --peer {peer} --data-directory {directory} --depth {depth}"), 0);
-    wait_until("the node serves the branch", || {
-        fetch_tip(node).filter(|tip| tip["hash"] == reorg["tip"]["hash"])
-    });
+    orphan_block(&workspace, &manifest, height);
     for trial @ Trial { name, .. } in &trials {
         let report = workspace.run_json(&format!("sync {NETWORK} --state {name}/state"), 0);
         assert!(report["state_recovery"].is_null() && report["save_error"].is_null(), "{name}: {report}");
@@ -159,6 +186,27 @@ fn faulty_sync_loses_no_send_and_keeps_no_false_status() {
             assert_eq!(find_send(report, "unmined").unwrap()["attempt_count"], 2, "{name}: {report}");
         }
     });
+}
+
+#[test]
+fn killed_sync_before_deep_reorg() {
+    let workspace = Workspace::new();
+    let height = prepare_state(&workspace);
+    let (_devnet, manifest) = workspace.start_server(&format!("{DEVNET} --no-mine"));
+    send_transaction(&workspace, "unmined");
+    let list_sends =
+        |name: &str| workspace.run_json(&format!("send {NETWORK} --state {name}/state --list"), 0);
+    let mut trials = Vec::from_iter((0..).map_while(|index| run_trial(&workspace, "sync", (0, 1), index)));
+    // These were killed during or after the resend of the second transaction.
+    trials.retain(|trial| find_send(&list_sends(&trial.name), "unmined").unwrap()["attempt_count"] == 2);
+    assert!(trials.len() > 10, "only {} kills followed the start of the resend", trials.len());
+    orphan_block(&workspace, &manifest, height);
+    for Trial { name, .. } in &trials {
+        assert!(run_with_fault(&workspace, "sync", name, (0, 0), 0).status.success(), "{name}");
+        let list = list_sends(name);
+        let send = find_send(&list, "mined").unwrap();
+        assert!(send["status"] != "confirmed" && send["attempt_count"] == 2, "{name} was not resent: {send}");
+    }
 }
 
 #[test]

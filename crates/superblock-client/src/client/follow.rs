@@ -121,6 +121,10 @@ impl<'a> Follower<'a> {
     pub async fn wait_for_payments(&mut self) -> Result<FollowUpdate, ClientError> {
         loop {
             self.wait_for_next_sync().await;
+            if let Some(restored) = &mut *self.watchlist.lock_restored_update() {
+                self.known_sends.remove_sends(&restored.send_ids);
+                restored.has_started_sync = true;
+            }
             // The call reads the state file after this, so it adopts no less work than the process that
             // confirmed one of these blocks.
             let entries = self.watchlist.lock_entries().clone();
@@ -160,12 +164,15 @@ impl<'a> Follower<'a> {
             self.known_sends.record_report(&self.client, &sync.sends);
             let has_changed_send = sync.sends != self.last_sends;
             self.last_sends = sync.sends.iter().filter(|send| !send.is_stable).copied().collect();
+            let restored_events = self.watchlist.take_restored_events();
             if has_new_tip
+                || restored_events.is_some()
                 || has_changed_send
                 || has_new_status
                 || !events.is_empty()
                 || sync.state_recovery.is_some()
             {
+                let events = [restored_events.unwrap_or_default(), events].concat();
                 return Ok(FollowUpdate { sync, payments, events });
             }
         }

@@ -5,6 +5,7 @@ mod blocking_write;
 mod call_evidence;
 mod explanation;
 mod follow;
+mod notices;
 mod offer;
 mod payment;
 mod peer_list;
@@ -92,6 +93,7 @@ pub struct Client {
     state_cache: ProcessLocal<Mutex<StateCache>>,
     /// Used only without a state file.
     unsaved_sends: std::sync::Mutex<SendLedger>,
+    restored_notices: std::sync::Mutex<notices::RestoredNotices>,
     network_change: Notify,
     network_hint: std::sync::Mutex<sync_run::NetworkHint>,
 }
@@ -168,6 +170,7 @@ impl Client {
             state_file,
             state_cache: ProcessLocal::new(Mutex::new(state_cache)),
             unsaved_sends: SendLedger::without_history().into(),
+            restored_notices: Default::default(),
             network_change: Notify::new(),
             network_hint: Default::default(),
         })
@@ -252,6 +255,7 @@ impl Client {
                 SyncReport { elapsed: timeout, ..SyncReport::new_undecided(UndecidedReason::Deadline) };
             return Ok((report, SearchResults::default()));
         };
+        state_cache.known_sends.remove_sends(&std::mem::take(&mut self.lock_restored_notices().send_ids));
         let (mut restart_count, mut list_restart_count, mut claim_restart_count, mut byte_count) =
             (0, 0, 0, 0);
         let mut evidence = call_evidence::CallEvidence::new(call.announcement);
@@ -285,6 +289,7 @@ impl Client {
             }
             // Nothing is awaited from here on, so a cancelled call consumes no notice.
             state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
+            self.add_restored_reorg(&mut report);
             state_cache.known_sends.record_report(self, &report.sends);
             report.state_recovery = self.take_state_recovery(deadline).or(state_cache.state_recovery.take());
             report.byte_count = byte_count;

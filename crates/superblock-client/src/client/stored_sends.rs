@@ -45,6 +45,13 @@ impl KnownStableSends {
         payment.is_stable && self.0.get(&payment.id) != Some(&payment.block)
     }
 
+    /// Makes the next report include the sends with `ids`.
+    pub(super) fn remove_sends(&mut self, ids: &[Hash]) {
+        for id in ids {
+            self.0.remove(id);
+        }
+    }
+
     /// Records the `reported` sends, and drops those that `client` no longer stores.
     pub(super) fn record_report(&mut self, client: &Client, reported: &[SentPayment]) {
         if reported.iter().any(|payment| payment.is_stable) {

@@ -22,10 +22,19 @@ pub(super) struct Entry {
 
 pub(super) type Entries = BTreeMap<Hash, Entry>;
 
+/// What the updates that the bindings have discarded said only once.
+#[derive(Default)]
+pub(super) struct RestoredUpdate {
+    pub(super) events: Vec<PaymentEvent>,
+    pub(super) send_ids: Vec<Hash>,
+    /// Whether the follower has begun a sync for it.
+    pub(super) has_started_sync: bool,
+}
+
 /// The watched payments of one [`Follower`](crate::Follower). Clones share them, so another task can
 /// change them while the follower waits.
 #[derive(Clone, Default)]
-pub struct Watchlist(Arc<(Mutex<Entries>, Notify)>);
+pub struct Watchlist(Arc<(Mutex<Entries>, Notify, Mutex<Option<RestoredUpdate>>)>);
 
 impl Watchlist {
     /// Watches the transaction with `id`, and makes the follower sync at once. `last_block` is the block of
@@ -45,13 +54,40 @@ impl Watchlist {
         self.lock_entries().remove(id);
     }
 
+    /// Makes the follower sync at once. Its next update begins with `events`, and has the sends with `send_ids`.
+    #[doc(hidden)]
+    pub fn restore_update(&self, events: Vec<PaymentEvent>, send_ids: Vec<Hash>) {
+        let mut restored = self.lock_restored_update();
+        let restored = restored.get_or_insert_default();
+        restored.events.extend(events);
+        restored.send_ids.extend(send_ids);
+        restored.has_started_sync = false;
+        self.0.1.notify_one();
+    }
+
+    pub(super) fn lock_restored_update(&self) -> MutexGuard<'_, Option<RestoredUpdate>> {
+        self.0.2.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns the restored events of the payments that are still watched, or `None` if no update was restored.
+    pub(super) fn take_restored_events(&self) -> Option<Vec<PaymentEvent>> {
+        let mut restored = self.lock_restored_update();
+        let mut events = std::mem::take(&mut restored.as_mut()?.events);
+        restored.take_if(|restored| restored.has_started_sync);
+        drop(restored);
+        events.retain(|event| self.lock_entries().contains_key(&event.id));
+        Some(events)
+    }
+
     pub(super) fn lock_entries(&self) -> MutexGuard<'_, Entries> {
         self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Returns once a payment has had no update.
+    /// Returns once a payment has had no update, or an update has been restored.
     pub(super) async fn wait_for_new_payment(&self) {
-        while self.lock_entries().values().all(|entry| entry.status.is_some()) {
+        while self.lock_entries().values().all(|entry| entry.status.is_some())
+            && self.lock_restored_update().as_ref().is_none_or(|restored| restored.has_started_sync)
+        {
             self.0.1.notified().await;
         }
     }

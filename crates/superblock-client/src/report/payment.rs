@@ -259,6 +259,15 @@ pub struct PaymentEvent {
     pub block: BlockId,
 }
 
+impl PaymentEvent {
+    /// Returns the event whose kind has the code `kind_code`, if there is such a kind.
+    #[doc(hidden)]
+    pub fn from_code(id: Hash, kind_code: &str, block: BlockId) -> Option<Self> {
+        let mut kinds = [PaymentEventKind::Confirmed, PaymentEventKind::Reorged].into_iter();
+        kinds.find(|kind| kind.get_code() == kind_code).map(|kind| Self { id, kind, block })
+    }
+}
+
 /// The result of [`Follower::wait_for_payments`](crate::Follower::wait_for_payments). It serializes to the
 /// object of `sync` with two more fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

@@ -46,3 +46,27 @@ fn work_that_has_lowered_the_reference_difficulty_is_not_counted_at_the_lower_on
     // The first forged block can commit to a history with an old payment.
     assert_costly_confirmations(0, HEIGHT - 2000, 0, 1);
 }
+
+#[test]
+fn confirmations_beyond_four_half_lives_are_not_counted_at_a_lowered_reference_difficulty() {
+    let (consensus, honest_tip) = (HONEST.view().consensus(), HONEST.proof().tip().header);
+    let difficulty = consensus.compute_block_work(&honest_tip);
+    let mut chain = ForgedChain::new(HONEST.view().clone(), HEIGHT, false).unwrap();
+    chain.mine_blocks(132, 600);
+    let mut stored = build_state(0);
+    let [first, second] = [700, 1100].map(|cost| {
+        while chain.get_expected_hash_count() < cost * difficulty {
+            chain.mine_blocks(10, 60);
+        }
+        let peers = list_hostile_peers(&build_forger(chain.clone(), Fault::None), 8);
+        let mut setup = set_up_sync(&HONEST, &peers, Some(&stored), 0);
+        setup.unix_time = chain.tip().timestamp;
+        let verified = setup.run_sync().outcome.result.unwrap();
+        stored = verified.chain().clone();
+        verified
+    });
+    let height = second.proof().get_headers_after(first.tip().height)[0].header.height;
+    let count = u128::from(second.count_confirmations(consensus, height, height));
+    let cost = chain.get_expected_hash_count() / difficulty;
+    assert!((1152..=2 * cost).contains(&count), "C7d: {count} confirmations for {cost} blocks");
+}

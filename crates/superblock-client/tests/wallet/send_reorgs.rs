@@ -74,6 +74,20 @@ async fn deep_reorg_reaches_a_send_that_an_interrupted_sync_found_stable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deep_reorg_directly_after_an_interrupted_sync_resends_its_send() {
+    let network = TestNetwork::new(8);
+    expect_verified(&network.open_client()).await;
+    network.set_prover(&build_main_prover(TIP_HEIGHT + 100));
+    let bytes = send_mined_transaction(&network, TIP_HEIGHT + 5).await;
+    interrupt_sync(&network).await;
+    assert_eq!(count_holders(&network, &bytes), 0);
+    reorganize_chain(&network, TIP_HEIGHT + 2);
+    assert!(!list_statuses(&sync_sends(&network).await).contains(&Confirmed));
+    assert!(!list_stored_statuses(&network.open_client()).contains(&Confirmed));
+    assert_eq!(count_holders(&network, &bytes), 8);
+}
+
+#[tokio::test(start_paused = true)]
 async fn orphaned_send_is_reported_and_resent_although_the_state_cannot_be_saved() {
     for height in [TIP_HEIGHT - 2, TIP_HEIGHT - 100] {
         let (network, bytes) = confirm_send(height).await;

@@ -1,18 +1,15 @@
 """The client's calls for asyncio."""
 
-from contextlib import suppress
 from functools import partial
 
-from ._errors import WalletError
+from ._restoration import restore_send
 from ._threads import DEFAULT_TIMEOUT_MS, run_async
 from .superblock import (
     BlockId,
     BlocksResult,
-    Cancellation,
     PaymentResult,
     PaymentsResult,
     SendResult,
-    SendStatus,
     SentPayment,
     SyncResult,
     WalletClient,
@@ -27,20 +24,12 @@ class AsyncWalletClient:
 
     async def sync(self, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> SyncResult:
         """Verifies the tip with the most work."""
-        return await run_async(partial(self.client.sync, timeout_ms))
+        return await run_async(partial(self.client.sync, timeout_ms), self.client.restore_result)
 
     async def send(self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> SendResult:
         """Stores `transaction` and sends it to several peers. Sending it again is safe."""
-
-        def store_again(result: SendResult) -> None:
-            """A cancelled send must stay stored, also if the call had just discarded it."""
-            if result.status == SendStatus.NOT_SENT:
-                cancellation = Cancellation()
-                cancellation.cancel()
-                with suppress(WalletError):
-                    self.client.send(transaction, timeout_ms, cancellation)
-
-        return await run_async(partial(self.client.send, transaction, timeout_ms), store_again)
+        undo = partial(restore_send, self.client, transaction, timeout_ms)
+        return await run_async(partial(self.client.send, transaction, timeout_ms), undo)
 
     async def list_sends(self) -> list[SentPayment]:
         """Returns the stored sends, without using the network."""
@@ -52,12 +41,21 @@ class AsyncWalletClient:
 
     async def confirm(self, transaction_id: str, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> PaymentResult:
         """Syncs, then asks the peers for a proof of the transaction."""
-        return await run_async(partial(self.client.confirm, transaction_id, timeout_ms))
+        return await run_async(
+            partial(self.client.confirm, transaction_id, timeout_ms),
+            lambda result: self.client.restore_result(result.sync),
+        )
 
     async def confirm_many(self, transaction_ids: list[str], timeout_ms: int = DEFAULT_TIMEOUT_MS) -> PaymentsResult:
         """Confirms all of `transaction_ids` with one sync."""
-        return await run_async(partial(self.client.confirm_many, transaction_ids, timeout_ms))
+        return await run_async(
+            partial(self.client.confirm_many, transaction_ids, timeout_ms),
+            lambda result: self.client.restore_result(result.sync),
+        )
 
     async def check_blocks(self, blocks: list[BlockId], timeout_ms: int = DEFAULT_TIMEOUT_MS) -> BlocksResult:
         """Syncs, then checks which of `blocks` are still on the chain."""
-        return await run_async(partial(self.client.check_blocks, blocks, timeout_ms))
+        return await run_async(
+            partial(self.client.check_blocks, blocks, timeout_ms),
+            lambda result: self.client.restore_result(result.sync),
+        )

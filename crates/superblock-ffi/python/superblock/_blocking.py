@@ -4,11 +4,11 @@
 # mypy: disable-error-code="override"
 
 from collections.abc import AsyncIterator, Iterator
-from contextlib import suppress
 from functools import partial
 
 from . import superblock as generated
 from ._errors import WalletError
+from ._restoration import restore_send, store_send
 from ._threads import DEFAULT_TIMEOUT_MS, run_async, run_interruptibly
 from .superblock import (
     BlockId,
@@ -19,7 +19,6 @@ from .superblock import (
     PaymentResult,
     PaymentsResult,
     SendResult,
-    SendStatus,
     SyncResult,
 )
 
@@ -28,7 +27,7 @@ class Follower(generated.Follower):
     """Reports new tips and the changes of watched payments. Iterate over it with `for` or `async for`."""
 
     def wait_for_update(self, cancellation: Cancellation | None = None) -> FollowUpdate:
-        return run_interruptibly(super().wait_for_update, cancellation)
+        return run_interruptibly(super().wait_for_update, cancellation, self.restore_update)
 
     def __iter__(self) -> Iterator[FollowUpdate]:
         while True:
@@ -36,54 +35,63 @@ class Follower(generated.Follower):
 
     async def __aiter__(self) -> AsyncIterator[FollowUpdate]:
         while True:
-            yield await run_async(self.wait_for_update)
+            yield await run_async(self.wait_for_update, self.restore_update)
 
 
 class WalletClient(generated.WalletClient):
     """A light client for one network. Its calls block; those of `AsyncWalletClient` do not."""
 
     def sync(self, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None) -> SyncResult:
-        return run_interruptibly(partial(super().sync, timeout_ms), cancellation)
+        return run_interruptibly(partial(super().sync, timeout_ms), cancellation, self.restore_result)
 
     def send(
         self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
     ) -> SendResult:
         send_transaction = partial(super().send, transaction, timeout_ms)
-        has_started = is_discarded = False
+        has_started = False
 
         def run_send(child: Cancellation) -> SendResult:
-            nonlocal has_started, is_discarded
+            nonlocal has_started
             has_started = True
-            result = send_transaction(child)
-            is_discarded = result.status == SendStatus.NOT_SENT
-            return result
+            return send_transaction(child)
 
         try:
-            return run_interruptibly(run_send, cancellation)
+            return run_interruptibly(
+                run_send, cancellation, lambda result: restore_send(self, transaction, timeout_ms, result)
+            )
         except BaseException as error:
-            # An interrupted send must be stored, also if the call had not started or had just discarded it.
+            # An interrupted send must be stored, also if the call had not started.
             # An `Exception` before the start is a failure, which must store nothing.
-            if is_discarded or not (has_started or isinstance(error, Exception)):
-                cancelled = Cancellation()
-                cancelled.cancel()
-                with suppress(WalletError):
-                    send_transaction(cancelled)
+            if not (has_started or isinstance(error, Exception)):
+                store_send(self, transaction, timeout_ms)
             raise
 
     def confirm(
         self, transaction_id: str, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
     ) -> PaymentResult:
-        return run_interruptibly(partial(super().confirm, transaction_id, timeout_ms), cancellation)
+        return run_interruptibly(
+            partial(super().confirm, transaction_id, timeout_ms),
+            cancellation,
+            lambda result: self.restore_result(result.sync),
+        )
 
     def confirm_many(
         self, transaction_ids: list[str], timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
     ) -> PaymentsResult:
-        return run_interruptibly(partial(super().confirm_many, transaction_ids, timeout_ms), cancellation)
+        return run_interruptibly(
+            partial(super().confirm_many, transaction_ids, timeout_ms),
+            cancellation,
+            lambda result: self.restore_result(result.sync),
+        )
 
     def check_blocks(
         self, blocks: list[BlockId], timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
     ) -> BlocksResult:
-        return run_interruptibly(partial(super().check_blocks, blocks, timeout_ms), cancellation)
+        return run_interruptibly(
+            partial(super().check_blocks, blocks, timeout_ms),
+            cancellation,
+            lambda result: self.restore_result(result.sync),
+        )
 
     def follow(
         self,

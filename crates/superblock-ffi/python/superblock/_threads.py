@@ -5,7 +5,8 @@ import atexit
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from contextlib import suppress
+from typing import Generic, TypeVar
 
 from .superblock import Cancellation, disable_progress_listeners
 
@@ -16,17 +17,51 @@ DEFAULT_TIMEOUT_MS = 45000
 atexit.register(disable_progress_listeners)
 
 
-def run_interruptibly(call: Callable[[Cancellation], Result], parent: Cancellation | None) -> Result:
-    """Returns the result of `call`. An exception from a signal handler cancels it, but not `parent`."""
+class UndoableCall(Generic[Result]):
+    """Gives a discarded result of `call` to `undo` once, whether the call ends before or after the discard."""
+
+    def __init__(self, call: Callable[[Cancellation], Result], undo: Callable[[Result], None] | None) -> None:
+        self.call, self.undo, self.is_discarded = call, undo, False
+        self.results: list[Result] = []
+
+    def run_call(self, cancellation: Cancellation) -> Result:
+        result = self.call(cancellation)
+        self.results.append(result)
+        if self.is_discarded:
+            self.discard_result()
+        return result
+
+    def discard_result(self) -> None:
+        self.is_discarded = True
+        try:
+            result = self.results.pop()
+        except IndexError:
+            return
+        if self.undo:
+            self.undo(result)
+
+
+def run_interruptibly(
+    call: Callable[[Cancellation], Result], parent: Cancellation | None, undo: Callable[[Result], None]
+) -> Result:
+    """Returns the result of `call`. An exception from a signal handler cancels it, but not `parent`.
+
+    `undo` gets a result that the exception discards.
+    """
     cancellation = parent.create_child() if parent else Cancellation()
     # Only the main thread runs signal handlers. In an `atexit` handler, it cannot start a thread.
     if threading.current_thread() is not threading.main_thread() or not threading.main_thread().is_alive():
         return call(cancellation)
-    with ThreadPoolExecutor(thread_name_prefix="superblock") as executor:
-        try:
-            return executor.submit(call, cancellation).result()
-        finally:
-            cancellation.cancel()
+    undoable = UndoableCall(call, undo)
+    try:
+        with ThreadPoolExecutor(thread_name_prefix="superblock") as executor:
+            try:
+                return executor.submit(undoable.run_call, cancellation).result()
+            finally:
+                cancellation.cancel()
+    except BaseException:
+        undoable.discard_result()
+        raise
 
 
 async def run_async(call: Callable[[Cancellation], Result], undo: Callable[[Result], None] | None = None) -> Result:
@@ -34,19 +69,20 @@ async def run_async(call: Callable[[Cancellation], Result], undo: Callable[[Resu
 
     `undo` gets a result that the cancellation discards.
     """
-    cancellation = Cancellation()
+    cancellation, undoable = Cancellation(), UndoableCall(call, undo)
     # Waiting followers would exhaust the loop's default executor.
     executor = ThreadPoolExecutor(thread_name_prefix="superblock")
-    future = asyncio.get_running_loop().run_in_executor(executor, call, cancellation)
+    future = asyncio.get_running_loop().run_in_executor(executor, undoable.run_call, cancellation)
     try:
+        executor.shutdown(wait=False)
         # Without the shield, a call whose thread has not started would never run, and a send would not be stored.
         return await asyncio.shield(future)
-    except asyncio.CancelledError:
+    except BaseException as error:
         cancellation.cancel()
-        await asyncio.shield(asyncio.gather(future, return_exceptions=True))
-        if undo and not future.exception():
-            undo(future.result())
+        undoable.discard_result()
+        if isinstance(error, asyncio.CancelledError):
+            completion = asyncio.gather(future, return_exceptions=True)
+            while not completion.done():
+                with suppress(asyncio.CancelledError):
+                    await asyncio.shield(completion)
         raise
-    finally:
-        cancellation.cancel()
-        executor.shutdown(wait=False)

@@ -218,3 +218,11 @@ fn the_mean_difficulty_is_the_minimum_work_over_the_blocks_that_are_due() {
     let compute_mean = |time| superblock_verifier::compute_mean_difficulty(&consensus, 1000, time);
     assert_eq!([start, start + 10 * interval].map(compute_mean), [1000, 100]);
 }
+
+#[test]
+fn more_than_four_half_lives_of_confirmations_are_counted_at_the_highest_difficulty() {
+    let miner = mine_stored_tip().set_step(600).mine_blocks(132).set_step(60).mine_blocks(8000);
+    let chain = adopt_chain(miner, STORED_HEIGHT + 8000, 2);
+    let height = chain.proof().get_headers_after(STORED_HEIGHT + 5000)[0].header.height;
+    assert_eq!(count_confirmations(&chain, height, height), 4 * 288);
+}

@@ -47,6 +47,29 @@ let withdrawn = try await wallet.withdrawSend(transactionId: sent.id)
 let remaining = try await wallet.listSends()
 precondition(withdrawn?.block == block && remaining.isEmpty, "\(remaining)")
 
+// A task that is cancelled at any time either gets its update, or leaves it for the next wait.
+for index in 0..<100 {
+  let statePath = "\(arguments[2]).\(index)"
+  try Data("corrupt".utf8).write(to: URL(fileURLWithPath: statePath))
+  let follower = Follower(client: try WalletClient(networkPath: arguments[1], statePath: statePath), intervalMs: 100)
+  try follower.watchPayment(transactionId: sent.id)
+  let task = Task { try await follower.makeAsyncIterator().next() }
+  try await Task.sleep(nanoseconds: UInt64(index) * 300_000)
+  task.cancel()
+  let update = try await (try? task.value) ?? follower.waitForUpdate()
+  precondition(update.events.map(\.kind) == ["confirmed"] && update.sync.stateRecovery != nil, "\(update)")
+}
+
+let restoredPath = "\(arguments[2]).restored"
+let sender = try WalletClient(networkPath: arguments[1], statePath: restoredPath)
+let unsent = try sender.send(transaction: Data([2]), timeoutMs: 0)
+let olderState = try Data(contentsOf: URL(fileURLWithPath: restoredPath))
+let accepted = try sender.send(transaction: Data([2]))
+try olderState.write(to: URL(fileURLWithPath: restoredPath))
+let repeated = try await AsyncWalletClient(WalletClient(networkPath: arguments[1], statePath: restoredPath))
+  .send(transaction: Data([2]), timeoutMs: 0)
+precondition([unsent, accepted, repeated].map(\.status) == [.notSent, .pending, .unknown], "\(repeated)")
+
 let listener = SignallingListener()
 let options = WalletOptions(peers: [arguments[3]], progressListener: listener)
 let stalledClient = try WalletClient(networkPath: arguments[1], statePath: arguments[2], options: options)

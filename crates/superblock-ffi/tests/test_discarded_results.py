@@ -1,0 +1,137 @@
+"""What a result says only once is repeated if a cancellation discards that result."""
+
+import asyncio
+import json
+import socket
+import subprocess
+import threading
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+import pytest
+from superblock import AsyncWalletClient, Follower, WalletClient, WalletOptions
+from support import EXECUTABLE, TIMEOUT_SECONDS, Devnet, format_peer, start_devnet, wait_until
+
+CALL_ARGUMENTS: dict[str, list[object]] = {
+    "sync": [],
+    "send": [b"pay 8", 0],
+    "confirm": ["00" * 32],
+    "confirm_many": [["00" * 32]],
+    "check_blocks": [[]],
+}
+
+
+def interrupt_finished_call(call: Callable[[], object]) -> None:
+    """Raises `KeyboardInterrupt` in `call` once the library has returned."""
+
+    def raise_interrupt(future: Future[Any]) -> None:
+        assert future.exception(TIMEOUT_SECONDS) is None
+        raise KeyboardInterrupt
+
+    with patch.object(Future, "result", raise_interrupt), pytest.raises(KeyboardInterrupt):
+        call()
+
+
+def cancel_finished_call(call: Callable[[], Awaitable[object]]) -> None:
+    """Cancels the task of `call` once the library has returned."""
+
+    async def cancel_task() -> None:
+        loop, task = asyncio.get_running_loop(), asyncio.ensure_future(call())
+        with patch.object(loop, "call_soon_threadsafe", wraps=loop.call_soon_threadsafe) as deliver_result:
+            await asyncio.sleep(0)
+            wait_until(lambda: deliver_result.called)
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    asyncio.run(cancel_task())
+
+
+def discard_result(client: WalletClient, name: str, is_async: bool) -> None:
+    if is_async:
+        cancel_finished_call(lambda: getattr(AsyncWalletClient(client), name)(*CALL_ARGUMENTS[name]))
+    else:
+        interrupt_finished_call(lambda: getattr(client, name)(*CALL_ARGUMENTS[name]))
+
+
+def discard_update(follower: Follower, is_async: bool) -> None:
+    if is_async:
+        cancel_finished_call(lambda: anext(aiter(follower)))
+    else:
+        interrupt_finished_call(follower.wait_for_update)
+
+
+def reorganize_chain(devnet: Devnet, depth: int) -> None:
+    node = json.loads(Path(devnet.network_path).with_name("devnet.json").read_text())["nodes"][0]
+    flags = ["--peer", node["peer"], "--data-directory", node["data_directory"], "--depth", str(depth)]
+    tip = json.loads(subprocess.check_output([EXECUTABLE, "reorg", "--json", *flags]))["tip"]
+    wait_until(lambda: devnet.request_json("/v1/status")["tip"]["hash"] == tip["hash"])
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("name", CALL_ARGUMENTS)
+def test_discarded_state_recovery_is_stored_again(devnet: Devnet, state_path: str, name: str, is_async: bool) -> None:
+    Path(state_path).write_text("corrupt")
+    discard_result(WalletClient(devnet.network_path, state_path), name, is_async)
+    client = WalletClient(devnet.network_path, state_path)
+    assert [bool(client.sync().state_recovery) for _ in range(2)] == [True, False]
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("is_follower", [False, True])
+def test_discarded_reorg_is_merged_with_the_next(
+    tmp_path: Path, state_path: str, is_follower: bool, is_async: bool
+) -> None:
+    with start_devnet(tmp_path / "devnet", "--blocks", "2000", "--nodes", "1", "--no-mine") as devnet:
+        client = WalletClient(devnet.network_path, state_path)
+        first = client.sync().verified
+        reorganize_chain(devnet, 6)
+        if is_follower:
+            discard_update(Follower(client), is_async)
+        else:
+            discard_result(client, "sync", is_async)
+        reorganize_chain(devnet, 2)
+        assert client.sync(0).undecided
+        second, third = client.sync().verified, client.sync().verified
+        assert first and second and second.reorg and third and not third.reorg
+        assert second.reorg.orphaned_tip == second.previous_tip == first.tip
+        assert second.reorg.common_block.height == first.tip.height - 6
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_discarded_update_is_repeated_with_its_event_and_stable_send(
+    mining_devnet: Devnet, state_path: str, is_async: bool
+) -> None:
+    client = WalletClient(mining_devnet.network_path, state_path)
+    follower, transaction_id = Follower(client, interval_ms=100), client.send(b"pay 5").id
+    wait_until(lambda: any(send.is_stable for send in client.sync().sends))
+    follower.watch_payment(transaction_id)
+    for _ in range(2):
+        discard_update(follower, is_async)
+    updates = [follower.wait_for_update() for _ in range(2)]
+    assert [[event.kind for event in update.events] for update in updates] == [["confirmed"], []]
+    assert [[send.is_stable for send in update.sync.sends] for update in updates] == [[True], []]
+
+
+def test_send_that_is_cancelled_twice_is_stored_before_it_returns(
+    devnet: Devnet, state_path: str, silent_peer: socket.socket
+) -> None:
+    client = WalletClient(devnet.network_path, state_path, WalletOptions(peers=[format_peer(silent_peer)]))
+    may_start, send_transaction = threading.Event(), client.send
+
+    async def cancel_send() -> None:
+        task = asyncio.create_task(AsyncWalletClient(client).send(b"pay 5"))
+        for _ in range(5):
+            await asyncio.sleep(0)
+            task.cancel()
+        has_returned_early = task.done()
+        may_start.set()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+        assert not has_returned_early and len(client.list_sends()) == 1
+
+    with patch.object(client, "send", lambda *arguments: may_start.wait() and send_transaction(*arguments)):
+        asyncio.run(cancel_send())
