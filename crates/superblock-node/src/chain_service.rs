@@ -148,7 +148,7 @@ impl ChainService {
             Snapshot::new(Arc::new(StoreView::from_genesis(view.consensus())), false)
                 .expect("the view is in memory")
         }));
-        handle.lock_known_tips().record_stored_tip(view.get_tip());
+        handle.lock_known_tips().record_stored_chain(&view);
         let service = Self {
             store,
             handle,

@@ -3,7 +3,8 @@
 
 use std::{cmp::Reverse, collections::HashMap, time::Duration};
 
-use superblock_chain::{BlockReference, Work};
+use superblock_chain::{BlockReference, ChainView, Work};
+use superblock_store::StoreView;
 use superblock_wire::{KnownTip, MAXIMUM_KNOWN_TIPS_BYTES, PublicKey, encode, message::shorten_hash};
 use tokio::time::Instant;
 
@@ -67,8 +68,19 @@ fn describe_block(block: BlockReference) -> KnownTip {
 }
 
 impl KnownTips {
-    /// Records the store's tip, which is ahead of the served one during a repair.
-    pub fn record_stored_tip(&mut self, tip: BlockReference) {
+    /// Records the store's tip, which is ahead of the served one during a repair. It is named by the block k / 2 below it:
+    /// if the tip is orphaned, a wallet would otherwise have to audit the winner from the served tip on.
+    pub fn record_stored_chain(&mut self, view: &StoreView) {
+        let tip = view.get_tip();
+        self.record_stored_tip(tip);
+        let height = tip.height.saturating_sub(view.consensus().suffix_length() / 2);
+        if let Ok((hash, _)) = view.read_link(height) {
+            self.stored_tip =
+                Some(KnownTip { work: tip.work, ancestor: Some((height, shorten_hash(&hash))) });
+        }
+    }
+
+    fn record_stored_tip(&mut self, tip: BlockReference) {
         self.stored_tip = Some(describe_block(tip));
     }
 

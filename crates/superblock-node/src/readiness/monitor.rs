@@ -51,10 +51,10 @@ pub(crate) fn record_announcement(handle: &NodeHandle, key: PublicKey, announcem
 
 /// Records the stored tip and the progress of the downloads, which keeps the known tips from expiring.
 fn record_downloads(context: &SyncContext, peers: &[Arc<Peer>]) {
-    let (stored_tip, now) = (context.chain.store.view().get_tip(), Instant::now());
+    let (stored_view, now) = (context.chain.store.view(), Instant::now());
     let has_wrong_clock = context.chain.handle.problems().contains(Problem::ClockSkew);
     let mut known_tips = context.chain.handle.lock_known_tips();
-    known_tips.record_stored_tip(stored_tip);
+    known_tips.record_stored_chain(&stored_view);
     if has_wrong_clock {
         // The node defers valid blocks, so a lack of progress shows nothing about its seeds.
         known_tips.record_progress(now);

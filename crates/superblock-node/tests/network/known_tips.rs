@@ -61,6 +61,10 @@ async fn node_that_awaits_a_repair_names_its_stored_tip() {
         Vec::from_iter(fetch_known_tips(&node).await.iter().map(|tip| tip.work)),
         [get_tip(&chain).work]
     );
+    // A chain that has orphaned the tip still has this block.
+    let height = chain.tip_height() - chain.consensus().suffix_length() / 2;
+    let short_hash = superblock_wire::message::shorten_hash(&chain.read_link(height).unwrap().0);
+    assert_eq!(fetch_known_tips(&node).await[0].ancestor, Some((height, short_hash)));
 }
 
 #[tokio::test]
