@@ -29,6 +29,9 @@ const RETRY_TOLERANCE: Duration = Duration::from_millis(250);
 /// The longest lookup that delays a window, unless the timers [await lookups](Timeouts::restart_timers). A resolver repeats a lost query after 5 s.
 const LOOKUP_LIMIT: Duration = Duration::from_secs(6);
 
+/// An overloaded node keeps a handshake queued for longer. A proxy or a load balancer without a backend closes it sooner.
+const MINIMUM_QUEUE_DURATION: Duration = Duration::from_secs(1);
+
 /// Why a connection has ended. None of these is authenticated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionFailure {
@@ -86,6 +89,8 @@ struct Timer {
     /// The counted time that its restart has removed. `None` while it can be restarted.
     restarted_duration: Option<Duration>,
     has_expired: bool,
+    /// It does not expire before this time while its machine [may be overloaded](MachineRecord::may_be_overloaded).
+    overload_deadline: Duration,
 }
 
 impl Timer {
@@ -112,6 +117,11 @@ impl Timer {
             self.updated_at.checked_add(attempt_duration?.saturating_sub(self.counted_duration))?;
         let start = self.first_sent_at?.max(machine.lookup_end.unwrap_or_default());
         let time = attempt_end.max(start.checked_add(window?)?);
+        let time = if awaits_lookups && machine.may_be_overloaded() {
+            time.max(self.overload_deadline)
+        } else {
+            time
+        };
         (self.missing_datagram_count == 0 && time <= self.attempt_end && !self.has_expired).then_some(time)
     }
 }
@@ -129,6 +139,17 @@ struct MachineRecord {
     is_lookup_outdated: bool,
     /// Whether a lookup that is not outdated has ended.
     has_lookup_result: bool,
+    /// The run time of its latest completed connect.
+    connected_at: Option<Duration>,
+    /// Whether a connection has failed in a way that no overload explains.
+    has_rejected_connection: bool,
+}
+
+impl MachineRecord {
+    /// Returns whether its kernel has completed a connect, and nothing shows that no node is behind it.
+    fn may_be_overloaded(&self) -> bool {
+        self.connected_at.is_some() && !self.has_rejected_connection
+    }
 }
 
 /// Received data that waits in the driver's sockets.
@@ -196,9 +217,16 @@ impl Timeouts {
             updated_at: self.clock.now(),
 
             has_expired: false,
+            overload_deadline: Duration::ZERO,
         };
         self.timers.insert(id, timer);
         id
+    }
+
+    /// Keeps `id` from expiring before `deadline` if its machine completes connects. Like the wait for lookups, that applies
+    /// only after [`Self::restart_timers`] with `awaits_lookups`.
+    pub(crate) fn set_overload_deadline(&mut self, id: RequestId, deadline: Duration) {
+        self.timers.entry(id).and_modify(|timer| timer.overload_deadline = deadline);
     }
 
     /// Returns whether `id` is neither answered nor cancelled. An expired request stays open.
@@ -314,7 +342,9 @@ impl Timeouts {
     /// have together taken one whole timeout more than their limits.
     pub fn record_connect(&mut self, id: RequestId) {
         self.clock.uplink_mut().complete_connect(id);
+        let run_time = self.clock.run_time();
         self.update_timer(id, |timer, machine| {
+            machine.connected_at = Some(run_time);
             if timer.restarted_duration.is_none() {
                 let duration =
                     timer.counted_duration.min(timer.limit.window.saturating_sub(machine.overtime));
@@ -331,6 +361,13 @@ impl Timeouts {
             .end_connect(id, matches!(failure, ConnectionFailure::Unreachable | ConnectionFailure::Local));
         let run_time = self.clock.run_time();
         self.update_timer(id, |timer, machine| {
+            machine.has_rejected_connection |= match failure {
+                ConnectionFailure::Local => false,
+                ConnectionFailure::Reset => {
+                    machine.connected_at.is_some_and(|time| run_time < time + MINIMUM_QUEUE_DURATION)
+                }
+                _ => machine.connected_at.is_some(),
+            };
             machine.wasted_byte_count = machine.wasted_byte_count.saturating_add(wasted_byte_count);
             let excess_count = machine.wasted_byte_count.saturating_sub(WASTED_BYTE_ALLOWANCE);
             let delay = match failure {

@@ -70,6 +70,7 @@ pub struct Verifier {
     /// Whether the timers have been restarted for the first answer.
     has_answer: bool,
     defers_datagrams: bool,
+    overload_deadline: Duration,
     /// Draws the nonces and the samples.
     generator: StdRng,
 }
@@ -91,6 +92,7 @@ impl Verifier {
             expired_requests: Vec::new(),
             has_answer: false,
             defers_datagrams: false,
+            overload_deadline: Duration::ZERO,
             generator: StdRng::from_seed(seed),
         }
     }
@@ -209,9 +211,17 @@ impl Verifier {
             limit = TimeLimit { window: limit.window / 2, attempt_duration: limit.attempt_duration / 2 };
         }
         let id = self.open_request(endpoint, None, questions, limit);
+        if ends_window && !lacks_datagrams {
+            self.timeouts.set_overload_deadline(id, self.overload_deadline);
+        }
         let state = self.get_request_mut(id);
         (state.ends_window, state.lacks_datagrams) = (ends_window, lacks_datagrams);
         id
+    }
+
+    /// By default, keeps the window of a machine that completes connects open until the link time `deadline`.
+    pub fn set_overload_deadline(&mut self, deadline: Duration) {
+        self.overload_deadline = deadline;
     }
 
     /// Records that UDP may work although the policy has none. The first requests for claims then get half of their time,

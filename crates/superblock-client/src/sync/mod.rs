@@ -57,6 +57,9 @@ pub(crate) const DRAIN_TIMEOUT_COUNT: u8 = 2;
 const UNBATCHED_REQUEST_COUNT: usize = 128;
 const BATCH_INTERVAL: Duration = Duration::from_millis(125);
 
+/// A sync waits until this age, or half of its deadline, for a silent machine that completes connects. It may be overloaded.
+const OVERLOAD_DEADLINE: Duration = Duration::from_secs(13);
+
 /// One sync.
 #[derive(Debug)]
 pub struct SyncMachine {
@@ -126,6 +129,7 @@ impl SyncMachine {
         let mut generator = StdRng::from_seed(seed);
         let mut verifier =
             Verifier::new(consensus, options.to_policy(), candidates, stored, generator.random());
+        verifier.set_overload_deadline(OVERLOAD_DEADLINE.min(options.deadline / 2));
         if options.defers_datagrams {
             verifier.defer_datagrams();
         }

@@ -59,7 +59,6 @@ fn a_lighter_claim_on_a_short_orphaned_branch_is_beaten_without_its_peer() {
 
 /// The node's kernel completes each connect, and its queues are longer than a window.
 #[test]
-#[should_panic(expected = "T8: an overloaded honest node did not prevent the lighter fork")]
 fn an_honest_peer_that_cannot_serve_repeated_requests_prevents_a_lighter_fork() {
     let overloaded = SimulatedPeer { response_delay: 3 * WINDOW, ..SimulatedPeer::from_prover(&HONEST) };
     let result = set_up_new_client(oppose_peer(overloaded, 7)).run_sync().outcome.result;
@@ -67,4 +66,28 @@ fn an_honest_peer_that_cannot_serve_repeated_requests_prevents_a_lighter_fork() 
         !result.is_ok_and(|chain| chain.tip() == LIGHTER.tip()),
         "T8: an overloaded honest node did not prevent the lighter fork"
     );
+}
+
+/// The inputs are those of a paused node, or of a dead one behind a transparent proxy.
+#[test]
+#[should_panic(expected = "T8: an overloaded honest node did not prevent the lighter fork")]
+fn an_honest_peer_that_serves_no_request_for_13_s_prevents_a_lighter_fork() {
+    let overloaded = SimulatedPeer { response_delay: 5 * WINDOW, ..SimulatedPeer::from_prover(&HONEST) };
+    let result = set_up_new_client(oppose_peer(overloaded, 7)).run_sync().outcome.result;
+    assert!(
+        !result.is_ok_and(|chain| chain.tip() == LIGHTER.tip()),
+        "T8: an overloaded honest node did not prevent the lighter fork"
+    );
+}
+
+#[test]
+fn a_paused_peer_blocks_no_sync() {
+    for (deadline_milliseconds, limit_milliseconds) in [(45_000, 14_500), (10_000, 6500)] {
+        let paused = start_late(&HONEST, to_duration(3_600_000));
+        let mut setup = set_up_new_client([vec![paused], list_peers(&HONEST, 19)].concat());
+        setup.options.deadline = to_duration(deadline_milliseconds);
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, limit_milliseconds);
+    }
 }

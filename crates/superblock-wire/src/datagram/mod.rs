@@ -12,7 +12,7 @@ mod responder;
 mod signed_claim;
 
 pub use cookie::{COOKIE_EPOCH, Cookie};
-pub use overload::{RequestFlags, has_overload_mark, set_overload_mark};
+pub use overload::{LOSS_BIT, RequestFlags, has_overload_mark, set_overload_mark};
 pub use peer_request::{PeerAuthenticator, PeerRequest};
 pub use query::{encode_query_body, is_query_request};
 pub use responder::{DatagramResponder, split_body};

@@ -5,7 +5,8 @@
 use super::{CLAIM_REPLY, DatagramRequest, KNOWN_TIPS_REPLY, MAXIMUM_DATAGRAM_SIZE};
 
 const ACCEPTS_MARK_BIT: u8 = 0x01;
-const LOSS_BIT: u8 = 0x02;
+/// The bit of [`RequestFlags::follows_loss`].
+pub const LOSS_BIT: u8 = 0x02;
 /// A bit in the type byte of a claim reply.
 const OVERLOAD_MARK_BIT: u8 = 0x08;
 

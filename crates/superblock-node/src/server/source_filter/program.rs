@@ -3,11 +3,15 @@
 use std::net::IpAddr;
 
 use nix::libc::{
-    BPF_ABS, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM,
-    BPF_RET, BPF_ST, BPF_W, BPF_X, SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
+    BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD,
+    BPF_LDX, BPF_LEN, BPF_MEM, BPF_MISC, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_TAX, BPF_W, BPF_X,
+    SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::SockFilter;
-use superblock_wire::datagram::CLAIM_REQUEST;
+use superblock_wire::{
+    datagram::{CLAIM_REQUEST, LOSS_BIT},
+    dial::PRIORITY_SEGMENT_BYTES,
+};
 
 use super::sampling::{PacketKind, SourceFilter};
 
@@ -16,6 +20,11 @@ const IPV4_MARK: u32 = 1 << 16;
 const UDP_PAYLOAD_OFFSET: u32 = 8;
 const TCP_FLAGS_OFFSET: u32 = 13;
 const TCP_ACK_OR_RST: u32 = 0x14;
+const TCP_OPTIONS_OFFSET: u32 = 20;
+/// The kind and the length of the MSS option, before its 16-bit value.
+const TCP_MSS_OPTION: u32 = 0x0204 << 16;
+/// A priority packet passes with 2 to this power times the probability of its source.
+const PRIORITY_SHIFT: u32 = 8;
 
 fn encode(code: u32, value: u32) -> SockFilter {
     SockFilter::new(code as u16, 0, 0, value)
@@ -35,7 +44,7 @@ pub(super) fn build_program(filters: &[SourceFilter]) -> Vec<SockFilter> {
             PacketKind::Data => (UDP_PAYLOAD_OFFSET, skip_unless(BPF_JEQ, CLAIM_REQUEST.into(), 1)),
             PacketKind::Syn => (TCP_FLAGS_OFFSET, skip_unless(BPF_JSET, TCP_ACK_OR_RST, 1)),
         };
-        let sampler = build_sampler(filter);
+        let sampler = Vec::from_iter(build_random_draw(filter.kind).into_iter().chain(build_sampler(filter)));
         program.extend([
             encode(BPF_LD | BPF_ABS | BPF_B, offset),
             test,
@@ -47,7 +56,39 @@ pub(super) fn build_program(filters: &[SourceFilter]) -> Vec<SockFilter> {
     program
 }
 
-/// Returns instructions that pass a packet with the probability of its source.
+/// Returns instructions that store a random number in memory word 2, a smaller one for a priority packet: a claim request that
+/// follows a loss, or the SYN of a wallet without UDP. A wallet that loses all of those can adopt a lighter fork.
+fn build_random_draw(kind: PacketKind) -> Vec<SockFilter> {
+    let mut program = match kind {
+        PacketKind::Claim => vec![
+            encode(BPF_LD | BPF_LEN, 0),
+            encode(BPF_ALU | BPF_SUB, 1),
+            encode(BPF_MISC | BPF_TAX, 0),
+            encode(BPF_LD | BPF_IND | BPF_B, 0),
+            encode(BPF_LDX | BPF_IMM, 0),
+            skip_unless(BPF_JSET, LOSS_BIT.into(), 1),
+            encode(BPF_LDX | BPF_IMM, PRIORITY_SHIFT),
+        ],
+        PacketKind::Syn => vec![
+            encode(BPF_LDX | BPF_IMM, 0),
+            // A load beyond the packet's end would drop it.
+            encode(BPF_LD | BPF_LEN, 0),
+            skip_unless(BPF_JGE, TCP_OPTIONS_OFFSET + 4, 3),
+            encode(BPF_LD | BPF_ABS | BPF_W, TCP_OPTIONS_OFFSET),
+            skip_unless(BPF_JEQ, TCP_MSS_OPTION | PRIORITY_SEGMENT_BYTES, 1),
+            encode(BPF_LDX | BPF_IMM, PRIORITY_SHIFT),
+        ],
+        PacketKind::Data => vec![encode(BPF_LDX | BPF_IMM, 0)],
+    };
+    program.extend([
+        encode(BPF_LD | BPF_ABS | BPF_W, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
+        encode(BPF_ALU | BPF_RSH | BPF_X, 0),
+        encode(BPF_ST, 2),
+    ]);
+    program
+}
+
+/// Returns instructions that pass a packet with the probability of its source. They follow [`build_random_draw`].
 fn build_sampler(filter: &SourceFilter) -> Vec<SockFilter> {
     let load_threshold =
         |probability: f64| encode(BPF_LDX | BPF_IMM, (probability * f64::from(u32::MAX)) as u32);
@@ -83,7 +124,7 @@ fn build_sampler(filter: &SourceFilter) -> Vec<SockFilter> {
     }
     program.extend([
         load_threshold(filter.other_probability),
-        encode(BPF_LD | BPF_ABS | BPF_W, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
+        encode(BPF_LD | BPF_MEM, 2),
         skip_unless(BPF_JGE | BPF_X, 0, 1),
         encode(BPF_RET, 0),
         encode(BPF_RET, u32::MAX),

@@ -167,6 +167,34 @@ mod kernel {
     }
 
     #[test]
+    fn a_claim_request_that_follows_a_loss_passes_a_filter_that_drops_most_others() {
+        use superblock_wire::datagram::LOSS_BIT;
+        let [sender, receiver] = [0; 2].map(|port| UdpSocket::bind(("127.0.0.2", port)).unwrap());
+        attach_filters((&receiver).into(), &[create_filter(PacketKind::Claim, "127.0.0.2", 0.004)]).unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        for flags in [0, LOSS_BIT].repeat(32) {
+            sender.send_to(&[CLAIM_REQUEST, 0xff, flags], receiver.local_addr().unwrap()).unwrap();
+        }
+        let (mut counts, mut datagram) = ([0; 2], [0; 3]);
+        while counts[1] < 32 {
+            receiver.recv(&mut datagram).unwrap();
+            counts[usize::from(datagram[2] == LOSS_BIT)] += 1;
+        }
+        assert!(counts[0] < 16, "{counts:?}");
+    }
+
+    #[test]
+    fn the_syn_of_a_wallet_without_udp_passes_a_filter_that_drops_most_others() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        attach_filters((&listener).into(), &[create_filter(PacketKind::Syn, "127.0.0.1", 0.004)]).unwrap();
+        for _ in 0..16 {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.set_tcp_mss(superblock_wire::dial::PRIORITY_SEGMENT_BYTES).unwrap();
+            socket.connect_timeout(&listener.local_addr().unwrap().into(), Duration::from_secs(20)).unwrap();
+        }
+    }
+
+    #[test]
     fn only_the_connection_attempts_of_a_sampled_source_are_dropped() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let start_connection = |host_number| {
