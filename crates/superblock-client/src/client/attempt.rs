@@ -111,10 +111,11 @@ impl Client {
             report.peers.retain(|reported| list.peers.iter().any(|peer| peer.key == reported.peer.key));
         }
         report.round_trip_count += query_round_trip_count;
-        drop(session);
+        session.drain_datagrams(|datagram| evidence.add_late_datagram(datagram)).await;
 
         let has_heavier_claim = verified
-            .is_some_and(|verified| evidence.has_heavier_claim(&self.network.consensus, verified.proof()));
+            .is_some_and(|verified| evidence.has_heavier_claim(&self.network.consensus, verified.proof()))
+            || evidence.has_unbeaten_late_claim();
         let verified = verified.filter(|_| !has_heavier_claim);
         if !has_heavier_claim {
             self.stage_update(|ledger| send_changes.apply_to(ledger));

@@ -7,7 +7,7 @@ use std::{
 
 use superblock_chain::{Consensus, Work};
 use superblock_proof::Proof;
-use superblock_verifier::{Evidence, StandingClaim};
+use superblock_verifier::{Evidence, StandingClaim, TipIndex};
 use superblock_wire::{
     Claim, PeerAddress, PeerList, PublicKey,
     message::{get_ancestor_heights, shorten_hash},
@@ -46,6 +46,12 @@ pub(super) struct CallEvidence {
     query_claims: Vec<(PublicKey, Claim)>,
     /// Each peer with a claim in the last sync, and the work for which the winner has been audited against that peer.
     audited_works: Vec<(PublicKey, Work)>,
+    /// The last sync after its outcome. It still authenticates the replies to its datagrams.
+    pub(super) finished_sync: Option<Box<SyncMachine>>,
+    /// The tip that it has verified.
+    winner: Option<TipIndex>,
+    /// Whether such a reply has brought a new claim.
+    has_late_claim: bool,
     draw_count: usize,
     pub(super) budget: TrafficBudget,
 }
@@ -61,6 +67,9 @@ impl CallEvidence {
             claims: claim.iter().cloned().collect(),
             query_claims: Vec::new(),
             audited_works: Vec::new(),
+            finished_sync: None,
+            winner: None,
+            has_late_claim: false,
             draw_count: 0,
             budget: TrafficBudget::default(),
         })
@@ -72,6 +81,7 @@ impl CallEvidence {
     pub(super) fn draw_peers(&mut self, list: &PeerList) -> (Vec<PeerAddress>, usize) {
         self.query_claims.clear();
         self.audited_works.clear();
+        (self.finished_sync, self.winner, self.has_late_claim) = (None, None, false);
         self.draw_count += 1;
         let mut drawn = draw_peers(&list.peers, &mut create_generator());
         let is_listed = |key: &PublicKey| list.peers.iter().any(|peer| peer.key == *key);
@@ -121,6 +131,28 @@ impl CallEvidence {
         self.claims.push(standing);
     }
 
+    /// Adds the claim in `datagram`, if that answers a request of the finished sync.
+    pub(super) fn add_late_datagram(&mut self, datagram: &[u8]) {
+        let Some(sync) = &mut self.finished_sync else { return };
+        if sync.add_late_datagram(datagram) {
+            let evidence = sync.evidence();
+            let query_claims = (self.query_claims.iter())
+                .filter_map(|(key, claim)| StandingClaim::new(evidence.consensus(), *key, claim, None));
+            self.claims = evidence.list_standing_claims().into_iter().chain(query_claims).collect();
+            self.has_late_claim = true;
+        }
+    }
+
+    /// Returns whether the finished sync would not have adopted its winner, had a late claim arrived in time.
+    pub(super) fn has_unbeaten_late_claim(&self) -> bool {
+        self.has_late_claim
+            && self
+                .finished_sync
+                .as_ref()
+                .zip(self.winner)
+                .is_some_and(|(sync, winner)| !sync.permits_adoption(winner))
+    }
+
     /// Returns whether a query has brought a claim that may have more real work than the verified `proof`.
     ///
     /// A peer's first claim counts if it is heavier, if it names none of the last k blocks of `proof` and so needs an audit, or
@@ -162,6 +194,7 @@ impl CallEvidence {
         let winner = tips
             .find(|tip| evidence.get_tip(*tip).block().hash == proof.tip().hash)
             .expect("a verified tip has a claim");
+        self.winner = Some(winner);
         let claimants = evidence
             .list_drawn_peers()
             .filter(|(index, _)| evidence.list_peer_claims(*index).next().is_some());

@@ -31,7 +31,7 @@ impl ListFallback {
 /// Reports the progress of `machine` after each message, and ends it if the call has better use for the time.
 pub(super) struct ProgressMachine<'a> {
     pub(super) client: &'a Client,
-    pub(super) machine: SyncMachine,
+    pub(super) machine: &'a mut SyncMachine,
     pub(super) progress: &'a mut Progress,
     pub(super) monitor: NetworkMonitor,
     pub(super) list_fallback: ListFallback,
@@ -50,7 +50,7 @@ impl StateMachine for ProgressMachine<'_> {
         };
         let is_silent =
             self.progress.answered_peer_count == 0 && self.silence_limit.is_some_and(|limit| now >= limit);
-        if is_silent || self.list_fallback.is_due(now, &self.machine) {
+        if is_silent || self.list_fallback.is_due(now, self.machine) {
             self.machine.shorten_deadline(now);
         }
         self.machine.handle_input(now, input);

@@ -155,6 +155,9 @@ impl<'a> Queries<'a> {
         );
         let (addresses, consensus) = (self.session.list_addresses(), &self.client.network.consensus);
         let on_input = |input: &Input<'_>| {
+            if let (Input::Datagram(datagram), Some(evidence)) = (input, &mut self.evidence) {
+                evidence.add_late_datagram(datagram);
+            }
             if let Input::Message(connection, message) = input
                 && message.len() <= 2 * MAXIMUM_CLAIM_BYTES
                 && let Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. }) = decode(message)

@@ -107,23 +107,24 @@ impl Client {
         let claim_log = ClaimLog::default();
         let mut list_queries =
             Queries::new(self, &mut list_session, &[], deadline).with_claim_log(&claim_log);
-        let machine = ProgressMachine {
+        let inner = ProgressMachine {
             client: self,
-            machine,
+            machine: &mut machine,
             progress,
             monitor: session.create_monitor(),
             list_fallback,
             silence_limit,
             answers,
         };
-        let machine = RecordingMachine { inner: machine, evidence, claim_log: &claim_log };
+        let recording_machine = RecordingMachine { inner, evidence, claim_log: &claim_log };
         let outcome = tokio::select! {
             biased;
             // This comes first, so that the sync sees its bytes in the same poll.
             never = list_queries.watch_list_versions(state, answer_receiver, list_delay) => match never {},
             never = session.probe_portal() => match never {},
-            outcome = session.run_machine(machine, on_input) => outcome,
+            outcome = session.run_machine(recording_machine, on_input) => outcome,
         };
+        evidence.finished_sync = Some(Box::new(machine));
 
         if let Some(delay) = outcome.retry_after.filter(|_| outcome.suggests_overload) {
             let end_time = environment.clock.get_elapsed_time() + delay + RETRY_TOLERANCE;

@@ -126,6 +126,17 @@ impl Session {
         }
     }
 
+    /// Passes the queued datagrams to `on_datagram`, and closes the sockets.
+    pub(crate) async fn drain_datagrams(mut self, mut on_datagram: impl FnMut(&[u8])) {
+        let Some(socket) = &mut self.datagram_socket else { return };
+        yield_now().await;
+        for _ in 0..DATAGRAM_LIMIT {
+            let poll = unconstrained(poll_fn(|context| Poll::Ready(socket.poll_datagram(context)))).await;
+            let Poll::Ready((_, datagram)) = poll else { return };
+            on_datagram(&datagram);
+        }
+    }
+
     /// The reply of any machine may have been dropped. One that has a connection can answer there, so its flood gains it no time.
     fn report_overflow(&mut self) {
         let mut endpoints = self.datagram_endpoints.clone();

@@ -36,7 +36,7 @@ pub use superblock_verifier::{
     RememberedAudit, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain, compute_mean_difficulty,
     find_stable_tip,
 };
-use superblock_verifier::{Evidence, PeerIndex, StandingClaim, Verifier};
+use superblock_verifier::{Evidence, PeerIndex, StandingClaim, TipIndex, Verifier};
 
 use self::{
     plan::{Plan, build_plan},
@@ -168,6 +168,21 @@ impl SyncMachine {
     /// Records that the machines of the candidate at `peer` are unknown until an [`Input::ReplicaCount`].
     pub(crate) fn mark_unresolved(&mut self, peer: usize) {
         self.state.verifier.mark_unresolved(PeerIndex(peer));
+    }
+
+    /// Handles a `datagram` that arrives after the outcome. Returns whether it has brought a new claim or known tip.
+    pub(crate) fn add_late_datagram(&mut self, datagram: &[u8]) -> bool {
+        let count_facts = |state: &SyncState| {
+            state.evidence().claims().iter().map(|claim| 1 + claim.known_tips.len()).sum::<usize>()
+        };
+        let fact_count = count_facts(&self.state);
+        self.state.handle_input(self.state.clock().elapsed(), Input::Datagram(datagram));
+        count_facts(&self.state) > fact_count
+    }
+
+    /// Returns whether the present evidence permits the adoption of `tip`.
+    pub(crate) fn permits_adoption(&self, tip: TipIndex) -> bool {
+        self.evidence().check_adoption(tip, self.state.get_unix_time()).is_ok()
     }
 
     pub(crate) fn evidence(&self) -> &Evidence {

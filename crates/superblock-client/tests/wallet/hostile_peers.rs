@@ -329,3 +329,18 @@ async fn peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refu
         assert!(lowest_height > heights().next(), "is_ready {is_ready}: no sync had the later claim");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn claim_that_arrives_by_datagram_during_the_queries_stands() {
+    let network = TestNetwork::new(8);
+    split_network(&network, 0..1, Duration::ZERO);
+    network.disable_relays();
+    *network.peers[0].round_trip.lock().unwrap() = Duration::from_millis(5500);
+    network.set_behavior(|request| match request {
+        superblock_wire::Request::Inclusion { .. } => Reaction::AnswerAfter(Duration::from_millis(1500)),
+        _ => Reaction::Answer,
+    });
+    let report = network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync;
+    assert!(report.elapsed > Duration::from_millis(5500), "the call ended before the claim arrived");
+    assert_ne!(report.result.map(|verified| verified.tip.height), Ok(FORK_HEIGHT));
+}
