@@ -62,3 +62,4 @@ The sync asks it directly every 2 s, and refuses after 16 s. Any machine of that
 **Limit.** A node of release 0.4.0 or older names nothing.
 
 **Cost.** A sync that draws a starting node waits for it. A listed node that reaches no ready seed blocks each sync that draws it, and the refusal names it.
+In one run of `scenarios/restarts.toml`, with 42 restarts, 79 of 2,129 attempts refused instead of 70 of 2,146. The p99 of the rolling restart rose from 0.7 to 5.4 s.

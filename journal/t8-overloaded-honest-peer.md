@@ -14,15 +14,42 @@ and queues the third and later ones in a class of their own, with weight 4 and a
 
 **Rejected.** Serving claims before data answers only about 58% of them. A "busy" reply would cost nearly as much as a claim, because the packet costs more than its share of a signature.
 
-**What remains.** A node still goes unheard if it cannot serve even the repeated requests, if its link or its socket filter drops them, or if a wallet without UDP shares an address whose connects it drops.
-The filter starts at 25,000 unanswered claim requests a second. A flood from the wallet's own address can repeat its nonces too.
-
 **Tests.** `a_repeated_claim_request_precedes_a_backlog_of_newer_ones_from_its_address`, `repeated_claim_requests_get_the_most_time_of_a_busy_source_and_starve_no_class`,
 `only_the_third_and_later_requests_with_one_source_and_nonce_are_repeats`.
 
 **Cost.** A flood that fills every class leaves admitted requests half of the time instead of three quarters, and first requests a twelfth instead of an eighth.
 
-**A failed attempt at what remains.** The kernel of an overloaded node still completes connects, so a completed connect could keep the window open.
+**A failed attempt.** The kernel of an overloaded node still completes connects, so a completed connect could keep the window open.
 That was tried, and stops the fork. But a paused node, a load balancer without a backend and a transparent proxy complete connects too, and each then blocks every sync that draws it:
 of 5,000 simulated syncs, 1,763 refused instead of 1,142. It does not help if the link or the filter drops the packets, which is [T16](t16-unheard-honest-peer.md).
-The expected failure is `an_honest_peer_that_cannot_serve_repeated_requests_prevents_a_lighter_fork`.
+
+## Second round
+
+The model that wrote this fix reproduced what remained, with one honest and seven forked peers. The floods came from the wallets' address:
+100,000 claim requests a second, with TCP either dropped or flooded, against a node that shared its core with a busy process.
+
+| wallets that adopted the fork | before | after |
+|---|---|---|
+| without UDP, beside 4,000 syncs a second | 34 and 19 of 50 | 0 of 50 |
+| a flood of new nonces | 33 and 43 of 60 | 0 of 60 |
+| a flood that repeats 64 nonces | 22 of 60 | 0 of 60 |
+| the same with the loss flag | 27 and 33 of 60 | 25 of 60 |
+
+**Cause.** The socket filters sampled all packets of a busy address alike, and a wallet sends only about six in its window.
+
+**Fix.** Two kinds of packets pass with 256 times the probability of their address: a claim request with the loss flag, and a SYN with MSS 1,216, which only a wallet without UDP sends.
+The node admits no more in all. A machine that completes a connect keeps its window until the sync is 13 s old, or has used half of its time.
+A close within 1 s, as from a load balancer without a backend, ends that.
+
+**Rejected.** Refusing outright, as above: the longer window made 1,159 of 5,000 simulated syncs refuse instead of 1,145.
+Treating a nonce's 65th and later requests as first ones: they displaced the wallets' first requests, and 48 of 60 adopted the fork.
+
+**Tests.** `an_honest_peer_that_cannot_serve_repeated_requests_prevents_a_lighter_fork`, `a_paused_peer_blocks_no_sync`, `connect_to_a_peer_without_udp_has_the_priority_mark`,
+`a_claim_request_that_follows_a_loss_passes_a_filter_that_drops_most_others`, `the_syn_of_a_wallet_without_udp_passes_a_filter_that_drops_most_others`.
+
+**Cost.** A sync that draws a paused node, a hostile one that only accepts connects, or a dead one behind a proxy that holds them, takes 13 s instead of 4 s.
+The unmarked connects of a filtered address, such as those through Tor or of older wallets, get a smaller share.
+
+**What remains.** The wallet's address can send more packets that look like the wallet's than the node answers. The node cannot tell them apart, so some wallet gets no reply.
+A starved node accepts 10 to 100 connects a second from such addresses. If no connect completes, that wallet's inputs are those of a dead peer, which is [T16](t16-unheard-honest-peer.md).
+If one does, they are those of a paused node. The expected failure is `an_honest_peer_that_serves_no_request_for_13_s_prevents_a_lighter_fork`.
