@@ -150,8 +150,18 @@ impl KnownTips {
     }
 
     /// Returns [`KnownTip::UNHEARD`] if the node has not known the network's tip since its start, or for [`ISOLATION_TIMEOUT`].
+    /// It also replaces an unreached tip that has expired during an isolation.
     pub fn find_unheard_tip(&self, now: Instant) -> Option<KnownTip> {
-        self.last_contact_time.is_none_or(|time| now >= time + ISOLATION_TIMEOUT).then_some(KnownTip::UNHEARD)
+        let stored_work = self.stored_tip.map_or(0, |tip| tip.work);
+        let has_expired_tip =
+            self.entries.values().any(|entry| entry.tip.work > stored_work && self.has_expired(entry, now));
+        let timeout = if has_expired_tip { CURRENT_ANNOUNCEMENT_AGE } else { ISOLATION_TIMEOUT };
+        self.last_contact_time.is_none_or(|time| now >= time + timeout).then_some(KnownTip::UNHEARD)
+    }
+
+    fn has_expired(&self, entry: &Entry, now: Instant) -> bool {
+        let start_time = entry.oldest_unreached.0;
+        now >= start_time.max(self.last_progress_time.unwrap_or(start_time)) + PROGRESS_TIMEOUT
     }
 
     /// Records that the node names `tips` to a wallet.
@@ -171,11 +181,11 @@ impl KnownTips {
     /// fill the remaining space: the peers that the node has left have announced many old tips of one chain, and no wallet
     /// can afford the audit for an entry that merges those.
     pub fn list_tips(&self, claimed_work: Work, now: Instant) -> Vec<KnownTip> {
-        let mut entries = Vec::from_iter(self.entries.values().filter(|entry| {
-            let renewal_time =
-                entry.oldest_unreached.0.max(self.last_progress_time.unwrap_or(entry.oldest_unreached.0));
-            entry.tip.work > claimed_work && now < renewal_time + PROGRESS_TIMEOUT
-        }));
+        let mut entries = Vec::from_iter(
+            self.entries
+                .values()
+                .filter(|entry| entry.tip.work > claimed_work && !self.has_expired(entry, now)),
+        );
         entries.sort_by_key(|entry| Reverse(entry.tip.work));
         let (required, optional): (Vec<_>, Vec<_>) =
             entries.into_iter().enumerate().partition(|(rank, entry)| *rank == 0 || entry.is_current(now));
@@ -231,6 +241,7 @@ mod tests {
     #[test]
     fn the_tip_is_unheard_until_the_seeds_have_answered_and_after_a_long_isolation() {
         let (mut tips, start) = (KnownTips::default(), Instant::now());
+        tips.record_stored_tip(create_announcement(1000).tip);
         for (seconds, status, is_caught_up, is_dialing, is_unheard) in [
             (0, None, false, false, true),
             (900, Some(SyncStatus::Behind), false, false, true),
@@ -247,6 +258,24 @@ mod tests {
             }
             tips.record_contact(is_caught_up, is_dialing, now);
             assert_eq!(tips.find_unheard_tip(now).is_some(), is_unheard, "after {seconds} s");
+        }
+    }
+
+    #[test]
+    fn an_isolated_node_names_an_unreached_tip_or_the_unheard_one_at_all_times() {
+        let (mut tips, start) = (KnownTips::default(), Instant::now());
+        let announcement = Announcement { status: SyncStatus::Ready, ..create_announcement(1000) };
+        for seconds in 0..400 {
+            let now = start + Duration::from_secs(seconds);
+            if seconds < 10 {
+                tips.record_announcement(SEED, &announcement, now);
+            }
+            tips.record_contact(false, false, now);
+            assert_eq!(
+                tips.list_tips(0, now).is_empty(),
+                tips.find_unheard_tip(now).is_some(),
+                "after {seconds} s"
+            );
         }
     }
 

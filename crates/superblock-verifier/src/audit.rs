@@ -226,7 +226,7 @@ impl Evidence {
         requirement.work
     }
 
-    /// Returns the real work that the audits of `winner` show if `peer` is honest, or 0 without an audit against that peer.
+    /// Returns the real work that the adopted `winner` has shown against the claims and known tips of an honest `peer`, or 0.
     /// A later claim of `peer` with at most this work needs no further audit.
     pub fn compute_audited_work(&self, winner: TipIndex, peer: PeerIndex) -> Work {
         let works = self.list_peer_claims(peer).filter_map(|claim| {
@@ -242,7 +242,13 @@ impl Evidence {
                     _ => self.compute_sampled_work(tip, requirement),
                 })
             });
-            audited_work.max(remembered_audit.map(|audit| audit.work))
+            // A peer that catches up names the chain that it downloads, and `winner` has beaten that too.
+            let known_work = self
+                .list_known_tips(claim)
+                .map(|known| known.work)
+                .filter(|work| *work <= self.get_tip(winner).block.work)
+                .max();
+            audited_work.max(remembered_audit.map(|audit| audit.work)).max(known_work)
         });
         works.max().unwrap_or(0)
     }

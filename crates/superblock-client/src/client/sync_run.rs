@@ -130,7 +130,10 @@ impl Client {
             let end_time = environment.clock.get_elapsed_time() + delay + RETRY_TOLERANCE;
             self.replace_network_hint(NetworkHint::Overloaded { end_time });
         }
-        if has_reply || (session.has_sent_datagram() && outcome.result.is_ok()) {
+        // Without this, each retry would draw the whole list again, and with it the peer that blocks the sync.
+        let has_proof =
+            matches!(outcome.result, Ok(_) | Err(crate::UndecidedReason::SilentHigherClaim { .. }));
+        if has_reply || (session.has_sent_datagram() && has_proof) {
             state.is_udp_blocked = !has_reply;
         }
         state.peer_memory.record_outcome(&candidates, &outcome, unix_time);

@@ -230,3 +230,12 @@ fn another_machine_behind_the_same_address_does_not_expire_a_known_tip() {
         assert_blocked_by(&record, [0]);
     }
 }
+
+#[test]
+fn the_wait_for_a_known_tip_does_not_use_up_the_budget_with_many_machines() {
+    let replicated = SimulatedPeer { replicas: list_peers(&HONEST, 3), ..SimulatedPeer::from_prover(&HONEST) };
+    for known in [KnownTip::UNHEARD, KnownTip { work: 2 * HONEST.tip().work, ancestor: None }] {
+        let peer = create_unready_peer(HONEST_HEIGHT - 2, vec![known], to_duration(13_000));
+        assert_adopts_honest_tip(&set_up_new_client([vec![peer], vec![replicated.clone(); 31]].concat()).run_sync());
+    }
+}

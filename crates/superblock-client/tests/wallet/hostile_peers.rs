@@ -300,14 +300,15 @@ async fn peer_that_extends_a_far_lighter_fork_does_not_restart_the_call() {
 async fn confirm_with_rising_claims(
     provers: Vec<Arc<superblock_proof::Prover>>,
     is_ready: bool,
+    known_tip: Option<superblock_wire::KnownTip>,
 ) -> superblock_client::SyncReport {
     let network = TestNetwork::new(8);
+    network.peers[0].known_tips.lock().unwrap().extend(known_tip);
     network.disable_relays();
     network.peers[0].set_prover(&provers[0]);
     network.peers[0].is_ready.store(is_ready, std::sync::atomic::Ordering::Relaxed);
     network.peers[0].retained_provers.lock().unwrap().clone_from(&provers);
-    let (peer, provers) =
-        (Arc::downgrade(&network.peers[0]), std::sync::Mutex::new(provers.into_iter().skip(1)));
+    let (peer, provers) = (Arc::downgrade(&network.peers[0]), std::sync::Mutex::new(provers.into_iter()));
     network.peers[0].set_behavior(move |_| {
         if let Some((peer, prover)) = peer.upgrade().zip(provers.lock().unwrap().next()) {
             peer.set_prover(&prover);
@@ -323,7 +324,7 @@ async fn peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refu
     let forks = heights().map(|height| build_prover(build_branch("fork", TIP_HEIGHT - 1000, height)));
     for (provers, is_ready) in [(forks.collect(), true), (heights().map(build_main_prover).collect(), false)]
     {
-        let report = confirm_with_rising_claims(provers, is_ready).await;
+        let report = confirm_with_rising_claims(provers, is_ready, None).await;
         assert!(report.result.is_ok(), "is_ready {is_ready}: {:?}", report.result);
         let lowest_height = report.peers.iter().filter_map(|peer| peer.tip).map(|tip| tip.height).min();
         assert!(lowest_height > heights().next(), "is_ready {is_ready}: no sync had the later claim");
@@ -343,4 +344,33 @@ async fn claim_that_arrives_by_datagram_during_the_queries_stands() {
     let report = network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync;
     assert!(report.elapsed > Duration::from_millis(5500), "the call ended before the claim arrived");
     assert_ne!(report.result.map(|verified| verified.tip.height), Ok(FORK_HEIGHT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_downloads_a_beaten_known_tip_does_not_restart_the_call() {
+    let tip = build_main_prover(TIP_HEIGHT).tip();
+    let ancestor = Some((tip.height, superblock_wire::message::shorten_hash(&tip.hash)));
+    let provers = (1..12).map(|index| build_main_prover(250 * index)).collect();
+    let report = confirm_with_rising_claims(
+        provers,
+        false,
+        Some(superblock_wire::KnownTip { work: tip.work, ancestor }),
+    )
+    .await;
+    assert!(report.result.is_ok(), "{:?}", report.result);
+    assert_eq!(report.peers.iter().filter_map(|peer| peer.tip).map(|tip| tip.height).min(), Some(250));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_that_one_peer_blocks_stores_that_udp_is_blocked() {
+    let network = TestNetwork::new(8);
+    network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
+    network.peers[0].is_ready.store(false, std::sync::atomic::Ordering::Relaxed);
+    network.peers[0].known_tips.lock().unwrap().push(superblock_wire::KnownTip::UNHEARD);
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert_eq!(report.result.unwrap_err().get_code(), "silent_higher_claim");
+    network.peers[0].is_ready.store(true, std::sync::atomic::Ordering::Relaxed);
+    let datagram_count = network.list_datagrams().len();
+    expect_verified(&network.open_client()).await;
+    assert!(network.list_datagrams().len() <= datagram_count + 2, "the retry sent more than its UDP probes");
 }

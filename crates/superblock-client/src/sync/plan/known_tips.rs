@@ -5,6 +5,9 @@ use superblock_verifier::{KnownTipGap, RequestId, Requirement, TipIndex, Unbeate
 
 use super::{Halt, Planner};
 
+/// The winner's claimants that are asked again. All machines of a widened sample would use up the call's budget.
+const REFRESHED_CLAIMANT_COUNT: usize = 6;
+
 impl Planner<'_> {
     /// Adds the audits that known tips require of `leader` to `requirements`, if the budget allows them. Returns false
     /// while the blocks at which they start are being requested.
@@ -51,7 +54,9 @@ impl Planner<'_> {
             return Halt::Refuse(reason);
         }
         self.plan.known_tip_peers.clone_from(&peers);
-        peers.extend(self.evidence.list_claimants(&[winner]));
+        if unbeaten.iter().any(|tip| tip.work > 0) {
+            peers.extend(self.evidence.list_claimants(&[winner]).into_iter().take(REFRESHED_CLAIMANT_COUNT));
+        }
         self.refresh_claims(peers, RequestId::default()).ok();
         Halt::Pending
     }
