@@ -29,6 +29,7 @@ It now restarts the call.
 
 **Cost.** A call syncs twice if a forked peer gains a block before its query, or if any peer does before a resend or the download of a list. The margin takes one more round trip.
 
-**Found in the fix**, by a model that tested it and wrote none of it. A node that downloaded 400,000 blocks outran the margin, and 5 of 19 calls refused.
+**Found in the fix**, by a model that tested it and wrote none of it. While a node downloaded 400,000 blocks, 5 of 19 calls refused.
+The margin was never requested, because the plan drops an audited rival; its test had passed without it. Both are corrected.
 A claim within a beaten known tip of its peer now restarts nothing (`peer_that_downloads_a_beaten_known_tip_does_not_restart_the_call`). That relies on one honest seed of that peer.
 A node of release 0.4.0 names no known tips, so its download can still cause such a refusal.

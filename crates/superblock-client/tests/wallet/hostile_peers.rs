@@ -296,7 +296,7 @@ async fn peer_that_extends_a_far_lighter_fork_does_not_restart_the_call() {
     assert!(report.sync.result.is_ok(), "{report:?}");
 }
 
-/// Returns the report of a `confirm`, in which one peer changes to the next of `provers` with each request over Noise.
+/// Returns the report of a `confirm`, in which one peer changes to the next of `provers` after each signed claim.
 async fn confirm_with_rising_claims(
     provers: Vec<Arc<superblock_proof::Prover>>,
     is_ready: bool,
@@ -308,20 +308,23 @@ async fn confirm_with_rising_claims(
     network.peers[0].set_prover(&provers[0]);
     network.peers[0].is_ready.store(is_ready, std::sync::atomic::Ordering::Relaxed);
     network.peers[0].retained_provers.lock().unwrap().clone_from(&provers);
-    let (peer, provers) = (Arc::downgrade(&network.peers[0]), std::sync::Mutex::new(provers.into_iter()));
-    network.peers[0].set_behavior(move |_| {
-        if let Some((peer, prover)) = peer.upgrade().zip(provers.lock().unwrap().next()) {
+    let (peer, provers) =
+        (Arc::downgrade(&network.peers[0]), std::sync::Mutex::new(provers.into_iter().skip(1)));
+    network.peers[0].set_datagram_filter(move |request, reply| {
+        if matches!(request, superblock_wire::datagram::DatagramRequest::Claim { .. })
+            && let Some((peer, prover)) = peer.upgrade().zip(provers.lock().unwrap().next())
+        {
             peer.set_prover(&prover);
         }
-        Reaction::Answer
+        Some(reply)
     });
     network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync
 }
 
 #[tokio::test(start_paused = true)]
 async fn peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refusal() {
-    let heights = || (0..12).map(|index| TIP_HEIGHT - 700 + 40 * index);
-    let forks = heights().map(|height| build_prover(build_branch("fork", TIP_HEIGHT - 1000, height)));
+    let heights = || (0..6).map(|index| 400 + 350 * index);
+    let forks = heights().map(|height| build_prover(build_branch("fork", 100, height)));
     for (provers, is_ready) in [(forks.collect(), true), (heights().map(build_main_prover).collect(), false)]
     {
         let report = confirm_with_rising_claims(provers, is_ready, None).await;
@@ -350,7 +353,7 @@ async fn claim_that_arrives_by_datagram_during_the_queries_stands() {
 async fn peer_that_downloads_a_beaten_known_tip_does_not_restart_the_call() {
     let tip = build_main_prover(TIP_HEIGHT).tip();
     let ancestor = Some((tip.height, superblock_wire::message::shorten_hash(&tip.hash)));
-    let provers = (1..12).map(|index| build_main_prover(250 * index)).collect();
+    let provers = [250, TIP_HEIGHT - 100].map(build_main_prover).into();
     let report = confirm_with_rising_claims(
         provers,
         false,

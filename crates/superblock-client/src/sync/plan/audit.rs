@@ -107,17 +107,16 @@ impl Planner<'_> {
     /// A peer that mines or catches up claims more work in each query, and would restart the call each time. So against
     /// the later claims of a restarted call, `leader` is audited for up to half of its lead too, as far as that is affordable.
     /// Returns whether it has been, and otherwise requests the samples.
-    pub(super) fn require_margin(
-        &mut self,
-        leader: TipIndex,
-        proof: &Proof,
-        requirement: &Requirement,
-    ) -> bool {
+    pub(super) fn require_margin(&mut self, leader: TipIndex, proof: &Proof, rival: TipIndex) -> bool {
         let evidence = self.evidence;
-        let mut claims = requirement.rival.iter().flat_map(|(rival, _)| evidence.list_claims(*rival));
-        if !claims.any(|claim| claim.is_inherited && evidence.list_peer_claims(claim.peer).count() > 1) {
+        let mut claims = evidence.list_claims(rival);
+        if !claims.any(|claim| claim.is_inherited && evidence.list_peer_claims(claim.peer).count() > 1)
+            || evidence.is_settled(leader, rival)
+            || evidence.find_audited_tip(leader, rival) != Some(leader)
+        {
             return true;
         }
+        let requirement = &evidence.build_requirement(leader, rival);
         let lead = self.get_work(leader).saturating_sub(requirement.work);
         let gap = (1..=MARGIN_STEP_COUNT)
             .map(|shift| Requirement { work: requirement.work + (lead >> shift), ..*requirement })
