@@ -11,6 +11,7 @@ Another model found that one failed dial still sufficed. Failures now count only
 
 A load balancer that always selects the dialing machine looks exactly like a single node's port forwarding, so only the operator can tell.
 A seed now counts as the node itself only with `no_replicas`, or if the node listens on that socket.
+Its address must be an interface's. A tester found that a successful `bind`, the first test for that, accepts every address with `ip_nonlocal_bind`.
 
 **Still open.** With anycast or direct server return, each replica listens on the shared address. A first version required `no_replicas` there too, which made every single node unready after its upgrade.
 `replica_that_listens_on_a_shared_address_keeps_it_as_a_seed` is an expected failure.

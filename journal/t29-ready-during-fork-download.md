@@ -38,6 +38,16 @@ They now leave in order, and fill at most about 6 s of the link: `requests_get_t
 
 The ready node became unready after 0.8 s. Both were then ready on the heavier chain.
 
+A model that tested this fix and wrote none of it found three gaps.
+
+| symptom | fix |
+|---|---|
+| The node was ready once its growing fork passed the work that the first headers had shown. | Later blocks count like headers that show no more work yet. |
+| After a restart of the seeds, it was ready until the download passed its earlier position. | Repeated blocks count while half of the seeds claim more work. |
+| A pause of 4 s gave a hostile seed a new grace. | The grace outlasts a fault. |
+
+Tests: `blocks_from_most_seeds_count_although_the_tip_passes_the_proven_work_or_the_download_restarts`, `fault_renews_no_fork_grace`.
+
 **Failed attempt.** At first one seed's headers counted without a time limit. By that rule, one hostile seed with a fork of 50,000 blocks could keep every node unready for 29 minutes, and with 4 million cheap blocks for 39 hours.
 Test: `minority_that_drips_the_headers_of_a_fork_gets_one_grace`.
 

@@ -11,10 +11,11 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    net::{SocketAddr, UdpSocket},
+    net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
+use nix::ifaddrs::getifaddrs;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use superblock_wire::{PeerAddress, PublicKey};
@@ -27,6 +28,15 @@ pub(super) const LOCAL_SEED_DIAL_INTERVAL: Duration = Duration::from_secs(30);
 const REQUIRED_MARKER_COUNT: u32 = 16;
 /// The dials that must fail before an advertised address that has never answered is local.
 const REQUIRED_FAILURE_COUNT: u32 = 3;
+
+/// A successful `bind` does not show this, because `ip_nonlocal_bind` permits any address.
+fn is_interface_address(ip_address: IpAddr) -> bool {
+    ip_address.is_loopback()
+        || getifaddrs().into_iter().flatten().filter_map(|interface| interface.address).any(|address| {
+            address.as_sockaddr_in().is_some_and(|socket| socket.ip() == ip_address)
+                || address.as_sockaddr_in6().is_some_and(|socket| socket.ip() == ip_address)
+        })
+}
 
 #[derive(Default)]
 struct SeedState {
@@ -70,13 +80,12 @@ impl OwnKeySeeds {
         }
     }
 
-    /// Returns whether `socket`, which is this node's, counts as no other machine's. Only an address of a local interface can be bound.
+    /// Returns whether `socket`, which is this node's, counts as no other machine's.
     fn is_exclusive(&self, socket: SocketAddr) -> bool {
         !self.can_have_replicas
             || (socket.port() == self.listen_address.port()
-                && (socket == self.listen_address
-                    || (self.listen_address.ip().is_unspecified()
-                        && UdpSocket::bind((socket.ip().to_canonical(), 0)).is_ok())))
+                && (socket == self.listen_address || self.listen_address.ip().is_unspecified())
+                && is_interface_address(socket.ip().to_canonical()))
     }
 
     /// Returns the members of `seeds` that the node must dial.
@@ -205,7 +214,8 @@ mod tests {
     fn only_a_listening_socket_is_local_unless_replicas_are_ruled_out() {
         let announcement = Announcement::from_genesis(&Consensus::new(Parameters::default()).unwrap());
         for (listen_address, socket, is_exclusive) in [
-            ("20.0.0.1:1", "20.0.0.1:1", true),
+            ("20.0.0.1:1", "20.0.0.1:1", false),
+            ("127.0.0.2:1", "127.0.0.2:1", true),
             ("0.0.0.0:1", "127.0.0.2:1", true),
             ("0.0.0.0:1", "20.0.0.1:1", false),
             ("0.0.0.0:1", "127.0.0.1:2", false),
@@ -235,7 +245,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "O19: ")]
     fn replica_that_listens_on_a_shared_address_keeps_it_as_a_seed() {
-        let socket = "20.0.0.1:1".parse().unwrap();
+        let socket = "127.0.0.2:1".parse().unwrap();
         let seeds = OwnKeySeeds::new(PublicKey([1; 32]), socket, socket, true);
         let selected_seeds = seeds.select_seeds(&[PeerAddress::new(seeds.key, socket)]);
         assert!(!selected_seeds.is_empty(), "O19: the replica has no seed, and is ready alone");

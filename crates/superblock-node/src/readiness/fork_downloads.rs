@@ -28,10 +28,10 @@ pub(super) const STARTING_FORK_GRACE: Duration = Duration::from_secs(300);
 pub(super) struct ForkProgress {
     pub key: PublicKey,
     pub time: Instant,
-    /// The work that the headers have shown, or else the claimed work.
+    /// The claimed work.
     pub work: Work,
-    /// Whether the headers have shown `work`.
-    pub is_proven: bool,
+    /// The work that the headers have shown, which the tip can pass during the download.
+    pub proven_work: Work,
 }
 
 /// What makes a repeated download count as no progress.
@@ -40,8 +40,8 @@ struct AttemptHistory {
     highest_header_count: u64,
     total_header_count: u64,
     highest_staged_work: Work,
-    /// The proven work of the chain of `highest_staged_work`.
-    proven_work: Work,
+    /// The work at which the chain of `highest_staged_work` counts as reached.
+    awaited_work: Work,
 }
 
 #[derive(Default)]
@@ -71,17 +71,21 @@ impl ForkDownload {
     /// Returns whether `peer` has delivered a new block of a heavier chain that forks over k blocks deep, or leads by over k.
     fn record_blocks(&mut self, peer: &PeerObservation, state: &Observation) -> bool {
         let history = &mut self.history;
-        if history.proven_work <= state.tip_work {
+        if history.awaited_work <= state.tip_work {
             history.highest_staged_work = 0;
         }
+        // An interrupted download starts again, which counts unless only a minority claims more work.
+        let repeated_work = if state.claimant_ordering.is_lt() { history.highest_staged_work } else { 0 };
         let is_new = std::mem::replace(&mut self.staged_work, peer.staged_work) != peer.staged_work
-            && peer.staged_work > history.highest_staged_work;
+            && peer.staged_work > repeated_work;
         let is_distant = peer.proven_work > state.tip_work.saturating_add(state.suffix_work)
             || peer.staged_work.saturating_add(state.suffix_work) <= state.tip_work
             || history.highest_staged_work > 0;
-        let is_progress = is_new && is_distant && peer.proven_work.min(peer.claimed_work) > state.tip_work;
+        let is_progress = is_new && is_distant && peer.proven_work > 0 && peer.claimed_work > state.tip_work;
         if is_progress {
-            (history.highest_staged_work, history.proven_work) = (peer.staged_work, peer.proven_work);
+            history.highest_staged_work = history.highest_staged_work.max(peer.staged_work);
+            history.awaited_work =
+                if peer.proven_work > state.tip_work { peer.proven_work } else { peer.claimed_work };
         }
         is_progress
     }
@@ -110,10 +114,13 @@ impl ForkDownloads {
             }
             let has_new_headers = download.record_headers(peer, state.tip_work);
             if download.record_blocks(peer, state) || has_new_headers {
-                let is_proven = peer.proven_work > state.tip_work;
-                let work = if is_proven { peer.proven_work } else { peer.claimed_work };
-                download.progress = Some(ForkProgress { key, time: now, work, is_proven });
-                if !is_proven {
+                download.progress = Some(ForkProgress {
+                    key,
+                    time: now,
+                    work: peer.claimed_work,
+                    proven_work: peer.proven_work,
+                });
+                if peer.proven_work <= state.tip_work {
                     let grace = if state.is_ready { READY_FORK_GRACE } else { STARTING_FORK_GRACE };
                     self.grace_deadline.get_or_insert(now + grace);
                 }
@@ -139,7 +146,9 @@ impl ForkDownloads {
     ) -> Option<ForkProgress> {
         (self.downloads.values().filter_map(|download| download.progress))
             .filter(|progress| progress.work > tip_work && now < progress.time + DOWNLOAD_GRACE)
-            .filter(|progress| progress.is_proven || has_seed_support || Some(now) < self.grace_deadline)
+            .filter(|progress| {
+                progress.proven_work > tip_work || has_seed_support || Some(now) < self.grace_deadline
+            })
             .max_by_key(|progress| progress.time)
     }
 }

@@ -137,12 +137,12 @@ impl ReadinessMonitor {
         handle.lock_known_tips().record_contact(stage.is_none(), observation.is_dialing, Instant::now());
         let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
         if problems.has_fault() {
-            // After the fault, the peers' claims get their whole grace again.
-            (self.tracker, stage, status) = (ReadinessTracker::default(), None, SyncStatus::Behind);
+            self.tracker.reset_conditions();
+            (stage, status) = (None, SyncStatus::Behind);
         }
         let fork_progress =
             self.tracker.fork_downloads.find_progress(snapshot.tip().work, true, Instant::now());
-        if fork_progress.is_some_and(|progress| !progress.is_proven) {
+        if fork_progress.is_some_and(|progress| progress.proven_work <= snapshot.tip().work) {
             handle.survey_requests().notify_waiters();
         }
         fork_progress.inspect(|progress| handle.lock_known_tips().record_progress(progress.time));

@@ -173,7 +173,7 @@ impl ReadinessTracker {
         let fork_work =
             self.fork_downloads.find_progress(tip_work, has_seed_support, now).map(|progress| progress.work);
         if is_isolated || tip_work < minimum_work || (state.is_ready && fork_work.is_none()) {
-            *self = Self { fork_downloads: std::mem::take(&mut self.fork_downloads), ..Self::default() };
+            self.reset_conditions();
             return match is_isolated {
                 true => Some(Stage::NoPeers { seed_count }),
                 false => {
@@ -200,6 +200,11 @@ impl ReadinessTracker {
             );
         }
         if seed_count == 0 { None } else { self.check_support(rules, state, now) }
+    }
+
+    /// Gives the peers' claims their whole grace again, but not their forks.
+    pub fn reset_conditions(&mut self) {
+        *self = Self { fork_downloads: std::mem::take(&mut self.fork_downloads), ..Self::default() };
     }
 
     /// Returns whether an unready node may mine on its tip, because it waits for a seed's download that may never end in a

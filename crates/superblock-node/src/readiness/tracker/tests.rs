@@ -388,3 +388,48 @@ fn one_settled_seed_confirms_a_tip_against_two_ready_ones_only_after_the_minorit
         Some(RULES.minority_timeout + SETTLED_GRACE)
     );
 }
+
+#[test]
+fn blocks_from_most_seeds_count_although_the_tip_passes_the_proven_work_or_the_download_restarts() {
+    for (tip_growth, restart_seconds) in [(1, 1000), (0, 50)] {
+        let (mut tracker, start) = (ReadinessTracker::default(), Instant::now());
+        for seconds in 0..100 {
+            let tip_work = 1000 + tip_growth * Work::from(seconds);
+            let claimants = [2, 3].map(|index| PeerObservation {
+                proven_work: 1010,
+                staged_work: 1 + Work::from(seconds % restart_seconds),
+                ..create_seed(index, 2000, SyncStatus::Ready)
+            });
+            let peers = [create_seed(1, tip_work, SyncStatus::Ready), claimants[0], claimants[1]];
+            let state = Observation {
+                is_ready: seconds == 0,
+                tip_work,
+                claimant_ordering: Ordering::Greater,
+                ..create_observation(&peers)
+            };
+            let now = start + Duration::from_secs(seconds);
+            assert!(tracker.find_stage(&RULES, &state, now).is_some(), "ready after {seconds} s");
+            if seconds == 99 {
+                assert_eq!(tracker.find_stage(&RULES, &Observation { tip_work: 2000, ..state }, now), None);
+            }
+        }
+    }
+}
+
+#[test]
+fn fault_renews_no_fork_grace() {
+    let (mut tracker, start) = (ReadinessTracker::default(), Instant::now());
+    let mut peers =
+        [create_quorum(SyncStatus::Ready), vec![create_seed(3, 2000, SyncStatus::Ready)]].concat();
+    let mut is_ready = true;
+    for seconds in 0..110 {
+        peers[2].validated_header_count += MAXIMUM_BATCH_LENGTH as u64;
+        if seconds == 100 {
+            tracker.reset_conditions();
+            is_ready = false;
+        }
+        let state = Observation { is_ready, ..create_observation(&peers) };
+        is_ready = tracker.find_stage(&RULES, &state, start + Duration::from_secs(seconds)).is_none();
+    }
+    assert!(is_ready);
+}
