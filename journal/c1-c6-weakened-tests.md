@@ -11,8 +11,8 @@ so a further regression fails with another message.
 |---|---|---|
 | C1 | `a_pause_that_ends_just_after_a_window_hides_no_claim` | passes |
 | C2 | `hostile_peers_delay_no_sync_beyond_the_limit_of_its_link`: the maximum, also with a hostile majority. `simulate delay` exits with 1 again. | fails, T13 |
-| C2 | 20 s in `false_claims_at_the_ends_of_two_windows_...`, `peers_that_take_turns_...` and both `stallers_...` of `late_claims.rs` | fail, T13 |
-| C2 | 1 s for a later close race in `seven_hostile_peers_of_twenty_cause_no_refusal_...` | fails, T13 |
+| C2 | 20 s in `false_claims_at_the_ends_of_two_windows_...`, `peers_that_take_turns_...` and both `stallers_...` of `late_claims.rs` | two pass; two fail, T13 |
+| C2 | 1 s for a later close race in `seven_hostile_peers_of_twenty_cause_no_refusal_...` | passes |
 | C3 | The phases of `power_losses_a_fork_and_hostile_sources_cause_no_collapse` | passes |
 | C3 | The population tests' first loads, in `overloads_and_faults_at_the_target_capacity_cause_no_collapse`. They were set before the model had the costs of real nodes. | four of five fail, C7a |
 | C3 | Both pool floods send the second and third batch of payments from one address. | pass on 4 nodes; not run on 24 |
@@ -20,7 +20,7 @@ so a further regression fails with another message.
 | C4 | `the_client_reads_only_what_it_requested`: 100 KB | passes by TCP; 317 KB of unrequested datagrams, T13 |
 
 The delays follow from promise 1: each peer that has not failed keeps its timeouts, so seven that claim in turn cost over 5 s each. A phone cannot refuse a datagram
-before it has arrived. No fix was tried for either.
+before it has arrived. [T13](t13-needless-refusals.md) has the fixes and the failed attempts.
 
 **C5.** The audit's change had two parts. Probing for longer only adds evidence. Timing a reset from the oldest unanswered request matches the client's timer.
 But the reset of an idle stream also started a wait, which could excuse a peer that had missed nothing. It no longer does (`test_reset_is_no_timeout`).

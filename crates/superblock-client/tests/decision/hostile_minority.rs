@@ -57,7 +57,6 @@ fn stall_from(change_time: Duration, claim_delay: Duration, depth: u64) -> Simul
 }
 
 #[test]
-#[should_panic(expected = "T13: hostile peers delayed a sync by 20 s or more")]
 fn false_claims_at_the_ends_of_two_windows_cause_no_refusal() {
     let mut longest_time = Duration::ZERO;
     for delays in [[4050, 5250], [3800, 3800]].map(|delays| delays.map(to_duration)) {
@@ -108,4 +107,17 @@ fn claims_from_before_and_after_a_deep_reorg_are_no_close_race() {
     };
     assert_adopts_honest_tip(&run_sync(300));
     assert_refuses(&run_sync(60_000), "close_race");
+}
+
+#[test]
+fn a_slow_rival_does_not_delay_the_refusal_that_a_heavier_staller_causes() {
+    let hostile = vec![
+        stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0)),
+        delay_rounds(&build_fork(2000, 1900), to_duration(4700)),
+        delay_rounds(&build_fork(700, 500), to_duration(4700)),
+    ];
+    let hostile = hostile.into_iter().map(|peer| SimulatedPeer { connect_delay: to_duration(4000), ..peer });
+    let record = SyncSetup::new(&HONEST, hostile.chain(list_peers(&HONEST, 17)).collect()).run_sync();
+    assert_meets_delay_target(record.elapsed);
+    assert_blocked_by(&record, [0]);
 }

@@ -44,7 +44,6 @@ fn an_honest_majority_that_changes_its_tip_in_an_old_sync_wins() {
 }
 
 #[test]
-#[should_panic(expected = "T13: hostile peers delayed a sync by 20 s or more")]
 fn stallers_with_slow_connects_cause_no_refusal() {
     let delay_connect = |peer, delay| SimulatedPeer { connect_delay: to_duration(delay), ..peer };
     let mut peers = Vec::from([0, 4000].map(|time| delay_connect(claim_false_tip_from(time), 4700)));

@@ -163,7 +163,6 @@ fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
 }
 
 #[test]
-#[should_panic(expected = "T13: a later sync takes 1 s or more")]
 fn seven_hostile_peers_of_twenty_cause_no_refusal_and_delay_only_a_phones_first_syncs() {
     let report = run_denial(1, QUORUM, 4, &ProgressBar::hidden());
     for DenialRow { attack, first_seconds: first, later_seconds: later, .. } in &report.rows {
@@ -246,7 +245,6 @@ fn hostile_peers_delay_no_default_sync_beyond_the_limit_of_its_link() {
 }
 
 #[test]
-#[should_panic(expected = "T13: a default sync takes too many headers")]
 fn distinct_forks_cost_at_most_600_headers_in_99_percent_of_the_default_syncs() {
     let report = run_many_forks(1, None, 30_000, 100, &ProgressBar::hidden());
     assert!(!report.rows.iter().any(|row| row.headers.is_violation()), "{report}");

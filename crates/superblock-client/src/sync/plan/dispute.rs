@@ -1,6 +1,6 @@
 //! What to ask about the lighter tips.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use superblock_verifier::{FORK_SAMPLE_COUNT, Requirement, TipIndex};
 
@@ -26,8 +26,8 @@ struct OtherRivals {
     are_many: bool,
     /// Whether an audit against a prompt one, which the sync cannot do without, is to come first.
     has_open_audit: bool,
-    /// The services of the heavier ones that are in a close race.
-    race_services: BTreeSet<Service>,
+    /// For each service, the heaviest one that is in a close race.
+    race_rivals: BTreeMap<Service, TipIndex>,
 }
 
 impl Planner<'_> {
@@ -74,7 +74,7 @@ impl Planner<'_> {
         let mut others = OtherRivals {
             are_many,
             has_open_audit: has_open_audit && are_many,
-            race_services: BTreeSet::new(),
+            race_rivals: BTreeMap::new(),
         };
         for (rival, fork) in &rivals {
             match self.examine_rival(leader, *rival, fork, &mut others) {
@@ -82,6 +82,9 @@ impl Planner<'_> {
                 Err(Halt::Pending) => unresolved.push(*rival),
                 Err(refusal) => race = race.or(Some((*rival, refusal))),
             }
+        }
+        for &rival in others.race_rivals.values().filter(|_| race.is_none()) {
+            self.prepare_race_check(rival, lighter);
         }
         if let Some((rival, refusal)) = race {
             // Two forged tips can share their unmined blocks, which only a third tip's fork point exposes.
@@ -138,7 +141,7 @@ impl Planner<'_> {
             // One close race suffices for a refusal, and none matters while a heavier tip stands.
             let is_first = fork.is_bracketed()
                 && !self.is_outranked(leader)
-                && others.race_services.insert(self.state.get_service(rival));
+                && *others.race_rivals.entry(self.state.get_service(rival)).or_insert(rival) == rival;
             if is_slow && !fork.is_bracketed() {
                 self.start_rival_screen(rival, leader);
             } else if is_slow && is_first {
@@ -195,20 +198,36 @@ impl Planner<'_> {
                 & self.require_screen(tip, &fork.start)
     }
 
+    /// Locates the forks of `rival` with the lighter ones of `others` while its close race is examined, and adds the
+    /// screens against those to the race's samples. In sequence, they would take three more rounds.
+    fn prepare_race_check(&mut self, rival: TipIndex, others: &[TipIndex]) {
+        if self.evidence.get_tip(rival).sample_count() >= CLOSE_RACE_SAMPLE_COUNT {
+            self.screen_against_all(rival, others);
+            return;
+        }
+        for other in self.list_lighter_rivals(rival, others) {
+            self.search_fork(rival, other);
+        }
+    }
+
+    fn list_lighter_rivals(&self, tip: TipIndex, others: &[TipIndex]) -> Vec<TipIndex> {
+        let is_rival = |other: &TipIndex| {
+            *other != tip
+                && self.get_work(*other) <= self.get_work(tip)
+                && !self.evidence.is_settled(tip, *other)
+        };
+        others.iter().copied().filter(is_rival).collect()
+    }
+
     /// Returns whether `tip` has passed a screen after its fork point with each of `others` that is lighter.
     fn screen_against_all(&mut self, tip: TipIndex, others: &[TipIndex]) -> bool {
         let mut has_passed = true;
-        for &other in others {
-            if other != tip
-                && self.get_work(other) <= self.get_work(tip)
-                && !self.evidence.is_settled(tip, other)
-            {
-                let fork = self.search_fork(tip, other);
-                has_passed &= match fork.is_bracketed() {
-                    true => self.require_screen(tip, &fork.start),
-                    false => self.state.get_service(other) == Service::Stalled,
-                };
-            }
+        for other in self.list_lighter_rivals(tip, others) {
+            let fork = self.search_fork(tip, other);
+            has_passed &= match fork.is_bracketed() {
+                true => self.require_screen(tip, &fork.start),
+                false => self.state.get_service(other) == Service::Stalled,
+            };
         }
         has_passed
     }

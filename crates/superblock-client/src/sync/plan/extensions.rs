@@ -60,7 +60,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns the rank of the tip with the most samples, among those that have some and a prompt machine to answer them.
+    /// Returns the rank of the tip with the most samples, among those that have some and a prompt claimant on their chain.
     fn find_audited_rank(&self, ranking: &[TipIndex]) -> Option<usize> {
         let tips = ranking.iter().map(|index| (*index, self.evidence.get_tip(*index))).enumerate().rev();
         let audited = tips.filter(|(_, (index, tip))| {
@@ -70,9 +70,9 @@ impl Planner<'_> {
                     Service::Slow => {
                         has_large_audit(tip)
                             && ranking.iter().any(|other| {
-                                self.get_work(*other) > tip.block().work
-                                    && self.state.get_service(*other) == Service::Prompt
-                                    && self.is_extension(*other, *index)
+                                self.state.get_service(*other) == Service::Prompt
+                                    && (self.is_extension(*other, *index)
+                                        || self.evidence.is_on_chain(*index, *other))
                             })
                     }
                     Service::Stalled => false,

@@ -157,6 +157,8 @@ impl<'a> Planner<'a> {
             evidence.find_close_race(leader, &own).is_some() && !evidence.is_affordable(leader, &own)
         }) {
             self.widen_sample();
+            // The expected winner may be a lighter tip, which needs fewer of them.
+            self.plan.awaited_machines.extend(evidence.list_awaited_machines(Some(leader)));
             wait_until(
                 self.plan.draw_count == 0 && evidence.list_awaited_machines(Some(leader)).next().is_none(),
             )?;

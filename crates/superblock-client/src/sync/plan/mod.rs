@@ -155,7 +155,10 @@ impl<'a> Planner<'a> {
 
     fn run(mut self) -> Plan {
         self.draw_missing_peers();
-        let result = self.select_winner();
+        let result = match self.select_winner() {
+            Err(Halt::Pending) => Err(self.find_final_blocker().map_or(Halt::Pending, Halt::Refuse)),
+            result => result,
+        };
         if let Err(Halt::Refuse(reason)) = &result
             && !matches!(reason, UndecidedReason::CloseRace { .. } | UndecidedReason::HeaderBudget)
         {
@@ -251,6 +254,7 @@ impl<'a> Planner<'a> {
     /// Records that the `slow` tips hold up `winner`.
     fn record_blockers(&mut self, winner: TipIndex, slow: &[TipIndex]) -> UndecidedReason {
         self.draw_supporters();
+        self.refresh_claims_early(slow);
         let reason = UndecidedReason::SilentHigherClaim {
             claimed_work: slow.iter().map(|tip| self.get_work(*tip)).max().unwrap_or(0),
             work: self.get_work(winner),
@@ -262,13 +266,39 @@ impl<'a> Planner<'a> {
     /// The sync refuses once the `slow` tips have stalled, and have answered no round for more than two timeouts.
     fn wait_for_blockers(&mut self, winner: TipIndex, slow: &[TipIndex]) -> Halt {
         let reason = self.record_blockers(winner, slow);
+        if self.has_blocker_timeout_expired(slow) { Halt::Refuse(reason) } else { Halt::Pending }
+    }
+
+    /// Returns the refusal of a sync without a `supporter_count` whose heaviest tip has stalled, and extends no other.
+    /// No result of a dispute among the lighter tips could be adopted, and each round of a slow one takes seconds.
+    fn find_final_blocker(&self) -> Option<UndecidedReason> {
+        let evidence = self.evidence;
+        // Until then, further stallers are found and named.
+        let is_old = self.state.now() >= evidence.policy().request_timeout.saturating_mul(3);
+        let ranking = (is_old && !evidence.policy().allows_overruling()).then(|| evidence.rank_tips())?;
+        let (stalled, served): (Vec<TipIndex>, Vec<_>) = ranking
+            .iter()
+            .partition(|tip| evidence.list_claims(**tip).all(|claim| evidence.has_expired(claim)));
+        let (heaviest, work) = (*ranking.first()?, self.get_work(*served.first()?));
+        let heavier = Vec::from_iter(stalled.into_iter().filter(|tip| self.get_work(*tip) > work));
+        let is_final = heavier.contains(&heaviest)
+            && self.is_queried(heaviest)
+            && self.has_blocker_timeout_expired(&[heaviest])
+            && !served.iter().any(|tip| evidence.is_recent_ancestor(*tip, heaviest));
+        is_final.then(|| UndecidedReason::SilentHigherClaim {
+            claimed_work: self.get_work(heaviest),
+            work,
+            peers: evidence.list_claimants(&heavier).iter().map(|peer| peer.0).collect(),
+        })
+    }
+
+    fn has_blocker_timeout_expired(&self, slow: &[TipIndex]) -> bool {
         let machines =
             self.evidence.list_claimants(slow).into_iter().flat_map(|peer| self.state.list_machines(peer));
         let answered_at =
             machines.map(|endpoint| self.state.get_machine(endpoint).answered_at).max().unwrap_or_default();
-        let is_final = slow.iter().all(|tip| self.state.get_service(*tip) == Service::Stalled)
-            && self.state.now().saturating_sub(answered_at) >= self.get_blocker_timeout();
-        if is_final { Halt::Refuse(reason) } else { Halt::Pending }
+        slow.iter().all(|tip| self.state.get_service(*tip) == Service::Stalled)
+            && self.state.now().saturating_sub(answered_at) >= self.get_blocker_timeout()
     }
 
     fn get_blocker_timeout(&self) -> Duration {

@@ -1,9 +1,9 @@
 //! Which peers to draw, to skip and to ask again.
 
-use superblock_verifier::{Peer, PeerIndex, RequestId, Support, TipIndex, WIDE_SAMPLE_SIZE};
+use superblock_verifier::{ClaimState, Peer, PeerIndex, RequestId, Support, TipIndex, WIDE_SAMPLE_SIZE};
 
 use super::{Planner, Step, wait_until};
-use crate::sync::machines::Service;
+use crate::sync::{machines::Service, state::Purpose};
 
 /// The most close races of one sync that are checked with new claims.
 const RACE_CHECK_LIMIT: usize = 3;
@@ -120,6 +120,10 @@ impl Planner<'_> {
     /// While even stale answers would not make a quorum for `winner`, draws in place of the peers that have left
     /// the sample, and then asks the skipped ones.
     pub(super) fn seek_supporters(&mut self, winner: TipIndex, unserved: &[TipIndex]) {
+        // Each further peer can add an audit, and without a `supporter_count` no number of them overrules a claim.
+        if !self.evidence.policy().allows_overruling() {
+            return self.widen_sample();
+        }
         let support = self.evidence.count_support(winner, unserved, RequestId::default());
         if support.is_quorum(self.evidence.policy()) {
             return;
@@ -168,6 +172,40 @@ impl Planner<'_> {
         self.refresh_claims(slow, fresh_from).and(prompt_step)
     }
 
+    /// Asks each prompt peer for its claim once more, after a round about one of the `slow` tips has been pending for
+    /// a fifth of its timeout. A peer that has changed its claim then times out concurrently, and not after the request for fresh support.
+    pub(super) fn refresh_claims_early(&mut self, slow: &[TipIndex]) {
+        let (state, evidence) = (self.state, self.evidence);
+        let delay = evidence.policy().request_timeout / 5;
+        let start_times = state.list_requests().filter_map(|(_, entry, purpose)| {
+            entry
+                .first_attempt_at
+                .filter(|_| matches!(purpose, Purpose::Round { tip, .. } if slow.contains(&tip)))
+        });
+        let has_stall = evidence.claims().iter().any(|claim| claim.state != ClaimState::Standing);
+        let is_enabled = evidence.policy().allows_overruling() && !state.is_congested && !has_stall;
+        let Some(due_time) = start_times.min().filter(|_| is_enabled).map(|time| time.saturating_add(delay))
+        else {
+            return;
+        };
+        // Each further round of a slow claimant would otherwise cost a request to every peer.
+        if state.now() < due_time || due_time > delay.saturating_mul(7) {
+            return;
+        }
+        let is_due = |peer: &PeerIndex| {
+            let mut requests =
+                state.list_machines(*peer).filter_map(|endpoint| state.get_machine(endpoint).claim_request);
+            !state.is_slow(*peer)
+                && evidence.peers()[peer.0].wrong_reply.is_none()
+                && evidence
+                    .list_peer_claims(*peer)
+                    .map(|claim| claim.request)
+                    .max()
+                    .is_some_and(|answered_id| requests.all(|(id, time)| time < due_time || answered_id < id))
+        };
+        self.plan.refreshed_peers.extend(evidence.list_drawn_peers().map(|(index, _)| index).filter(is_due));
+    }
+
     /// The claims of a close race may be from before and after a reorg, so both sides are asked again.
     pub(super) fn refresh_race(&mut self, leader: TipIndex, rival: TipIndex) -> Step<()> {
         let (evidence, checks) = (self.evidence, &self.state.race_checks);
@@ -213,7 +251,13 @@ impl Planner<'_> {
         });
         let skipped =
             evidence.list_drawn_peers().filter(|(_, peer)| self.asks_skipped_peers && peer.is_skipped());
-        self.plan.awaited_machines =
-            machines.chain(skipped.flat_map(|(index, _)| self.state.list_machines(index))).collect();
+        let mut machines =
+            Vec::from_iter(machines.chain(skipped.flat_map(|(index, _)| self.state.list_machines(index))));
+        for endpoint in std::mem::take(&mut self.plan.awaited_machines) {
+            if !machines.contains(&endpoint) {
+                machines.push(endpoint);
+            }
+        }
+        self.plan.awaited_machines = machines;
     }
 }

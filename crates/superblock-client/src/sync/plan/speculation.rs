@@ -68,6 +68,8 @@ impl Planner<'_> {
         let is_audited = |other: &TipIndex| {
             self.get_work(*other) > self.get_work(tip)
                 && has_large_audit(self.evidence.get_tip(*other))
+                // The rounds about a tip without a query are not repeated, and never time out.
+                && self.plan.queries.contains_key(other)
                 && self.state.get_service(*other) == Service::Slow
         };
         (self.evidence.estimate_headers(tip, requirement) <= SPECULATIVE_HEADER_LIMIT
