@@ -12,8 +12,11 @@ client = WalletClient(network_path, state_path)
 
 # The library stores a transaction before it leaves, and resends it after a loss, a restart or a reorg.
 for transaction in map(str.encode, new_transactions):
-    if client.send(transaction).status == SendStatus.NOT_SENT:
+    sent = client.send(transaction)
+    if sent.status == SendStatus.NOT_SENT:
         sys.exit("not sent: the transaction did not leave this device")
+    if sent.save_error:
+        sys.exit(f"not stored, so repeat the same transaction: {sent.save_error}")
 
 follower = Follower(client, interval_ms=1000)
 while any((send.confirmation_count or 0) < 6 for send in client.list_sends()):

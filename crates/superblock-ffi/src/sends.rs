@@ -85,7 +85,7 @@ pub struct SendResult {
     /// Set, with the cause, if the state file was corrupt and has been replaced.
     #[uniffi(default = None)]
     state_recovery: Option<String>,
-    /// Set if the state could not be written. `status` is valid, but later calls may not resend the transaction,
+    /// Set if the state could not be written. `status` is valid, but the transaction may be unsent and unstored,
     /// so send the same bytes again.
     #[uniffi(default = None)]
     save_error: Option<String>,

@@ -4,6 +4,7 @@
 # mypy: disable-error-code="override"
 
 import asyncio
+import resource
 import signal
 import socket
 import threading
@@ -125,3 +126,14 @@ def test_corrupt_state_fails_a_list_until_a_sync_reports_it(devnet: Devnet, stat
     with pytest.raises(WalletError.StateFile, match="is corrupt"):
         client.list_sends()
     assert client.sync().state_recovery and client.list_sends() == []
+
+
+def test_repeat_without_file_descriptors_is_no_error(devnet: Devnet, state_path: str) -> None:
+    client, limits = WalletClient(devnet.network_path, state_path), resource.getrlimit(resource.RLIMIT_NOFILE)
+    assert client.send(b"pay 9").status == SendStatus.PENDING
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        result = client.send(b"pay 9")
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert result.status == SendStatus.UNKNOWN and result.save_error

@@ -76,7 +76,7 @@ pub struct SendReport {
     pub retry_after: Option<Duration>,
     /// Set, with the cause, if the state file was corrupt and has been replaced.
     pub state_recovery: Option<String>,
-    /// Set if the state could not be written. `status` is valid, but later calls may not resend the transaction,
+    /// Set if the state could not be written. `status` is valid, but the transaction may be unsent and unstored,
     /// so send the same bytes again.
     pub save_error: Option<String>,
     /// The peers that were contacted.

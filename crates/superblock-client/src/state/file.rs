@@ -16,7 +16,7 @@ use super::{
     chain_fields::FormatError,
     format::{FORMAT_VERSION, decode_state, encode_state, is_same_version},
     replacement::{CommitError, MAXIMUM_CONFLICT_COUNT, Replacement, remove_if_present, wait_for_retry},
-    send_record::{FileStamp, SendRecord, read_send_record, write_send_record},
+    send_record::{FileStamp, SendRecord, has_empty_record, read_send_record, write_send_record},
 };
 use crate::{ClientError, ProcessLocal, SendStatus};
 
@@ -55,6 +55,8 @@ struct Memory {
     corruption: Option<String>,
     /// Whether the last read found no file, although there has been one.
     is_deleted: bool,
+    /// Whether the last read found only the lock file of an earlier release.
+    may_be_deleted: bool,
     /// The stamp of the last file that was known to be the result of the latest write.
     stamp: Option<FileStamp>,
     /// The lock file's record, if the last file that was read does not match it, and so may be an older copy.
@@ -116,6 +118,7 @@ impl StateFile {
         memory.is_deleted = matches!(contents, FileContents::Missing)
             && (memory.cache.is_some()
                 || (read_send_record(&self.path).has_held_send && !self.path.exists()));
+        memory.may_be_deleted = matches!(contents, FileContents::Missing) && has_empty_record(&self.path);
         let is_lost = !matches!(contents, FileContents::Valid(_));
         if let Some(cache) = memory.cache.as_mut().filter(|_| is_lost) {
             if is_same_version(&cache.bytes, &bytes) {
@@ -223,6 +226,7 @@ impl StateFile {
         let create_ledger =
             |cache: &Cache| SendLedger { chain: cache.state.chain.clone(), sends: cache.sends.clone() };
         let mut ledger = memory.cache.as_ref().map(create_ledger).unwrap_or_default();
+        ledger.sends.has_lost_ids |= memory.may_be_deleted;
         if let Some(cause) = &memory.corruption {
             ledger.sends.record_corruption(self.describe_corruption(cause));
         } else if memory.is_deleted {
@@ -325,6 +329,7 @@ impl StateFile {
             let (lock_file, old_record) = (replacement.get_lock_file(), read_send_record(&self.path));
             let mut record =
                 SendRecord { stamp: memory.stamp, provisional_stamp: None, ..old_record.clone() };
+            record.has_held_send |= ledger.sends.has_lost_ids;
             if !is_unchanged && let Ok(metadata) = replacement.read_metadata() {
                 let provisional_stamp = Some(FileStamp::new_provisional(&bytes, &metadata));
                 let _ = write_send_record(lock_file, &SendRecord { provisional_stamp, ..record.clone() });

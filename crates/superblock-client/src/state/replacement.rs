@@ -16,7 +16,7 @@ use fs4::{FileExt, TryLockError};
 use rand::Rng;
 use superblock_wire::copy_file_access;
 
-use super::send_record::read_record_bytes;
+use super::send_record::{NO_SEND_TAG, read_record_bytes};
 use crate::environment::create_generator;
 
 /// The lock is held for one write. A process that holds it longer has probably been suspended. The time doubles
@@ -43,7 +43,9 @@ impl Lock {
     fn acquire(path: &Path, conflict_count: u32, wait_deadline: Option<Instant>) -> io::Result<Self> {
         let lock_path = path.with_added_extension("lock");
         let (mut start, mut holder_files) = (Instant::now(), None);
-        let (mut timeout, mut record_bytes) = (Duration::ZERO, Vec::new());
+        let mut timeout = Duration::ZERO;
+        let mut record_bytes =
+            Vec::from_iter(matches!(lock_path.try_exists(), Ok(false)).then_some(NO_SEND_TAG));
         loop {
             let file = OpenOptions::new().write(true).create(true).truncate(false).open(&lock_path);
             // Another user may own it.

@@ -18,7 +18,7 @@ use super::{Sends, sends::MAXIMUM_SEND_COUNT};
 const MAXIMUM_RECORD_BYTES: u64 = (1 + (3 + MAXIMUM_SEND_COUNT) * size_of::<Hash>()) as u64;
 /// The state has held a send, and only withdrawn ids follow. Earlier builds wrote this.
 const UNSTAMPED_TAG: u8 = 0;
-const NO_SEND_TAG: u8 = 1;
+pub(super) const NO_SEND_TAG: u8 = 1;
 const SEND_TAG: u8 = 2;
 
 /// Identifies a file with its contents. No copy has the same stamp, because no program can set a file's change time.
@@ -117,6 +117,11 @@ impl SendRecord {
 /// Returns an empty record if the lock file of the state at `state_path` is missing or unreadable.
 pub(super) fn read_send_record(state_path: &Path) -> SendRecord {
     read_record_bytes(state_path).ok().and_then(|bytes| SendRecord::decode(&bytes)).unwrap_or_default()
+}
+
+/// Returns whether the lock file is empty, as those of formats 1 to 3 are whatever their state has held.
+pub(super) fn has_empty_record(state_path: &Path) -> bool {
+    fs::metadata(state_path.with_added_extension("lock")).is_ok_and(|metadata| metadata.len() == 0)
 }
 
 pub(super) fn read_record_bytes(state_path: &Path) -> io::Result<Vec<u8>> {

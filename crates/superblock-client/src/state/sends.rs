@@ -44,7 +44,7 @@ pub(crate) struct Sends {
     entries: Vec<StoredSend>,
     evicted_ids: EvictedIds,
     /// Whether sends may have been lost without a record, so that no transaction is known to be unsent.
-    has_lost_ids: bool,
+    pub(super) has_lost_ids: bool,
     /// The description of a corruption of the file, until a call reports it.
     pub(crate) state_recovery: Option<String>,
 }

@@ -177,3 +177,18 @@ async fn saved_file_keeps_its_symbolic_link_and_its_mode() {
         assert!(network.get_state_path().is_symlink());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deleted_state_of_an_earlier_release_never_reports_not_sent_while_its_lock_file_remains() {
+    for is_converted in [false, true] {
+        let network = TestNetwork::new(8);
+        fs::write(network.get_state_path(), VERSION_1).unwrap();
+        fs::write(network.get_state_path().with_added_extension("lock"), "").unwrap();
+        if is_converted {
+            expect_verified(&network.open_client()).await;
+        }
+        fs::remove_file(network.get_state_path()).unwrap();
+        let report = network.open_client().send(b"pay 5", Duration::ZERO).await.unwrap();
+        assert_eq!(report.status, SendStatus::Unknown, "is_converted is {is_converted}");
+    }
+}
