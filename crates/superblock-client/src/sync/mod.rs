@@ -220,7 +220,7 @@ impl SyncMachine {
                 || self.state.table.is_over_budget() =>
             {
                 let reason = self.plan.explain_deadline(&self.state);
-                self.finish(Err(self.retry_policy.remove_unproven_stalls(&self.state, reason)))
+                self.finish(Err(self.retry_policy.remove_unproven_stalls(&self.state, &self.plan, reason)))
             }
             None => self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time),
         }

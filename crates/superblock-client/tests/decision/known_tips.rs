@@ -239,3 +239,16 @@ fn the_wait_for_a_known_tip_does_not_use_up_the_budget_with_many_machines() {
         assert_adopts_honest_tip(&set_up_new_client([vec![peer], vec![replicated.clone(); 31]].concat()).run_sync());
     }
 }
+
+#[test]
+fn a_known_tip_is_awaited_and_named_despite_many_machines_or_overload_marks() {
+    let lighter = SimulatedPeer::from_prover(&LIGHTER);
+    let replicated = SimulatedPeer { replicas: vec![lighter.clone(); 3], ..lighter.clone() };
+    for other in [replicated, lighter.add_overload_marks()] {
+        let peer = create_catching_up_peer(0, vec![announce_tip(&HONEST)]);
+        for record in run_both_clients([vec![peer], vec![other; 31]].concat()) {
+            assert_blocked_by(&record, [0]);
+            assert!(record.elapsed >= to_duration(16_000), "the sync ended after {:?}", record.elapsed);
+        }
+    }
+}

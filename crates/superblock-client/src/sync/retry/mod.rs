@@ -157,10 +157,12 @@ impl RetryPolicy {
     }
 
     /// A sync with congestion, connect losses or no budget has held requests back, so a slow peer may be honest. This removes those peers
-    /// from `reason` that have neither timed out, nor failed as many connects as in a timeout, nor failed the stall check.
+    /// from `reason` that have neither timed out, nor failed as many connects as in a timeout, nor failed the stall check,
+    /// nor named a known tip.
     pub(super) fn remove_unproven_stalls(
         &self,
         state: &SyncState,
+        plan: &Plan,
         mut reason: UndecidedReason,
     ) -> UndecidedReason {
         let UndecidedReason::SilentHigherClaim { peers, .. } = &mut reason else { return reason };
@@ -173,6 +175,7 @@ impl RetryPolicy {
             evidence.list_peer_claims(PeerIndex(*peer)).any(|claim| evidence.has_expired(claim))
                 || entries.map(|entry| entry.remote_failure_count).sum::<u32>() >= TIMEOUT_FAILURE_COUNT
                 || state.has_failed_stall_check(*peer)
+                || plan.known_tip_peers.contains(&PeerIndex(*peer))
         });
         if peers.is_empty() { UndecidedReason::Deadline } else { reason }
     }
