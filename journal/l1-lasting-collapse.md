@@ -38,9 +38,9 @@ The seconds after the trigger's end from which 95% of new syncs verify within 10
 
 A model that tested attempt 14 and wrote none of it found three regressions, which attempt 18 fixes. With false marks, wallets on links that filter UDP refused,
 so did those whose honest peers had only TCP, and `stalled_peers` omitted a staller. It also found that dead replicas of 8 peers of 20 slowed the recovery from 10 s to 50 s.
-A replica now counts as dead only once another has answered directly, or its peer is unheard. That case was not rerun.
+A replica now counts as dead only once another has answered directly, or its peer is unheard.
 
-## Cost
+## Cost of attempt 18
 
 - L3: anyone can make a node mark, with 40 datagrams a second. Wallets on links that filter UDP then took 33 to 36 s instead of 5 to 10 s. A marking staller beside two dead peers is named after 45 s instead of 12 s.
 - With attempt 18, the model of a fork exceeds its limit of 0.4 connects for each sync. Attempt 14 made 0.39.
@@ -48,10 +48,36 @@ A replica now counts as dead only once another has answered directly, or its pee
 - Without relays, 5% instead of 26% of a modelled overload verified with attempt 14.
 - With attempt 14 at 100, 200 and 240 syncs a second against the packet limit, p99 was 0.21, 0.21 and 1.07 s, and with 10% loss 1.33 s. At eb410ec it was 0.21, 0.21, 1.25 and 1.35 s. Each is one run.
 
+## Further wallets
+
+Attempt 18 left three collapses. These are variants of `collapse_at_packet_limit`, with one figure for each run. Up to four runs shared 8 cores, and in some of those the generator lagged.
+
+| variant | normal load | before (51852c3) | after |
+|---|---|---|---|
+| `supporter_count`, under the fork | 48% | fails: 33% (1) | 10 s, 40 s |
+| dead replicas of 8 peers of 20 | 69% | fails: 32% | 50 s; **fails: 18%** |
+| no phone has UDP, 80 syncs/s | 30% | fails: 60% | 30 s |
+| the same, 120 syncs/s | 45% | fails: 24% | **fails: 39%** |
+| a quarter of the phones lack UDP | 44% | 10 s | not run |
+| a tenth, under the fork | 56% | 40 s | not run |
+
+(1) A later build with the earlier rule. The `load` command has no flag for `supporter_count`, so these runs used a generator that was patched to set it.
+
+- **`supporter_count`** ignored marks once any peer lacked one, so that stallers would time out. Now it obeys them until a peer fails the [stall check](l4-honest-peers-named-as-stalled.md).
+  Marking stallers are therefore overruled later: the check starts after about 12 s. Ending the congestion after 22 s instead was worse than no change: 2%.
+- **Dead replicas** cost two relay requests each, which could only repeat the live machine's claim. A congested sync omits them. Omitting them always lowered the normal load to 53%,
+  but gave 6 and 8 needless refusals in the random syncs, whose limit is 5. Repeating the requests to all replicas after each backoff, with earlier full attempts at them, gained nothing.
+- **Without UDP**, the first backoff opened five connections, and each slow round more. Now the first three backoffs open two each. While most connects have lost a packet, one follows every 10 s,
+  and no claimant counts as slow for 10 s. One connect per backoff with wider evidence of loss recovered at 120 syncs/s after 40 s, but gave 6 needless refusals. The wider evidence alone left the load at 140%.
+- **Three kinds of connect were needless.** The backoff forgot its connection while a relay was asked for the same claim. The first chunk after a repeat counted as heavy loss. Without those, the model of
+  a fork made 0.32 connects for each sync instead of 0.409. And a new block looked like a minority's tip although the peers on its parent served no data either.
+
+[L3](l3-false-overload-marks.md) and the [bound on a call's traffic](l1-traffic-budget.md) have their own entries.
+
 ## What remains
 
-The earlier policy applies to wallets or nodes of earlier releases, to wallets without UDP, and with `supporter_count` once any peer answers without a mark.
-A call has no fixed bound on its packets besides its deadline: the limit of 1,000 in attempt 12 was not kept.
+A network whose phones all lack UDP still collapses at 45% of its capacity, and one with those dead replicas sometimes does at 69%.
+With these changes `collapse_after_faults` recovered after 20 s in one run. With further changes to the nodes, it failed in the next two, with 68% and 11%. The earlier policy applies to wallets and nodes of earlier releases, and to syncs behind a proxy.
 
 ## The best attempt without marks
 
@@ -104,6 +130,6 @@ Data that several peers withhold looks the same, and the tests require a prompt 
 `tests/decision/congestion.rs` of the client, `random_syncs_with_false_overload_marks_break_no_promise`, `reported_losses_set_the_overload_mark_for_clients_that_accept_it`, and
 `phones_that_meet_an_overload_during_a_fork_send_few_requests`. The model's nodes use the node's detector. The model does not reproduce the collapse itself.
 
-`a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects` remains an expected failure, for nodes that send no mark.
-`phones_that_meet_an_overload_during_a_fork_make_few_connects` is another: 0.409 against 0.4. It was part of the test of requests, and no limit has changed.
+`a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects` and `phones_that_meet_an_overload_during_a_fork_make_few_connects` pass with their limits unchanged.
+`a_sync_without_udp_whose_requests_are_delayed_makes_few_connects` is an expected failure.
 `recovery_starves_under_overload` failed at e609d83, with 39 s and 54 s against 38 s and 41 s, and at 13448c2 with 39 s and 60 s. It has no test, because it compares times.

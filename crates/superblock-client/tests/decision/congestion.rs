@@ -246,3 +246,13 @@ fn held_connects_hide_no_honest_peer_and_no_staller() {
         run_with_connect_losses(peers).iter().for_each(|record| assert_blocked_by(record, [index]));
     }
 }
+
+/// A sync whose first connect loses nothing cannot tell lost requests from stalls.
+#[test]
+#[should_panic(expected = "L2: a sync without UDP makes many connects")]
+fn a_sync_without_udp_whose_requests_are_delayed_makes_few_connects() {
+    let [mut setup, _] = set_up_both_clients(vec![delay_rounds(&HONEST, to_duration(3000)); 20]);
+    (setup.options.transport, setup.options.direct_peer_count) = (Transport::Streams, 1);
+    let connect_count = count_connects(&setup.run_sync());
+    assert!(connect_count <= 3, "L2: a sync without UDP makes many connects: {connect_count}");
+}

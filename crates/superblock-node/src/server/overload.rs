@@ -185,6 +185,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "L3: eight sources have set the mark for all")]
+    fn reports_of_eight_sources_mark_only_their_own_replies() {
+        run_detector(1000, |detector, now, index, _| {
+            detector.record_request(now, index % 8, true, true);
+            assert!(
+                !detector.is_overloaded(now, OTHER_SOURCE),
+                "L3: eight sources have set the mark for all"
+            );
+        });
+    }
+
+    #[test]
     fn reports_from_forged_sources_set_no_mark() {
         run_detector(1000, |detector, now, _, source| {
             detector.record_request(now, source, false, true);
