@@ -9,17 +9,17 @@ Some [simulated syncs](../docs/simulation.md) refuse for no cause that the check
 
 `simulate forks --trials 400 --syncs-per-trial 100 --maximum-depth 5000`, with an unchanged check:
 
-| reason | before | now | with T50's fix | cause, in the syncs that were replayed |
-|---|---|---|---|---|
-| `too_few_peers` | 60 | 61 | 11 | [T50](t50-filtered-datagrams.md) |
-| `deadline` | 19 | 24 | 11 | T50, [T51](t51-large-audit-deadlocks.md), floods of 2 MB or more, and machines that get no full attempt |
-| `no_verifiable_proof` | 7 | 12 | 11 | Nothing has answered. That looks like an overload, so the phone tries few peers. |
-| `silent_higher_claim` | 7 | 7 | 3 | Filtered replies, and peers that send garbage and stall. |
-| `header_budget` | 2 | 0 | 0 | The draw went on to 80 or more peers, most of them hostile. |
-| `close_race` | 2 | 2 | 2 | Seven `near-claim` peers; not examined. |
-| of 40,000 | 97 | 106 | 38 | |
+| reason | before | after | cause, in the syncs that were replayed |
+|---|---|---|---|
+| `too_few_peers` | 60 | 11 | [T50](t50-filtered-datagrams.md) |
+| `deadline` | 19 | 11 | T50, [T51](t51-large-audit-deadlocks.md), floods of 2 MB or more, and machines that get no full attempt |
+| `no_verifiable_proof` | 7 | 11 | Nothing has answered. That looks like an overload, so the phone tries few peers. |
+| `silent_higher_claim` | 7 | 3 | Filtered replies, and peers that send garbage and stall. |
+| `header_budget` | 2 | 0 | The draw went on to 80 or more peers, most of them hostile. |
+| `close_race` | 2 | 2 | Seven `near-claim` peers; not examined. |
+| of 40,000 | 97 | 38 | |
 
-Both later columns include other changes to retries that landed meanwhile, and "now" also some to timeouts.
+"After" includes the limit on connects without UDP, which landed meanwhile.
 
 ## Delays and headers
 

@@ -5,7 +5,6 @@ use superblock_simulator::{DatagramService, SimulatedPeer, SyncSetup};
 use crate::fixture::*;
 
 #[test]
-#[should_panic(expected = "T50: live peers were not asked on a connection")]
 fn peers_that_answer_only_on_a_connection_complete_the_quorum() {
     let filtered =
         SimulatedPeer { datagrams: DatagramService::Dropped, ..SimulatedPeer::from_prover(&HONEST) };
@@ -15,9 +14,6 @@ fn peers_that_answer_only_on_a_connection_complete_the_quorum() {
         peers
             .iter_mut()
             .for_each(|peer| peer.relay_fault = superblock_testkit::adversary::RelayFault::OmitAll);
-        let record = SyncSetup { seed, ..create_setup(&HONEST, peers) }.run_sync();
-        let code = record.outcome.result.as_ref().err().map(|reason| reason.get_code());
-        assert!(code != Some("too_few_peers"), "T50: live peers were not asked on a connection: seed {seed}");
-        assert_adopts_honest_tip(&record);
+        assert_adopts_honest_tip(&SyncSetup { seed, ..create_setup(&HONEST, peers) }.run_sync());
     }
 }

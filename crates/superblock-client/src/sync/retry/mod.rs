@@ -15,6 +15,7 @@
 
 mod backoff;
 mod budget;
+mod fallback;
 mod probes;
 mod relays;
 mod stall_check;
@@ -24,7 +25,8 @@ use std::time::Duration;
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, PeerIndex, RequestId, TipIndex, UndecidedReason};
 
 use self::{
-    backoff::Backoff, budget::AttemptBudget, probes::Probes, relays::Relays, stall_check::StallCheck,
+    backoff::Backoff, budget::AttemptBudget, fallback::Fallback, probes::Probes, relays::Relays,
+    stall_check::StallCheck,
 };
 use super::{
     claims::is_awaiting_claim,
@@ -54,6 +56,7 @@ pub(super) struct RetryPolicy {
     relays: Relays,
     backoff: Backoff,
     probes: Probes,
+    fallback: Fallback,
     budget: AttemptBudget,
     stall_check: StallCheck,
 }
@@ -76,6 +79,7 @@ impl RetryPolicy {
         self.probes.send_probe(state);
         self.backoff.abandon_connects(state);
         self.budget.abandon_connects(state);
+        self.fallback.abandon_connects(state);
         let needed = state.list_requests().filter_map(|(id, _, purpose)| match purpose {
             Purpose::Claim(_) => is_awaiting_claim(state, plan, id).then_some((id, None)),
             Purpose::Round { tip, .. } => plan.queries.contains_key(&tip).then_some((id, Some(tip))),
@@ -142,6 +146,7 @@ impl RetryPolicy {
                 deferred_ids.push(id);
             }
         }
+        wake_time = wake_time.min(self.fallback.send_request(state, &deferred_ids));
         let wake_time = match claim_ids
             .iter()
             .find(|id| state.evidence().claims().is_empty() && is_in_flight(state, **id))
