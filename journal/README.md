@@ -83,7 +83,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t10-dripped-bytes](t10-dripped-bytes.md) | T10: dripped bytes stopped the clock |
 | [t11-stale-claims](t11-stale-claims.md) | T11: ever older claims spent the header budget |
 | [t12-many-claims](t12-many-claims.md) | T12: many cheap claims took 42 s of CPU time |
-| [t13-needless-refusals](t13-needless-refusals.md) | T13: needless refusals and delays (open) |
+| [t13-needless-refusals](t13-needless-refusals.md) | T13: needless refusals and delays (partly fixed) |
 | [t14-reconnects-to-a-replaced-key](t14-reconnects-to-a-replaced-key.md) | T14: wallets reconnect at a high rate to a node whose key was replaced |
 | [t15-short-window](t15-short-window.md) | T15: one recorded window lasted 3.14 s (not reproduced) |
 | [t16-unheard-honest-peer](t16-unheard-honest-peer.md) | T16: an unheard honest peer (open) |
@@ -101,6 +101,18 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t29-ready-during-fork-download](t29-ready-during-fork-download.md) | T29: a node became ready on a lighter fork while it downloaded the heavier chain |
 | [t30-unaudited-query-claims](t30-unaudited-query-claims.md) | T30: two kinds of claims in queries were ignored |
 | [t31-interrupted-poll](t31-interrupted-poll.md) | T31: an interrupted poll dropped the claim in its socket |
+| [t32-panic-in-list-request](t32-panic-in-list-request.md) | T32: a request for a list during a sync panicked |
+| [t33-known-tip-behind-load-balancer](t33-known-tip-behind-load-balancer.md) | T33: another machine's ready answer expired a known tip |
+| [t34-orphaned-stored-tip](t34-orphaned-stored-tip.md) | T34: a repairing node's orphaned tip caused refusals |
+| [t35-claim-after-the-decision](t35-claim-after-the-decision.md) | T35: a claim that arrived during the queries was ignored |
+| [t40-hung-proxy](t40-hung-proxy.md) | T40: a hung proxy timed an honest peer out |
+| [t41-firewall-before-first-packet](t41-firewall-before-first-packet.md) | T41: a firewall that started before a machine's first packet timed it out |
+| [t42-full-send-buffer](t42-full-send-buffer.md) | T42: a datagram that found the send buffer full counted as sent |
+| [t43-own-requests-fill-the-uplink](t43-own-requests-fill-the-uplink.md) | T43: the wallet's own retries filled its uplink |
+| [t44-resolver-errors](t44-resolver-errors.md) | T44: two failures of a resolver counted as definite |
+| [t45-local-failure-in-a-search](t45-local-failure-in-a-search.md) | T45: the phone's own failure made a mined payment `not_found` |
+| [t50-filtered-datagrams](t50-filtered-datagrams.md) | T50: live peers were never asked on a connection |
+| [t51-large-audit-deadlocks](t51-large-audit-deadlocks.md) | T51: two deadlocks of large audits |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |
@@ -127,6 +139,12 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [w24-not-sent-after-deletion](w24-not-sent-after-deletion.md) | W24: a mined send was not_sent after the state was deleted |
 | [w25-no-resend-after-lost-state](w25-no-resend-after-lost-state.md) | W25: a confirmed send of a lost state was not resent after a reorg |
 | [w26-interrupted-python-send](w26-interrupted-python-send.md) | W26: Ctrl-C at the end of a Python send left it unstored |
+| [w27-frozen-confirmation-count](w27-frozen-confirmation-count.md) | W27: a send was stable with 4 confirmations |
+| [w28-deleted-state-directory](w28-deleted-state-directory.md) | W28: an open client never saved again after its directory was deleted |
+| [w29-send-with-old-list](w29-send-with-old-list.md) | W29: a send went to delisted peers after a failed save |
+| [w30-upload-after-withdrawal](w30-upload-after-withdrawal.md) | W30: a running send reconnected and transmitted after its withdrawal |
+| [w31-cancelled-send-dropped](w31-cancelled-send-dropped.md) | W31: a corruption dropped a cancelled send from an open client |
+| [w32-send-cancelled-twice](w32-send-cancelled-twice.md) | W32: a send that was cancelled twice returned before it was stored |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |
@@ -149,8 +167,17 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [n21-deleted-valid-blocks](n21-deleted-valid-blocks.md) | N21: a slow clock deleted valid blocks |
 | [n22-replicas-at-two-sites](n22-replicas-at-two-sites.md) | N22: sites with a replica of each key never rejoined |
 | [n23-repeated-transactions](n23-repeated-transactions.md) | N23: relayed transactions starved the download of blocks |
+| [n24-slow-clock-chose-stale-replica](n24-slow-clock-chose-stale-replica.md) | N24: a node with a slow clock changed to a stale replica |
+| [n25-probes-evicted-inbound-peers](n25-probes-evicted-inbound-peers.md) | N25: probes and surveys evicted a full node's inbound peers |
+| [n30-reorg-on-full-disk](n30-reorg-on-full-disk.md) | N30: a reorg on a full disk lost transactions |
+| [n31-log-replaced-before-stop](n31-log-replaced-before-stop.md) | N31: a log that was replaced just before a stop lost blocks |
+| [n32-unreadable-pool](n32-unreadable-pool.md) | N32: an unreadable pool file counted as corrupt |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
-| [l4-honest-peers-named-as-stalled](l4-honest-peers-named-as-stalled.md) | L4: a congested sync names honest peers as stalled (open) |
+| [l1-traffic-budget](l1-traffic-budget.md) | L1: only its deadline bounded a call's traffic |
+| [l3-false-overload-marks](l3-false-overload-marks.md) | L3: anyone can make a node mark an overload |
+| [l4-honest-peers-named-as-stalled](l4-honest-peers-named-as-stalled.md) | L4: a congested sync names honest peers as stalled |
+| [l5-no-udp-and-one-family](l5-no-udp-and-one-family.md) | L5: no sync on a network without UDP and IPv6 |
+| [l6-known-tip-exhausts-budget](l6-known-tip-exhausts-budget.md) | L6: the wait for a known tip uses up the traffic budget |
 | [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignored its seed |
 | [o2-backup-without-key](o2-backup-without-key.md) | O2: a backup without a usable key passed |
 | [o3-forgotten-rotation](o3-forgotten-rotation.md) | O3: a restored node forgot the publisher's rotation |
@@ -173,5 +200,8 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [o20-retired-replica](o20-retired-replica.md) | O20: a retired replica kept its primary unready |
 | [o21-unflushed-backup](o21-unflushed-backup.md) | O21: the manual's backup was not flushed, and its repair copies could be unreadable |
 | [o25-list-of-a-replaced-publisher](o25-list-of-a-replaced-publisher.md) | O25: a replaced publisher's list erased the new one |
+| [o26-incomplete-event-log](o26-incomplete-event-log.md) | O26: a full disk left gaps in the event log |
+| [o27-repeated-backup](o27-repeated-backup.md) | O27: a repeated backup overwrote the good one, and a restore could do nothing |
+| [o28-list-race-at-start](o28-list-race-at-start.md) | O28: a peer's list could fail a node's start |
 | [c1-c6-weakened-tests](c1-c6-weakened-tests.md) | C1 to C6: weakened tests |
 | [c7-narrowed-promises](c7-narrowed-promises.md) | C7: narrowed promises and contradictions |
