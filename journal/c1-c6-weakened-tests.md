@@ -49,6 +49,7 @@ At dc92a13, on 6 or 7 cores each, the demo and 21 of the 23 scenarios passed. No
 and in `reorg-burst` only 993 of the 1,000 syncs overlapped the reorg.
 
 **Later changes.** A model that wrote none of the changes read those to existing tests from 0f58631 to b6f45f4, and that to the demo's test. No checker, judge or scenario changed.
+Another such model read those from 51852c3 to c435406, whose rows begin at `a_peer_that_knows_of_no_tip_...`. Again no checker, judge or scenario changed.
 
 | test | verdict |
 |---|---|
@@ -59,3 +60,15 @@ and in `reorg-burst` only 993 of the 1,000 syncs overlapped the reorg.
 | `a_known_tip_near_the_winner_costs_no_round_trip`, and the verifier's test of a heavier known tip | Justified: both required the adoption of less work than a known tip (T7). New tests require a refusal. |
 | `hello_of_more_than_one_fragment_is_refused` | An unfinished oversized `Hello` is discarded until its timeout, and no longer penalized at once. Its other cases are stricter. |
 | `version_3_opens_with_every_send_...` | Justified: format 3 cannot prove `not_sent` (W8). |
+| `a_peer_that_knows_of_no_tip_prevents_a_lighter_fork` | Passed only with a new input. The old one, a node of release 0.4.0, is an expected failure again (T7). |
+| The wallet tests' `lock_state` | Gained a tag, so three tests lost their empty lock file. Restored. Two pass unchanged. `strict_timeout_ends_the_wait_for_another_writer` has both inputs, and requires `unknown` with `save_error` instead of an error for the empty file (W24). |
+| The manual's `restore_node` | No longer restored a backup that ran beside the miner. Restored, and passes. |
+| `unready_node_names_the_tip_of_a_seed_and_not_that_of_a_stranger` | Ignored the answers that name the unheard tip. It checks them too, and passes. |
+| `a_known_tip_expires_only_by_a_ready_answer_...`, and `CatchingUpSource` | Justified: expiry needs a withdrawal (T33), and a node's test requires one. |
+| `released_files.rs`, `unreachable_seed_with_the_own_key_...` and three tests of `own_key_seeds.rs` | Need `no_replicas` to become ready. Justified: the old input is also a stale replica's (O19). Tests with that input require unreadiness, so the upgrade has a manual step. |
+| `replica_finds_its_primary_although_a_load_balancer_always_selects_itself` | Justified: no node could pass. Its replacement covers 32 dials to itself, with and without `advertise`. |
+| `sent_payments_are_followed_and_confirmed_together` | Justified: it required `not_accepted` for a mined transaction (W24). |
+| `wallet_faults.rs` | Stamps each copied state, which keeps `not_sent` and errors reachable, and requires both. No test injects these faults into a state that counts as a copy. |
+| Three tests that pass a key of 64 digits | Justified: they supply the key's file, which the fix of O5 requires. |
+| `node_stops_if_it_cannot_write_its_event_log` | As strict, with `EFBIG` instead of `ENOSPC`. |
+| The overload detector's test, and the population model | The same rates and limits. Each phone is one source, so the model has no shared addresses. |

@@ -30,6 +30,7 @@ If only its AAAA query fails, IPv6 counts as unroutable after 3 s of retries. Th
 `a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_lacks_that_family`.
 
 **Limit.** The fix is for Unix. A resolver that fails all AAAA queries for over 3 s looks like one that never answers them, and hides the IPv6 machines.
+Expected failure: `a_failure_of_all_ipv6_lookups_for_over_3_s_hides_no_machine`.
 
 **Result.** With the honest machine behind a failing AAAA query, 9 of 9 syncs adopted the fork before, and none does now.
 

@@ -24,6 +24,7 @@ The next sync audits for up to half of the winner's lead too, within 580 headers
 It now restarts the call.
 
 **Limit.** A query's claim does not name its parent. One that passes the pair check as an extension of the winner restarts only the call's first sync, or each new block would do so.
+Expected failure: `heavier_fork_in_a_query_after_the_second_sync_stands`.
 
 **Tests.** `later_claim_of_a_heavier_fork_of_the_last_k_blocks_stands`, `peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refusal`.
 

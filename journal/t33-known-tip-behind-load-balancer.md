@@ -15,5 +15,6 @@ Found by a model that tested the wallet and wrote none of it.
 `a_known_tip_expires_only_by_a_ready_answer_to_a_request_after_its_arrival`.
 
 **Limit.** If the other machine withdraws a heavier false tip in the same 45 s, that expires the first one's too.
+Expected failure: `a_heavier_withdrawal_of_another_machine_behind_the_same_address_does_not_expire_a_known_tip`.
 
 **Cost.** In those 45 s the node signs each claim by itself. A ready node takes one more lock for each signature.

@@ -11,5 +11,6 @@ Found by a model that read the code and wrote none of it.
 **Test.** `node_that_awaits_a_repair_names_its_stored_tip`.
 
 **Limit.** A deeper orphaned branch, or damage to that block, still causes refusals until the repair ends.
+Expected failure: `a_stored_tip_that_is_orphaned_over_16_blocks_deep_causes_no_refusal`.
 
 **Cost.** One read of a recent block for each update of the readiness.

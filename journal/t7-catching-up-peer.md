@@ -60,6 +60,7 @@ The sync asks it directly every 2 s, and refuses after 16 s. Any machine of that
 `a_sync_waits_until_a_starting_peer_has_heard_a_seed`, `a_starting_machine_with_a_ready_replica_blocks_no_sync`, `the_tip_is_unheard_until_the_seeds_have_answered_and_after_a_long_isolation`.
 
 **Limit.** A node of release 0.4.0 or older names nothing.
+Expected failure: `an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork`.
 
 **Cost.** A sync that draws a starting node waits for it. A listed node that reaches no ready seed blocks each sync that draws it, and the refusal names it.
 In one run of `scenarios/restarts.toml`, with 42 restarts, 79 of 2,129 attempts refused instead of 70 of 2,146. The p99 of the rolling restart rose from 0.7 to 5.4 s.

@@ -270,14 +270,17 @@ fn upgrade_node(deployment: &mut Deployment, list_version: u64) {
 fn restore_node(deployment: &mut Deployment, list_version: u64) {
     // The first backup runs beside the miner. The second has a known tip, and follows a link to another disk.
     deployment.run_block(0, BACKUP_PREFIX);
+    // Without its peer and its `peer_list`, the node can have the blocks and the list only from the backup.
+    deployment.control_service(2, "stop");
+    deployment.change_setting(0, "\npeer_list", "\n# peer_list");
+    deployment.run_script(0, "rm /etc/superblock/node.key");
+    deployment.run_block(0, "superblock verify-store");
+    assert_eq!(fetch_status(deployment.get_node(0))["peer_list_version"], list_version);
     deployment.change_setting(0, "mine = true", "mine = false");
     deployment.run_script(0, "systemctl stop superblock\nmv /var/lib/superblock /var/lib/disk\nln -s disk /var/lib/superblock\nsystemctl start superblock");
     let expected_tip = deployment.get_node(0)["tip"].clone();
     assert!(expected_tip["hash"].is_string(), "{expected_tip}");
     deployment.run_block(0, BACKUP_PREFIX);
-    // Without its peer and its `peer_list`, the node can have the blocks and the list only from the backup.
-    deployment.control_service(2, "stop");
-    deployment.change_setting(0, "\npeer_list", "\n# peer_list");
     deployment.run_script(0, "rm /etc/superblock/node.key");
     // Without the key, a backup fails. An interactive shell continues after a failed line.
     let script = deployment.take_block(BACKUP_PREFIX);

@@ -283,6 +283,29 @@ async fn a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_la
     }
 }
 
+/// Until the resolver recovers, its results are those of one that never answers AAAA queries.
+#[tokio::test]
+#[should_panic(expected = "T28: the IPv4 address replaced the unresolved IPv6 machine")]
+async fn a_failure_of_all_ipv6_lookups_for_over_3_s_hides_no_machine() {
+    use superblock_wire::dial::{MissingFamily, PartialLookup};
+    let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
+    let (recovery_flag, has_recovered) = create_flag();
+    let resolver = Arc::new(move |_: &str| {
+        let partial = PartialLookup { addresses: vec![ipv4], missing_family: MissingFamily::Unsupported };
+        has_recovered()
+            .then(|| vec![ipv4, ipv6])
+            .ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, partial))
+    });
+    let peer = format!("{}@dual.test:1", PublicKey([1; 32])).parse().unwrap();
+    let mut directory = Directory::new(&[peer], Some(resolver));
+    assert_eq!(resolve_replica(&mut directory, 0, 0).await, Some(ipv4));
+    assert_eq!(resolve_replica(&mut directory, 1, 2).await, None);
+    let address = resolve_replica(&mut directory, 1, 4).await;
+    assert_ne!(address, Some(ipv4), "T28: the IPv4 address replaced the unresolved IPv6 machine");
+    recovery_flag.store(true, Relaxed);
+    assert_eq!(resolve_replica(&mut directory, 1, 8).await, Some(ipv6));
+}
+
 /// Returns a session that has had an answer and has a pending connect, and the listener of its proxy.
 async fn create_proxy_session() -> (Session, TcpListener) {
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();

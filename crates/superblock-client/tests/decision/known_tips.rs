@@ -252,3 +252,52 @@ fn a_known_tip_is_awaited_and_named_despite_many_machines_or_overload_marks() {
         }
     }
 }
+
+/// A node of release 0.4.0 names no known tips. The inputs are those of a sync with seven honest peers and one such node.
+#[test]
+#[should_panic(expected = "T7: an unready node without known tips did not prevent the lighter fork")]
+fn an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork() {
+    let record = set_up_new_client(oppose_peer(create_catching_up_peer(0, Vec::new()), 7)).run_sync();
+    if record.outcome.result.is_ok() {
+        assert_adopts(&record, &LIGHTER);
+        panic!("T7: an unready node without known tips did not prevent the lighter fork");
+    }
+}
+
+/// The inputs are those of one machine that names two false tips in turn, and withdraws both.
+#[test]
+#[should_panic(expected = "T33: another machine's withdrawal expired the known tip")]
+fn a_heavier_withdrawal_of_another_machine_behind_the_same_address_does_not_expire_a_known_tip() {
+    let known = announce_tip(&build_fork(100, 300));
+    let run_with_withdrawal = |work| {
+        let prover = build_branch(&HONEST, 0, 0, 0);
+        let balancer = SimulatedPeer::from_source(move |context| match context.now < to_duration(1000) {
+            true => CatchingUpSource { prover: prover.clone(), known_tips: vec![known] },
+            false => CatchingUpSource { prover: HONEST.clone(), known_tips: vec![KnownTip { work, ancestor: None }] },
+        });
+        set_up_new_client([vec![balancer], list_peers(&HONEST, 7)].concat()).run_sync()
+    };
+    assert_blocked_by(&run_with_withdrawal(known.work - 1), [0]);
+    let result = run_with_withdrawal(2 * known.work).outcome.result;
+    assert!(result.is_err(), "T33: another machine's withdrawal expired the known tip");
+}
+
+/// The peer serves genesis, and names its stored tip by the block k / 2 below it, as a node does that awaits a repair.
+#[test]
+#[should_panic(expected = "T34: an orphaned stored tip caused a refusal")]
+fn a_stored_tip_that_is_orphaned_over_16_blocks_deep_causes_no_refusal() {
+    let run_with_orphaned_blocks = |block_count| {
+        let stored = build_fork(block_count + 1, block_count);
+        let block = stored.proof().find_at_or_below(stored.tip().height - 16);
+        let ancestor = Some((block.header.height, shorten_hash(&block.hash)));
+        let peer = create_catching_up_peer(0, vec![KnownTip { work: stored.tip().work, ancestor }]);
+        set_up_new_client([vec![peer], list_peers(&HONEST, 7)].concat()).run_sync()
+    };
+    assert_adopts_honest_tip(&run_with_orphaned_blocks(16));
+    let record = run_with_orphaned_blocks(17);
+    if record.outcome.result.is_err() {
+        assert_blocked_by(&record, [0]);
+        panic!("T34: an orphaned stored tip caused a refusal");
+    }
+    assert_adopts_honest_tip(&record);
+}

@@ -334,6 +334,23 @@ async fn peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refu
     }
 }
 
+/// The fork's claim names only blocks below the fork point, so it looks like an extension of the verified tip.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "T30: the call returned a tip that a claim in its queries had orphaned")]
+async fn heavier_fork_in_a_query_after_the_second_sync_stands() {
+    // The claim of `lighter_fork` needs an audit, and so causes the second sync.
+    let ancestor = build_main_prover(TIP_HEIGHT - 20);
+    let lighter_fork = build_prover(build_branch("lighter", TIP_HEIGHT - 40, TIP_HEIGHT - 15));
+    let fork = build_prover(build_branch("fork", TIP_HEIGHT - 1, TIP_HEIGHT + 3));
+    let fetch_height =
+        async |provers| confirm_with_rising_claims(provers, true, None).await.result.unwrap().tip.height;
+    // Control: the same claim restarts the first sync.
+    assert_eq!(fetch_height(vec![lighter_fork.clone(), fork.clone()]).await, TIP_HEIGHT + 3);
+    let height = fetch_height(vec![ancestor, lighter_fork, fork]).await;
+    assert_ne!(height, TIP_HEIGHT, "T30: the call returned a tip that a claim in its queries had orphaned");
+    assert_eq!(height, TIP_HEIGHT + 3);
+}
+
 #[tokio::test(start_paused = true)]
 async fn claim_that_arrives_by_datagram_during_the_queries_stands() {
     let network = TestNetwork::new(8);

@@ -286,14 +286,21 @@ async fn send_that_outlasts_its_timeout_is_not_discarded() {
 
 #[tokio::test(start_paused = true)]
 async fn strict_timeout_ends_the_wait_for_another_writer() {
-    let network = TestNetwork::new(8);
-    let _lock = network.lock_state();
-    let client =
-        network.open_with_options(ClientOptions { is_timeout_strict: true, ..network.build_options() });
-    let report = client.sync(Duration::from_millis(100)).await.unwrap();
-    assert!(report.result.is_ok() && report.save_error.unwrap().contains("timeout"));
-    assert!(client.send(PAYMENT, Duration::from_millis(100)).await.is_err());
-    assert_eq!(client.list_sends().unwrap(), []);
+    // The tag of a state without sends, and the empty lock file of an earlier release, whose state may have held the send.
+    for record in [&[1][..], &[]] {
+        let network = TestNetwork::new(8);
+        let mut lock = network.lock_state();
+        std::io::Write::write_all(&mut lock, record).unwrap();
+        let client =
+            network.open_with_options(ClientOptions { is_timeout_strict: true, ..network.build_options() });
+        let report = client.sync(Duration::from_millis(100)).await.unwrap();
+        assert!(report.result.is_ok() && report.save_error.unwrap().contains("timeout"));
+        let result = client.send(PAYMENT, Duration::from_millis(100)).await;
+        let summary = result.ok().map(|report| (report.status, report.save_error.is_some()));
+        assert_eq!(summary, record.is_empty().then_some((Unknown, true)));
+        assert_eq!(count_holders(&network, PAYMENT), 0);
+        assert_eq!(client.list_sends().unwrap(), []);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -230,8 +230,6 @@ impl TestNetwork {
     pub fn lock_state(&self) -> fs::File {
         let lock = fs::File::create(self.get_state_path().with_added_extension("lock")).unwrap();
         fs4::FileExt::lock(&lock).unwrap();
-        // The tag of a state without sends.
-        io::Write::write_all(&mut &lock, &[1]).unwrap();
         lock
     }
 

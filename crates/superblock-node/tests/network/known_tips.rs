@@ -79,7 +79,12 @@ async fn unready_node_names_the_tip_of_a_seed_and_not_that_of_a_stranger() {
         .await;
     wait_until("both peers are connected", || node.node.handle().list_peers().len() == 2).await;
     let wait_for_contact = async {
-        while fetch_known_tips(&node).await.contains(&KnownTip::UNHEARD) {
+        while let known_tips = fetch_known_tips(&node).await
+            && known_tips.contains(&KnownTip::UNHEARD)
+        {
+            let is_expected =
+                |tip: &KnownTip| *tip == KnownTip::UNHEARD || tip.work == get_tip(&heavier).work;
+            assert!(known_tips.iter().all(is_expected), "{known_tips:?}");
             sleep(Duration::from_millis(20)).await;
         }
     };
