@@ -394,3 +394,16 @@ async fn sync_that_one_peer_blocks_stores_that_udp_is_blocked() {
     expect_verified(&network.open_client()).await;
     assert!(network.list_datagrams().len() <= datagram_count + 2, "the retry sent more than its UDP probes");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "T7: the retry drew further peers")]
+async fn sync_without_udp_draws_no_further_peers_if_no_node_relays() {
+    let network = TestNetwork::new(24);
+    network.set_round_trip(Duration::from_millis(50));
+    network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
+    expect_verified(&network.open_client()).await;
+    network.disable_relays();
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert!(report.result.is_ok(), "{:?}", report.result);
+    assert_eq!(report.peers.len(), 8, "T7: the retry drew further peers");
+}

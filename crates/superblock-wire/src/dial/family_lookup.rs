@@ -12,7 +12,7 @@ use libc::{AF_INET, AF_INET6, c_int};
 
 use super::{
     MissingFamily, has_route, is_resource_exhaustion, is_temporary_lookup_failure, lookup::PartialLookup,
-    nat64::DISCOVERY_NAME,
+    name_sources::NameSources, nat64::DISCOVERY_NAME,
 };
 
 /// Only a default route covers these documentation addresses. Nothing is sent to them.
@@ -36,51 +36,23 @@ pub(super) fn complete_all_families(
     result: io::Result<Vec<IpAddr>>,
     is_slow: bool,
 ) -> io::Result<Vec<IpAddr>> {
-    report_missing_family(name, result, is_slow, resolve_family, |address| has_route(*address, 1))
+    let is_static = is_in_hosts_file(name) && NameSources::read_configuration().prefers_hosts_file();
+    let has_route = |address: &IpAddr| has_route(*address, 1);
+    complete_unless_static(result, is_static, has_route, |result| {
+        report_missing_family(name, result, is_slow, resolve_family, has_route)
+    })
 }
 
-/// Returns whether the resolver may append a search domain to a name.
-pub(super) fn has_search_domain() -> bool {
-    let read_text = |path| std::fs::read_to_string(path).unwrap_or_default();
-    let lists_domain = |line: &str| {
-        let mut words = line.split_whitespace();
-        matches!(words.next(), Some("search" | "domain")) && words.any(|domain| domain != ".")
-    };
-    std::env::var_os("LOCALDOMAIN").is_some()
-        || read_text("/etc/resolv.conf").lines().any(lists_domain)
-        || read_text("/proc/sys/kernel/hostname").contains('.')
-}
-
-/// A search domain with a wildcard answers for any `name`, and hides its addresses or its temporary failure. So unless
-/// `is_exact`, this adds the lookup of the absolute name to the `result` for `name`.
-pub(super) fn add_absolute_lookup(
-    name: &str,
+/// `is_static` says that `result` is from the hosts file, which overrides DNS for both families if an address has a route.
+fn complete_unless_static(
     result: io::Result<Vec<IpAddr>>,
-    is_exact: impl FnOnce() -> bool,
-    resolve_name: impl FnOnce(&str) -> io::Result<Vec<IpAddr>>,
+    is_static: bool,
+    has_route: impl Fn(&IpAddr) -> bool,
+    complete_result: impl FnOnce(io::Result<Vec<IpAddr>>) -> io::Result<Vec<IpAddr>>,
 ) -> io::Result<Vec<IpAddr>> {
-    let split_result = |result: &io::Result<Vec<IpAddr>>| match result {
-        Ok(addresses) => (addresses.clone(), None),
-        Err(error) => match error.get_ref().and_then(|cause| cause.downcast_ref::<PartialLookup>()) {
-            Some(partial) => (partial.addresses.clone(), Some(partial.missing_family)),
-            None => {
-                let is_temporary = is_temporary_lookup_failure(error) || is_resource_exhaustion(error);
-                (Vec::new(), is_temporary.then_some(MissingFamily::Failed))
-            }
-        },
-    };
-    let (addresses, failure) = split_result(&result);
-    let is_temporary = addresses.is_empty() && failure.is_some();
-    if is_temporary || !name.contains('.') || name.ends_with('.') || is_exact() {
-        return result;
-    }
-    let absolute_result = resolve_name(&format!("{name}."));
-    match split_result(&absolute_result) {
-        (absolute_addresses, _) if !absolute_addresses.is_empty() => absolute_result,
-        (_, Some(missing_family)) => {
-            Err(io::Error::new(io::ErrorKind::TimedOut, PartialLookup { addresses, missing_family }))
-        }
-        (_, None) => result,
+    match result {
+        Ok(addresses) if is_static && addresses.iter().any(has_route) => Ok(addresses),
+        result => complete_result(result),
     }
 }
 
@@ -104,7 +76,7 @@ fn take_server_error() -> bool {
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[expect(unsafe_code, reason = "the crate `libc` does not declare this function")]
 unsafe extern "C" {
-    fn __h_errno_location() -> *mut c_int;
+    pub(super) fn __h_errno_location() -> *mut c_int;
 }
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
@@ -198,6 +170,10 @@ fn resolve_family(name: &str, family: c_int) -> io::Result<Vec<IpAddr>> {
         }
         libc::EAI_MEMORY | libc::EAI_SYSTEM => {
             return Err(io::Error::new(io::ErrorKind::QuotaExceeded, io::Error::last_os_error()));
+        }
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        _ if NameSources::read_configuration().may_hide_dns_failure(&name.to_string_lossy()) => {
+            return super::dns_query::query_addresses(&name, family);
         }
         _ => return Ok(Vec::new()),
     }
@@ -313,33 +289,12 @@ mod tests {
     }
 
     #[test]
-    fn a_wildcard_search_domain_hides_no_result_of_the_absolute_name() {
-        let [wildcard, real]: [IpAddr; 2] = ["192.0.2.7", "192.0.2.8"].map(|text| text.parse().unwrap());
-        for (name, is_exact, absolute_result, expected) in [
-            ("node.test", false, Ok(vec![real]), Ok(vec![real])),
-            ("node.test", false, Err(TimedOut), Err(TimedOut)),
-            ("node.test", false, Err(NotFound), Ok(vec![wildcard])),
-            ("node.test", true, Err(TimedOut), Ok(vec![wildcard])),
-            ("node", false, Err(TimedOut), Ok(vec![wildcard])),
-        ] {
-            let result = add_absolute_lookup(
-                name,
-                Ok(vec![wildcard]),
-                || is_exact,
-                |absolute_name| {
-                    assert_eq!(absolute_name, "node.test.");
-                    absolute_result.map_err(io::Error::from)
-                },
-            );
-            assert_eq!(result.map_err(|error| error.kind()), expected);
+    fn a_routed_entry_of_the_hosts_file_needs_no_name_server() {
+        for (is_static, has_route) in [(true, true), (true, false), (false, true)] {
+            let result = Ok(vec![[192, 0, 2, 7].into()]);
+            let result = complete_unless_static(result, is_static, |_| has_route, |_| Err(TimedOut.into()));
+            assert_eq!(result.is_ok(), is_static && has_route);
         }
-    }
-
-    #[test]
-    fn a_wildcard_without_addresses_hides_no_temporary_failure() {
-        let result =
-            add_absolute_lookup("node.test", Err(NotFound.into()), || false, |_| Err(TimedOut.into()));
-        assert_eq!(result.unwrap_err().kind(), TimedOut);
     }
 
     #[test]

@@ -77,14 +77,12 @@ pub fn get_system_resolver() -> Resolver {
 pub fn get_exhaustive_resolver() -> Resolver {
     static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| {
         Arc::new(|name| {
-            let result = resolve_all_families(name);
             #[cfg(unix)]
-            let result = {
-                use super::family_lookup::{add_absolute_lookup, has_search_domain, is_in_hosts_file};
-                let is_exact = || !has_search_domain() || is_in_hosts_file(name);
-                add_absolute_lookup(name, result, is_exact, resolve_all_families)
-            };
-            result
+            if !super::family_lookup::is_in_hosts_file(name) {
+                use super::search_list::{read_search_domains, resolve_candidates};
+                return resolve_candidates(name, &read_search_domains(), resolve_all_families);
+            }
+            resolve_all_families(name)
         })
     });
     RESOLVER.clone()

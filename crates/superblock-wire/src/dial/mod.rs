@@ -1,10 +1,16 @@
 //! How wallets and nodes turn a peer's host into socket addresses, and those into a TCP stream.
 
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod dns_query;
 mod exhaustion;
 #[cfg(unix)]
 mod family_lookup;
 mod lookup;
+#[cfg(unix)]
+mod name_sources;
 mod nat64;
+#[cfg(unix)]
+mod search_list;
 
 use std::{
     collections::VecDeque,

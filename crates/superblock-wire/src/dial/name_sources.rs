@@ -1,0 +1,58 @@
+//! The order of the sources in `nsswitch.conf`. `getaddrinfo` reports only the status of the last one that it asks.
+
+/// The sources of the `hosts` database, without their actions.
+pub(super) struct NameSources(Vec<String>);
+
+impl NameSources {
+    pub(super) fn read_configuration() -> Self {
+        Self::parse_configuration(&std::fs::read_to_string("/etc/nsswitch.conf").unwrap_or_default())
+    }
+
+    fn parse_configuration(text: &str) -> Self {
+        let line = text.lines().find_map(|line| line.split('#').next()?.trim().strip_prefix("hosts:"));
+        let words = line.unwrap_or_default().split(['[', ']']).flat_map(str::split_whitespace);
+        Self(words.filter(|word| !word.contains('=')).map(String::from).collect())
+    }
+
+    /// Returns the sources before and after `dns`.
+    fn split_at_dns(&self) -> Option<(&[String], &[String])> {
+        let index = self.0.iter().position(|source| source == "dns")?;
+        Some((&self.0[..index], &self.0[index + 1..]))
+    }
+
+    /// Returns whether a name in the hosts file has no further addresses in DNS.
+    pub(super) fn prefers_hosts_file(&self) -> bool {
+        self.split_at_dns().is_none_or(|(_, later)| !later.iter().any(|source| source == "files"))
+    }
+
+    /// Returns whether a later source can report `name` as missing after DNS has failed.
+    #[cfg(any(test, all(target_os = "linux", target_env = "gnu")))]
+    pub(super) fn may_hide_dns_failure(&self, name: &str) -> bool {
+        self.split_at_dns().is_some_and(|(earlier, later)| {
+            let domain = name.trim_end_matches('.').split_once('.').unwrap_or_default().1;
+            let is_multicast = domain == "local" && earlier.iter().any(|source| source.starts_with("mdns"));
+            !later.is_empty() && !is_multicast
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_source_after_dns_hides_its_failure() {
+        for (line, name, expected) in [
+            ("files dns myhostname", "node.test", true),
+            ("dns files", "node.local", true),
+            ("files dns [NOTFOUND=return] # myhostname", "node.test", false),
+            ("files myhostname", "node.test", false),
+            ("files mdns4_minimal [NOTFOUND=return] dns myhostname", "node.local.", false),
+            ("files mdns4_minimal [NOTFOUND=return] dns myhostname", "node.cluster.local.", true),
+        ] {
+            let sources = NameSources::parse_configuration(&format!("passwd: files\nhosts:\t{line}\n"));
+            assert_eq!(sources.may_hide_dns_failure(name), expected, "{line}");
+            assert_eq!(sources.prefers_hosts_file(), line.starts_with("files"), "{line}");
+        }
+    }
+}
