@@ -49,7 +49,7 @@ At dc92a13, on 6 or 7 cores each, the demo and 21 of the 23 scenarios passed. No
 and in `reorg-burst` only 993 of the 1,000 syncs overlapped the reorg.
 
 **Later changes.** A model that wrote none of the changes read those to existing tests from 0f58631 to b6f45f4, and that to the demo's test. No checker, judge or scenario changed.
-Another such model read those from 51852c3 to c435406, whose rows begin at `a_peer_that_knows_of_no_tip_...`. Again no checker, judge or scenario changed.
+Another such model read those from 51852c3 to e50d4e3, whose rows begin at `a_peer_that_knows_of_no_tip_...`. Again no checker, judge or scenario changed.
 
 | test | verdict |
 |---|---|
@@ -72,3 +72,4 @@ Another such model read those from 51852c3 to c435406, whose rows begin at `a_pe
 | Three tests that pass a key of 64 digits | Justified: they supply the key's file, which the fix of O5 requires. |
 | `node_stops_if_it_cannot_write_its_event_log` | As strict, with `EFBIG` instead of `ENOSPC`. |
 | The overload detector's test, and the population model | The same rates and limits. Each phone is one source, so the model has no shared addresses. |
+| `a_wildcard_search_domain_hides_no_result_...` | Justified: four of its five cases remain. The fifth was an exact match, which the tests of the hosts file and of the first candidate cover. |
