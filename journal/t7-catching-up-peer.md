@@ -71,4 +71,5 @@ In one run of `scenarios/restarts.toml`, with 42 restarts, 79 of 2,129 attempts 
 |---|---|---|
 | An isolated node's known tip expired 10 s before it named the unheard one. 15 of 15 syncs in that gap adopted the fork. | The unheard tip replaces an expired one at once. | `an_isolated_node_names_an_unreached_tip_or_the_unheard_one_at_all_times` |
 | With 128 machines, the wait used up the call's budget, and the refusal named nobody. | It asks at most six of the winner's claimants again. | `the_wait_for_a_known_tip_does_not_use_up_the_budget_with_many_machines` |
-| A wallet whose network newly blocked UDP drew the whole list, and so that node, in every retry. | That refusal stores that UDP is blocked. The case still fails: its retries draw the whole list, probably because its nodes relay no claims. | `sync_that_one_peer_blocks_stores_that_udp_is_blocked` |
+| A wallet whose network newly blocked UDP drew the whole list, and so that node, in every retry. | That refusal stores that UDP is blocked. | `sync_that_one_peer_blocks_stores_that_udp_is_blocked` |
+| If the nodes relayed no claims, those retries still drew the whole list, because each omitted peer counted as silent. 4 of 4 wallets refused six times. | Without UDP, omissions draw further peers only once a claim has been relayed or a request is overdue. Those wallets verified in their second or third call. The first still draws the whole list. | `sync_without_udp_draws_no_further_peers_if_no_node_relays` |

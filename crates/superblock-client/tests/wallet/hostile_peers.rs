@@ -396,7 +396,6 @@ async fn sync_that_one_peer_blocks_stores_that_udp_is_blocked() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "T7: the retry drew further peers")]
 async fn sync_without_udp_draws_no_further_peers_if_no_node_relays() {
     let network = TestNetwork::new(24);
     network.set_round_trip(Duration::from_millis(50));

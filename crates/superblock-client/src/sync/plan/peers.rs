@@ -114,7 +114,17 @@ impl Planner<'_> {
                 self.count_quorum_draws(self.find_common_tip()).unwrap_or(evidence.count_widening_peers()),
             );
         }
-        self.draw_peers(evidence.count_missing_peers(|peer| self.is_overdue(peer)));
+        let counts_silence = !self.lacks_only_relays();
+        self.draw_peers(evidence.count_missing_peers(|peer| counts_silence && self.is_overdue(peer)));
+    }
+
+    /// Returns whether a sync without UDP has no relayed claim and no overdue request. An omission then shows nothing about
+    /// a peer, and a wider draw would include a peer that blocks the sync in each retry.
+    fn lacks_only_relays(&self) -> bool {
+        let state = &self.state;
+        state.options.defers_datagrams
+            && self.evidence.claims().iter().all(|claim| claim.replica.is_some())
+            && !state.list_requests().any(|(_, entry, purpose)| state.is_overdue(entry, purpose))
     }
 
     /// While even stale answers would not make a quorum for `winner`, draws in place of the peers that have left
