@@ -24,6 +24,7 @@ The model that fixed this found the same mistake in four more places, each now w
 The examples now check it: `test_payment_that_a_copied_state_cannot_store_fails`. And the lock file of an upgraded wallet did not show that its deleted state may have held sends. It now records lost ids too,
 and an empty one, which earlier releases leave, rules out `not_sent`: `deleted_state_of_an_earlier_release_never_reports_not_sent_while_its_lock_file_remains`.
 Cases: `example_succeeds_without_payment`, `deleted_state_after_upgrade`.
+The lock file also omitted a cancelled send, so a restore dropped it without a notice: `copy_that_lacks_a_cancelled_send_needs_its_repeat`.
 
 **Limit.** If both files are deleted, the next process has exactly the inputs of a new wallet. So it can avoid `not_sent` only if a new wallet never returns it, and every state starts as a new one.
 A rollback of the whole file system is the same. The only fix is to return neither `not_sent` nor an error, ever. That was rejected: no offline payment could then be replaced, and each would leave later.

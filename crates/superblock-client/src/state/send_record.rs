@@ -66,7 +66,7 @@ pub(super) struct SendRecord {
     pub(super) stamp: Option<FileStamp>,
     /// That of the file that a write is about to rename, in case its process is then killed.
     pub(super) provisional_stamp: Option<FileStamp>,
-    /// The newest send that is not discardable.
+    /// The newest send.
     pub(super) last_id: Option<Hash>,
     /// The oldest first.
     pub(super) withdrawn_ids: Vec<Hash>,
@@ -105,7 +105,7 @@ impl SendRecord {
         ids.retain(|id| excluded_ids.insert(*id));
         ids.drain(..ids.len().saturating_sub(MAXIMUM_SEND_COUNT));
         self.has_held_send |= !excluded_ids.is_empty();
-        self.last_id = sends.find_last_retained_id();
+        self.last_id = sends.get_last_id();
         // The ids must have no more readers than the state.
         let metadata = lock_file.metadata().ok().zip(fs::metadata(state_path).ok());
         if metadata.is_none_or(|(lock, state)| lock.permissions() != state.permissions()) {

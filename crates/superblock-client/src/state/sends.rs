@@ -85,7 +85,7 @@ impl StoredSend {
     }
 
     fn record_withdrawal(&mut self) {
-        self.bytes = Vec::new();
+        (self.bytes, self.discard_deadline) = (Vec::new(), None);
         self.clear_block(SendStatus::Unknown);
     }
 
@@ -191,8 +191,8 @@ impl Sends {
         self.has_lost_ids || self.has_record(id)
     }
 
-    pub(super) fn find_last_retained_id(&self) -> Option<Hash> {
-        self.entries.iter().rfind(|send| send.discard_deadline.is_none()).map(|send| send.payment.id)
+    pub(super) fn get_last_id(&self) -> Option<Hash> {
+        self.entries.last().map(|send| send.payment.id)
     }
 
     /// For a file that may be an older copy, beside a lock file with `record`. A later file can have held any send, and

@@ -132,3 +132,20 @@ fn stored_send_with_fewer_than_k_confirmations_is_checked_again() {
         assert_eq!(decoded.iter().all(StoredSend::is_active), is_active);
     }
 }
+
+#[test]
+fn withdrawal_during_the_first_attempt_keeps_its_record() {
+    let mut sends = Sends::default();
+    sends.begin_attempt(Hash::ZERO, vec![0], 0, Some(9)).unwrap();
+    sends.withdraw_send(Hash::ZERO).unwrap();
+    assert!(!sends.discard_send(Hash::ZERO), "the bindings store a cancelled not_sent transaction again");
+}
+
+#[test]
+fn copy_that_lacks_a_cancelled_send_needs_its_repeat() {
+    let mut sends = Sends::default();
+    sends.begin_attempt(Hash([1; 32]), vec![0], 0, Some(9)).unwrap();
+    let (file, mut record) = (tempfile::NamedTempFile::new().unwrap(), send_record::SendRecord::default());
+    record.record_sends(file.path(), file.as_file(), &sends);
+    assert!(Sends::default().record_copy(&record));
+}
