@@ -3,6 +3,7 @@
 //! A writer creates a temporary file with a unique name, deletes all others, and only then reads. Of two writers
 //! that overlap, the later one thus either reads the result of the earlier one or makes its rename fail. The lock
 //! only makes such conflicts rare, so it can be taken from a holder that makes no progress.
+//! A takeover replaces the lock file by the same protocol, so that its copy has the stamp of every committed write.
 
 use std::{
     collections::BTreeMap,
@@ -16,7 +17,7 @@ use fs4::{FileExt, TryLockError};
 use rand::Rng;
 use superblock_wire::copy_file_access;
 
-use super::send_record::{NO_SEND_TAG, read_record_bytes};
+use super::send_record::{NO_SEND_TAG, get_inode_and_change_time, read_record_bytes};
 use crate::environment::create_generator;
 
 /// The lock is held for one write. A process that holds it longer has probably been suspended. The time doubles
@@ -44,8 +45,7 @@ impl Lock {
         let lock_path = path.with_added_extension("lock");
         let (mut start, mut holder_files) = (Instant::now(), None);
         let mut timeout = Duration::ZERO;
-        let mut record_bytes =
-            Vec::from_iter(matches!(lock_path.try_exists(), Ok(false)).then_some(NO_SEND_TAG));
+        let record_bytes = Vec::from_iter(matches!(lock_path.try_exists(), Ok(false)).then_some(NO_SEND_TAG));
         loop {
             let file = OpenOptions::new().write(true).create(true).truncate(false).open(&lock_path);
             // Another user may own it.
@@ -64,13 +64,41 @@ impl Lock {
             if start.elapsed() >= timeout {
                 let files = list_temporary_files(path)?;
                 timeout = LOCK_TIMEOUT * (1 << files.values().copied().fold(conflict_count, u32::max));
-                let current_files = Some(files);
+                let mut current_files = Some(files);
                 if current_files == holder_files {
-                    record_bytes = read_record_bytes(path).unwrap_or_default();
-                    remove_if_present(&lock_path)?;
+                    match Self::replace_file(path, conflict_count) {
+                        // Another writer has deleted the copy.
+                        Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                            current_files = Some(BTreeMap::new());
+                        }
+                        result => return result,
+                    }
                 }
                 (start, holder_files) = (Instant::now(), current_files);
             }
+        }
+    }
+
+    /// Renames a locked copy over the lock file of `path`. The previous holder cannot commit once the copy is read.
+    fn replace_file(path: &Path, conflict_count: u32) -> io::Result<Self> {
+        let temporary_path = generate_temporary_path(path, conflict_count);
+        let lock = Self(File::create_new(&temporary_path)?);
+        let rename_copy = || {
+            FileExt::try_lock(&lock.0)?;
+            remove_other_temporary_files(path, &temporary_path)?;
+            (&lock.0).write_all(&read_record_bytes(path)?)?;
+            fs::rename(&temporary_path, path.with_added_extension("lock"))
+        };
+        rename_copy().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+        Ok(lock)
+    }
+
+    /// Returns whether the locked file is no longer the lock file of `path`.
+    fn is_replaced(&self, path: &Path) -> io::Result<bool> {
+        let get_inode = |metadata| get_inode_and_change_time(&metadata)[0];
+        match fs::metadata(path.with_added_extension("lock")) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(true),
+            metadata => Ok(get_inode(metadata?) != get_inode(self.0.metadata()?)),
         }
     }
 }
@@ -96,15 +124,17 @@ impl<'a> Replacement<'a> {
         conflict_count: u32,
         wait_deadline: Option<Instant>,
     ) -> io::Result<Self> {
-        let lock = Lock::acquire(path, conflict_count, wait_deadline)?;
-        let token = u64::from(conflict_count) << 60 | create_generator().random::<u64>() >> 4;
-        let temporary_path = path.with_added_extension(format!("tmp{token:0TOKEN_LENGTH$x}"));
+        Self::begin_with_lock(path, conflict_count, Lock::acquire(path, conflict_count, wait_deadline)?)
+    }
+
+    fn begin_with_lock(path: &'a Path, conflict_count: u32, lock: Lock) -> io::Result<Self> {
+        let temporary_path = generate_temporary_path(path, conflict_count);
         let temporary_file = File::create_new(&temporary_path)?;
         let replacement = Self { path, temporary_path, temporary_file, lock };
-        for other_path in list_temporary_files(path)?.into_keys() {
-            if other_path != replacement.temporary_path {
-                remove_if_present(&other_path)?;
-            }
+        remove_other_temporary_files(path, &replacement.temporary_path)?;
+        if replacement.lock.is_replaced(path)? {
+            // The stamp would go to an unlinked lock file, so `commit` must return `Conflict`.
+            remove_if_present(&replacement.temporary_path)?;
         }
         Ok(replacement)
     }
@@ -158,6 +188,16 @@ pub(super) fn wait_for_retry(wait_deadline: Option<Instant>) -> io::Result<()> {
     Ok(())
 }
 
+fn generate_temporary_path(path: &Path, conflict_count: u32) -> PathBuf {
+    let token = u64::from(conflict_count) << 60 | create_generator().random::<u64>() >> 4;
+    path.with_added_extension(format!("tmp{token:0TOKEN_LENGTH$x}"))
+}
+
+fn remove_other_temporary_files(path: &Path, temporary_path: &Path) -> io::Result<()> {
+    let files = list_temporary_files(path)?;
+    files.keys().filter(|path| *path != temporary_path).try_for_each(|path| remove_if_present(path))
+}
+
 /// Returns each with its writer's conflicts. Includes the name without a token, which the writers of formats 1 to 3 used.
 fn list_temporary_files(path: &Path) -> io::Result<BTreeMap<PathBuf, u32>> {
     let prefix = path.with_added_extension("tmp");
@@ -196,6 +236,26 @@ mod tests {
         assert!(matches!(suspended.commit(b"stale"), Err(CommitError::Conflict)));
         assert_eq!(fs::read(&path).unwrap(), b"new");
         assert!(other_path.exists() && list_temporary_files(&path).unwrap().is_empty());
+    }
+
+    #[test]
+    fn lock_takeover_alone_prevents_the_previous_holders_commit() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("wallet.state");
+        let suspended = Replacement::begin(&path, 0, None).unwrap();
+        let _successor = Lock::acquire(&path, 0, None).unwrap();
+        assert!(matches!(suspended.commit(b"unstamped"), Err(CommitError::Conflict)));
+        assert_eq!(read_record_bytes(&path).unwrap(), [NO_SEND_TAG]);
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn writer_that_begins_with_a_replaced_lock_file_cannot_commit() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("wallet.state");
+        let [replaced_lock, _successor] = [(); 2].map(|()| Lock::acquire(&path, 0, None).unwrap());
+        let writer = Replacement::begin_with_lock(&path, 0, replaced_lock).unwrap();
+        assert!(matches!(writer.commit(b"unstamped"), Err(CommitError::Conflict)));
     }
 
     #[test]

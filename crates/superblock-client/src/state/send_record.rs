@@ -48,13 +48,13 @@ impl FileStamp {
 }
 
 #[cfg(unix)]
-fn get_inode_and_change_time(metadata: &Metadata) -> [u64; 3] {
+pub(super) fn get_inode_and_change_time(metadata: &Metadata) -> [u64; 3] {
     use std::os::unix::fs::MetadataExt;
     [metadata.ino(), metadata.ctime() as u64, metadata.ctime_nsec() as u64]
 }
 
 #[cfg(not(unix))]
-fn get_inode_and_change_time(metadata: &Metadata) -> [u64; 3] {
+pub(super) fn get_inode_and_change_time(metadata: &Metadata) -> [u64; 3] {
     let time = metadata.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     time.map_or([0; 3], |time| [0, time.as_secs(), time.subsec_nanos().into()])
 }
