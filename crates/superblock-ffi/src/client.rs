@@ -148,10 +148,16 @@ impl WalletClient {
         match run_started_call(cancellation, self.0.send(&transaction, convert_milliseconds(timeout_ms))) {
             // An error permits another payment.
             Err(error @ WalletError::System(_)) => {
-                self.0.describe_unstarted_send(&transaction, error.to_string()).map(Into::into).ok_or(error)
+                self.describe_unstarted_send(transaction, error.to_string()).ok_or(error)
             }
             result => result,
         }
+    }
+
+    /// For wrappers that cannot call `send` because of `cause`. Returns the result to report, or nothing if
+    /// `transaction` has never left, so that they may report an error.
+    pub fn describe_unstarted_send(&self, transaction: Vec<u8>, cause: String) -> Option<SendResult> {
+        self.0.describe_unstarted_send(&transaction, cause).map(Into::into)
     }
 
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.

@@ -110,6 +110,16 @@ def test_send_that_cannot_start_is_stored_only_if_it_was_interrupted(
     assert len(client.list_sends()) == expected_count
 
 
+@pytest.mark.parametrize("is_async", [False, True])
+def test_repeat_that_cannot_start_a_thread_is_unknown(devnet: Devnet, state_path: str, is_async: bool) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    client.send(b"pay 9")
+    with patch.object(threading.Thread, "start", side_effect=RuntimeError("can't start new thread")):
+        result = asyncio.run(AsyncWalletClient(client).send(b"pay 9")) if is_async else client.send(b"pay 9")
+    assert result.status == SendStatus.UNKNOWN
+    assert "can't start new thread" in str(result.save_error)
+
+
 def test_failed_write_is_an_error_only_for_a_new_transaction(devnet: Devnet, state_path: str) -> None:
     client = WalletClient(devnet.network_path, state_path)
     assert client.send(b"pay 6").save_error is None

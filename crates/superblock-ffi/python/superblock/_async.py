@@ -29,7 +29,13 @@ class AsyncWalletClient:
     async def send(self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> SendResult:
         """Stores `transaction` and sends it to several peers. Sending it again is safe."""
         undo = partial(restore_send, self.client, transaction, timeout_ms)
-        return await run_async(partial(self.client.send, transaction, timeout_ms), undo)
+        try:
+            return await run_async(partial(self.client.send, transaction, timeout_ms), undo)
+        except RuntimeError as error:
+            # No thread could start. An error permits another payment.
+            if result := self.client.describe_unstarted_send(transaction, repr(error)):
+                return result
+            raise
 
     async def list_sends(self) -> list[SentPayment]:
         """Returns the stored sends, without using the network."""

@@ -60,6 +60,10 @@ class WalletClient(generated.WalletClient):
                 run_send, cancellation, lambda result: restore_send(self, transaction, timeout_ms, result)
             )
         except BaseException as error:
+            # No thread could start. An error permits another payment.
+            is_start_failure = isinstance(error, RuntimeError) and not has_started
+            if is_start_failure and (result := self.describe_unstarted_send(transaction, repr(error))):
+                return result
             # An interrupted send must be stored, also if the call had not started.
             # An `Exception` before the start is a failure, which must store nothing.
             if not (has_started or isinstance(error, Exception)):
