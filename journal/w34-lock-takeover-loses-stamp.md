@@ -13,4 +13,7 @@ A writer checks the inode of its lock file after it has deleted the other tempor
 
 **Tests.** `lock_takeover_alone_prevents_the_previous_holders_commit`, `writer_that_begins_with_a_replaced_lock_file_cannot_commit`.
 
+**Second finding.** A writer opened the lock file read-only after any error, and so one `EIO` lost the stamp too. It now does so only if permission is denied.
+`faulty_offline_send_is_stored_unless_it_permits_another_payment` found this once the lock file recorded discardable sends.
+
 **Cost.** Two more `stat` calls for each write. Waiters that delete each other's copies wait for another lock timeout. A takeover fails on a full disk.

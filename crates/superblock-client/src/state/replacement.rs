@@ -48,8 +48,11 @@ impl Lock {
         let record_bytes = Vec::from_iter(matches!(lock_path.try_exists(), Ok(false)).then_some(NO_SEND_TAG));
         loop {
             let file = OpenOptions::new().write(true).create(true).truncate(false).open(&lock_path);
-            // Another user may own it.
-            let file = file.or_else(|cause| File::open(&lock_path).map_err(|_| cause))?;
+            // Another user may own it. Any other error fails the write, because a read-only file gets no stamp.
+            let file = file.or_else(|cause| match cause.kind() {
+                io::ErrorKind::PermissionDenied => File::open(&lock_path).map_err(|_| cause),
+                _ => Err(cause),
+            })?;
             // The standard library's method of this name always fails on Android.
             match FileExt::try_lock(&file) {
                 Ok(()) => {
