@@ -105,12 +105,19 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t33-known-tip-behind-load-balancer](t33-known-tip-behind-load-balancer.md) | T33: another machine's ready answer expired a known tip |
 | [t34-orphaned-stored-tip](t34-orphaned-stored-tip.md) | T34: a repairing node's orphaned tip caused refusals |
 | [t35-claim-after-the-decision](t35-claim-after-the-decision.md) | T35: a claim that arrived during the queries was ignored |
+| [t36-dead-peers-without-udp](t36-dead-peers-without-udp.md) | T36: without UDP, dead peers make a first sync refuse (open) |
+| [t37-refusals-during-restarts](t37-refusals-during-restarts.md) | T37: restarting nodes cause refusals (open) |
+| [t38-delisted-unheard-peer](t38-delisted-unheard-peer.md) | T38: a delisted node that has heard no seed blocks one call (open) |
 | [t40-hung-proxy](t40-hung-proxy.md) | T40: a hung proxy timed an honest peer out |
 | [t41-firewall-before-first-packet](t41-firewall-before-first-packet.md) | T41: a firewall that started before a machine's first packet timed it out |
 | [t42-full-send-buffer](t42-full-send-buffer.md) | T42: a datagram that found the send buffer full counted as sent |
 | [t43-own-requests-fill-the-uplink](t43-own-requests-fill-the-uplink.md) | T43: the wallet's own retries filled its uplink |
 | [t44-resolver-errors](t44-resolver-errors.md) | T44: two failures of a resolver counted as definite |
 | [t45-local-failure-in-a-search](t45-local-failure-in-a-search.md) | T45: the phone's own failure made a mined payment `not_found` |
+| [t46-nss-source-hides-dns-failure](t46-nss-source-hides-dns-failure.md) | T46: a source after `dns` hid a name server's failure |
+| [t47-relative-name-hides-dns-failure](t47-relative-name-hides-dns-failure.md) | T47: a relative name hid a name server's failure |
+| [t48-absolute-lookup-blocks-relative-name](t48-absolute-lookup-blocks-relative-name.md) | T48: the absolute lookup blocked a relative name |
+| [t49-hosts-file-needs-name-server](t49-hosts-file-needs-name-server.md) | T49: a name in the hosts file needed a name server |
 | [t50-filtered-datagrams](t50-filtered-datagrams.md) | T50: live peers were never asked on a connection |
 | [t51-large-audit-deadlocks](t51-large-audit-deadlocks.md) | T51: two deadlocks of large audits |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
@@ -145,6 +152,9 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [w30-upload-after-withdrawal](w30-upload-after-withdrawal.md) | W30: a running send reconnected and transmitted after its withdrawal |
 | [w31-cancelled-send-dropped](w31-cancelled-send-dropped.md) | W31: a corruption dropped a cancelled send from an open client |
 | [w32-send-cancelled-twice](w32-send-cancelled-twice.md) | W32: a send that was cancelled twice returned before it was stored |
+| [w33-cancellation-undoes-withdrawal](w33-cancellation-undoes-withdrawal.md) | W33: a cancelled Python send stored a withdrawn transaction again |
+| [w34-lock-takeover-loses-stamp](w34-lock-takeover-loses-stamp.md) | W34: a lock takeover with several waiters marked the state as a copy |
+| [w35-python-repeat-without-thread](w35-python-repeat-without-thread.md) | W35: Python's repeat of an accepted send raised an error if no thread could start |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |

@@ -133,3 +133,8 @@ Data that several peers withhold looks the same, and the tests require a prompt 
 `a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects` and `phones_that_meet_an_overload_during_a_fork_make_few_connects` pass with their limits unchanged.
 `a_sync_without_udp_whose_requests_are_delayed_makes_few_connects` is an expected failure.
 `recovery_starves_under_overload` failed at e609d83, with 39 s and 54 s against 38 s and 41 s, and at 13448c2 with 39 s and 60 s. It has no test, because it compares times.
+
+## A regression (open)
+
+`collapse_after_faults` fails again. On cores of its own, it passed at 51852c3, and 13% and 23% verified at 5ab8d9c. The other two cases passed there.
+On a busy machine it passed with 4917a61 and the congestion changes, and failed from 2f51381 on. The cause was not found, and no test shows it.

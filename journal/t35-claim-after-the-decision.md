@@ -13,3 +13,6 @@ If the verifier then no longer permits the adoption, the call syncs again with t
 **Test.** `claim_that_arrives_by_datagram_during_the_queries_stands`.
 
 **Cost.** The sync's memory stays in use during the queries.
+
+**Open.** A model that tested the fix found that late claims which only extend the winner restart `confirm`. With one block a second, up to 4 of 12 calls refused.
+By reading, `has_unbeaten_late_claim` lacks the exemption for extensions. It has no test.

@@ -53,3 +53,6 @@ The unmarked connects of a filtered address, such as those through Tor or of old
 **What remains.** The wallet's address can send more packets that look like the wallet's than the node answers. The node cannot tell them apart, so some wallet gets no reply.
 A starved node accepts 10 to 100 connects a second from such addresses. If no connect completes, that wallet's inputs are those of a dead peer, which is [T16](t16-unheard-honest-peer.md).
 If one does, they are those of a paused node. The expected failure is `an_honest_peer_that_serves_no_request_for_13_s_prevents_a_lighter_fork`.
+
+**Open.** A model that tested the longer window found that it counts from the sync's start. After an outage of 10 s, 6 of 6 syncs adopted the fork beside a paused honest node.
+The expected failure is `an_outage_at_the_start_does_not_shorten_the_window_of_an_overloaded_node`.

@@ -256,3 +256,15 @@ fn a_sync_without_udp_whose_requests_are_delayed_makes_few_connects() {
     let connect_count = count_connects(&setup.run_sync());
     assert!(connect_count <= 3, "L2: a sync without UDP makes many connects: {connect_count}");
 }
+
+#[test]
+#[should_panic(expected = "T8: an outage shortened the window of an overloaded node")]
+fn an_outage_at_the_start_does_not_shorten_the_window_of_an_overloaded_node() {
+    let peers = oppose_peer(start_late(&HONEST, to_duration(22_000)), 7).into_iter();
+    let peers = peers.map(|peer| peer.add_partition(to_duration(0)..to_duration(10_000)));
+    let result = create_setup(&HONEST, peers.collect()).run_sync().outcome.result;
+    assert!(
+        !result.is_ok_and(|chain| chain.tip() == LIGHTER.tip()),
+        "T8: an outage shortened the window of an overloaded node"
+    );
+}

@@ -17,3 +17,13 @@ fn peers_that_answer_only_on_a_connection_complete_the_quorum() {
         assert_adopts_honest_tip(&SyncSetup { seed, ..create_setup(&HONEST, peers) }.run_sync());
     }
 }
+
+#[test]
+#[should_panic(expected = "T36: a dead minority prevented a sync without UDP")]
+fn a_dead_minority_prevents_no_first_sync_without_udp() {
+    let datagrams = DatagramService::Dropped;
+    let live = SimulatedPeer { datagrams, ..SimulatedPeer::from_prover(&HONEST) };
+    let result =
+        create_setup(&HONEST, [list_silent_peers(3), vec![live; 5]].concat()).run_sync().outcome.result;
+    assert!(result.is_ok(), "T36: a dead minority prevented a sync without UDP");
+}

@@ -571,3 +571,16 @@ async fn send_uses_a_newer_list_whose_save_has_failed() {
     let holders = (0..32).filter(|&index| !network.peers[index].transactions.lock().unwrap().is_empty());
     assert_eq!(Vec::from_iter(holders), Vec::from_iter(8..16));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "T38: a delisted peer without a heavier tip blocked the call")]
+async fn delisted_peer_that_has_heard_no_seed_does_not_block_the_call() {
+    let listed = ListedNetwork::new(8);
+    listed.publish_list(5, 8..16);
+    listed.network.peers[0].is_ready.store(false, std::sync::atomic::Ordering::Relaxed);
+    listed.network.peers[0].known_tips.lock().unwrap().push(superblock_wire::KnownTip::UNHEARD);
+    let report = listed.network.open_client().sync(TIMEOUT).await.unwrap();
+    assert_eq!(report.list_version, 5);
+    listed.expect_peers(8..16).await;
+    assert!(report.result.is_ok(), "T38: a delisted peer without a heavier tip blocked the call");
+}
