@@ -137,4 +137,4 @@ Data that several peers withhold looks the same, and the tests require a prompt 
 ## A regression (open)
 
 `collapse_after_faults` fails again. On cores of its own, it passed at 51852c3, and 13% and 23% verified at 5ab8d9c. The other two cases passed there.
-On a busy machine it passed with 4917a61 and the congestion changes, and failed from 2f51381 on. The cause was not found, and no test shows it.
+In one run each, 4ac8f93 passed, and its child 05f35e4 failed with 33%. Which of that commit's rules causes it is unknown, and no test shows it.
