@@ -32,7 +32,7 @@ pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
 
 /// Refuses a private key, which has 64 digits like a public key without its signing key. The error omits it.
 ///
-/// One in 32 private keys of releases up to 0.4.0 is well formed as a public key, so such a key must be known to be public.
+/// One in 32 private keys of builds before 0.4.0 is well formed as a public key, so such a key must be known to be public.
 fn check_public_keys(
     peers: &[PeerAddress],
     known_peers: &[PeerAddress],

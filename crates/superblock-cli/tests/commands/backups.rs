@@ -11,7 +11,7 @@ use crate::{
 
 const VERIFY_COMMAND: &str = "verify-store --data-directory backup";
 
-/// Copies the files of `data-0` that the manuals of releases 0.3.0 and 0.4.0 name.
+/// Copies the files of `data-0` that the manuals of release 0.3.0 and commit a475eb0 name.
 fn create_backup(workspace: &Workspace) {
     let _ = fs::remove_dir_all(workspace.get_path("backup"));
     fs::create_dir(workspace.get_path("backup")).unwrap();

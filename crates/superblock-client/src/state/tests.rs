@@ -112,7 +112,7 @@ fn full_state_of_version_3_accepts_sends_before_its_first_sync() {
     assert!(sends.has_record(Hash([1; 32])) && !sends.discard_send(Hash([200; 32])));
 }
 
-/// Release 0.4.0 converted version 2 to version 3 with no sends, and left no mark of the conversion.
+/// Commit a475eb0 converted version 2 to version 3 with no sends, and left no mark of the conversion.
 #[test]
 fn send_is_not_discarded_from_a_version_2_state_that_was_converted_to_version_3() {
     let state = open_state(NETWORK_WITH_PEERS, STATE_WITH_PEERS).1;

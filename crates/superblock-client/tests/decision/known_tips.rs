@@ -253,7 +253,7 @@ fn a_known_tip_is_awaited_and_named_despite_many_machines_or_overload_marks() {
     }
 }
 
-/// A node of release 0.4.0 names no known tips. The inputs are those of a sync with seven honest peers and one such node.
+/// A node older than 0.4.0 names no known tips. The inputs are those of a sync with seven honest peers and one such node.
 #[test]
 #[should_panic(expected = "T7: an unready node without known tips did not prevent the lighter fork")]
 fn an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork() {

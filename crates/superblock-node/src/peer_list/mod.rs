@@ -19,7 +19,7 @@ use superblock_wire::{
 };
 
 /// The copies of the saved list in a data directory. A backup of `node.*` has the second, so that a restored
-/// node still refuses retired keys. Releases up to 0.4.0 read and write only the first.
+/// node still refuses retired keys. Builds before 0.4.0 read and write only the first.
 pub const PEER_LIST_FILE_NAMES: [&str; 2] = ["peer-list.toml", "node.peer-list"];
 
 /// The node keeps the list that it has.

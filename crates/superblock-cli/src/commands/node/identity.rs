@@ -12,7 +12,7 @@ use superblock_wire::{FileAccess, KeyPair, PublicKey, TextFile, write_atomically
 pub const DEFAULT_KEY_FILE_NAME: &str = "node.key";
 /// Holds the public key that last used a data directory.
 pub const IDENTITY_FILE_NAME: &str = "node.identity";
-/// Holds the path of that key's file, which is relative only for the default one. Releases up to 0.4.0 do not write it.
+/// Holds the path of that key's file, which is relative only for the default one. Builds before 0.4.0 do not write it.
 pub const KEY_PATH_FILE_NAME: &str = "node.key-path";
 
 /// The key of this run, and what the data directory says about earlier runs.
