@@ -10,4 +10,4 @@ Found by a model that compared the documents with the project's goals, and wrote
 
 **Tests.** `confirmations_beyond_four_half_lives_are_not_counted_at_a_lowered_reference_difficulty`, `more_than_four_half_lives_of_confirmations_are_counted_at_the_highest_difficulty`.
 
-**Cost.** After an honest fall of the difficulty by more than half, a count pauses at 1,152, and then grows more slowly than the depth. Each count computes one more score.
+**Cost.** After an honest fall of the difficulty by more than half, a count pauses at 1,152, and then grows more slowly than the depth. An honest rise above the payment [also limits a returning wallet's count](flaky-deep-confirmation-count.md). Each count computes one more score.

@@ -140,6 +140,8 @@ pub struct VerifiedChain {
     stored_tip_relation: Option<StoredTipRelation>,
     /// The reference difficulty with which the sync began, which the tip's miner cannot have chosen.
     difficulty: Work,
+    /// Whether `difficulty` comes from an earlier sync, in which a forger may have lowered it.
+    is_difficulty_stored: bool,
     pub(crate) overruled_peers: Vec<PeerIndex>,
 }
 
@@ -152,9 +154,8 @@ impl VerifiedChain {
         audit: Option<RememberedAudit>,
     ) -> Self {
         let (consensus, policy, stored) = (evidence.consensus(), evidence.policy(), evidence.stored());
-        let (difficulty, known_height) = match stored
-            .filter(|stored| stored.shown_work >= policy.minimum_work)
-        {
+        let reference_chain = stored.filter(|stored| stored.shown_work >= policy.minimum_work);
+        let (difficulty, known_height) = match reference_chain {
             Some(stored) => (stored.reference_difficulty, stored.proof.tip().header.height),
             None => {
                 let mean = compute_mean_difficulty(consensus, policy.minimum_work, unix_time);
@@ -169,7 +170,14 @@ impl VerifiedChain {
         let known_height = if is_reorg { proof.tip().header.height } else { known_height };
         chain.reference_difficulty = compute_next_reference(consensus, proof, difficulty, known_height);
         let stable_tip = find_stable_tip(consensus, proof, difficulty);
-        Self { chain, stable_tip, stored_tip_relation, difficulty, overruled_peers: Vec::new() }
+        Self {
+            chain,
+            stable_tip,
+            stored_tip_relation,
+            difficulty,
+            is_difficulty_stored: reference_chain.is_some(),
+            overruled_peers: Vec::new(),
+        }
     }
 
     /// Returns the state to store.
@@ -210,8 +218,11 @@ impl VerifiedChain {
         let height = root_height.saturating_sub(1);
         let difficulty = self.difficulty.max(compute_earlier_reference(consensus, self.proof(), height));
         // Two half-lives of work can lower the reference to any value. They pay for twice as many confirmations, so
-        // a higher count must hold at the highest difficulty of the proof.
+        // a higher count must hold at the highest difficulty of the proof. Without a stored reference, no header
+        // above `height` has set one.
         let headers = self.proof().headers().iter();
+        let headers =
+            headers.take_while(|header| self.is_difficulty_stored || header.header.height <= height);
         let peak =
             headers.map(|header| consensus.compute_block_work(&header.header)).fold(difficulty, Work::max);
         let count_blocks = |difficulty| count_shown_blocks(consensus, self.proof(), height, difficulty);

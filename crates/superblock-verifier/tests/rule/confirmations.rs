@@ -226,3 +226,24 @@ fn more_than_four_half_lives_of_confirmations_are_counted_at_the_highest_difficu
     let height = chain.proof().get_headers_after(STORED_HEIGHT + 5000)[0].header.height;
     assert_eq!(count_confirmations(&chain, height, height), 4 * 288);
 }
+
+#[test]
+fn a_rise_above_the_payment_limits_the_count_only_with_a_stored_reference() {
+    let miner = mine_stored_tip().set_step(1).mine_blocks(600);
+    let chain = miner.clone().build_chain();
+    let policy = Policy { reference_difficulty: Some(DIFFICULTY), ..Policy::default() };
+    let adopted = Driver::with_policy(policy, [Peer::new(&chain)]).expect_adoption(&chain);
+    let height = adopted.proof().headers()[1].header.height;
+    let depth = chain.tip().height + 1 - height;
+    assert_eq!(count_confirmations(&adopted, height, height), depth);
+    assert!(count_confirmations(&adopt_chain(miner, STORED_HEIGHT, DIFFICULTY), height, height) < depth);
+}
+
+#[test]
+fn a_new_client_counts_more_than_four_half_lives_at_the_highest_difficulty_below_the_payment() {
+    let chain = mine_stored_tip().set_step(600).mine_blocks(132).set_step(60).mine_blocks(8000).build_chain();
+    let policy = Policy { reference_difficulty: Some(2), ..Policy::default() };
+    let adopted = Driver::with_policy(policy, [Peer::new(&chain)]).expect_adoption(&chain);
+    let height = adopted.proof().get_headers_after(STORED_HEIGHT + 5000)[0].header.height;
+    assert_eq!(count_confirmations(&adopted, height, height), 4 * 288);
+}
