@@ -14,6 +14,7 @@ A request for headers prefetches only records, and one for bodies at most one me
 The largest case now peaks at 210 MB.
 
 **Tests.** `oversized_hello_is_not_buffered`, `prefetch_of_several_segments_shares_one_payload_limit`. Only the cases measure the responses' memory.
-`hello_of_more_than_one_fragment_is_refused` tests a real node. It bans the peer when the `Hello` ends or exceeds 272 KiB, and closes an unfinished one after 5 s.
+`hello_of_more_than_one_fragment_is_refused` tests a real node. It bans the peer at the first full fragment: `hello_of_more_than_one_fragment_is_refused_before_it_ends`.
+The script of `one_address_exceeds_memory_limit` fails at that reset. `one_address_with_unfinished_hellos` replaces it, with the longest unfinished `Hello` that causes no ban.
 
 **Cost.** A full block takes 17 writes instead of one.

@@ -153,7 +153,7 @@ impl LinkReader {
         if let Some(message) = self.unread_message.take() {
             return Ok(*message);
         }
-        let mut buffer = MessageBuffer { bytes: Vec::new(), length: 0, length_limit };
+        let mut buffer = MessageBuffer { bytes: Vec::new(), length_limit };
         loop {
             let fragment = self.reader.read_message(FRAGMENT_LENGTH).await?;
             buffer.append_fragment(&fragment)?;
@@ -165,24 +165,20 @@ impl LinkReader {
     }
 }
 
-/// An incomplete message. Fragments beyond `length_limit` are only counted.
+/// An incomplete message.
 struct MessageBuffer {
     bytes: Vec<u8>,
-    length: usize,
     length_limit: usize,
 }
 
 impl MessageBuffer {
     fn append_fragment(&mut self, fragment: &[u8]) -> Result<(), Violation> {
-        self.length += fragment.len();
-        if self.length <= self.length_limit {
-            self.bytes.extend_from_slice(fragment);
-        }
-        check_length("bytes", self.length, MAXIMUM_MESSAGE_BYTES)
+        check_length("bytes", self.bytes.len() + fragment.len(), self.length_limit)?;
+        self.bytes.extend_from_slice(fragment);
+        Ok(())
     }
 
     fn decode_message(self) -> Result<Message, Violation> {
-        check_length("bytes", self.length, self.length_limit)?;
         let message: Message = decode(&self.bytes).map_err(|error| Violation::Encoding(error.to_string()))?;
         message.check_limits().map(|()| message)
     }
@@ -212,10 +208,10 @@ mod tests {
 
     #[test]
     fn oversized_hello_is_not_buffered() {
-        let mut buffer = MessageBuffer { bytes: Vec::new(), length: 0, length_limit: MAXIMUM_HELLO_BYTES };
-        (0..17).for_each(|_| buffer.append_fragment(&[0; FRAGMENT_LENGTH]).unwrap());
+        let mut buffer = MessageBuffer { bytes: Vec::new(), length_limit: MAXIMUM_HELLO_BYTES };
+        let result = buffer.append_fragment(&[0; FRAGMENT_LENGTH]);
         assert_eq!(buffer.bytes.capacity(), 0);
-        assert!(matches!(buffer.decode_message(), Err(Violation::Limit { limit: MAXIMUM_HELLO_BYTES, .. })));
+        assert!(matches!(result, Err(Violation::Limit { limit: MAXIMUM_HELLO_BYTES, .. })));
     }
 
     #[test]

@@ -239,28 +239,40 @@ async fn protocol_violations_are_penalized() {
     }
 }
 
-/// A fragment that is shorter than 16 KiB ends the message. An unfinished `Hello` times out, without a penalty.
+#[tokio::test]
+async fn hello_of_more_than_one_fragment_is_refused_before_it_ends() {
+    let chain = create_chain(10, 0);
+    let node = TestNode::start(&chain, &[]).await;
+    let (stream, request) = (node.address().connect_tcp().await.unwrap(), encode(&Request::JoinPeerNetwork));
+    let (genesis_hash, counter) = (chain.state().consensus().genesis().hash, ByteCounter::default());
+    let (mut connection, _) =
+        connect(stream, &genesis_hash, &node.address().key, &request, 0, counter).await.unwrap();
+    connection.writer.write_message(&[0; 16 * 1024]).await.unwrap();
+    wait_until("the peer is penalized", || node.count_penalties() == 1).await;
+}
+
+/// A fragment that is shorter than 16 KiB ends the message.
 #[tokio::test]
 async fn hello_of_more_than_one_fragment_is_refused() {
     const FRAGMENT_LENGTH: usize = 16 * 1024;
     let chain = create_chain(10, 0);
-    for (lengths, expected_penalty_count) in
-        [(&[FRAGMENT_LENGTH, 0][..], 1), (&[FRAGMENT_LENGTH; 18], 1), (&[FRAGMENT_LENGTH], 0)]
-    {
+    for lengths in [&[FRAGMENT_LENGTH, 0][..], &[FRAGMENT_LENGTH; 18], &[FRAGMENT_LENGTH]] {
         let node = TestNode::start(&chain, &[]).await;
         let (stream, request) =
             (node.address().connect_tcp().await.unwrap(), encode(&Request::JoinPeerNetwork));
         let (genesis_hash, counter) = (chain.state().consensus().genesis().hash, ByteCounter::default());
         let (mut connection, _) =
             connect(stream, &genesis_hash, &node.address().key, &request, 0, counter).await.unwrap();
-        for length in lengths {
-            connection.writer.write_message(&vec![0; *length]).await.unwrap();
+        for (index, length) in lengths.iter().enumerate() {
+            // The node closes the connection after the first fragment.
+            let result = connection.writer.write_message(&vec![0; *length]).await;
+            assert!(result.is_ok() || index > 0, "{result:?}");
         }
         let wait_until_closed =
             async { while connection.reader.read_message(FRAGMENT_LENGTH).await.is_ok() {} };
         tokio::time::timeout(TIMEOUT, wait_until_closed).await.expect("the node closes the connection");
-        wait_until("the peer is penalized", || node.count_penalties() >= expected_penalty_count).await;
-        assert_eq!(node.count_penalties(), expected_penalty_count, "{lengths:?}");
+        wait_until("the peer is penalized", || node.count_penalties() >= 1).await;
+        assert_eq!(node.count_penalties(), 1, "{lengths:?}");
         assert!(node.node.handle().list_peers().is_empty());
     }
 }
