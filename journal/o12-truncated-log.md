@@ -10,9 +10,13 @@ Found by a model that tested the operator's tools and wrote none of them.
 A log that is cut exactly between two frames equals an earlier one. A length that the node records would be copied at another moment than the log, so the
 backup's commands record the length of their copy in `chain.log.length`. `verify-store` compares it, and a starting node removes it.
 
-**Still open.** A backup by the earlier commands has no such file. After such a cut it is identical to an older valid backup:
-`a_backup_whose_log_is_cut_between_two_commits_has_a_defect` is an expected failure.
+A copy by other commands has no such file. So a stopping node records its log's id and length in `node.log-length`, which the commands of all releases copy.
+`verify-store` refuses a shorter log with that id. Each start writes a log with another id, so an outdated record causes no defect.
 
-**Tests.** `a_backup_with_a_truncated_or_damaged_log_has_a_defect`, `a_log_that_is_cut_between_two_commits_differs_from_its_recorded_length`.
+**No fix exists** for a copy of a running or crashed node without `chain.log.length`. The log is copied first, and only grows. Cut after commit n, it equals the log that a copy just after commit n would have read,
+and the other files can be the same too. That copy is valid, so no check of the files can refuse one and accept the other.
+`a_backup_of_a_running_node_whose_log_is_cut_between_two_commits_has_a_defect` is an expected failure.
 
-**Cost.** The directory of a node that stopped during a write has a defect until its next start.
+**Tests.** `a_backup_whose_log_is_cut_between_two_commits_has_a_defect`, `a_backup_with_a_truncated_or_damaged_log_has_a_defect`, `a_log_that_is_cut_between_two_commits_differs_from_its_recorded_length`.
+
+**Cost.** The directory of a node that stopped during a write has a defect until its next start. A backup during which the node commits and stops can fail, and must be repeated.

@@ -47,6 +47,17 @@ pub(crate) trait Directory: Send + Sync {
     /// Makes the content of `name` durable, whichever process wrote it. Ignores all but regular files.
     fn flush_file(&self, name: &str) -> Result<(), StoreError>;
 
+    /// Preallocates at least `byte_count` bytes for [`Self::create_reserved_file`], if the file system can.
+    /// Fails only on a full disk.
+    fn reserve_space(&self, _byte_count: u64) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    /// Like [`Self::create_file`], but the file takes over the space of [`Self::reserve_space`].
+    fn create_reserved_file(&self, name: &str) -> Result<Box<dyn AppendFile>, StoreError> {
+        self.create_file(name)
+    }
+
     /// Removes a file that the chain does not use. After a failure the next open removes it.
     fn remove_unused_file(&self, name: &str) {
         if let Err(error) = self.remove_file(name) {

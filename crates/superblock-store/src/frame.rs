@@ -52,6 +52,7 @@ pub(crate) struct Frames<'a> {
     /// The bytes in no intact copy: a torn write, or damage that the other copy covers.
     pub(crate) skipped_byte_count: usize,
     copy_count: usize,
+    pub(crate) log_id: Option<u64>,
 }
 
 impl Frames<'_> {
@@ -63,10 +64,9 @@ impl Frames<'_> {
 
 /// Decodes a log file. Fails with its sequence number if a frame before the last is lost.
 pub(crate) fn decode_frames(mut bytes: &[u8]) -> Result<Frames<'_>, usize> {
-    let mut frames = Frames { bodies: Vec::new(), skipped_byte_count: 0, copy_count: 0 };
-    let mut log_id = None;
+    let mut frames = Frames { bodies: Vec::new(), skipped_byte_count: 0, copy_count: 0, log_id: None };
     while !bytes.is_empty() {
-        let Some((frame, length)) = Frame::decode(bytes, log_id) else {
+        let Some((frame, length)) = Frame::decode(bytes, frames.log_id) else {
             frames.skipped_byte_count += 1;
             bytes.advance(1);
             continue;
@@ -76,7 +76,7 @@ pub(crate) fn decode_frames(mut bytes: &[u8]) -> Result<Frames<'_>, usize> {
             Some(0) => frames.bodies.push(frame.body),
             Some(_) => return Err(frames.bodies.len()),
         }
-        log_id = Some(frame.log_id);
+        frames.log_id = Some(frame.log_id);
         frames.copy_count += 1;
         bytes.advance(length);
     }

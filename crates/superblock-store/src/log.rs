@@ -10,12 +10,14 @@ use crate::{
     Block, FORMAT_VERSION, StoreError, StoreView,
     commit::Commit,
     directory::{AppendFile, Directory, FileStamp, add_context},
-    format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
+    format::{FINAL_LENGTH_FILE_NAME, LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
     frame::{Frame, decode_frames},
     segment::{Descriptor, Segment},
 };
 
 const EMPTY_COMMIT_BYTES: usize = 64;
+/// The unit of the reserved space. One more covers the bytes by which a new log can exceed the one that it replaces.
+const RESERVATION_UNIT_BYTES: u64 = 4096;
 
 /// The first frame. The format version precedes it.
 #[derive(Serialize, Deserialize)]
@@ -40,7 +42,14 @@ pub(crate) struct Log {
 impl Log {
     /// Atomically and durably replaces the log of `directory` with one that describes `view`.
     pub(crate) fn create(directory: &dyn Directory, view: &StoreView) -> Result<Self, StoreError> {
-        let file = directory.create_file(TEMPORARY_LOG_FILE_NAME)?;
+        Self::write_file(directory, directory.create_file(TEMPORARY_LOG_FILE_NAME)?, view)
+    }
+
+    fn write_file(
+        directory: &dyn Directory,
+        file: Box<dyn AppendFile>,
+        view: &StoreView,
+    ) -> Result<Self, StoreError> {
         let mut log = Self {
             file,
             id: rand::random(),
@@ -74,6 +83,23 @@ impl Log {
         stamp.is_some_and(|stamp| Some(stamp) == self.stamp && stamp.length == self.file_length)
     }
 
+    /// Reserves the space with which [`Self::restore_file`] succeeds on a full disk, also after `added_byte_count` more bytes.
+    pub(crate) fn reserve_space(
+        &self,
+        directory: &dyn Directory,
+        added_byte_count: usize,
+    ) -> Result<(), StoreError> {
+        let byte_count = self.file_length + added_byte_count as u64 + RESERVATION_UNIT_BYTES;
+        directory.reserve_space(byte_count.next_multiple_of(RESERVATION_UNIT_BYTES))
+    }
+
+    /// Writes this log's id and length to [`FINAL_LENGTH_FILE_NAME`].
+    pub(crate) fn record_length(&self, directory: &dyn Directory) -> Result<(), StoreError> {
+        directory.remove_file(FINAL_LENGTH_FILE_NAME)?;
+        let mut file = directory.create_file(FINAL_LENGTH_FILE_NAME)?;
+        file.append(format!("{} {}\n", self.id, self.file_length).as_bytes())
+    }
+
     /// Writes a new log for `view` if another program removed, replaced or changed the file.
     pub(crate) fn restore_file(
         &mut self,
@@ -81,13 +107,15 @@ impl Log {
         view: &StoreView,
     ) -> Result<(), StoreError> {
         if self.is_intact(directory) {
+            // Only a commit fails without the space.
+            self.reserve_space(directory, 0).ok();
             return Ok(());
         }
         let path = directory.path().join(LOG_FILE_NAME);
         directory.check_lock()?;
         tracing::error!(path = %path.display(), "the log was removed, replaced or damaged; writing it again");
         directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
-        *self = Self::create(directory, view)?;
+        *self = Self::write_file(directory, directory.create_reserved_file(TEMPORARY_LOG_FILE_NAME)?, view)?;
         let make_error =
             || add_context("restore", &path)(io::Error::other("another program keeps changing it"));
         self.is_intact(directory).then_some(()).ok_or_else(make_error)
@@ -139,6 +167,17 @@ impl Log {
         self.hasher.update(&bytes);
         self.file.append(&bytes)
     }
+}
+
+/// Returns the length that [`Log::record_length`] has recorded for the log with `log_id`.
+pub(crate) fn read_final_length(
+    directory: &dyn Directory,
+    log_id: Option<u64>,
+) -> Result<Option<usize>, StoreError> {
+    let parse_length = |bytes: Vec<u8>| {
+        str::from_utf8(&bytes).ok()?.strip_prefix(&format!("{} ", log_id?))?.trim_end().parse().ok()
+    };
+    Ok(directory.read_file(FINAL_LENGTH_FILE_NAME)?.and_then(parse_length))
 }
 
 /// Returns the names of the segments in the checkpoint of `directory`, including any that a later commit has cut off.

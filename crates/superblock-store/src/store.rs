@@ -106,6 +106,7 @@ impl Store {
             .iter()
             .filter(|name| !used_names.contains(*name) && (is_segment_file(name) || is_index_file(name)))
             .for_each(|name| directory.remove_unused_file(name));
+        log.reserve_space(&*directory, 0).ok();
         let context = Arc::new(Context::new(directory, limits));
         let changed_segments = Mutex::new(list_changed_segments(&view.segments, log_stamp));
         Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)), changed_segments })
@@ -161,6 +162,8 @@ impl Store {
             }
             let commit = Commit { first_height: height + 1, parent_hash: fork.hash, blocks, tip_work };
             if sealer.is_none() && log.byte_count() + byte_count <= self.context.limits.tail_byte_count {
+                // Each frame is written twice.
+                log.reserve_space(&*self.context.directory, 2 * byte_count)?;
                 log.append_commit(&commit)?;
                 view.apply_commit(commit);
                 return Ok(view);
@@ -179,6 +182,11 @@ impl Store {
             *log = Log::create(&*self.context.directory, &view)?;
             Ok(view)
         })
+    }
+
+    /// Records the log's length after the last commit, so that [`StoreView::verify_log`] detects a truncated copy.
+    pub fn record_log_length(&self) -> Result<(), StoreError> {
+        self.lock_log()?.record_length(&*self.context.directory)
     }
 
     pub(crate) fn lock_log(&self) -> Result<MutexGuard<'_, Log>, StoreError> {

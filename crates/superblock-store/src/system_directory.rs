@@ -7,7 +7,7 @@ use std::{
     io::Write,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use crate::{
@@ -49,11 +49,13 @@ fn flush_ancestors(
 pub(crate) struct SystemDirectory {
     path: PathBuf,
     lock_file: Option<File>,
+    /// An empty file without a name, and the bytes that are preallocated for it.
+    reserved_file: Mutex<Option<(File, u64)>>,
 }
 
 impl SystemDirectory {
     pub(crate) fn open_unlocked(path: &Path) -> Self {
-        Self { path: path.to_owned(), lock_file: None }
+        Self { path: path.to_owned(), lock_file: None, reserved_file: Mutex::default() }
     }
 
     /// Creates `path` if it is missing, and locks it until the result is dropped. The directory may
@@ -71,7 +73,11 @@ impl SystemDirectory {
         let lock_path = path.join(LOCK_FILE_NAME);
         let lock_file = File::create(&lock_path).map_err(add_context("create", &lock_path))?;
         match lock_file.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), lock_file: Some(lock_file) }),
+            Ok(()) => Ok(Self {
+                path: path.to_owned(),
+                lock_file: Some(lock_file),
+                reserved_file: Mutex::default(),
+            }),
             Err(TryLockError::WouldBlock) => Err(StoreError::InUse { directory: path.to_owned() }),
             Err(TryLockError::Error(cause)) => Err(add_context("lock", &lock_path)(cause)),
         }
@@ -148,6 +154,48 @@ impl Directory for SystemDirectory {
         let result = File::options().read(true).append(true).create_new(true).open(&path);
         let file = result.map_err(add_context("create", &path))?;
         Ok(Box::new(SystemFile { file, path }))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn reserve_space(&self, byte_count: u64) -> Result<(), StoreError> {
+        use std::os::unix::fs::OpenOptionsExt;
+
+        let mut reserved_file = self.reserved_file.lock().unwrap_or_else(|error| error.into_inner());
+        let mut preallocate_file = || {
+            let (file, reserved_byte_count) = match &mut *reserved_file {
+                Some(reserved_file) => reserved_file,
+                None => {
+                    let mut options = File::options();
+                    options.read(true).append(true).custom_flags(libc::O_TMPFILE);
+                    reserved_file.insert((options.open(&self.path)?, 0))
+                }
+            };
+            if byte_count > *reserved_byte_count {
+                rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, byte_count)?;
+                *reserved_byte_count = byte_count;
+            }
+            Ok(())
+        };
+        match preallocate_file().map_err(add_context("reserve space for", &self.path.join(LOG_FILE_NAME))) {
+            Err(error) if error.is_disk_full() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Without `/proc`, closing the reserved file frees its space for an ordinary one.
+    #[cfg(target_os = "linux")]
+    fn create_reserved_file(&self, name: &str) -> Result<Box<dyn AppendFile>, StoreError> {
+        use std::os::fd::AsRawFd;
+
+        use rustix::fs::{AtFlags, CWD, linkat};
+
+        if let Some((file, _)) = self.reserved_file.lock().unwrap_or_else(|error| error.into_inner()).take() {
+            let (source_path, path) = (format!("/proc/self/fd/{}", file.as_raw_fd()), self.path.join(name));
+            if linkat(CWD, source_path, CWD, &path, AtFlags::SYMLINK_FOLLOW).is_ok() {
+                return Ok(Box::new(SystemFile { file, path }));
+            }
+        }
+        self.create_file(name)
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> Result<(), StoreError> {

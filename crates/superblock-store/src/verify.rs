@@ -10,8 +10,9 @@ use crate::{
     Defect, StoreError, StoreView,
     chain_index::{IndexFile, resolve_key},
     directory::Directory,
-    format::{LOG_FILE_NAME, LOG_LENGTH_FILE_NAME},
+    format::{FINAL_LENGTH_FILE_NAME, LOG_FILE_NAME, LOG_LENGTH_FILE_NAME},
     frame::decode_frames,
+    log::read_final_length,
     segment::Segment,
     system_directory::SystemDirectory,
 };
@@ -60,7 +61,17 @@ impl StoreView {
         let directory = SystemDirectory::open_unlocked(directory);
         for _ in 0..LOG_READ_COUNT {
             let bytes = directory.read_file(LOG_FILE_NAME)?.unwrap_or_default();
-            if decode_frames(&bytes).is_ok_and(|frames| frames.is_complete()) {
+            if let Ok(frames) = decode_frames(&bytes)
+                && frames.is_complete()
+            {
+                if let Some(length) = read_final_length(&directory, frames.log_id)?
+                    && bytes.len() < length
+                {
+                    return Ok(Some(self.create_log_defect(format!(
+                        "it has {} bytes, but {FINAL_LENGTH_FILE_NAME} records \"{length}\": it is truncated, or was copied before its node stopped",
+                        bytes.len()
+                    ))));
+                }
                 let recorded = directory.read_file(LOG_LENGTH_FILE_NAME)?;
                 let mismatch =
                     recorded.filter(|text| text.trim_ascii() != bytes.len().to_string().as_bytes());
