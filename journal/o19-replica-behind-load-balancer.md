@@ -13,11 +13,14 @@ A load balancer that always selects the dialing machine looks exactly like a sin
 A seed now counts as the node itself only with `no_replicas`, or if the node listens on that socket.
 Its address must be an interface's. A tester found that a successful `bind`, the first test for that, accepts every address with `ip_nonlocal_bind`.
 
-**Still open.** With anycast or direct server return, each replica listens on the shared address. A first version required `no_replicas` there too, which made every single node unready after its upgrade.
+With anycast or direct server return, each replica listens on the shared address. A first version required `no_replicas` for every address, which made every single node unready after its upgrade.
+But a shared address must not answer ARP, so it is usually on a loopback or dummy interface. On a machine that also has a link, such an address now needs `no_replicas`.
+
+**No fix exists** for a shared address on the link's own interface. The kernel delivers each dial locally, and no replica can dial in, so the node has exactly the inputs of a single node, which must become ready.
 `replica_that_listens_on_a_shared_address_keeps_it_as_a_seed` is an expected failure.
 
-**Tests.** `replica_stays_unready_for_as_long_as_a_load_balancer_selects_itself`, `only_a_listening_socket_is_local_unless_replicas_are_ruled_out`,
+**Tests.** `an_own_seed_on_the_loopback_interface_of_a_connected_machine_needs_no_replicas`, `replica_stays_unready_for_as_long_as_a_load_balancer_selects_itself`, `only_a_listening_socket_is_local_unless_replicas_are_ruled_out`,
 `replica_finds_its_primary_although_a_load_balancer_first_selects_itself`, `one_failed_dial_does_not_make_a_load_balancer_local`.
 
-**Cost.** A single node behind NAT or a proxy must set `no_replicas` when it upgrades. Until then it reports `no_peers`, and logs that remedy.
+**Cost.** A single node behind NAT or a proxy, or with its public address on a loopback or dummy interface, must set `no_replicas` when it upgrades. Until then it reports `no_peers`, and logs that remedy.
 A single node that dials itself is ready about 1 s later. One whose packets to its advertised address are dropped is ready after 15 s instead of 5 s.

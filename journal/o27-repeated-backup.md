@@ -15,3 +15,14 @@ Merges failed each slow backup (`backup_fails_during_merges`), so it now copies 
 **Test.** `each_procedure_of_the_manual_works_as_written` fails a backup, and restores three times through a link.
 
 **Cost.** Earlier backups take space until the operator deletes them.
+
+## Disk space
+
+Suspected by a model that read the commands, and shown by the fixer's tests.
+
+| symptom | fix | test |
+|---|---|---|
+| On a disk that was over half full, a restore failed after it had stopped the node. | It links each old segment that equals the backup's, and copies only the other files. | `a_backup_is_restored_onto_a_disk_that_is_over_half_full` |
+| A failed backup left its copy, and the links in `snapshot`, which keep merged segments on the disk. | A failure removes both. | `each_procedure_of_the_manual_works_as_written` |
+
+A backup that a signal interrupts leaves them until the next one.

@@ -12,12 +12,14 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::Signal;
 use serde_json::Value;
 use socket2::{Domain, Socket, Type};
 
 use crate::{
     list_network::ListNetwork,
-    support::{Process, Workspace, copy_directory, fetch_body, fetch_tip, wait_until},
+    manual::list_blocks,
+    support::{Process, Workspace, copy_directory, fetch_body, fetch_status, fetch_tip, wait_until},
 };
 
 /// Returns a command that runs `script` with mounts of its own. `$0` is the executable.
@@ -114,6 +116,84 @@ fn a_node_starts_on_a_disk_that_an_unfinished_segment_has_filled() {
         ! head -c 32M </dev/zero >disk/000000005001-00000000000000ff.segment 2>&- && \
         exec \"$0\" node --network history/network.toml --listen 127.0.0.1:0 --data-directory disk --json";
     assert_eq!(Process::spawn_server(&mut build_isolated_command(&workspace, script)).1["tip"], tip);
+}
+
+#[test]
+#[ignore = "needs user namespaces"]
+fn a_log_that_is_replaced_on_a_full_disk_loses_no_block() {
+    for change in ["cp history/chain.log disk", "cp --remove-destination history/chain.log disk"] {
+        let workspace = Workspace::new();
+        workspace.run_json("generate --blocks 5000 --output-directory history", 0);
+        let arguments =
+            "node --network history/network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0 --data-directory";
+        copy_directory(&workspace.get_path("history"), &workspace.get_path("mined"));
+        let (mut process, miner) =
+            workspace.start_server(&format!("{arguments} mined --mine --mining-interval 5ms"));
+        wait_until("the node has mined", || {
+            fetch_tip(&miner)?["height"].as_u64().filter(|height| *height > 5060)
+        });
+        assert!(process.stop_with_signal(Signal::TERM).success());
+        let expected_tip = workspace.run_json("verify-store --data-directory mined", 0)["tip"].clone();
+        let script = format!(
+            "mkdir disk && mount -t tmpfs -o size=32m none disk && cp mined/* disk && mkfifo output || exit
+             \"$0\" {arguments} disk --json >output &
+             read -r line <output && kill -STOP $! || exit
+             while grep -h ^State /proc/$!/task/*/status | grep -qv stopped; do sleep 0.01; done
+             {change}; head -c 32M </dev/zero >disk/filler
+             kill -TERM $!; kill -CONT $!; wait $!
+             rm disk/filler && cp -r disk stopped"
+        );
+        let output = build_isolated_command(&workspace, &script).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let tip = &workspace.run_json("verify-store --data-directory stopped", 0)["tip"];
+        assert_eq!(*tip, expected_tip, "{change}: {output:?}");
+    }
+}
+
+#[test]
+#[ignore = "needs user namespaces"]
+fn a_backup_is_restored_onto_a_disk_that_is_over_half_full() {
+    let workspace = Workspace::new();
+    let tip = workspace.run_json("generate --blocks 50000 --output-directory backup", 0)["tip"].clone();
+    workspace.run_command("key generate backup/node.key", 0);
+    let commands = list_blocks().find(|block| block.starts_with("superblock verify-store")).unwrap();
+    let script = format!(
+        "superblock() {{ \"$0\" \"$@\" >&2; }}; systemctl() {{ :; }}; chown() {{ :; }}; install() {{ :; }}
+         mkdir disk && mount -t tmpfs -o size=14m none disk && cp backup/* disk && truncate -s 10 disk/chain.log &&
+         {} && exec \"$0\" verify-store --data-directory disk --json",
+        commands.replace("/var/lib/superblock", "disk")
+    );
+    let output = build_isolated_command(&workspace, &script).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["tip"], tip);
+}
+
+/// Anycast and direct server return put the shared address on an interface that does not answer ARP.
+#[test]
+#[ignore = "needs user namespaces"]
+fn an_own_seed_on_the_loopback_interface_of_a_connected_machine_needs_no_replicas() {
+    if rerun_in_network_namespace(
+        "ip link set lo up; ip address add 198.51.100.1/32 dev lo; ip link add first type veth peer name second; \
+         ip address add 192.0.2.1/24 dev first; ip link set first up; ip link set second up",
+    ) {
+        return;
+    }
+    let workspace = Workspace::new();
+    workspace.run_json("generate --blocks 4000 --output-directory history", 0);
+    let key = workspace.run_command("key generate node.key", 0).stdout;
+    for (address, flags, expected_is_ready) in [
+        ("192.0.2.1:7400", "", true),
+        ("198.51.100.1:7401", "--no-replicas", true),
+        ("198.51.100.1:7402", "", false),
+    ] {
+        let (_process, node) = workspace.start_server(&format!(
+            "node --network history/network.toml --data-directory history --key-file node.key --http 127.0.0.1:0 \
+             --listen {address} --peer {}@{address} {flags}",
+            key.trim()
+        ));
+        // A node without seeds is ready before it listens for HTTP.
+        assert_eq!(fetch_status(&node)["ready"], expected_is_ready, "{address} {flags}");
+    }
 }
 
 /// Runs the current test again in a network namespace that `script` configures. Returns false inside that namespace.

@@ -39,7 +39,7 @@ struct Deployment {
     workspace: Workspace,
 }
 
-fn list_blocks() -> impl Iterator<Item = &'static str> {
+pub fn list_blocks() -> impl Iterator<Item = &'static str> {
     MANUAL.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap().trim())
 }
 
@@ -288,6 +288,9 @@ fn restore_node(deployment: &mut Deployment, list_version: u64) {
     deployment.run_script(0, "systemctl stop superblock\ntruncate -s 10 /var/lib/superblock/chain.log");
     assert!(!deployment.run_shell(0, "-c", &deployment.adapt_text(0, script)).status.success());
     assert!(deployment.workspace.read_file("backup/chain.log") == expected_log);
+    for name in ["0/var/lib/superblock/snapshot", "backup.new"] {
+        assert!(!deployment.workspace.get_path(name).exists(), "the failed backup has left {name}");
+    }
     for _ in 0..3 {
         deployment.run_block(0, "superblock verify-store");
     }

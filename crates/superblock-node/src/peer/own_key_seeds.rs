@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use nix::ifaddrs::getifaddrs;
+use nix::{ifaddrs::getifaddrs, net::if_::InterfaceFlags};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use superblock_wire::{PeerAddress, PublicKey};
@@ -29,13 +29,26 @@ const REQUIRED_MARKER_COUNT: u32 = 16;
 /// The dials that must fail before an advertised address that has never answered is local.
 const REQUIRED_FAILURE_COUNT: u32 = 3;
 
-/// A successful `bind` does not show this, because `ip_nonlocal_bind` permits any address.
+/// Returns whether this machine has `ip_address`, and shows no sign of sharing it. A successful `bind` is no evidence,
+/// because `ip_nonlocal_bind` permits any address.
+///
+/// Anycast and direct server return put the shared address on a loopback or dummy interface, beside the machine's link.
 fn is_interface_address(ip_address: IpAddr) -> bool {
-    ip_address.is_loopback()
-        || getifaddrs().into_iter().flatten().filter_map(|interface| interface.address).any(|address| {
-            address.as_sockaddr_in().is_some_and(|socket| socket.ip() == ip_address)
-                || address.as_sockaddr_in6().is_some_and(|socket| socket.ip() == ip_address)
-        })
+    if ip_address.is_loopback() {
+        return true;
+    }
+    let mut interfaces = Vec::from_iter(getifaddrs().into_iter().flatten().filter_map(|interface| {
+        let ipv4_address = interface.address?.as_sockaddr_in().map(|socket| IpAddr::from(socket.ip()));
+        let address =
+            ipv4_address.or(interface.address?.as_sockaddr_in6().map(|socket| socket.ip().into()))?;
+        let is_link = interface.flags.contains(InterfaceFlags::IFF_POINTOPOINT)
+            || !interface.flags.intersects(InterfaceFlags::IFF_LOOPBACK | InterfaceFlags::IFF_NOARP);
+        Some((address, is_link))
+    }));
+    if interfaces.iter().any(|(_, is_link)| *is_link) {
+        interfaces.retain(|(_, is_link)| *is_link);
+    }
+    interfaces.iter().any(|(address, _)| *address == ip_address)
 }
 
 #[derive(Default)]
@@ -241,7 +254,7 @@ mod tests {
         }
     }
 
-    /// With anycast or direct server return, every replica listens on the shared address, like a single node on its own.
+    /// A shared address that is configured like a single node's cannot be told from one.
     #[test]
     #[should_panic(expected = "O19: ")]
     fn replica_that_listens_on_a_shared_address_keeps_it_as_a_seed() {
