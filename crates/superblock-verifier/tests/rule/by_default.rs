@@ -8,6 +8,7 @@ mod rounds;
 
 mod ancestor_exemption;
 mod audit;
+mod audited_work;
 mod budget;
 mod claims;
 mod clock;
@@ -15,11 +16,13 @@ mod close_race;
 mod confirmations;
 mod contradictions;
 mod inherited_audit;
+mod known_tip_sources;
 mod known_tips;
 mod leader;
 mod locating;
 mod lost_tips;
 mod machine_windows;
+mod overloaded_machines;
 mod remembered_audit;
 mod replies;
 mod requests;
@@ -30,6 +33,7 @@ mod standing_claims;
 mod stored_chain;
 mod timeouts;
 mod updates;
+mod uplink;
 
 /// The `supporter_count` of a driver whose test sets none.
 const SUPPORTER_COUNT: usize = usize::MAX;

@@ -1,0 +1,151 @@
+//! Which answers add and remove a known tip, and which supporters overrule it.
+
+use superblock_chain::Work;
+use superblock_verifier::{ClaimKind, Endpoint, Missing, PeerIndex, StandingClaim};
+use superblock_wire::{KnownTip, Response, datagram::SignedClaim, relay::RelayBatch};
+
+use crate::{chains::*, harness::*};
+
+const CLAIMED_HEIGHT: u64 = TIP_HEIGHT - 1;
+const HEAVIER_TIP: KnownTip = KnownTip { work: 3000 * DIFFICULTY, ancestor: None };
+
+fn build_lagging_peer(is_ready: bool) -> Peer {
+    let mut peer = Peer { state: PeerState::Awaited, ..Peer::new(&build_honest(CLAIMED_HEIGHT)) };
+    peer.claim.is_ready = is_ready;
+    peer
+}
+
+/// Returns a sync whose first peer has served the winner. Two more with `replica_count` machines are awaited.
+fn start_sync(replica_count: usize) -> (Driver, Chain) {
+    let (winner, peer) = (build_honest(TIP_HEIGHT), Peer { replica_count, ..build_lagging_peer(false) });
+    let mut driver = Driver::new(repeat_peers([(1, Peer::new(&winner)), (2, peer)]));
+    driver.fetch_data(&winner, &[WHOLE_PROOF]);
+    (driver, winner)
+}
+
+fn send_known_tips(driver: &mut Driver, endpoint: Endpoint, is_ready: bool, known_tips: &[KnownTip]) {
+    let Peer { claim, details, .. } = build_lagging_peer(is_ready);
+    let (signing_key, known_tips) = (KEY_PAIRS[endpoint.peer].signing_key(), known_tips.to_vec());
+    let id = driver.verifier.open_claim_request(endpoint, ClaimKind::First);
+    driver.send_responses(
+        id,
+        &[Response::KnownTips { details, signing_key, known_tips }, Response::Claim(claim)],
+    );
+    assert_eq!(driver.get_wrong_reply(endpoint.peer), None);
+    assert_eq!(driver.evidence().peers()[endpoint.peer].stated_signing_key, Some(signing_key));
+}
+
+/// Returns the peer and the work of each known tip that `winner` has not beaten.
+fn list_unbeaten_tips(driver: &Driver, winner: &Chain) -> Vec<(usize, Work)> {
+    let unbeaten = driver.evidence().list_unbeaten_tips(driver.find_tip(winner), winner.proof());
+    unbeaten.iter().map(|tip| (tip.peer.0, tip.work)).collect()
+}
+
+#[test]
+fn only_the_machine_that_named_a_known_tip_withdraws_it() {
+    let (mut driver, winner) = start_sync(2);
+    for peer in [1, 2] {
+        send_known_tips(&mut driver, Endpoint { peer, replica: 1 }, false, &[HEAVIER_TIP]);
+    }
+    for (replica, expected_peers) in [(0, &[1, 2][..]), (1, &[2])] {
+        send_known_tips(&mut driver, Endpoint { peer: 1, replica }, true, &[HEAVIER_TIP]);
+        let expected = Vec::from_iter(expected_peers.iter().map(|peer| (*peer, HEAVIER_TIP.work)));
+        assert_eq!(list_unbeaten_tips(&driver, &winner), expected);
+    }
+}
+
+#[test]
+fn an_inherited_known_tip_is_withdrawn_only_by_a_peer_with_one_machine() {
+    for (replica_count, expected_count) in [(1, 0), (2, 1)] {
+        let (mut earlier, _) = start_sync(replica_count);
+        send_known_tips(&mut earlier, to_endpoint(1), false, &[HEAVIER_TIP]);
+        let (mut driver, winner) = start_sync(replica_count);
+        driver.verifier.inherit_claim(&earlier.evidence().list_standing_claims()[1]);
+        assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, HEAVIER_TIP.work)]);
+        send_known_tips(&mut driver, to_endpoint(1), true, &[HEAVIER_TIP]);
+        assert_eq!(list_unbeaten_tips(&driver, &winner).len(), expected_count);
+    }
+}
+
+#[test]
+fn an_unheard_network_blocks_each_winner_until_a_machine_of_that_peer_has_heard_it() {
+    for is_ready in [false, true] {
+        let (mut driver, winner) = start_sync(2);
+        for replica in [0, 0] {
+            send_known_tips(&mut driver, Endpoint { peer: 1, replica }, false, &[KnownTip::UNHEARD]);
+            assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, 0)]);
+        }
+        for _ in 0..2 {
+            driver.send_claim(
+                Endpoint { peer: 1, replica: 1 },
+                ClaimKind::First,
+                &build_lagging_peer(is_ready),
+            );
+            send_known_tips(&mut driver, to_endpoint(1), false, &[KnownTip::UNHEARD]);
+            assert_eq!(list_unbeaten_tips(&driver, &winner), []);
+        }
+    }
+}
+
+#[test]
+fn a_relayed_claim_shows_that_its_peer_has_heard_the_network_only_if_it_is_ready() {
+    for is_ready in [false, true] {
+        let (mut driver, winner) = start_sync(1);
+        send_known_tips(&mut driver, to_endpoint(1), false, &[KnownTip::UNHEARD]);
+        let id = driver.verifier.open_relay_request(to_endpoint(0), &[PeerIndex(1)].into());
+        let (batch, peer) = (RelayBatch::new(&[driver.verifier.get_nonce(id)]), build_lagging_peer(is_ready));
+        let genesis = read_block(&winner, 0).hash;
+        let claims =
+            SignedClaim::sign_batch(&genesis, &KEY_PAIRS[1], peer.claim, peer.details, &[batch.root()]);
+        driver.verifier.add_relayed_claims(id, &batch.build_reply(0, claims.iter().enumerate()));
+        assert_eq!(driver.evidence().claims()[1].request, id);
+        assert_eq!(list_unbeaten_tips(&driver, &winner).is_empty(), is_ready);
+    }
+}
+
+#[test]
+fn the_audited_work_includes_only_the_known_tips_that_the_winner_reaches() {
+    let (mut driver, winner) = start_sync(1);
+    let known = KnownTip { work: winner.tip().work, ancestor: None };
+    send_known_tips(&mut driver, to_endpoint(1), false, &[HEAVIER_TIP, known]);
+    assert_eq!(driver.evidence().compute_audited_work(driver.find_tip(&winner), PeerIndex(1)), known.work);
+}
+
+#[test]
+fn the_supporter_quorum_overrules_known_tips_and_each_of_their_peers_is_listed_once() {
+    let winner = build_honest(TIP_HEIGHT);
+    for supporter_count in [11, 12] {
+        let peers = repeat_peers([(2, build_lagging_peer(false)), (supporter_count, Peer::new(&winner))]);
+        let mut driver = Driver::with_policy(build_quorum_policy(), peers);
+        for peer in [1, 0] {
+            send_known_tips(&mut driver, to_endpoint(peer), false, &[HEAVIER_TIP, KnownTip::UNHEARD]);
+        }
+        if supporter_count == 12 {
+            assert_eq!(driver.expect_adoption(&winner).overruled_peers(), [0, 1].map(PeerIndex));
+        } else {
+            assert!(matches!(driver.expect_missing(&winner), Missing::KnownTips(_)));
+        }
+    }
+}
+
+#[test]
+fn a_claim_from_before_a_sync_keeps_its_known_tips_and_names_only_the_ancestors_that_it_states() {
+    let peer = build_lagging_peer(false);
+    for (details, heights) in
+        [(Some(&peer.details), [1998, 1997, 1996, 1980, 1970]), (None, [1980, 1980, 1980, 1980, 1970])]
+    {
+        let (mut driver, winner) = start_sync(1);
+        let claim = StandingClaim::new(
+            driver.evidence().consensus(),
+            KEY_PAIRS[1].public_key(),
+            &peer.claim,
+            details,
+        );
+        driver.verifier.inherit_claim(&claim.unwrap().with_known_tips(&[HEAVIER_TIP]));
+        let record = &driver.evidence().claims()[1];
+        assert_eq!(record.ancestors, heights.map(|height| (height, read_short_hash(&winner, height))));
+        assert_eq!((record.is_inherited, record.is_late), (true, false));
+        assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, HEAVIER_TIP.work)]);
+        assert_eq!(driver.evidence().count_undrawn_peers(), 0);
+    }
+}
