@@ -148,3 +148,14 @@ fn every_nonce_below_the_mined_one_fails_the_puzzle() {
         assert_eq!(state.connect_header(&mined, None).unwrap().record.header.height, height);
     }
 }
+
+#[test]
+fn reconnecting_a_header_gives_the_same_block_as_validating_it() {
+    let chain = extend_chain(create_chain(), 50, 1);
+    let [mut validated, mut reconnected] = [(); 2].map(|()| ChainState::new(chain.consensus().clone()));
+    for height in 1..=50 {
+        let record = chain.read_record(height).unwrap();
+        let expected = validated.connect_header(&record.to_compact_header(), None).unwrap();
+        assert_eq!(reconnected.reconnect_header(&record.to_compact_header(), record.hash), expected);
+    }
+}

@@ -1,7 +1,7 @@
 //! Which answers add and remove a known tip, and which supporters overrule it.
 
 use superblock_chain::Work;
-use superblock_verifier::{ClaimKind, Endpoint, Missing, PeerIndex, StandingClaim};
+use superblock_verifier::{ClaimKind, Endpoint, Missing, PeerIndex, StandingClaim, UndecidedReason};
 use superblock_wire::{KnownTip, Response, datagram::SignedClaim, relay::RelayBatch};
 
 use crate::{chains::*, harness::*};
@@ -147,5 +147,23 @@ fn a_claim_from_before_a_sync_keeps_its_known_tips_and_names_only_the_ancestors_
         assert_eq!((record.is_inherited, record.is_late), (true, false));
         assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, HEAVIER_TIP.work)]);
         assert_eq!(driver.evidence().count_undrawn_peers(), 0);
+    }
+}
+
+#[test]
+fn the_first_request_after_a_known_tip_can_withdraw_it() {
+    let (mut driver, winner) = start_sync(1);
+    for is_ready in [false, true] {
+        send_known_tips(&mut driver, to_endpoint(1), is_ready, &[HEAVIER_TIP]);
+        assert_eq!(list_unbeaten_tips(&driver, &winner).is_empty(), is_ready);
+    }
+}
+
+#[test]
+fn the_refusal_for_an_unheard_network_names_no_claimed_work() {
+    for (claimed_work, expected) in [(KnownTip::UNHEARD.work, "had not heard"), (7, "claimed up to work 7")] {
+        let message =
+            UndecidedReason::SilentHigherClaim { claimed_work, work: 5, peers: vec![1] }.to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }

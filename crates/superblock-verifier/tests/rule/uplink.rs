@@ -124,16 +124,16 @@ fn a_completed_connect_confirms_its_first_syn_and_queues_its_request() {
 #[test]
 fn a_failure_ends_a_connect_and_only_a_refusal_removes_its_syns() {
     for (failure, syn_count) in
-        [(ConnectionFailure::Unreachable, 1), (ConnectionFailure::Local, 1), (ConnectionFailure::Reset, 2)]
+        [(ConnectionFailure::Unreachable, 2), (ConnectionFailure::Local, 2), (ConnectionFailure::Reset, 3)]
     {
         let mut timeouts = create_fixed_rate_timeouts();
         send_packet(&mut timeouts, 2000);
-        let [id, other_id] = [(); 2].map(|()| start_connect(&mut timeouts));
+        let [id, other_ids @ ..] = [(); 3].map(|()| start_connect(&mut timeouts));
         timeouts.clock_mut().uplink_mut().record_send(id, 7940);
         advance_time(&mut timeouts, 100);
         // The refusal of a request without a pending connect removes nothing.
         for other_failure in [ConnectionFailure::Reset, ConnectionFailure::Unreachable] {
-            timeouts.record_failure(other_id, other_failure, 0);
+            other_ids.iter().for_each(|other_id| timeouts.record_failure(*other_id, other_failure, 0));
         }
         timeouts.record_failure(id, failure, 0);
         // The first packet keeps its 100 ms, and leaves now.

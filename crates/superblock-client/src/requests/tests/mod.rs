@@ -1,7 +1,9 @@
 //! The table against a protocol that records what it is given. `scripts/check-mutants` runs only these tests on it.
 
 mod budget;
+mod congestion_signals;
 mod datagrams;
+mod reported_traffic;
 mod schedule;
 mod streams;
 

@@ -1,0 +1,174 @@
+//! The transmissions and failures that the table reports to the timers and to the budget.
+
+use super::*;
+
+/// Returns whether the uplink's queue delays the window of a request that is sent now.
+fn is_uplink_busy(driver: &mut Driver) -> bool {
+    let timeouts = &mut driver.protocol.timeouts;
+    let limit = TimeLimit { window: Duration::ZERO, attempt_duration: Duration::ZERO };
+    let id = timeouts.open_request(MACHINE, limit, false);
+    timeouts.record_attempt(id);
+    !timeouts.expire_requests().contains(&id)
+}
+
+/// Exhausts `allowance`, and returns the number of packets that had been deducted from it.
+fn exhaust_allowance(driver: &Driver, allowance: Allowance) -> usize {
+    let deduct_packet = || driver.table.budget.deduct_traffic(allowance, Traffic::from_datagrams(1));
+    (0..allowance.get_limit(0, false).packet_count).filter(|_| !deduct_packet()).count()
+}
+
+#[test]
+fn datagrams_connects_and_requests_on_an_idle_connection_enter_the_uplink_queue() {
+    for (endpoint, carrier) in
+        [(MACHINE, Carrier::Datagram), (OTHER_MACHINE, Carrier::Stream), (MACHINE, Carrier::Stream)]
+    {
+        let mut driver = Driver::new();
+        let id = driver.open_request(MACHINE, None);
+        let connection = driver.send_attempt(id);
+        driver.handle_input(Input::Connected(connection));
+        driver.answer_attempt(connection, b"last");
+        assert!(!is_uplink_busy(&mut driver));
+        for _ in 0..40 {
+            let id = driver.open_claim_request(endpoint);
+            driver.table.send(&mut driver.protocol, id, carrier);
+            if driver.table.find_request(connection).is_some() {
+                driver.answer_attempt(connection, UNKNOWN_TIP);
+            }
+        }
+        assert!(is_uplink_busy(&mut driver), "{carrier:?} to {endpoint:?}");
+    }
+}
+
+#[test]
+fn an_unsent_request_restarts_its_timer() {
+    let mut driver = Driver::new();
+    let id = driver.open_request(MACHINE, None);
+    let connection = driver.send_attempt(id);
+    let first_expiry = driver.timeouts().find_next_expiry().unwrap();
+    driver.advance_clock(500);
+    driver.handle_input(Input::UnsentRequest(connection));
+    assert_eq!(driver.timeouts().find_next_expiry(), Some(first_expiry + to_duration(500)));
+}
+
+#[test]
+fn a_reset_counts_as_corrupt_only_if_its_own_excess_reads_exceed_the_remaining_allowance() {
+    let mut driver = Driver::new();
+    for (read_count, is_corrupt) in [(60, false), (4, false), (1, true), (0, false)] {
+        let id = driver.open_request(MACHINE, None);
+        let connection = driver.send_attempt(id);
+        for _ in 0..read_count {
+            driver.handle_input(Input::Bytes { connection: Some(connection), byte_count: 1 });
+        }
+        driver.fail_connection(connection, ConnectionFailure::Reset);
+        let expected_delay = if is_corrupt { TIMEOUT / 2 } else { to_duration(100) };
+        assert_eq!(driver.timeouts().get_retry_time(id), driver.now() + expected_delay, "{read_count} reads");
+    }
+}
+
+#[test]
+fn a_flight_deducts_one_packet_for_each_datagram() {
+    for (has_cookie, is_data_request, expected_count) in [(false, true, 1), (true, false, 1), (true, true, 2)]
+    {
+        let mut driver = Driver::new();
+        driver.obtain_cookie(if has_cookie { MACHINE } else { OTHER_MACHINE }, 100);
+        let id = match is_data_request {
+            true => driver.open_data_request(MACHINE, &[QUERY, UPDATE]),
+            false => driver.open_claim_request(MACHINE),
+        };
+        driver.table.send_with_allowance(&mut driver.protocol, id, Carrier::Datagram, Allowance::Poll);
+        assert_eq!(
+            [driver.drain_actions().len(), exhaust_allowance(&driver, Allowance::Poll)],
+            [expected_count; 2]
+        );
+    }
+}
+
+#[test]
+fn a_sync_uses_the_parallel_allowance_from_16_requests_to_4_machines_of_one_peer() {
+    use Allowance::*;
+    for (allowance, request_count, machine_count, expected) in [
+        (SingleRequests, 16, 4, ParallelAttempts),
+        (SingleRequests, 15, 4, FullAttempts),
+        (SingleRequests, 16, 3, FullAttempts),
+        (Queries, 16, 4, Queries),
+    ] {
+        let mut driver = Driver::new();
+        driver.table.allowance = allowance;
+        driver.open_claim_request(Endpoint { peer: 1, replica: 0 });
+        let endpoints = (0..request_count).map(|index| Endpoint { peer: 0, replica: index % machine_count });
+        let ids = Vec::from_iter(endpoints.map(|endpoint| driver.open_claim_request(endpoint)));
+        assert_eq!(
+            driver.table.select_attempt_allowance(ids[0]),
+            expected,
+            "{request_count}, {machine_count}"
+        );
+    }
+}
+
+#[test]
+fn only_a_new_list_raises_the_limit_of_full_attempts() {
+    let limits = [false, true].map(|has_new_list| Allowance::FullAttempts.get_limit(0, has_new_list));
+    assert_eq!(limits.map(|limit| limit.packet_count), [1024, 1280]);
+}
+
+#[test]
+fn a_whole_flight_repeats_the_first_one_unless_its_request_has_moved_to_noise() {
+    let get_length = |action: &Action| match action {
+        Action::SendDatagram { datagram, .. } => match DatagramRequest::decode(datagram).unwrap() {
+            DatagramRequest::Query { length, .. } => length,
+            request => panic!("{request:?} is no query"),
+        },
+        _ => panic!("{action:?} is no datagram"),
+    };
+    let mut driver = Driver::new();
+    driver.obtain_cookie(MACHINE, 100);
+    let id = driver.open_data_request(MACHINE, &[QUERY]);
+    driver.table.send(&mut driver.protocol, id, Carrier::Datagram);
+    driver.table.send_whole_flight(&mut driver.protocol, id);
+    let lengths = Vec::from_iter(driver.drain_actions().iter().map(get_length));
+    assert_eq!(lengths, [lengths[0]; 2]);
+    driver.handle_input(Input::DatagramError(MACHINE));
+    driver.table.send_whole_flight(&mut driver.protocol, id);
+    assert_eq!((driver.drain_actions(), driver.get_entry(id).progress_at), (vec![], None));
+}
+
+#[test]
+fn after_a_send_error_and_an_answer_only_a_claim_request_repeats_its_datagram_until_it_expires() {
+    for has_answer in [false, true] {
+        let mut driver = Driver::new();
+        if has_answer {
+            driver.obtain_cookie(OTHER_MACHINE, 100);
+        }
+        let ids = [driver.open_claim_request(MACHINE), driver.open_data_request(MACHINE, &[QUERY])];
+        ids.iter().for_each(|id| _ = driver.send_flight(*id));
+        driver.handle_input(Input::DatagramError(MACHINE));
+        assert_eq!(ids.map(|id| !driver.send_flight(id).is_empty()), [true, !has_answer]);
+        driver.send_attempt(ids[0]);
+        driver.advance_clock(10_000);
+        assert_eq!(driver.protocol.timeouts.expire_requests(), ids[..1]);
+        assert_eq!(driver.table.find_due_time(driver.timeouts(), ids[0], Carrier::Datagram), None);
+    }
+}
+
+#[test]
+fn repeats_stop_only_after_both_a_denial_and_the_timeout() {
+    let mut driver = Driver::new();
+    let ids = [(); 2].map(|()| driver.open_claim_request(MACHINE));
+    for id in ids {
+        (0..3).for_each(|_| _ = driver.send_flight(id));
+        driver.send_attempt(id);
+        for _ in 0..2 {
+            driver.table.send_with_allowance(
+                &mut driver.protocol,
+                id,
+                Carrier::Datagram,
+                Allowance::OptionalRequests,
+            );
+        }
+        exhaust_allowance(&driver, Allowance::OptionalRequests);
+    }
+    assert_eq!(ids.map(|id| driver.table.has_stopped_repeats(driver.timeouts(), id)), [false; 2]);
+    driver.advance_clock(10_000);
+    assert_eq!(driver.protocol.timeouts.expire_requests(), ids);
+    assert_eq!(ids.map(|id| driver.table.has_stopped_repeats(driver.timeouts(), id)), [false, true]);
+}
