@@ -68,6 +68,15 @@ pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
     }
 }
 
+/// Returns the time by which the peers with known tips are asked again. A congested sync builds no plan before then, and its
+/// interval grows with its age.
+pub(super) fn find_refresh_time(state: &SyncState, plan: &Plan) -> Duration {
+    let machines = plan.known_tip_peers.iter().flat_map(|peer| state.list_machines(*peer));
+    let requests = machines.filter_map(|endpoint| state.get_machine(endpoint).claim_request);
+    let times = requests.map(|(_, time)| time + REFRESH_INTERVAL + time / 3);
+    times.filter(|time| state.is_congested && *time > state.now()).min().unwrap_or(Duration::MAX)
+}
+
 /// Returns whether `plan` needs the answer to `id`, a request for a claim. A relayed claim can replace the refresh of a peer's
 /// only machine, unless its known tips are needed.
 pub(super) fn is_awaiting_claim(state: &SyncState, plan: &Plan, id: RequestId) -> bool {

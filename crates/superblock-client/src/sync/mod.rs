@@ -242,6 +242,7 @@ impl SyncMachine {
         }
         self.wake_time =
             self.retry_policy.send_requests(&mut self.state, &self.plan).min(self.state.find_next_change());
+        self.wake_time = self.wake_time.min(claims::find_refresh_time(&self.state, &self.plan));
         None
     }
 

@@ -213,6 +213,16 @@ fn a_sync_waits_until_a_starting_peer_has_heard_a_seed() {
 }
 
 #[test]
+fn a_congested_sync_asks_a_starting_peer_again() {
+    let peer = create_unready_peer(HONEST_HEIGHT - 1, vec![KnownTip::UNHEARD], to_duration(1000));
+    let peers = [vec![peer], list_peers(&HONEST, 23)].concat();
+    for record in run_both_clients(peers.into_iter().map(SimulatedPeer::add_overload_marks).collect()) {
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 4000);
+    }
+}
+
+#[test]
 fn a_starting_machine_with_a_ready_replica_blocks_no_sync() {
     let starting = create_catching_up_peer(0, vec![KnownTip::UNHEARD]);
     let peer = SimulatedPeer { replicas: list_peers(&HONEST, 1), ..starting };
