@@ -78,14 +78,15 @@ impl Evidence {
     }
 
     /// Returns the known tips of `claim`. [`KnownTip::UNHEARD`] is among them only until any machine of that peer has
-    /// heard the network.
+    /// heard the network, and never for a delisted peer: it names no work that could stand.
     pub(crate) fn list_known_tips<'a>(
         &self,
         claim: &'a ClaimRecord,
     ) -> impl Iterator<Item = &'a KnownTip> + use<'a> {
-        let has_heard_network = self.peers[claim.peer.0].has_heard_network;
+        let peer = &self.peers[claim.peer.0];
+        let is_awaited = !peer.has_heard_network && !peer.is_delisted;
         let known_tips = claim.known_tips.iter().map(|(_, known)| known);
-        known_tips.filter(move |known| !(has_heard_network && **known == KnownTip::UNHEARD))
+        known_tips.filter(move |known| is_awaited || **known != KnownTip::UNHEARD)
     }
 
     /// Returns the known tips that `winner`, whose proof is `proof`, has not beaten. A peer's own claim replaces its known

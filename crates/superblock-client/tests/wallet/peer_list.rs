@@ -573,7 +573,6 @@ async fn send_uses_a_newer_list_whose_save_has_failed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "T38: a delisted peer without a heavier tip blocked the call")]
 async fn delisted_peer_that_has_heard_no_seed_does_not_block_the_call() {
     let listed = ListedNetwork::new(8);
     listed.publish_list(5, 8..16);
