@@ -98,7 +98,11 @@ impl Client {
                     queries.resend_transactions(&mut send_changes).await?;
                 }
             }
-            queries.update_list(&mut state, &list, outcome.result.is_ok()).await
+            queries.update_list(&mut state, &list, outcome.result.is_ok()).await?;
+            match verified {
+                Some(verified) => queries.fetch_extensions(verified).await,
+                None => Ok(()),
+            }
         }
         .await;
         let (query_duration, query_round_trip_count) = (queries.duration, queries.round_trip_count);

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_chain::{Consensus, Work};
+use superblock_chain::{Consensus, Hash, Work};
 use superblock_proof::Proof;
 use superblock_verifier::{Evidence, StandingClaim, TipIndex};
 use superblock_wire::{
@@ -52,6 +52,8 @@ pub(super) struct CallEvidence {
     winner: Option<TipIndex>,
     /// Whether such a reply has brought a new claim.
     has_late_claim: bool,
+    /// The blocks that contiguous headers have shown to extend that tip by at most k blocks.
+    pub(super) extension_hashes: Vec<Hash>,
     draw_count: usize,
     pub(super) budget: TrafficBudget,
 }
@@ -70,6 +72,7 @@ impl CallEvidence {
             finished_sync: None,
             winner: None,
             has_late_claim: false,
+            extension_hashes: Vec::new(),
             draw_count: 0,
             budget: TrafficBudget::default(),
         })
@@ -81,6 +84,7 @@ impl CallEvidence {
     pub(super) fn draw_peers(&mut self, list: &PeerList) -> (Vec<PeerAddress>, usize) {
         self.query_claims.clear();
         self.audited_works.clear();
+        self.extension_hashes.clear();
         (self.finished_sync, self.winner, self.has_late_claim) = (None, None, false);
         self.draw_count += 1;
         let mut drawn = draw_peers(&list.peers, &mut create_generator());
@@ -150,7 +154,21 @@ impl CallEvidence {
                 .finished_sync
                 .as_ref()
                 .zip(self.winner)
-                .is_some_and(|(sync, winner)| !sync.permits_adoption(winner))
+                .is_some_and(|(sync, winner)| !sync.permits_adoption(winner, &self.extension_hashes))
+    }
+
+    /// Returns whether a restarted call has a claim against `proof` that may only be one of a new block. Each further
+    /// sync could be followed by another such claim.
+    pub(super) fn needs_extension_headers(&self, consensus: &Consensus, proof: &Proof) -> bool {
+        self.draw_count > 1
+            && self.claims.iter().any(|claim| claim.work() > proof.tip().header.work)
+            && (self.has_heavier_claim(consensus, proof) || self.has_unbeaten_late_claim())
+    }
+
+    /// Returns the most work that the peer with `key` has claimed in the queries since the last draw.
+    pub(super) fn find_query_work(&self, key: PublicKey) -> Option<Work> {
+        let claims = self.query_claims.iter().filter(|(other, _)| *other == key);
+        claims.map(|(_, claim)| claim.tip.header.work).max()
     }
 
     /// Returns whether a query has brought a claim that may have more real work than the verified `proof`.
@@ -160,8 +178,7 @@ impl CallEvidence {
     /// too, so that claim counts only after the call's first sync.
     ///
     /// A peer may gain blocks after the sync has heard it. A later claim that names none of those blocks counts if it exceeds
-    /// the audited work. A heavier one that names one counts if it cannot extend the verified tip. If it can, it counts
-    /// only after the call's first sync, because each new block gives such a claim.
+    /// the audited work. A heavier one counts unless it is among `extension_hashes`.
     pub(super) fn has_heavier_claim(&self, consensus: &Consensus, proof: &Proof) -> bool {
         let verified_header = proof.tip().header;
         let recent_heights = consensus.get_stable_height(verified_header.height)..=verified_header.height;
@@ -169,22 +186,16 @@ impl CallEvidence {
             let (header, hash) = (claim.tip.header, claim.tip.compute_hash());
             let ancestors = get_ancestor_heights(consensus, header.height).into_iter().zip(claim.ancestors);
             let named_blocks = ancestors.chain([(header.height, shorten_hash(&hash))]);
-            let matches =
-                Vec::from_iter(named_blocks.filter(|(height, _)| recent_heights.contains(height)).map(
-                    |(height, short_hash)| shorten_hash(&proof.find_at_or_below(height).hash) == short_hash,
-                ));
-            let (is_near, is_heavier) = (matches.contains(&true), header.work > verified_header.work);
+            let is_near = named_blocks
+                .filter(|(height, _)| recent_heights.contains(height))
+                .any(|(height, short_hash)| shorten_hash(&proof.find_at_or_below(height).hash) == short_hash);
+            let is_heavier = header.work > verified_header.work;
             let Some((_, audited_work)) = self.audited_works.iter().find(|(other, _)| other == key) else {
                 let may_know_tips = !claim.is_ready && (self.draw_count == 1 || hash != proof.tip().hash);
                 return !is_near || is_heavier || may_know_tips;
             };
-            if !is_near {
-                return header.work > *audited_work;
-            }
-            let may_extend = header.height > verified_header.height
-                && !matches.contains(&false)
-                && consensus.check_pair(&verified_header, &header).is_ok();
-            is_heavier && (!may_extend || self.draw_count == 1)
+            !self.extension_hashes.contains(&hash)
+                && if is_near { is_heavier } else { header.work > *audited_work }
         })
     }
 

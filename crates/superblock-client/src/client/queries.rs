@@ -1,10 +1,13 @@
 //! What the client asks the peers of a sync after the decision.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
-use superblock_chain::Hash;
-use superblock_proof::Proof;
-use superblock_wire::{Claim, Request, Response, decode, message::MAXIMUM_CLAIM_BYTES};
+use superblock_chain::{Consensus, Hash};
+use superblock_proof::{Proof, ProofWalk};
+use superblock_wire::{
+    Claim, Request, Response, decode,
+    message::{MAXIMUM_CLAIM_BYTES, SEGMENT_HEADER_LIMIT},
+};
 
 use super::{
     Client,
@@ -29,6 +32,8 @@ pub(super) const SHORT_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const PROXY_ALLOWANCE: Duration = Duration::from_secs(20);
 /// Covers an opening of two blocks with interlinks of 129 entries.
 pub(super) const MAXIMUM_RESPONSE_BYTES: usize = 16 * 1024;
+/// The most peers that are asked, one after another, for the headers above the verified tip.
+const EXTENSION_PEER_COUNT: usize = 3;
 
 pub(super) struct Queries<'a> {
     pub(super) client: &'a Client,
@@ -179,6 +184,40 @@ impl<'a> Queries<'a> {
         Ok(())
     }
 
+    /// Adds to the evidence the blocks that extend `verified`, if its heavier claims need that. A claim alone does not show
+    /// whether its tip is an extension or a fork of the last blocks.
+    pub(super) async fn fetch_extensions(&mut self, verified: &VerifiedChain) -> Result<(), Suspended> {
+        let (consensus, proof) = (&self.client.network.consensus, verified.proof());
+        let is_needed = |evidence: &&CallEvidence| evidence.needs_extension_headers(consensus, proof);
+        let Some(evidence) = self.evidence.as_deref().filter(is_needed) else { return Ok(()) };
+        self.allowance = Allowance::Queries;
+        let request = Request::Proof {
+            after_height: verified.tip().height.saturating_sub(1),
+            before_height: u64::MAX,
+            header_limit: (consensus.suffix_length() + 1).min(SEGMENT_HEADER_LIMIT as u64) as u16,
+        };
+        let mut queries = self.address_answering_peers(verified, Some(&request));
+        queries.sort_by_key(|query| {
+            Reverse(evidence.find_query_work(self.session.get_address(query.endpoint).key))
+        });
+        for query in queries.into_iter().take(EXTENSION_PEER_COUNT) {
+            let mut hashes = None;
+            let on_response = |_, claim: &Claim, response| {
+                hashes = list_extension_hashes(consensus, proof, claim, response);
+                Step::FinishAll
+            };
+            // The headers are those of the peer's current tip, so they also cover the claim that this query brings.
+            let queries = vec![Query { tip: None, ..query }];
+            self.run_queries(queries, SHORT_QUERY_TIMEOUT, MAXIMUM_RESPONSE_BYTES, on_response).await?;
+            let evidence = self.evidence.as_deref_mut().expect("the queries keep their evidence");
+            evidence.extension_hashes.extend(hashes.unwrap_or_default());
+            if !evidence.needs_extension_headers(consensus, proof) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Compares the adopted chain with the one that the wallet knows. That differs from `stored`,
     /// which the sync compared, after a cancelled call or a sync by another process.
     pub(super) async fn find_reorg(
@@ -212,4 +251,20 @@ impl<'a> Queries<'a> {
         let common_block = proof.find_common_header(previous).to_reference();
         Ok((!is_extended).then_some(Reorg { orphaned_tip: previous_tip, common_block }))
     }
+}
+
+/// Returns the hashes above the tip of `proof`, if `response` links the tip of `claim` to it within k blocks.
+fn list_extension_hashes(
+    consensus: &Consensus,
+    proof: &Proof,
+    claim: &Claim,
+    response: Response,
+) -> Option<Vec<Hash>> {
+    let Response::Segment { segment, .. } = response else { return None };
+    let mut walk = ProofWalk::new(consensus, claim.tip.compute_hash());
+    walk.accept_headers(consensus, 0, &segment.decode(consensus).ok()?).ok()?;
+    let depth = walk.headers().iter().position(|header| header.hash == proof.tip().hash)?;
+    let is_contiguous = proof.tip().header.height + depth as u64 == claim.tip.header.height;
+    (is_contiguous && depth as u64 <= consensus.suffix_length())
+        .then(|| walk.headers()[..depth].iter().map(|header| header.hash).collect())
 }

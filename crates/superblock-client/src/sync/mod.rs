@@ -29,14 +29,14 @@ use std::time::Duration;
 pub use options::{SyncOptions, Transport};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 pub use report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
-use superblock_chain::Consensus;
+use superblock_chain::{Consensus, Hash};
 pub(crate) use superblock_verifier::SUSPENSION_THRESHOLD;
 pub use superblock_verifier::{
     CLOCK_POLL_INTERVAL, Candidate, ConnectionFailure, Endpoint, HEADER_BUDGET, MAXIMUM_ASKED_PEERS,
     RememberedAudit, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain, compute_mean_difficulty,
     find_stable_tip,
 };
-use superblock_verifier::{Evidence, PeerIndex, StandingClaim, TipIndex, Verifier};
+use superblock_verifier::{Evidence, Missing, PeerIndex, StandingClaim, TipIndex, Verifier};
 
 use self::{
     plan::{Plan, build_plan},
@@ -180,9 +180,17 @@ impl SyncMachine {
         count_facts(&self.state) > fact_count
     }
 
-    /// Returns whether the present evidence permits the adoption of `tip`.
-    pub(crate) fn permits_adoption(&self, tip: TipIndex) -> bool {
-        self.evidence().check_adoption(tip, self.state.get_unix_time()).is_ok()
+    /// Returns whether the present evidence permits the adoption of `tip`, given that the blocks with `extension_hashes`
+    /// extend it by at most k blocks.
+    pub(crate) fn permits_adoption(&self, tip: TipIndex, extension_hashes: &[Hash]) -> bool {
+        let evidence = self.evidence();
+        match (evidence.check_adoption(tip, self.state.get_unix_time()), evidence.get_tip(tip).proof()) {
+            (Err(Missing::Comparison(rivals)), Some(proof)) => {
+                rivals.iter().all(|rival| extension_hashes.contains(&evidence.get_tip(*rival).block().hash))
+                    && evidence.list_unbeaten_tips(tip, proof).is_empty()
+            }
+            (result, _) => result.is_ok(),
+        }
     }
 
     pub(crate) fn evidence(&self) -> &Evidence {

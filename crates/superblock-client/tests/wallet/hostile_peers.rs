@@ -336,7 +336,6 @@ async fn peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refu
 
 /// The fork's claim names only blocks below the fork point, so it looks like an extension of the verified tip.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "T30: the call returned a tip that a claim in its queries had orphaned")]
 async fn heavier_fork_in_a_query_after_the_second_sync_stands() {
     // The claim of `lighter_fork` needs an audit, and so causes the second sync.
     let ancestor = build_main_prover(TIP_HEIGHT - 20);
@@ -364,6 +363,33 @@ async fn claim_that_arrives_by_datagram_during_the_queries_stands() {
     let report = network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync;
     assert!(report.elapsed > Duration::from_millis(5500), "the call ended before the claim arrived");
     assert_ne!(report.result.map(|verified| verified.tip.height), Ok(FORK_HEIGHT));
+}
+
+/// The slow peer signs each claim 5.5 s after its request, which is five blocks above the winner of that sync.
+#[tokio::test(start_paused = true)]
+async fn late_claims_that_extend_the_winner_cause_no_refusal() {
+    let network = TestNetwork::new(8);
+    network.disable_relays();
+    let provers = Vec::from_iter((0..46).map(|count| build_main_prover(TIP_HEIGHT + count)));
+    network.peers.iter().for_each(|peer| peer.retained_provers.lock().unwrap().clone_from(&provers));
+    network.set_behavior(|request| match request {
+        Request::Inclusion { .. } => Reaction::AnswerAfter(Duration::from_millis(1700)),
+        _ => Reaction::Answer,
+    });
+    network.peers[0].set_behavior(|request| match request {
+        Request::Claim => Reaction::AnswerAfter(Duration::from_millis(5500)),
+        _ => Reaction::Disconnect,
+    });
+    let client = network.open_client();
+    let (report, ()) = tokio::join!(client.confirm(superblock_client::Hash::ZERO, TIMEOUT), async {
+        for prover in &provers {
+            network.set_prover(prover);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    });
+    let report = report.unwrap().sync;
+    assert!(report.result.is_ok(), "T35: late claims of extensions caused {:?}", report.result);
+    assert!(report.result.unwrap().tip.height > TIP_HEIGHT, "no late claim restarted the call");
 }
 
 #[tokio::test(start_paused = true)]
