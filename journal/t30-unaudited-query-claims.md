@@ -23,9 +23,6 @@ The next sync audits for up to half of the winner's lead too, within 580 headers
 **The same mistake elsewhere**, found by the model that wrote this fix. A heard peer's heavier claim was ignored if it named one of the winner's last k blocks, although it could be a fork of them.
 It now restarts the call.
 
-**Limit.** A query's claim does not name its parent. One that passes the pair check as an extension of the winner restarts only the call's first sync, or each new block would do so.
-Expected failure: `heavier_fork_in_a_query_after_the_second_sync_stands`.
-
 **Tests.** `later_claim_of_a_heavier_fork_of_the_last_k_blocks_stands`, `peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refusal`.
 
 **Cost.** A call syncs twice if a forked peer gains a block before its query, or if any peer does before a resend or the download of a list. The margin takes one more round trip.
@@ -34,3 +31,15 @@ Expected failure: `heavier_fork_in_a_query_after_the_second_sync_stands`.
 The margin was never requested, because the plan drops an audited rival; its test had passed without it. Both are corrected.
 A claim within a beaten known tip of its peer now restarts nothing (`peer_that_downloads_a_beaten_known_tip_does_not_restart_the_call`). That relies on one honest seed of that peer.
 A node of release 0.4.0 names no known tips, so its download can still cause such a refusal.
+
+## Third round
+
+**Symptom.** After a call's first sync, a heavier fork of the winner's last blocks restarted nothing. The model that wrote the second fix named that.
+
+**Cause.** A query's claim does not name its parent, and one that passed the pair check counted as an extension.
+
+**Fix.** A restarted call with a heavier claim asks up to three peers in turn for their headers above the winner. Only a claim that those link to the winner, within k blocks, restarts nothing.
+
+**Test.** `heavier_fork_in_a_query_after_the_second_sync_stands`.
+
+**Cost.** One to three more connections in such a call. If none delivers the headers within 2 s, the call syncs again, or refuses if it has no time left.

@@ -14,5 +14,6 @@ If the verifier then no longer permits the adoption, the call syncs again with t
 
 **Cost.** The sync's memory stays in use during the queries.
 
-**Open.** A model that tested the fix found that late claims which only extend the winner restart `confirm`. With one block a second, up to 4 of 12 calls refused.
-By reading, `has_unbeaten_late_claim` lacks the exemption for extensions. It has no test.
+**Found in the fix**, by a model that tested it. Late claims that only extended the winner restarted `confirm`. With one block a second, up to 4 of 12 calls refused.
+A claim names three parents, so a longer extension looked like a fork. An exemption by appearance would repeat [T30](t30-unaudited-query-claims.md), whose headers now cover these claims too.
+The test is `late_claims_that_extend_the_winner_cause_no_refusal`.

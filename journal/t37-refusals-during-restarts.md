@@ -1,11 +1,14 @@
-# T37: restarting nodes cause refusals (open)
+# T37: restarting nodes caused refusals
 
-Found by `scripts/measure-faulty-peers`. It is a regression, probably of the last fix of [T7](t7-catching-up-peer.md).
+Found by `scripts/measure-faulty-peers`. It is a regression of the last fix of [T7](t7-catching-up-peer.md).
 
-**Symptom.** While one honest node crashes and restarts each second, 1.0% to 1.5% of the syncs refuse with `silent_higher_claim` after about 39 s. At e609d83 none did.
+**Symptom.** While one honest node crashed and restarted each second, 0.8% to 1.5% of the syncs refused with `silent_higher_claim` after about 39 s. At e609d83 none did.
 
-**Cause.** Not found. In the one record that was read, the sync has a single, unready answer from a restarted node.
+**Cause.** The sync heard a node in its first 50 ms, when that names the unheard tip, and was congested. A congested sync builds a plan only when a timer is due.
+The refresh of a claim had no timer, so the node was never asked again.
 
-**Fix.** None was tried. T7's fix stays, because it prevents a lighter fork.
+**Fix.** The wait for a known tip sets one. In a congested sync the interval is 2 s plus a third of the time of the last request.
 
-**Test.** None; only that script shows it.
+**Test.** `a_congested_sync_asks_a_starting_peer_again`.
+
+**Cost.** Such a sync repeats its requests for claims up to four times. If the node stays unready, it refuses after about 20 s.
