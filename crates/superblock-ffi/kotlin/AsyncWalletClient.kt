@@ -35,7 +35,7 @@ class AsyncWalletClient(
         result.stateRecovery?.let(client::restoreStateRecovery)
         // A cancelled send must stay stored, also if the call had just discarded it.
         if (result.status == SendStatus.NOT_SENT) {
-            Cancellation().use { client.send(transaction, timeoutMs, it.apply { cancel() }) }
+            client.restoreSend(transaction, timeoutMs)
         }
     }
 

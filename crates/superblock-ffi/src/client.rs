@@ -239,6 +239,11 @@ impl WalletClient {
         self.0.restore_state_recovery(state_recovery);
     }
 
+    /// Like `restore_result`, for a "not sent": stores `transaction` again, unless it has been withdrawn.
+    pub fn restore_send(&self, transaction: Vec<u8>, timeout_ms: u32) -> Result<(), WalletError> {
+        Ok(self.0.restore_discarded_send(&transaction, convert_milliseconds(timeout_ms))?)
+    }
+
     /// Restarts a running call on new connections. Call it when the device changes its network.
     pub fn notify_network_change(&self) {
         self.0.notify_network_change();

@@ -12,7 +12,7 @@ from typing import Any
 from unittest.mock import patch
 
 import pytest
-from superblock import AsyncWalletClient, Follower, WalletClient, WalletOptions
+from superblock import AsyncWalletClient, Follower, WalletClient, WalletOptions, compute_transaction_id
 from support import EXECUTABLE, TIMEOUT_SECONDS, Devnet, format_peer, start_devnet, wait_until
 
 CALL_ARGUMENTS: dict[str, list[object]] = {
@@ -35,8 +35,8 @@ def interrupt_finished_call(call: Callable[[], object]) -> None:
         call()
 
 
-def cancel_finished_call(call: Callable[[], Awaitable[object]]) -> None:
-    """Cancels the task of `call` once the library has returned."""
+def cancel_finished_call(call: Callable[[], Awaitable[object]], on_cancel: Callable[[], object] = lambda: None) -> None:
+    """Cancels the task of `call` once the library has returned, and calls `on_cancel` before the task resumes."""
 
     async def cancel_task() -> None:
         loop, task = asyncio.get_running_loop(), asyncio.ensure_future(call())
@@ -44,6 +44,7 @@ def cancel_finished_call(call: Callable[[], Awaitable[object]]) -> None:
             await asyncio.sleep(0)
             wait_until(lambda: deliver_result.called)
         task.cancel()
+        on_cancel()
         with pytest.raises(asyncio.CancelledError):
             await task
 
@@ -135,3 +136,43 @@ def test_send_that_is_cancelled_twice_is_stored_before_it_returns(
 
     with patch.object(client, "send", lambda *arguments: may_start.wait() and send_transaction(*arguments)):
         asyncio.run(cancel_send())
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_discarded_send_is_stored_again_unless_it_is_withdrawn(
+    devnet: Devnet, state_path: str, is_withdrawn: bool
+) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    cancel_finished_call(
+        lambda: AsyncWalletClient(client).send(b"pay 5", 0),
+        lambda: is_withdrawn and client.withdraw_send(compute_transaction_id(b"pay 5")),
+    )
+    assert len(client.list_sends()) == (0 if is_withdrawn else 1)
+
+
+def test_send_that_is_interrupted_twice_is_stored_before_it_returns(devnet: Devnet, state_path: str) -> None:
+    client, generated_class = WalletClient(devnet.network_path, state_path), WalletClient.__mro__[1]
+    may_start, send_transaction = threading.Event(), vars(generated_class)["send"]
+    interrupts = [KeyboardInterrupt()] * 2
+
+    def interrupt_wait(wait: Callable[..., object]) -> Callable[..., object]:
+        def run_wait(*arguments: object) -> object:
+            if interrupts:
+                raise interrupts.pop()
+            may_start.set()
+            return wait(*arguments)
+
+        return run_wait
+
+    def send_when_started(*arguments: object) -> object:
+        return may_start.wait(TIMEOUT_SECONDS) and send_transaction(*arguments)
+
+    with (
+        patch.object(generated_class, "send", send_when_started),
+        patch.object(Future, "result", interrupt_wait(Future.result)),
+        patch.object(Future, "exception", interrupt_wait(Future.exception)),
+        patch.object(threading.Thread, "join", interrupt_wait(threading.Thread.join)),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        client.send(b"pay 5")
+    assert not interrupts and len(client.list_sends()) == 1

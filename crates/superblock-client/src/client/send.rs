@@ -121,6 +121,13 @@ impl Client {
         })?
     }
 
+    /// Undoes a [`SendStatus::NotSent`] for `bytes` that the app has not seen, unless it has withdrawn the transaction.
+    #[doc(hidden)]
+    pub fn restore_discarded_send(&self, bytes: &[u8], timeout: Duration) -> Result<(), ClientError> {
+        Transaction(bytes.to_vec()).check_size().map_err(ClientError::Transaction)?;
+        self.restore_send(bytes, self.get_time().saturating_add(timeout))
+    }
+
     /// Returns whether the state shows that the transaction with `id` has never left, and that no call can transmit it.
     fn is_unsent(&self, id: Hash) -> bool {
         self.state_file.as_ref().is_some_and(|state_file| state_file.is_unsent(id))

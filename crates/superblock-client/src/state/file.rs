@@ -184,7 +184,10 @@ impl StateFile {
 
     fn decode_with_cache(&self, bytes: &[u8], memory: &mut Memory) -> Result<FileContents, ClientError> {
         let cache = &mut memory.cache;
-        if let Some(Cache { state, .. }) = cache.as_ref().filter(|cache| cache.bytes == bytes) {
+        // With `needs_save`, the cached sends may have been changed for a loss that has ended.
+        if let Some(Cache { state, needs_save: false, .. }) =
+            cache.as_ref().filter(|cache| cache.bytes == bytes)
+        {
             return Ok(FileContents::Valid(state.clone().into()));
         }
         let path = self.path.clone();
@@ -348,6 +351,10 @@ impl StateFile {
             if !is_unchanged || record != old_record {
                 // The next write repeats this after a failure.
                 let _ = write_send_record(lock_file, &record);
+            }
+            if record.withdrawn_ids != old_record.withdrawn_ids {
+                // After a power failure, an outdated id would withdraw a send that the app has repeated.
+                let _ = lock_file.sync_data();
             }
             *memory = Memory {
                 cache: Some(Cache { bytes, needs_save: false, state, sends: ledger.sends }),

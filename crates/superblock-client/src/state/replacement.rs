@@ -48,13 +48,18 @@ impl Lock {
         let record_bytes = Vec::from_iter(matches!(lock_path.try_exists(), Ok(false)).then_some(NO_SEND_TAG));
         loop {
             let file = OpenOptions::new().write(true).create(true).truncate(false).open(&lock_path);
-            // Another user may own it. Any other error fails the write, because a read-only file gets no stamp.
-            let file = file.or_else(|cause| match cause.kind() {
-                io::ErrorKind::PermissionDenied => File::open(&lock_path).map_err(|_| cause),
-                _ => Err(cause),
-            })?;
+            // Another user may own it. It is then replaced, because a write must update its record.
+            let is_read_only = file.as_ref().is_err_and(is_permission_error);
+            let file = match if is_read_only { File::open(&lock_path).or(file) } else { file } {
+                Err(cause) if is_permission_error(&cause) => return Self::replace_file(path, conflict_count),
+                file => file?,
+            };
             // The standard library's method of this name always fails on Android.
             match FileExt::try_lock(&file) {
+                Ok(()) if is_read_only => match Self::replace_file(path, conflict_count) {
+                    Err(cause) if cause.kind() == io::ErrorKind::NotFound => wait_for_retry(wait_deadline)?,
+                    result => return result,
+                },
                 Ok(()) => {
                     if !record_bytes.is_empty() && file.metadata().is_ok_and(|metadata| metadata.len() == 0) {
                         let _ = (&file).write_all(&record_bytes);
@@ -86,11 +91,17 @@ impl Lock {
     fn replace_file(path: &Path, conflict_count: u32) -> io::Result<Self> {
         let temporary_path = generate_temporary_path(path, conflict_count);
         let lock = Self(File::create_new(&temporary_path)?);
+        let lock_path = path.with_added_extension("lock");
         let rename_copy = || {
             FileExt::try_lock(&lock.0)?;
+            copy_file_access(&lock_path, &lock.0)?;
             remove_other_temporary_files(path, &temporary_path)?;
-            (&lock.0).write_all(&read_record_bytes(path)?)?;
-            fs::rename(&temporary_path, path.with_added_extension("lock"))
+            match read_record_bytes(path) {
+                // An empty record says that the state may have held any send.
+                Err(cause) if is_permission_error(&cause) => {}
+                bytes => (&lock.0).write_all(&bytes?)?,
+            }
+            fs::rename(&temporary_path, &lock_path)
         };
         rename_copy().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
         Ok(lock)
@@ -191,6 +202,10 @@ pub(super) fn wait_for_retry(wait_deadline: Option<Instant>) -> io::Result<()> {
     Ok(())
 }
 
+fn is_permission_error(cause: &io::Error) -> bool {
+    cause.kind() == io::ErrorKind::PermissionDenied
+}
+
 fn generate_temporary_path(path: &Path, conflict_count: u32) -> PathBuf {
     let token = u64::from(conflict_count) << 60 | create_generator().random::<u64>() >> 4;
     path.with_added_extension(format!("tmp{token:0TOKEN_LENGTH$x}"))
@@ -268,6 +283,42 @@ mod tests {
         let slow_writer = Replacement::begin(&path, 3, None).unwrap();
         assert!(Replacement::begin(&path, 0, Some(Instant::now() + LOCK_TIMEOUT * 3 / 2)).is_err());
         assert!(slow_writer.commit(b"new").is_ok());
+    }
+
+    #[cfg(unix)]
+    fn create_lock_file(path: &Path, mode: u32) -> File {
+        let file = File::create_new(path.with_added_extension("lock")).unwrap();
+        (&file).write_all(&[NO_SEND_TAG]).unwrap();
+        file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap();
+        file
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn lock_file_without_write_permission_is_replaced_with_a_writable_one() {
+        use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
+        // Modes then apply to this thread also as root.
+        let sets = CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None).unwrap() };
+        set_capabilities(None, sets).unwrap();
+        for (mode, expected_length) in [(0o444, 1), (0, 0)] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("wallet.state");
+            create_lock_file(&path, mode);
+            let writer = Replacement::begin(&path, 0, None).unwrap();
+            assert_eq!(writer.get_lock_file().metadata().unwrap().len(), expected_length);
+            writer.get_lock_file().write_all(b"record").unwrap();
+            assert!(writer.commit(b"new").is_ok());
+        }
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn lock_takeover_keeps_the_mode() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("wallet.state");
+        let expected_permissions = create_lock_file(&path, 0o760).metadata().unwrap().permissions();
+        let lock = Lock::replace_file(&path, 0).unwrap();
+        assert_eq!(lock.0.metadata().unwrap().permissions(), expected_permissions);
     }
 
     #[test]

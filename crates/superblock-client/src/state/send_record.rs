@@ -1,7 +1,7 @@
 //! The contents of the lock file, which outlive a lost state file and tell it from a restored copy.
 //!
-//! The file has a tag byte, two stamps, the id of the last send, and the ids of the last withdrawn sends. It is never
-//! flushed, so a missing entry proves nothing, and a state without a stamp counts as a copy.
+//! The file has a tag byte, two stamps, the id of the last send, and the ids of the last withdrawn sends. It is flushed
+//! only when those ids change, so a missing entry proves nothing, and a state without a stamp counts as a copy.
 
 use std::{
     collections::HashSet,

@@ -202,7 +202,10 @@ impl Sends {
         let withdrawn_ids = HashSet::<_>::from_iter(&record.withdrawn_ids);
         let mut needs_repeat = record.last_id.is_some_and(|id| !self.has_record(id));
         for send in self.iter_mut() {
-            if send.discard_deadline.is_some() || withdrawn_ids.contains(&send.payment.id) {
+            if withdrawn_ids.contains(&send.payment.id) {
+                send.record_withdrawal();
+                needs_repeat = true;
+            } else if send.discard_deadline.is_some() {
                 (send.is_resend_disabled, needs_repeat) = (true, true);
             }
         }
@@ -347,8 +350,14 @@ impl Sends {
         send.payment.status
     }
 
-    /// Returns the last state of the send with `id`.
+    /// Returns the last state of the send with `id`. An absent `id` is recorded too, because a cancelled call or a
+    /// restored file can bring its send back.
     pub(crate) fn withdraw_send(&mut self, id: Hash) -> Option<SentPayment> {
+        match self.find_index(id) {
+            None if self.entries.len() < MAXIMUM_SEND_COUNT => self.entries.push(StoredSend::new(id)),
+            None => self.evicted_ids.insert(id),
+            Some(_) => {}
+        }
         let send = self.iter_mut().find(|send| send.payment.id == id)?;
         let payment = send.payment;
         send.record_withdrawal();

@@ -14,6 +14,7 @@ mod peer_list;
 mod peers;
 mod phone;
 mod polls;
+mod restored_states;
 mod send;
 mod send_reorgs;
 mod send_storage;

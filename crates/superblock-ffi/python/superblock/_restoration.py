@@ -17,6 +17,7 @@ def store_send(client: WalletClient, transaction: bytes, timeout_ms: int) -> Non
 def restore_send(client: WalletClient, transaction: bytes, timeout_ms: int, result: SendResult) -> None:
     """A cancelled send must stay stored, also if the call had just discarded it."""
     if result.status == SendStatus.NOT_SENT:
-        store_send(client, transaction, timeout_ms)
+        with suppress(WalletError):
+            client.restore_send(transaction, timeout_ms)
     if result.state_recovery:
         client.restore_state_recovery(result.state_recovery)

@@ -4,7 +4,7 @@ import asyncio
 import atexit
 import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import Generic, TypeVar
 
@@ -41,6 +41,17 @@ class UndoableCall(Generic[Result]):
             self.undo(result)
 
 
+def cancel_and_wait(cancellation: Cancellation, future: Future[Result] | None) -> None:
+    """Waits until the call of `future` has ended, and only then raises any further exception of a signal handler."""
+    try:
+        cancellation.cancel()
+        if future:
+            future.exception()
+    except BaseException:
+        cancel_and_wait(cancellation, future)
+        raise
+
+
 def run_interruptibly(
     call: Callable[[Cancellation], Result], parent: Cancellation | None, undo: Callable[[Result], None]
 ) -> Result:
@@ -52,13 +63,14 @@ def run_interruptibly(
     # Only the main thread runs signal handlers. In an `atexit` handler, it cannot start a thread.
     if threading.current_thread() is not threading.main_thread() or not threading.main_thread().is_alive():
         return call(cancellation)
-    undoable = UndoableCall(call, undo)
+    undoable, future = UndoableCall(call, undo), None
     try:
         with ThreadPoolExecutor(thread_name_prefix="superblock") as executor:
             try:
-                return executor.submit(undoable.run_call, cancellation).result()
+                future = executor.submit(undoable.run_call, cancellation)
+                return future.result()
             finally:
-                cancellation.cancel()
+                cancel_and_wait(cancellation, future)
     except BaseException:
         undoable.discard_result()
         raise

@@ -1,0 +1,13 @@
+# W40: a cancelled task stored a send after its withdrawal
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** An app cancelled an offline send just after the library had discarded it, and withdrew it. The task then stored it again, and it was mined. Case: `withdrawal_before_restoration`.
+
+**Cause.** The withdrawal of an absent id left no record, and Python and Kotlin restored the send with a repeat, which overrides a withdrawal.
+
+**Fix.** Every withdrawal is recorded, and the wrappers restore only a send without a record.
+
+**Tests.** `test_discarded_send_is_stored_again_unless_it_is_withdrawn`, `repeated_restores_do_not_revive_a_withdrawn_send`.
+
+**Cost.** After the withdrawal of an absent id, an offline send of that transaction is `unknown` instead of `not_sent`.
