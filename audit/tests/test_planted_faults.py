@@ -88,7 +88,8 @@ def blame_honest_peer(recording: Recording) -> None:
 
 
 def omit_reorg_notice(recording: Recording) -> None:
-    recording.find_returning_sync()["previous_tip"]["hash"] = UNKNOWN_HASH
+    sync = recording.find_returning_sync()
+    sync["previous_tip"]["hash"], sync["reorg"] = UNKNOWN_HASH, None
 
 
 def exceed_header_budget(recording: Recording) -> None:
@@ -117,7 +118,10 @@ def deny_payment_without_tip(recording: Recording) -> None:
 
 
 def forge_confirmation(recording: Recording) -> None:
-    recording.list_confirmed_calls()[0]["transaction_id"] = UNKNOWN_HASH
+    """The payload of a block is unknown if it was orphaned before the recorder fetched it."""
+    hashes = {block["hash"] for block in recording.list_records(type="block")}
+    calls = (call for call in recording.list_confirmed_calls() if call["confirmation"]["block"]["hash"] in hashes)
+    next(calls)["transaction_id"] = UNKNOWN_HASH
 
 
 def miscount_confirmations(recording: Recording) -> None:

@@ -122,6 +122,14 @@ mod kernel {
         SourceFilter { probabilities, ..SourceFilter::new(kind) }
     }
 
+    /// Returns false if the kernel filters TCP sockets only with `CAP_NET_ADMIN`, and the user is not root.
+    fn can_filter_tcp() -> bool {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let result = attach_filters((&socket).into(), &[SourceFilter::new(PacketKind::Syn)]);
+        rustix::process::geteuid().is_root()
+            || !result.is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied)
+    }
+
     #[test]
     fn only_the_datagrams_of_a_sampled_source_are_dropped() {
         for (sender_ip, source, probability, expected_length) in [
@@ -185,6 +193,9 @@ mod kernel {
 
     #[test]
     fn the_syn_of_a_wallet_without_udp_passes_a_filter_that_drops_most_others() {
+        if !can_filter_tcp() {
+            return eprintln!("skipped: a TCP filter needs CAP_NET_ADMIN");
+        }
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         attach_filters((&listener).into(), &[create_filter(PacketKind::Syn, "127.0.0.1", 0.004)]).unwrap();
         for _ in 0..16 {
@@ -196,6 +207,9 @@ mod kernel {
 
     #[test]
     fn only_the_connection_attempts_of_a_sampled_source_are_dropped() {
+        if !can_filter_tcp() {
+            return eprintln!("skipped: a TCP filter needs CAP_NET_ADMIN");
+        }
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let start_connection = |host_number| {
             let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();

@@ -75,8 +75,8 @@ async fn a_restarted_peer_binds_its_port_again_and_is_relayed_without_an_omissio
     let (relay, directory) = (Fixture::start(create_relay_limits()), tempfile::tempdir().unwrap());
     let mut config =
         superblock_node::NodeConfig::new(NetworkFile::new(relay.consensus.clone()), directory.path());
-    // No other test takes a port on this address while the peer is down.
-    config.listen_address = if cfg!(target_os = "linux") { ([127, 0, 0, 6], 0).into() } else { FREE_ADDRESS };
+    let port = superblock_testkit::port::ReservedPort::reserve().unwrap();
+    config.listen_address = port.address();
     (config.relayed_peers, config.server_limits) = (vec![relay.address.clone()], create_limits());
     for _ in 0..2 {
         let node = superblock_node::Node::start(config.clone()).await.unwrap();
