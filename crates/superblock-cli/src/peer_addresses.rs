@@ -36,7 +36,6 @@ pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
 fn check_public_keys(
     peers: &[PeerAddress],
     known_peers: &[PeerAddress],
-    published_keys: &[PublicKey],
     key_directories: &[Option<&Path>],
 ) -> anyhow::Result<()> {
     let nearby_keys = LazyCell::new(|| read_nearby_public_keys(key_directories));
@@ -48,7 +47,7 @@ fn check_public_keys(
             "--peer for {host}:{port} has a private key or a mistyped one, expected the output of `superblock key show`"
         );
         ensure!(
-            known_keys.contains(key) || published_keys.contains(key) || nearby_keys.contains(key),
+            known_keys.contains(key) || nearby_keys.contains(key),
             "--peer for {host}:{port} has 64 digits, which may be a private key, expected the 128 digits of `superblock key show`. \
              If it is the first half of those, save it in a file named *.pub in the working directory"
         );
@@ -81,14 +80,13 @@ fn read_nearby_public_key(path: &Path) -> Option<PublicKey> {
 }
 
 /// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key. `key_directories`
-/// are those of the command's arguments, and `published_keys` those of an earlier list.
+/// are those of the command's arguments.
 pub fn complete_peers(
     peers: &[PeerAddress],
     known_peers: &[PeerAddress],
-    published_keys: &[PublicKey],
     key_directories: &[Option<&Path>],
 ) -> anyhow::Result<Vec<PeerAddress>> {
-    check_public_keys(peers, known_peers, published_keys, key_directories)?;
+    check_public_keys(peers, known_peers, key_directories)?;
     let mut signing_keys = HashMap::new();
     for (key, signing_key) in peers.iter().filter_map(|peer| Some((peer.key, peer.signing_key?))) {
         let other_key = signing_keys.insert(key, signing_key);

@@ -67,7 +67,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     history.record_change(old_publisher, network.publisher);
     let directories =
         [arguments.network.parent(), arguments.output.parent(), arguments.data_directory.as_deref()];
-    let new_peers = complete_peers(&arguments.peers, &network.peers, &[], &directories)?;
+    let new_peers = complete_peers(&arguments.peers, &network.peers, &directories)?;
     network.peers.retain(|peer| new_peers.iter().all(|new_peer| new_peer.key != peer.key));
     for peer in network
         .peers

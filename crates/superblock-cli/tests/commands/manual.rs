@@ -291,9 +291,11 @@ fn restore_node(deployment: &mut Deployment, list_version: u64) {
     for name in ["0/var/lib/superblock/snapshot", "backup.new"] {
         assert!(!deployment.workspace.get_path(name).exists(), "the failed backup has left {name}");
     }
+    deployment.workspace.write_file("0/etc/superblock/node.key", "another key");
     for _ in 0..3 {
         deployment.run_block(0, "superblock verify-store");
     }
+    assert_eq!(deployment.workspace.read_file("0/etc/superblock/node.key.~1~"), b"another key");
     assert!(deployment.workspace.get_path("0/var/lib/superblock").is_symlink());
     let node = deployment.get_node(0);
     assert_eq!(node["tip"], expected_tip);

@@ -402,6 +402,35 @@ fn a_rotation_to_an_older_key_file_needs_the_last_list() {
 }
 
 #[test]
+fn a_rotation_must_start_at_the_signer_of_an_unnamed_list() {
+    let workspace = Workspace::new();
+    let command = edit_publisher(&workspace);
+    let old_command = command.replace("network.toml", "old.toml");
+    let key = workspace.run_command("key show publisher.key", 0).stdout;
+    workspace.run_command(
+        &format!("network-file --network history/network.toml --output old.toml --publisher {key}"),
+        0,
+    );
+    workspace.run_command(&format!("{old_command} --key-file publisher.key"), 0);
+    let list = SignedPeerList::parse(&workspace.read_file("peers.toml")).unwrap();
+    workspace.write_file("peers.toml", list.to_unnamed().to_toml());
+    let swapped_keys = "--key-file publisher.key --previous-key-file next.key";
+    workspace.assert_error(&format!("{command} {swapped_keys}"), &["only a rotation from that key"]);
+    workspace.run_command(&format!("{old_command} --key-file next.key --previous-key-file publisher.key"), 0);
+}
+
+#[test]
+fn a_key_of_64_digits_keeps_its_signing_key_from_the_last_list() {
+    let workspace = Workspace::new();
+    let keys = create_network(&workspace);
+    for key in [&keys, &keys[..64]] {
+        let command = "peer-list sign --key-file publisher.key --output peers.toml";
+        workspace.run_command(&format!("{command} --peer {key}@a.example:1"), 0);
+        assert!(String::from_utf8(workspace.read_file("peers.toml")).unwrap().contains(&keys));
+    }
+}
+
+#[test]
 #[should_panic(expected = "O8: ")]
 fn swapped_key_files_of_equal_age_are_refused_without_any_record_of_the_old_key() {
     let workspace = Workspace::new();

@@ -106,17 +106,24 @@ fn select_version(
     Ok(version)
 }
 
+/// A list of release 0.3.0 does not name its signer, so that is found only among `keys`.
+fn find_signer(list: &SignedPeerList, network: &NetworkFile, keys: [SigningKey; 2]) -> Option<SigningKey> {
+    let is_signer = |key: &SigningKey| list.verify_any_format(&network.genesis_hash(), key).is_ok();
+    list.publisher().or_else(|| keys.into_iter().find(is_signer))
+}
+
 /// Returns the rotations of `replaced`, and one from `previous_key_pair` unless they lead to `key` already.
 fn build_rotations(
     network: &NetworkFile,
     history: &PublisherHistory,
     replaced: Option<&SignedPeerList>,
+    last_key: Option<SigningKey>,
     previous_key_pair: Option<&KeyPair>,
     key: SigningKey,
 ) -> anyhow::Result<Vec<KeyRotation>> {
     let mut rotations = replaced.map_or_else(Vec::new, |list| list.rotations().to_vec());
     let mut retired_keys = replaced.map_or_else(Vec::new, SignedPeerList::list_publishers);
-    let last_key = retired_keys.pop();
+    retired_keys.pop();
     ensure!(!retired_keys.contains(&key), PeerListError::RetiredKey(key));
     let retiring_key_pair =
         previous_key_pair.filter(|key_pair| !retired_keys.contains(&key_pair.signing_key()));
@@ -149,7 +156,7 @@ fn build_rotations(
 fn check_key_file_order(previous_path: &Path, path: &Path) -> anyhow::Result<()> {
     ensure!(
         fs::metadata(previous_path)?.modified()? <= fs::metadata(path)?.modified()? + KEY_FILE_TIME_TOLERANCE,
-        "--key-file is older than --previous-key-file and --output has no list, so the key files may be swapped. If they \
+        "--key-file is older than --previous-key-file and --output has no list of either, so the key files may be swapped. If they \
          are not, copy the last list to --output, or first sign one with the previous key as --key-file"
     );
     Ok(())
@@ -172,17 +179,20 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let genesis_hash = network.genesis_hash();
     let version =
         select_version(arguments.version, replaced.as_ref().map_or(0, SignedPeerList::version), &network)?;
-    let rotations = build_rotations(&network, &history, replaced.as_ref(), previous_key_pair.as_ref(), key)?;
-    if let (Some(previous_path), None) = (&arguments.previous_key_file, &replaced) {
+    let last_key =
+        replaced.as_ref().and_then(|list| find_signer(list, &network, [key, unnamed_key_pair.signing_key()]));
+    let rotations =
+        build_rotations(&network, &history, replaced.as_ref(), last_key, previous_key_pair.as_ref(), key)?;
+    if let (Some(previous_path), None) = (&arguments.previous_key_file, last_key) {
         check_key_file_order(previous_path, &arguments.key_file)?;
     }
     let directories = [network_path.parent(), path.parent(), arguments.key_file.parent()];
     let replaced_list = replaced
         .zip(network.publisher)
-        .and_then(|(list, publisher)| list.verify(&genesis_hash, &publisher).ok());
-    let published_keys =
-        Vec::from_iter(replaced_list.iter().flat_map(|list| &list.peers).map(|peer| peer.key));
-    let peers = complete_peers(&arguments.peers, &network.peers, &published_keys, &directories)?;
+        .and_then(|(list, publisher)| list.verify_any_format(&genesis_hash, &publisher).ok());
+    let known_peers =
+        [network.peers.clone(), replaced_list.map_or_else(Vec::new, |list| list.peers)].concat();
+    let peers = complete_peers(&arguments.peers, &known_peers, &directories)?;
     let bytes = PeerList { version, peers }
         .sign_with_rotations(genesis_hash, &key_pair, rotations, unnamed_key_pair)?
         .to_toml();
