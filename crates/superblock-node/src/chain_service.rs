@@ -214,11 +214,16 @@ impl ChainService {
 
     /// Commits `branch` once the pool has disk space for the transactions that it replaces. The caller holds
     /// `commit_lock`, and queues them after a success.
-    fn save_branch(&self, branch: Branch) -> Result<Arc<StoreView>, StoreError> {
+    fn save_branch(&self, mut branch: Branch) -> Result<Arc<StoreView>, StoreError> {
         let (old_view, fork_height) = (self.store.view(), branch.fork().header.height);
         let transactions = (fork_height + 1..=old_view.tip_height())
             .flat_map(|height| old_view.read_transactions(height).unwrap_or_default());
-        self.handle.pool().reserve_recovery_space(transactions, || self.store.count_free_bytes())?;
+        branch.flush_segments()?;
+        let mut reservation = None;
+        self.handle.pool().reserve_recovery_space(transactions, |byte_count| {
+            reservation = self.store.reserve_space(byte_count).ok();
+            reservation.is_some()
+        })?;
         self.store.commit_branch(branch).inspect_err(|error| {
             // The next start may find either chain, and discards the transactions that it holds.
             if matches!(error, StoreError::Io { .. }) {

@@ -36,6 +36,11 @@ impl Branch {
         &self.tip
     }
 
+    /// Writes the buffered part of the branch's segments, so that its commit needs little further space.
+    pub fn flush_segments(&mut self) -> Result<(), StoreError> {
+        self.sealer.as_mut().map_or(Ok(()), Sealer::flush)
+    }
+
     /// Adds `block`, which the caller has validated as the child of [`Self::tip`].
     ///
     /// # Errors

@@ -60,6 +60,7 @@ pub use error::{StoreError, is_access_or_resource_error};
 pub use format::{FORMAT_VERSION, LOG_FILE_NAME};
 pub use scrub::{ScrubCursor, ScrubStep};
 pub use share::share_history;
+pub use space::SpaceReservation;
 pub use store::Store;
 pub use verify::Verification;
 pub use view::StoreView;

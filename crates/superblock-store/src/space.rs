@@ -2,15 +2,25 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use crate::{StoreError, context::Context};
+use crate::{Store, StoreError, context::Context};
 
 /// Holds a full log, in which each frame is written twice, and its seal.
 const COMMIT_RESERVE_BYTES: u64 = 8 << 20;
 
 /// Disk space that other maintenance does not count on until this value is dropped.
-pub(crate) struct SpaceReservation {
+pub struct SpaceReservation {
     context: Arc<Context>,
     byte_count: u64,
+}
+
+impl Store {
+    /// Keeps maintenance from using `byte_count` bytes.
+    ///
+    /// # Errors
+    /// [`StoreError::NoSpace`] unless they remain free after the commit of a [flushed](crate::Branch::flush_segments) branch.
+    pub fn reserve_space(&self, byte_count: u64) -> Result<SpaceReservation, StoreError> {
+        SpaceReservation::new(&self.context, byte_count)
+    }
 }
 
 impl SpaceReservation {

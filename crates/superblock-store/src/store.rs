@@ -151,10 +151,10 @@ impl Store {
     ///
     /// # Errors
     /// [`StoreError::StaleBranch`] if the fork block has left the chain; nothing changes.
-    pub fn commit_branch(&self, branch: Branch) -> Result<Arc<StoreView>, StoreError> {
+    pub fn commit_branch(&self, mut branch: Branch) -> Result<Arc<StoreView>, StoreError> {
         let tip_work = Some(branch.tip().header.work);
-        let Branch { fork, byte_count, blocks, mut sealer, .. } = branch;
-        sealer.as_mut().map(Sealer::flush).transpose()?;
+        branch.flush_segments()?;
+        let Branch { fork, byte_count, blocks, sealer, .. } = branch;
         self.change_chain(|log, mut view| {
             let height = fork.header.height;
             if height > view.tip_height() || view.read_fork_record(height)?.hash != fork.hash {

@@ -15,10 +15,15 @@ use std::{
 use rustix::process::Signal;
 use serde_json::Value;
 use socket2::{Domain, Socket, Type};
+use superblock_chain::{MemoryChain, Transaction};
+use superblock_store::Store;
+use superblock_testkit::branch::read_blocks;
+use superblock_wire::NetworkFile;
 
 use crate::{
     list_network::ListNetwork,
     manual::list_blocks,
+    node_operations::{NODE_COMMAND, start_node},
     support::{Process, Workspace, copy_directory, fetch_body, fetch_status, fetch_tip, wait_until},
 };
 
@@ -148,6 +153,37 @@ fn a_log_that_is_replaced_on_a_full_disk_loses_no_block() {
         let tip = &workspace.run_json("verify-store --data-directory stopped", 0)["tip"];
         assert_eq!(*tip, expected_tip, "{change}: {output:?}");
     }
+}
+
+#[test]
+#[ignore = "needs user namespaces"]
+fn a_reorg_does_not_take_the_disk_space_of_its_orphaned_transactions() {
+    let workspace = Workspace::new();
+    workspace.run_json("generate --blocks 100 --output-directory history", 0);
+    let consensus = NetworkFile::load(&workspace.get_path("history/network.toml")).unwrap().consensus;
+    for (name, block_count) in [("loser", 100), ("winner", 102)] {
+        let mut chain = MemoryChain::new(consensus.clone());
+        for height in 0..block_count {
+            let transactions = (0..16).map(|index| Transaction([block_count, height, index, 0].repeat(4096)));
+            chain.mine_block(chain.state().tip().header.timestamp + 60, transactions.collect());
+        }
+        let store = Store::open(workspace.get_path(name), &consensus).unwrap();
+        store.commit(0, read_blocks(&chain, 0).unwrap()).unwrap();
+    }
+    let (_winner_process, winner) = start_node(&workspace, "winner");
+    // Each chain takes 25 MiB, and the orphaned transactions need as much again.
+    let script = format!(
+        "mkdir disk && mount -t tmpfs -o size=70m none disk && cp loser/* disk && \
+         exec \"$0\" {NODE_COMMAND} --data-directory disk --json --event-log events --peer {}",
+        winner["peer"]
+    );
+    let (mut process, node) = Process::spawn_server(&mut build_isolated_command(&workspace, &script));
+    wait_until("the node reorganizes or exits", || {
+        assert!(fetch_tip(&node).as_ref() != Some(&winner["tip"]), "the reorg evicts transactions");
+        fetch_body(&node, "/v1/status").is_none().then_some(())
+    });
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+    assert!(!String::from_utf8(workspace.read_file("events")).unwrap().contains("tip_changed"));
 }
 
 #[test]

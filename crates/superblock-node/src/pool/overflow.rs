@@ -71,12 +71,12 @@ impl OverflowFiles {
 }
 
 impl TransactionPool {
-    /// Reserves the disk space to save the pool with as many of `transactions` as it can hold, and checks that
-    /// the overflow files of the others fit the space that then remains free.
+    /// Reserves the disk space to save the pool with as many of `transactions` as it can hold, and passes
+    /// the size of the others' overflow files to `reserve_overflow_space`.
     pub fn reserve_recovery_space(
         &self,
         transactions: impl Iterator<Item = Transaction>,
-        count_free_bytes: impl FnOnce() -> Option<u64>,
+        reserve_overflow_space: impl FnOnce(u64) -> bool,
     ) -> Result<(), StoreError> {
         let (pool_limit, mut byte_count) = (self.state.lock().queues.count_free_recovered_bytes(), 0);
         for transaction in transactions {
@@ -88,7 +88,7 @@ impl TransactionPool {
         let overflow_byte_count = byte_count.saturating_sub(pool_limit) as u64;
         if byte_count == 0
             || (self.reserve_disk_space(byte_count.min(pool_limit)).is_ok()
-                && count_free_bytes().is_none_or(|free_byte_count| free_byte_count >= overflow_byte_count))
+                && (overflow_byte_count == 0 || reserve_overflow_space(overflow_byte_count)))
         {
             return Ok(());
         }

@@ -324,7 +324,8 @@ fn reorg_needs_free_space_for_its_overflow_files() {
     let pool = TransactionPool::new(&NodeMetrics::default(), 0);
     for (mebibyte_count, free_mebibyte_count, is_allowed) in [(15, 0, true), (25, 8, false), (25, 10, true)] {
         let transactions = std::iter::repeat_n(Transaction(vec![0; 16 << 10]), 64 * mebibyte_count);
-        let result = pool.reserve_recovery_space(transactions, || Some(free_mebibyte_count << 20));
+        let result =
+            pool.reserve_recovery_space(transactions, |byte_count| byte_count <= free_mebibyte_count << 20);
         assert_eq!(result.is_ok(), is_allowed, "{mebibyte_count} MiB with {free_mebibyte_count} MiB free");
     }
 }
