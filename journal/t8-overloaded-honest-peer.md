@@ -38,7 +38,7 @@ The model that wrote this fix reproduced what remained, with one honest and seve
 **Cause.** The socket filters sampled all packets of a busy address alike, and a wallet sends only about six in its window.
 
 **Fix.** Two kinds of packets pass with 256 times the probability of their address: a claim request with the loss flag, and a SYN with MSS 1,216, which only a wallet without UDP sends.
-The node admits no more in all. A machine that completes a connect keeps its window until the sync is 13 s old, or has used half of its time.
+The node admits no more SYNs in all. A machine that completes a connect keeps its window until the sync is 13 s old, or has used half of its time.
 A close within 1 s, as from a load balancer without a backend, ends that.
 
 **Rejected.** Refusing outright, as above: the longer window made 1,159 of 5,000 simulated syncs refuse instead of 1,145.
@@ -49,6 +49,10 @@ Treating a nonce's 65th and later requests as first ones: they displaced the wal
 
 **Cost.** A sync that draws a paused node, a hostile one that only accepts connects, or a dead one behind a proxy that holds them, takes 13 s instead of 4 s.
 The unmarked connects of a filtered address, such as those through Tor or of older wallets, get a smaller share.
+
+**Released wallets.** A model that tested that fix found that the flagged requests took their address's whole quota. Wallets that set no flag adopted the fork in 94 of 180 syncs, and in 31 of 180 before the fix (`filter_starves_released_wallets`).
+Flagged requests now have a quota of their own, and the others pass as they did without priorities. A filtered address thus gets up to 2.4 times as many claim requests through.
+Tests: `claim_requests_that_follow_a_loss_displace_no_others_of_their_source`, `a_source_with_a_priority_shift_of_zero_has_no_priority_packets`.
 
 **What remains.** The wallet's address can send more packets that look like the wallet's than the node answers. The node cannot tell them apart, so some wallet gets no reply.
 A starved node accepts 10 to 100 connects a second from such addresses. If no connect completes, that wallet's inputs are those of a dead peer, which is [T16](t16-unheard-honest-peer.md).

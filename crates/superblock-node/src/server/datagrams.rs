@@ -73,6 +73,9 @@ impl DatagramService {
                         now,
                     );
                 }
+                if flags.follows_loss && matches!(request, DatagramRequest::Claim { .. }) {
+                    self.server.socket_load.record_priority_claim(source);
+                }
                 let is_valid =
                     |cookie| self.responder.verify_cookie(cookie, path.client, now - self.start_time);
                 let class = match &request {

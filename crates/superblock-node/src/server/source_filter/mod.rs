@@ -37,6 +37,7 @@ pub(super) struct SocketLoad {
     full_reads: Notify,
     /// By [`PacketKind`], the invalid datagrams and the accepted connections.
     packet_counts: [Mutex<HashMap<IpAddr, u64>>; 3],
+    priority_counts: Mutex<HashMap<IpAddr, u64>>,
     was_listener_limited: AtomicBool,
 }
 
@@ -54,6 +55,11 @@ impl SocketLoad {
     pub(super) fn record_invalid(&self, source: IpAddr, datagram: &[u8]) {
         let is_claim = datagram.first() == Some(&CLAIM_REQUEST);
         self.record_packet(if is_claim { PacketKind::Claim } else { PacketKind::Data }, source);
+    }
+
+    /// Records a claim request that follows a loss.
+    pub(super) fn record_priority_claim(&self, source: IpAddr) {
+        *self.priority_counts.lock().entry(source).or_default() += 1;
     }
 
     fn record_packet(&self, kind: PacketKind, source: IpAddr) {
@@ -92,7 +98,18 @@ pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, lis
                 PacketKind::Syn => {}
                 _ => jobs.extend(convert_invalid_counts(packet_counts, duration)),
             }
-            IntervalCounts { duration, jobs, accepts, waiting_source_count, is_udp_overloaded: false }
+            let priority_counts = match kind {
+                PacketKind::Claim => std::mem::take(&mut *socket_load.priority_counts.lock()),
+                _ => HashMap::new(),
+            };
+            IntervalCounts {
+                duration,
+                jobs,
+                priority_counts,
+                accepts,
+                waiting_source_count,
+                is_udp_overloaded: false,
+            }
         };
         let udp_counts = [
             take_counts(&Class::CLAIMS, PacketKind::Claim),

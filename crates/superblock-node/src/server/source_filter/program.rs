@@ -3,9 +3,9 @@
 use std::net::IpAddr;
 
 use nix::libc::{
-    BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD,
-    BPF_LDX, BPF_LEN, BPF_MEM, BPF_MISC, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_TAX, BPF_W, BPF_X,
-    SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
+    BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET,
+    BPF_LD, BPF_LDX, BPF_LEN, BPF_MEM, BPF_MISC, BPF_RET, BPF_RSH, BPF_ST, BPF_STX, BPF_SUB, BPF_TAX, BPF_W,
+    BPF_X, SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::SockFilter;
 use superblock_wire::{
@@ -13,7 +13,7 @@ use superblock_wire::{
     dial::PRIORITY_SEGMENT_BYTES,
 };
 
-use super::sampling::{PacketKind, SourceFilter};
+use super::sampling::{PRIORITY_SHIFT, PacketKind, SourceFilter};
 
 /// No 16 bits of an IPv6 prefix have this value.
 const IPV4_MARK: u32 = 1 << 16;
@@ -23,8 +23,8 @@ const TCP_ACK_OR_RST: u32 = 0x14;
 const TCP_OPTIONS_OFFSET: u32 = 20;
 /// The kind and the length of the MSS option, before its 16-bit value.
 const TCP_MSS_OPTION: u32 = 0x0204 << 16;
-/// A priority packet passes with 2 to this power times the probability of its source.
-const PRIORITY_SHIFT: u32 = 8;
+/// The bits of a source's threshold that hold the shift of its priority packets.
+const SHIFT_MASK: u32 = 0xf;
 
 fn encode(code: u32, value: u32) -> SockFilter {
     SockFilter::new(code as u16, 0, 0, value)
@@ -56,7 +56,7 @@ pub(super) fn build_program(filters: &[SourceFilter]) -> Vec<SockFilter> {
     program
 }
 
-/// Returns instructions that store a random number in memory word 2, a smaller one for a priority packet: a claim request that
+/// Returns instructions that store a random number in memory word 2, and in word 3 [`SHIFT_MASK`] for a priority packet: a claim request that
 /// follows a loss, or the SYN of a wallet without UDP. A wallet that loses all of those can adopt a lighter fork.
 fn build_random_draw(kind: PacketKind) -> Vec<SockFilter> {
     let mut program = match kind {
@@ -67,7 +67,7 @@ fn build_random_draw(kind: PacketKind) -> Vec<SockFilter> {
             encode(BPF_LD | BPF_IND | BPF_B, 0),
             encode(BPF_LDX | BPF_IMM, 0),
             skip_unless(BPF_JSET, LOSS_BIT.into(), 1),
-            encode(BPF_LDX | BPF_IMM, PRIORITY_SHIFT),
+            encode(BPF_LDX | BPF_IMM, SHIFT_MASK),
         ],
         PacketKind::Syn => vec![
             encode(BPF_LDX | BPF_IMM, 0),
@@ -76,22 +76,23 @@ fn build_random_draw(kind: PacketKind) -> Vec<SockFilter> {
             skip_unless(BPF_JGE, TCP_OPTIONS_OFFSET + 4, 3),
             encode(BPF_LD | BPF_ABS | BPF_W, TCP_OPTIONS_OFFSET),
             skip_unless(BPF_JEQ, TCP_MSS_OPTION | PRIORITY_SEGMENT_BYTES, 1),
-            encode(BPF_LDX | BPF_IMM, PRIORITY_SHIFT),
+            encode(BPF_LDX | BPF_IMM, SHIFT_MASK),
         ],
         PacketKind::Data => vec![encode(BPF_LDX | BPF_IMM, 0)],
     };
     program.extend([
         encode(BPF_LD | BPF_ABS | BPF_W, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
-        encode(BPF_ALU | BPF_RSH | BPF_X, 0),
         encode(BPF_ST, 2),
+        encode(BPF_STX, 3),
     ]);
     program
 }
 
 /// Returns instructions that pass a packet with the probability of its source. They follow [`build_random_draw`].
 fn build_sampler(filter: &SourceFilter) -> Vec<SockFilter> {
-    let load_threshold =
-        |probability: f64| encode(BPF_LDX | BPF_IMM, (probability * f64::from(u32::MAX)) as u32);
+    let load_threshold = |probability: f64, shift: u32| {
+        encode(BPF_LDX | BPF_IMM, ((probability * f64::from(u32::MAX)) as u32 & !SHIFT_MASK) | shift)
+    };
     let load_header = |size, offset: i32| encode(BPF_LD | BPF_ABS | size, (SKF_NET_OFF + offset) as u32);
     // Memory word 0 gets the first 32 bits of the source address, and word 1 the next 16.
     let mut program = vec![
@@ -118,13 +119,19 @@ fn build_sampler(filter: &SourceFilter) -> Vec<SockFilter> {
             skip_unless(BPF_JEQ, words[0], 4),
             encode(BPF_LD | BPF_MEM, 1),
             skip_unless(BPF_JEQ, words[1], 2),
-            load_threshold(*probability),
+            load_threshold(*probability, filter.get_priority_shift(*source)),
             encode(BPF_JMP | BPF_JA, 6 * later_count + 1),
         ]);
     }
     program.extend([
-        load_threshold(filter.other_probability),
+        load_threshold(filter.other_probability, PRIORITY_SHIFT),
+        encode(BPF_STX, 4),
+        encode(BPF_LD | BPF_MEM, 3),
+        encode(BPF_ALU | BPF_AND | BPF_X, 0),
+        encode(BPF_MISC | BPF_TAX, 0),
         encode(BPF_LD | BPF_MEM, 2),
+        encode(BPF_ALU | BPF_RSH | BPF_X, 0),
+        encode(BPF_LDX | BPF_MEM, 4),
         skip_unless(BPF_JGE | BPF_X, 0, 1),
         encode(BPF_RET, 0),
         encode(BPF_RET, u32::MAX),

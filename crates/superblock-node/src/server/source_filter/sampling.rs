@@ -15,6 +15,8 @@ const OVERLOADED_ACCEPT_RATE: f64 = 10.0;
 const BUSY_ACCEPT_COUNT: u64 = 4;
 /// The invalid datagrams per second that count as served.
 const INVALID_DATAGRAM_RATE: f64 = 12_500.0;
+/// A priority packet passes with at most 2 to this power times the probability of its source.
+pub(super) const PRIORITY_SHIFT: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PacketKind {
@@ -69,6 +71,8 @@ pub(super) struct IntervalCounts {
     pub duration: Duration,
     /// A source may occur more than once.
     pub jobs: Vec<(IpAddr, JobCounts)>,
+    /// The claim requests among `jobs` that follow a loss.
+    pub priority_counts: HashMap<IpAddr, u64>,
     /// The accepted connections if the node is starved, and otherwise none. Most of their cost is then the kernel's,
     /// which no job is charged.
     pub accepts: HashMap<IpAddr, u64>,
@@ -85,11 +89,14 @@ pub(super) struct SourceFilter {
     pub probabilities: HashMap<IpAddr, f64>,
     /// That of all other sources. It falls only while more sources wait than the filter can tell apart.
     pub other_probability: f64,
+    /// Replaces [`PRIORITY_SHIFT`] for the sources that have sent priority packets. Those have a quota of their own, so that
+    /// they displace no request of a wallet that sets no flags.
+    pub priority_shifts: HashMap<IpAddr, u32>,
 }
 
 impl SourceFilter {
     pub(super) fn new(kind: PacketKind) -> Self {
-        Self { kind, probabilities: HashMap::new(), other_probability: 1.0 }
+        Self { kind, probabilities: HashMap::new(), other_probability: 1.0, priority_shifts: HashMap::new() }
     }
 
     /// Returns the filter for the interval after that of `counts`.
@@ -106,10 +113,22 @@ impl SourceFilter {
 
         let is_overloaded =
             counts.jobs.iter().map(|(_, jobs)| kind.count_unserved(jobs)).sum::<u64>() >= total_count;
+        let mut priority_probabilities = HashMap::new();
         for (source, jobs) in &counts.jobs {
             let is_flooding = is_overloaded && kind.count_unserved(jobs) > jobs.served_count + excess_count;
             if is_flooding || self.probabilities.contains_key(source) {
-                limit_source(*source, (2 * jobs.served_count + excess_count / 8) as f64, jobs.queued_count);
+                let (allowed_count, mut queued_count) =
+                    ((2 * jobs.served_count + excess_count / 8) as f64, jobs.queued_count);
+                if let Some(&count) = counts.priority_counts.get(source) {
+                    let (count, probability) =
+                        (count.min(queued_count) as f64, self.get_priority_probability(*source));
+                    // These passed only by their priority.
+                    queued_count -= (count * (1.0 - self.get_probability(*source) / probability)) as u64;
+                    priority_probabilities
+                        .entry(*source)
+                        .or_insert(probability * factor_limit.min(allowed_count / count));
+                }
+                limit_source(*source, allowed_count, queued_count);
             }
         }
 
@@ -133,15 +152,29 @@ impl SourceFilter {
         let mut sources: Vec<(IpAddr, f64)> = factors.into_iter().map(apply_factor).collect();
         sources.retain(|(_, probability)| *probability < 1.0);
         sources.sort_by(|left, right| left.1.total_cmp(&right.1));
+        sources.truncate(SOURCE_LIMIT);
+        let compute_shift = |(source, probability): &(IpAddr, f64)| {
+            let ratio: f64 = priority_probabilities.get(source)? / probability;
+            Some((*source, PRIORITY_SHIFT.min(ratio.log2().round() as u32)))
+        };
         Self {
             kind,
-            probabilities: sources.into_iter().take(SOURCE_LIMIT).collect(),
+            priority_shifts: sources.iter().filter_map(compute_shift).collect(),
+            probabilities: sources.into_iter().collect(),
             other_probability: (self.other_probability * other_factor).min(1.0),
         }
     }
 
     pub(super) fn is_active(&self) -> bool {
         *self != Self::new(self.kind)
+    }
+
+    pub(super) fn get_priority_shift(&self, source: IpAddr) -> u32 {
+        self.priority_shifts.get(&source).copied().unwrap_or(PRIORITY_SHIFT)
+    }
+
+    pub(super) fn get_priority_probability(&self, source: IpAddr) -> f64 {
+        (self.get_probability(source) * f64::from(1 << self.get_priority_shift(source))).min(1.0)
     }
 
     pub(super) fn get_probability(&self, source: IpAddr) -> f64 {

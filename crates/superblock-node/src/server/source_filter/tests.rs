@@ -8,6 +8,7 @@ fn create_counts() -> IntervalCounts {
         duration: FILTER_INTERVAL,
         is_udp_overloaded: false,
         jobs: Vec::new(),
+        priority_counts: HashMap::new(),
         accepts: HashMap::new(),
         waiting_source_count: 0,
     }
@@ -61,6 +62,32 @@ fn invalid_datagrams_are_sampled_only_beyond_what_the_socket_holds() {
     let filter =
         SourceFilter::new(PacketKind::Data).compute_next(&IntervalCounts { jobs, ..create_counts() });
     assert_eq!(sources.map(|source| filter.get_probability(source)), [0.25, 1.0]);
+}
+
+#[test]
+fn claim_requests_that_follow_a_loss_displace_no_others_of_their_source() {
+    let (source, served_count, allowed_count) = (IpAddr::from([10, 0, 0, 1]), 197, 400.0);
+    for offered_counts in [[2000.0, 8000.0], [9000.0, 1000.0], [20_000.0, 10.0]] {
+        let (mut filter, mut probabilities) = (SourceFilter::new(PacketKind::Claim), [1.0_f64; 2]);
+        for _ in 0..20 {
+            let [other_count, priority_count] =
+                [0, 1].map(|index| (offered_counts[index] * probabilities[index]) as u64);
+            let jobs = vec![(
+                source,
+                JobCounts { queued_count: other_count + priority_count, served_count, waiting_count: 0 },
+            )];
+            let priority_counts = [(source, priority_count)].into();
+            filter = filter.compute_next(&IntervalCounts { jobs, priority_counts, ..create_counts() });
+            probabilities = [filter.get_probability(source), filter.get_priority_probability(source)];
+        }
+        let expected = [offered_counts[0] + offered_counts[1], offered_counts[1]]
+            .map(|count| (allowed_count / count).min(1.0));
+        assert!(
+            (0.95..1.05).contains(&(probabilities[0] / expected[0]))
+                && (0.7..1.42).contains(&(probabilities[1] / expected[1])),
+            "{probabilities:?} for {offered_counts:?}, expected {expected:?}"
+        );
+    }
 }
 
 /// Returns the connections that a starved node accepts from each source in its tenth interval of `attempt_counts`.
@@ -189,6 +216,19 @@ mod kernel {
             counts[usize::from(datagram[2] == LOSS_BIT)] += 1;
         }
         assert!(counts[0] < 16, "{counts:?}");
+    }
+
+    #[test]
+    fn a_source_with_a_priority_shift_of_zero_has_no_priority_packets() {
+        use superblock_wire::datagram::LOSS_BIT;
+        let [sender, receiver] = [0; 2].map(|port| UdpSocket::bind(("127.0.0.2", port)).unwrap());
+        let mut filter = create_filter(PacketKind::Claim, "127.0.0.2", 0.004);
+        filter.priority_shifts.insert([127, 0, 0, 2].into(), 0);
+        attach_filters((&receiver).into(), &[filter]).unwrap();
+        for datagram in [&[CLAIM_REQUEST, LOSS_BIT][..]; 32].into_iter().chain([&[0][..]]) {
+            sender.send_to(datagram, receiver.local_addr().unwrap()).unwrap();
+        }
+        assert!((0..).take_while(|_| receiver.recv(&mut [0; 9]).unwrap() == 2).count() < 16);
     }
 
     #[test]
