@@ -15,6 +15,7 @@ to IPv6, so that a dual-stack node no longer answered its IPv4 subnet.
 
 **Still open.** During such a flood, a wallet of the subnet gets no first reply by UDP if it has the node's link-layer address, but the node's kernel has dropped the wallet's.
 Its request then equals a forged one, until its next ARP request. `a_flood_blocks_no_wallet_that_is_missing_from_the_neighbour_table` is an expected failure.
+A limit for each address would pass that test, but a flood from more addresses would fill the buffer again. The wallet's first TCP connect resolves its address.
 
 **Tests.** Case `unresolved_neighbours_block_udp`; `replies_to_unused_addresses_of_the_subnet_do_not_block_other_replies`, the three `the_first_flood_*` tests,
 and `a_flood_in_one_address_family_blocks_no_unresolved_wallet_of_the_other`.

@@ -12,12 +12,13 @@ While outbound peers are delivering more than the next block, a request for tran
 **Failed attempt.** At first all peers stopped waiting after the same 5 s. Another model measured 13 copies at 600 kbit/s. Test: `waiting_peers_take_over_a_slow_request_one_at_a_time`.
 One takeover at a time still gave 8 copies. With the longer times for a repeated request, two runs gave 1.8 and 2.8.
 
-**Result.** At 5 Mbit/s the node was ready throughout 120 s. At 2 Mbit/s its lag no longer grows, but it ended 4 to 6 blocks behind, and was unready for 13% to 40% of three runs.
-It still receives 3 to 5 times the bytes of its blocks. A transaction arrives at least twice: for the pool, and in its block.
+A response that waited behind blocks still looked like a withheld one. A peer now also waits for 16 of its own response times, which are long if the node's link is the cause.
 
-**Still open.** A response that waits behind blocks looks like a withheld one, and is requested again. At 600 kbit/s, 0.5 MB of transactions and their two blocks
-took 3.3 to 4.5 MB, and the node lagged for up to a minute. `delayed_transaction_is_requested_once` is an expected failure.
+**Result.** At 5 Mbit/s the node was ready throughout 120 s. At 2 Mbit/s each transaction arrives 1.0 to 1.1 times for the pool, and once in its block (`slow_link_repeats_transactions`).
+With [the repeated blocks](n7-repeated-downloads.md#beside-transactions), the node receives 3.1 and 3.5 times the bytes of its blocks, and is unready for 13% and 0% of two runs. One run before had 3.7 times and 43%.
 
-**Tests.** `transaction_that_many_peers_offer_is_not_requested_from_each`, `peer_that_withholds_a_transaction_loses_its_request_to_another`. Only the runs above cover the wait for downloads and the longer times.
+**Still open.** While the other peers answer at once, a delayed response has the same inputs as a withheld one. `delayed_transaction_is_requested_once` is an expected failure.
 
-**Cost.** A hostile peer that offers a transaction first delays it on that node by 1 s, or by 5 s if it is outbound or all other offers are inbound. Several such peers can take turns for 30 s.
+**Tests.** `transaction_is_requested_once_if_all_peers_answer_slowly`, `transaction_that_many_peers_offer_is_not_requested_from_each`, `peer_that_withholds_a_transaction_loses_its_request_to_another`. Only the runs above cover the wait for downloads and the longer times.
+
+**Cost.** A hostile peer that offers a transaction first delays it on that node by 1 s, or by 5 s if it is outbound or all other offers are inbound. The delay is at least 16 response times of the honest peers. Several such peers can take turns for 30 s.

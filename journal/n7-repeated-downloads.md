@@ -38,9 +38,22 @@ Sending one large response at a time, until its peer answers a later request, cu
 `first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits` is an expected failure.
 A catch-up of 4 million blocks from one seed on loopback took 10.6 to 11.7 s at 7f224cd, and 10.8 to 12.5 s at a475eb0, in three alternating runs.
 
+## Beside transactions
+
+The fixer measured a catch-up at 2 Mbit/s while the network mined 0.5 Mbit/s of transactions (`slow_link_repeats_transactions`). It received 1.72 times its blocks' bytes.
+
+| cause | fix | test |
+|---|---|---|
+| When a download ended, its waiting attempts restarted together, and each one with a higher priority requested the next block again. | An attempt that has not started waits for one further outbound download that awaits a heavier block of its chain. | `attempt_with_priority_joins_the_download_of_the_next_block_once` |
+| One response at 96 KiB/s made the link count as fast, so a block that shared it with transactions was repeated after 3 s. | That needs 256 KiB/s. | `full_block_at_2_megabits_per_second_is_no_fast_response` |
+
+Two runs then received 1.16 and 1.17 times the bytes. A node that follows the tip on that link still gets up to 1.4 copies of a block.
+The cost is that an outbound peer can delay a full block by 12 s on links of up to 2 Mbit/s, instead of 0.8.
+
 ## Recovery in an overload
 
 `recovery_starves_under_overload` still fails. Nothing is downloaded twice: 815 to 853 batches are counted for the 841 needed. The limit is the CPU.
 The case puts 20 nodes and their link on one core, where each busy thread gets 1.2% to 1.6%. Validating 600,000 headers takes about 1 s of SHA-256, and each hash depends on the previous one.
 A repair no longer validates its headers twice, which cut its CPU time by about a third. With that, four runs took 63 to 67 s for an empty disk and 58 to 63 s for a lost segment, against limits of 39 to 53 s.
 When the two nodes shared the clients' cores instead (`OWN_CORE=1`), they took 10 and 13 s, and passed.
+No priority within the node can raise its share of a core that other processes fill. `a_catch_up_on_an_overloaded_core_takes_at_most_ten_times_as_long` is an expected failure, with 128 busy threads.

@@ -48,6 +48,16 @@ A model that tested this fix and wrote none of it found three gaps.
 
 Tests: `blocks_from_most_seeds_count_although_the_tip_passes_the_proven_work_or_the_download_restarts`, `fault_renews_no_fork_grace`.
 
+Two later gaps were found by another tester, and by a model that read the fix.
+
+| symptom | cause | fix |
+|---|---|---|
+| A node stayed ready for the 17 s of a fork of 200 blocks, and 13 of 13 syncs adopted its own (`ready_during_short_deep_fork`). | The depth was inferred from the last staged block, and the first response ended within k blocks of the tip. | The import records a block that replaces over k stored ones. The node is unready after 1.4 s. |
+| In a unit test, a node became ready during an honest seed's download, after a hostile leader had paused three times and left. | The headers of the download for which a seed waited counted as its own attempts, and again each time that it rejoined. | They have a separate bound of 8 downloads, and count once. |
+
+Tests: `ready_node_becomes_unready_although_the_first_bodies_of_a_fork_end_near_its_tip`, `leaders_that_abandon_a_deep_fork_do_not_end_the_claim_of_a_waiting_seed`.
+The second fix lets a hostile majority of the seeds repeat its fork 11 times instead of 3.
+
 **Failed attempt.** At first one seed's headers counted without a time limit. By that rule, one hostile seed with a fork of 50,000 blocks could keep every node unready for 29 minutes, and with 4 million cheap blocks for 39 hours.
 Test: `minority_that_drips_the_headers_of_a_fork_gets_one_grace`.
 
@@ -56,4 +66,5 @@ Test: `minority_that_drips_the_headers_of_a_fork_gets_one_grace`.
 **Still open.** If only a minority has the heavier fork, the node is ready from the end of the grace until the headers show more work. Until its last batch, a lighter fork gives the same inputs,
 so any rule that awaits the heavier one also gives a hostile seed that time. `headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_their_whole_download` is an expected failure.
 
-**Limit.** A seed that delivers nothing for 12 s looks like one with a false claim, so other seeds can then confirm the lighter tip.
+Nor can the time before the first headers, or a stall of 12 s, be covered. The node then has only the seed's claim, which costs a hostile seed nothing.
+A rule that stays unready for t seconds without verified data lets one such seed make every node unready for t seconds, and a longer stall still defeats it.

@@ -305,3 +305,47 @@ fn a_flipped_bit_that_leaves_the_modification_time_is_reported_within_10_s() {
         && has_metric(&node, "superblock_problem{code=\"corrupt_history\"} 0");
     assert!(!is_unreported, "N16: the flipped bit was not reported");
 }
+
+/// One thread validates the headers, and gets one of 129 shares of its core. A loaded machine only lowers that share.
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "N7: ")]
+fn a_catch_up_on_an_overloaded_core_takes_at_most_ten_times_as_long() {
+    use std::time::{Duration, Instant};
+
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 100000 --output-directory history", 0);
+    let (seed_process, seed) = start_node(&workspace, "history");
+    let (control_process, control) = start_node(&workspace, &format!("control --peer {}", get_peer(&seed)));
+    wait_until("the control is ready", || fetch_tip(&control));
+    let status =
+        fs::read_to_string(format!("/proc/{}/stat", control_process.get_pid().as_raw_nonzero())).unwrap();
+    let tick_counts = status.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+    let cpu_time =
+        Duration::from_millis(10) * tick_counts.map(|text| text.parse::<u32>().unwrap()).sum::<u32>();
+    drop(control_process);
+
+    seed_process.send_signal(Signal::STOP);
+    // The node and the busy threads inherit this thread's core.
+    let (all_cores, mut cores) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    cores.set(sched_getcpu());
+    sched_setaffinity(None, &cores).unwrap();
+    let (_process, node) = start_node(&workspace, &format!("empty --peer {}", get_peer(&seed)));
+    let (barrier, deadline) = (std::sync::Barrier::new(129), std::sync::OnceLock::new());
+    let get_deadline = || *deadline.get_or_init(|| Instant::now() + 10 * cpu_time);
+    std::thread::scope(|scope| {
+        for _ in 0..128 {
+            scope.spawn(|| {
+                barrier.wait();
+                while Instant::now() < get_deadline() {}
+                seed_process.send_signal(Signal::STOP);
+            });
+        }
+        seed_process.send_signal(Signal::CONT);
+        barrier.wait();
+    });
+    sched_setaffinity(None, &all_cores).unwrap();
+    assert!(fetch_status(&node)["ready"] == true, "N7: unready after ten times the CPU time of {cpu_time:?}");
+}

@@ -33,9 +33,15 @@ const KEEPALIVE_COUNT: u32 = 4;
 /// The messages per second, besides responses, above which a connection is read more slowly.
 const MAXIMUM_MESSAGE_RATE: u32 = 4096;
 
-/// A response at this rate, and of half this length or more, shows that the link carries a full block in under 3 s.
+/// A response at this rate, and of half this length or more, shows that the link carries a full block in under 3 s,
+/// even beside twice as many bytes of relayed transactions.
 const FAST_RESPONSE_BYTES: u64 = 96 << 10;
-const FAST_RESPONSE_DURATION: Duration = Duration::from_secs(1);
+const FAST_RESPONSE_DURATION: Duration = Duration::from_millis(375);
+
+fn is_fast_response(byte_count: u64, duration: Duration) -> bool {
+    let length_ratio = byte_count as f64 / FAST_RESPONSE_BYTES as f64;
+    length_ratio >= 0.5 && duration <= FAST_RESPONSE_DURATION.mul_f64(length_ratio)
+}
 
 /// What the local node publishes to every peer.
 #[derive(Clone)]
@@ -64,6 +70,10 @@ pub(crate) struct Peer {
     pub pool_sequence: watch::Sender<u64>,
     /// Whether the current attempt has found a fork point that is a full batch or more below the stored tip.
     pub has_deep_fork: AtomicBool,
+    /// Whether the current attempt has staged a block that replaces over k stored ones.
+    pub replaces_stable_block: AtomicBool,
+    /// The id of the peer whose download `validated_header_count` describes.
+    pub leader_id: AtomicU64,
     /// The headers validated in the current attempt to follow this peer.
     pub validated_header_count: AtomicU64,
     /// The last validated header of the current attempt, once it has shown more work than the stored chain.
@@ -114,6 +124,8 @@ impl Peer {
             announcement: watch::Sender::new(announcement),
             pool_sequence: watch::Sender::new(0),
             has_deep_fork: AtomicBool::new(false),
+            replaces_stable_block: AtomicBool::new(false),
+            leader_id: AtomicU64::new(id),
             validated_header_count: AtomicU64::new(0),
             proven_tip: Mutex::default(),
             staged_work: Mutex::default(),
@@ -185,6 +197,8 @@ impl Peer {
         *self.proven_tip.lock() = proven_tip;
         *self.staged_work.lock() = staged_work;
         self.has_deep_fork.store(leader.has_deep_fork.load(Relaxed), Relaxed);
+        self.replaces_stable_block.store(leader.replaces_stable_block.load(Relaxed), Relaxed);
+        self.leader_id.store(leader.id, Relaxed);
         self.validated_header_count.store(leader.validated_header_count.load(Relaxed), Relaxed);
     }
 
@@ -290,8 +304,7 @@ impl Exchange<'_> {
             .ok_or(Violation::UnexpectedResponse)?;
         let (mut latency, duration) = (self.peer.latency.lock(), pending.start_time.elapsed());
         *latency = (*latency * 3 + duration) / 4;
-        let length_ratio = self.peer.response_byte_count.swap(0, Relaxed) as f64 / FAST_RESPONSE_BYTES as f64;
-        if length_ratio >= 0.5 && duration <= FAST_RESPONSE_DURATION.mul_f64(length_ratio) {
+        if is_fast_response(self.peer.response_byte_count.swap(0, Relaxed), duration) {
             *self.peer.fast_response_time.lock() = Some(Instant::now());
         }
         pending.response_sender.send((response, duration)).ok();
@@ -346,5 +359,16 @@ impl Exchange<'_> {
                 None => return Err(PeerError::Timeout { expected, timeout: self.timeout }),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_block_at_2_megabits_per_second_is_no_fast_response() {
+        let durations = [1100, 900].map(Duration::from_millis);
+        assert_eq!(durations.map(|duration| is_fast_response(256 << 10, duration)), [false, true]);
     }
 }

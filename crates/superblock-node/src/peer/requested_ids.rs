@@ -18,6 +18,8 @@ const REPETITION_FACTOR: u32 = 4;
 /// How long a list of ids waits for other peers' requests, and an outbound peer's for those to inbound peers.
 const MAXIMUM_WAIT: Duration = Duration::from_secs(30);
 const MAXIMUM_INBOUND_WAIT: Duration = Duration::from_secs(1);
+/// A peer waits for at least this many of its own response times. If those are long, the node's link delays all peers.
+const LATENCY_FACTOR: u32 = 16;
 
 /// The last time at which a transfer was seen to advance.
 pub(super) struct TransferActivity {
@@ -65,12 +67,19 @@ impl RequestedIds {
         entries: &mut Vec<(u64, Hash)>,
         wait_duration: Duration,
     ) -> IdReservation<'_> {
+        let minimum_wait = peer.estimate_delay() * LATENCY_FACTOR;
         let is_awaited = |transfer: &Arc<Transfer>| {
             let is_subordinate = peer.is_outbound() && !transfer.peer.is_outbound();
-            wait_duration < if is_subordinate { MAXIMUM_INBOUND_WAIT } else { MAXIMUM_WAIT }
-                && transfer.start_time.elapsed() < RESERVATION_LIFETIME * transfer.timeout_factor
+            wait_duration
+                < if is_subordinate {
+                    minimum_wait.clamp(MAXIMUM_INBOUND_WAIT, MAXIMUM_WAIT)
+                } else {
+                    MAXIMUM_WAIT
+                }
+                && transfer.start_time.elapsed()
+                    < RESERVATION_LIFETIME.max(minimum_wait) * transfer.timeout_factor
                 && transfer.activity.lock().record_bytes(transfer.peer.count_received_bytes())
-                    < ACTIVITY_TIMEOUT * transfer.timeout_factor
+                    < ACTIVITY_TIMEOUT.max(minimum_wait) * transfer.timeout_factor
         };
         let mut transfers = self.0.lock();
         let awaited_entries =

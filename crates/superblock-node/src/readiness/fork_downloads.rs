@@ -16,6 +16,8 @@ use crate::peer::protocol::MAXIMUM_BATCH_LENGTH;
 
 /// The headers of all of a seed's attempts count up to this multiple of its longest attempt. An interrupted one starts again.
 const ATTEMPT_COUNT: u64 = 3;
+/// The same for the downloads that other peers lead. Each outbound peer can abandon one before a waiting seed has priority.
+const LEADER_COUNT: u64 = 8;
 /// The time without progress after which a seed's earlier attempts no longer count.
 const HISTORY_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long headers that show no more work yet count without a majority of the seeds, for a ready node and for a starting one.
@@ -34,11 +36,18 @@ pub(super) struct ForkProgress {
     pub proven_work: Work,
 }
 
+#[derive(Default)]
+struct HeaderHistory {
+    highest_header_count: u64,
+    total_header_count: u64,
+}
+
 /// What makes a repeated download count as no progress.
 #[derive(Default)]
 struct AttemptHistory {
-    highest_header_count: u64,
-    total_header_count: u64,
+    own_headers: HeaderHistory,
+    /// Those of other peers' downloads, for whose failures the seed is not responsible.
+    shared_headers: HeaderHistory,
     highest_staged_work: Work,
     /// The work at which the chain of `highest_staged_work` counts as reached.
     awaited_work: Work,
@@ -48,6 +57,7 @@ struct AttemptHistory {
 struct ForkDownload {
     /// The last observed counters, which restart with each attempt.
     header_count: u64,
+    leader_id: Option<u64>,
     staged_work: Work,
     history: AttemptHistory,
     progress: Option<ForkProgress>,
@@ -56,8 +66,17 @@ struct ForkDownload {
 impl ForkDownload {
     /// Returns whether `peer` has delivered a further batch of a deep fork's headers.
     fn record_headers(&mut self, peer: &PeerObservation, tip_work: Work) -> bool {
-        let (history, header_count) = (&mut self.history, peer.validated_header_count);
-        let new_count = header_count.saturating_sub(std::mem::replace(&mut self.header_count, header_count));
+        let (history, attempt_count) = match peer.leader_id {
+            Some(_) => (&mut self.history.shared_headers, LEADER_COUNT),
+            None => (&mut self.history.own_headers, ATTEMPT_COUNT),
+        };
+        let header_count = peer.validated_header_count;
+        let mut new_count =
+            header_count.saturating_sub(std::mem::replace(&mut self.header_count, header_count));
+        // A seed that joins a download gains no time from its earlier headers.
+        if std::mem::replace(&mut self.leader_id, peer.leader_id) != peer.leader_id {
+            new_count = new_count.min(MAXIMUM_BATCH_LENGTH as u64);
+        }
         let is_fork = peer.claimed_work > tip_work && (peer.has_deep_fork || peer.proven_work <= tip_work);
         if new_count == 0 || header_count < MAXIMUM_BATCH_LENGTH as u64 || !is_fork {
             return false;
@@ -65,7 +84,7 @@ impl ForkDownload {
         let is_longest = header_count > history.highest_header_count;
         history.highest_header_count = history.highest_header_count.max(header_count);
         history.total_header_count = history.total_header_count.saturating_add(new_count);
-        is_longest || history.total_header_count <= history.highest_header_count.saturating_mul(ATTEMPT_COUNT)
+        is_longest || history.total_header_count <= history.highest_header_count.saturating_mul(attempt_count)
     }
 
     /// Returns whether `peer` has delivered a new block of a heavier chain that forks over k blocks deep, or leads by over k.
@@ -80,6 +99,7 @@ impl ForkDownload {
             && peer.staged_work > repeated_work;
         let is_distant = peer.proven_work > state.tip_work.saturating_add(state.suffix_work)
             || peer.staged_work.saturating_add(state.suffix_work) <= state.tip_work
+            || peer.replaces_stable_block
             || history.highest_staged_work > 0;
         let is_progress = is_new && is_distant && peer.proven_work > 0 && peer.claimed_work > state.tip_work;
         if is_progress {
@@ -132,7 +152,7 @@ impl ForkDownloads {
     pub fn record_deep_reorg(&mut self) {
         self.grace_deadline = None;
         for ForkDownload { history, .. } in self.downloads.values_mut() {
-            (history.highest_header_count, history.total_header_count) = (0, 0);
+            (history.own_headers, history.shared_headers) = Default::default();
         }
     }
 

@@ -289,6 +289,8 @@ impl ReadinessMonitor {
                 status: announcement.status,
                 is_deferred: self.is_deferred(peer),
                 has_deep_fork: peer.has_deep_fork.load(Relaxed),
+                replaces_stable_block: peer.replaces_stable_block.load(Relaxed),
+                leader_id: Some(peer.leader_id.load(Relaxed)).filter(|id| *id != peer.id),
                 validated_header_count: peer.validated_header_count.load(Relaxed),
                 proven_work,
                 staged_work,

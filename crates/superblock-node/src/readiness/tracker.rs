@@ -99,6 +99,10 @@ pub(crate) struct PeerObservation {
     pub is_deferred: bool,
     /// Whether the current download replaces a full batch of stored blocks or more.
     pub has_deep_fork: bool,
+    /// Whether it has staged a block that replaces over k stored ones.
+    pub replaces_stable_block: bool,
+    /// The id of the peer that leads it, if that is another one.
+    pub leader_id: Option<u64>,
     pub validated_header_count: u64,
     /// The work that the validated headers of the current download have shown, or 0.
     pub proven_work: Work,

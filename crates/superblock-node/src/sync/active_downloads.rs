@@ -76,8 +76,8 @@ pub(super) struct SourceIds {
 
 #[derive(Default)]
 struct Progress {
-    /// The height and hash of the first block of each unanswered request for bodies.
-    awaited_blocks: BTreeMap<u64, Hash>,
+    /// The first block of each unanswered request for bodies, by height.
+    awaited_blocks: BTreeMap<u64, BlockReference>,
     last_block: Option<(BlockReference, Instant)>,
     /// The bytes that the sources had sent when data last arrived, and that time.
     reception: Option<(u64, Instant)>,
@@ -111,10 +111,15 @@ impl DownloadStatus {
         progress.last_block.is_none() && progress.is_receiving()
     }
 
+    fn awaits_heavier_block(&self, context: &SyncContext) -> bool {
+        let stored_work = context.get_stored_work();
+        self.progress.lock().awaited_blocks.values().next().is_some_and(|block| block.work > stored_work)
+    }
+
     /// Returns the height and hash of the block at which the download is, unless it makes no progress.
     fn find_position(&self, context: &SyncContext) -> Option<(u64, Hash)> {
         let progress = self.progress.lock();
-        let Some((&height, &hash)) = progress.awaited_blocks.first_key_value() else {
+        let Some((&height, &BlockReference { hash, .. })) = progress.awaited_blocks.first_key_value() else {
             let (block, time) = progress.last_block?;
             let limit = if progress.is_receiving() { RECEIVING_STALL_DURATION } else { STALL_DURATION };
             return (time.elapsed() < limit).then_some((block.height, block.hash));
@@ -168,7 +173,7 @@ impl Registration<'_> {
 
     /// Records a request for the bodies from `block` on.
     pub fn await_block(&self, block: BlockReference) -> AwaitedBlock<'_> {
-        self.status.progress.lock().awaited_blocks.insert(block.height, block.hash);
+        self.status.progress.lock().awaited_blocks.insert(block.height, block);
         self.record_block(block);
         AwaitedBlock { status: &self.status, block }
     }
@@ -205,13 +210,14 @@ pub(super) struct QueuePosition<'a> {
     priority: Priority,
     /// An inbound peer's attempt defers to one outbound download whatever its priority.
     has_deferred_to_outbound: bool,
+    deferral_count: u64,
 }
 
 impl<'a> QueuePosition<'a> {
     pub fn new(context: &'a SyncContext, peer: &'a Arc<Peer>) -> Self {
         let priority =
             Priority { queue_index: u64::MAX, is_inbound: !peer.is_outbound(), start_index: u64::MAX };
-        Self { context, peer, priority, has_deferred_to_outbound: false }
+        Self { context, peer, priority, has_deferred_to_outbound: false, deferral_count: 0 }
     }
 
     pub fn create_registration(&self) -> Registration<'a> {
@@ -238,8 +244,12 @@ impl<'a> QueuePosition<'a> {
         let mut candidates = self.context.downloads.statuses.borrow().clone();
         // An inbound peer depends on another's headers only once it has proved more work itself.
         let has_proof = self.peer.proven_tip.lock().is_some();
+        // A heavier block is committed when it arrives, so its leader cannot discard it. Another request would only copy it.
+        // That counts once, because a leader could announce one block at a time.
+        let can_yield = self.deferral_count == 1 && registration.priority.lock().start_index == u64::MAX;
         candidates.retain(|(priority, status)| {
-            has_priority(*priority)
+            (has_priority(*priority)
+                || (can_yield && !priority.is_inbound && status.awaits_heavier_block(self.context)))
                 && (!priority.is_inbound || has_proof || !status.progress.lock().awaited_blocks.is_empty())
         });
         candidates.sort_by_key(|(priority, _)| *priority);
@@ -282,6 +292,7 @@ impl<'a> QueuePosition<'a> {
         if self.priority.queue_index == u64::MAX || !(priority.is_inbound || self.has_deferred_to_outbound) {
             self.priority.queue_index = priority.start_index;
         }
+        self.deferral_count += 1;
         self.has_deferred_to_outbound |= !priority.is_inbound;
         let (_waiter, mut statuses) =
             (Waiter(&status, self.peer.id), self.context.downloads.statuses.subscribe());

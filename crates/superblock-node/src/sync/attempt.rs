@@ -164,6 +164,7 @@ async fn download_chain(
     download: &Download<'_>,
 ) -> Result<(), SyncError> {
     peer.validated_header_count.store(0, Relaxed);
+    peer.leader_id.store(peer.id, Relaxed);
     let claim = peer.announcement.borrow().tip;
     let view = context.chain.store.view();
     let state = view.load_parent_state(find_fork_height(&view, peer, claim.height).await? + 1)?;

@@ -16,8 +16,8 @@ use std::{
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use superblock_chain::{
-    BlockRecord, BlockReference, ChainState, ConnectedBlock, Hash, Transaction, ValidationError, Work,
-    payload,
+    BlockRecord, BlockReference, ChainState, ChainView, ConnectedBlock, Hash, Transaction, ValidationError,
+    Work, payload,
 };
 use superblock_store::Block;
 use tokio::time::sleep;
@@ -30,10 +30,13 @@ use super::{
     sources::{Delivery, Sources},
     validate::{ValidatedBatch, validate_batch},
 };
-use crate::peer::{
-    Peer, Violation,
-    protocol::{
-        HeaderBatch, HeaderRange, MAXIMUM_BATCH_LENGTH, MAXIMUM_HASH_COUNT, PeerRequest, PeerResponse,
+use crate::{
+    chain_service::contains_block,
+    peer::{
+        Peer, Violation,
+        protocol::{
+            HeaderBatch, HeaderRange, MAXIMUM_BATCH_LENGTH, MAXIMUM_HASH_COUNT, PeerRequest, PeerResponse,
+        },
     },
 };
 
@@ -75,6 +78,19 @@ impl<'a> Download<'a> {
     /// Records that the leader's chain has arrived, with its bodies, up to the block with `work`.
     pub fn record_staged_work(&self, work: Work) {
         *self.leader.staged_work.lock() = work;
+    }
+
+    /// Records whether `blocks` replace over k stored ones. The fork point does not show that, because the leader chooses it.
+    pub fn record_replaced_blocks(&self, blocks: &[Block]) {
+        let view = self.context.chain.store.view();
+        let stable_height = view.tip_height().saturating_sub(view.consensus().suffix_length());
+        let stable_block = blocks
+            .iter()
+            .map(|block| &block.connected.record)
+            .rfind(|record| record.header.height <= stable_height);
+        if stable_block.is_some_and(|record| !contains_block(&view, record.header.height, record.hash)) {
+            self.leader.replaces_stable_block.store(true, Relaxed);
+        }
     }
 
     /// Returns the tip that the leader announces now.

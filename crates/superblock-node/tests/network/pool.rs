@@ -110,6 +110,15 @@ async fn offer_transaction(
     delay: Duration,
     request_count: Arc<AtomicUsize>,
 ) {
+    offer_transaction_with_delays(node, chain, [Duration::ZERO, delay], request_count).await;
+}
+
+async fn offer_transaction_with_delays(
+    node: &TestNode,
+    chain: &MemoryChain,
+    [list_delay, delay]: [Duration; 2],
+    request_count: Arc<AtomicUsize>,
+) {
     let (mut link, transaction) =
         (ScriptedPeer::new(chain).connect(node.address()).await, build_large_transaction(0));
     link.writer.write_message(&Message::PoolSequence(1)).await.unwrap();
@@ -117,6 +126,7 @@ async fn offer_transaction(
         while let Ok(message) = link.reader.read_message().await {
             let response = match message {
                 Message::Request(PeerRequest::TransactionIds(_)) => {
+                    tokio::time::sleep(list_delay).await;
                     PeerResponse::TransactionIds(vec![(1, transaction.compute_id())])
                 }
                 Message::Request(PeerRequest::Transactions(_)) => {
@@ -193,7 +203,19 @@ async fn waiting_peers_take_over_a_slow_request_one_at_a_time() {
     );
 }
 
-/// A response that waits behind blocks on a slow link looks like a withheld one.
+#[tokio::test]
+async fn transaction_is_requested_once_if_all_peers_answer_slowly() {
+    let (chain, request_count) = (create_chain(10, 0), Arc::new(AtomicUsize::new(0)));
+    let node =
+        NodeSetup::new(&chain, &[]).change_config(|config| config.peers.timeout = TIMEOUT).start().await;
+    let delays = [6, 3].map(Duration::from_secs);
+    let offers = (0..4).map(|_| offer_transaction_with_delays(&node, &chain, delays, request_count.clone()));
+    futures_util::future::join_all(offers).await;
+    wait_until("the transaction is queued", || count_pooled_transactions(&node) == 1).await;
+    assert_eq!(request_count.load(Relaxed), 1);
+}
+
+/// While the other peers answer at once, a delayed response looks like a withheld one.
 #[tokio::test]
 #[should_panic(expected = "N23: ")]
 async fn delayed_transaction_is_requested_once() {

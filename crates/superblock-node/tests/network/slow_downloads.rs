@@ -229,3 +229,69 @@ async fn ready_miner_names_a_deep_fork_and_mines_during_its_download_and_is_then
     })
     .await;
 }
+
+#[tokio::test]
+async fn ready_node_becomes_unready_although_the_first_bodies_of_a_fork_end_near_its_tip() {
+    let trunk = create_chain(100, 210);
+    let old_chain = extend_chain(&trunk, 200);
+    let chain = extend_with_full_blocks(&mine_branch(&trunk, 100, 198, BLOCK_INTERVAL, "fork"), 4);
+    let forked_seed = TestNode::start(&old_chain, &[]).await;
+    let node = TestNode::start(&old_chain, &[forked_seed.address()]).await;
+    node.wait_for_chain(&old_chain).await;
+    let peer = ScriptedPeer::new(&chain).filter_responses(|request, response| {
+        Some(response).filter(|_| !matches!(request, PeerRequest::Bodies(blocks) if blocks[0].0 > 101))
+    });
+    node.node.handle().replace_seeds(vec![forked_seed.address().clone(), peer.start_listener().await]);
+    wait_until("the node is unready", || !node.is_ready()).await;
+}
+
+/// Starts a seed that answers nothing from its first response with bodies on, and counts those.
+async fn start_stalling_seed(chain: &MemoryChain) -> (PeerAddress, Arc<AtomicUsize>) {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    let peer = ScriptedPeer::new(chain).filter_responses(move |_, response| {
+        counter.fetch_add(matches!(response, PeerResponse::Bodies(_)).into(), Relaxed);
+        (counter.load(Relaxed) == 0).then_some(response)
+    });
+    (peer.start_listener().await, request_count)
+}
+
+#[tokio::test]
+async fn attempt_with_priority_joins_the_download_of_the_next_block_once() {
+    let trunk = create_chain(100, 2);
+    let chains = ["first", "second", "third"].map(|label| mine_branch(&trunk, 100, 1, BLOCK_INTERVAL, label));
+    let [comparison_count, download_count] = [0; 2].map(|count| Arc::new(AtomicUsize::new(count)));
+    // Only the waiting seed has block 102, so only a download of its own requests two bodies.
+    let create_script = |chain| {
+        let (comparison_count, download_count) = (comparison_count.clone(), download_count.clone());
+        PeerScript::new(&extend_chain(chain, 1)).unwrap().filter_responses(move |request, response| {
+            comparison_count.fetch_add(
+                matches!(request, PeerRequest::Hashes(heights) if heights.contains(&101)).into(),
+                Relaxed,
+            );
+            let PeerRequest::Bodies(blocks) = request else { return Some(response) };
+            download_count.fetch_add(blocks.len() - 1, Relaxed);
+            Some(PeerResponse::Unavailable)
+        })
+    };
+    let (script_sender, scripts) = tokio::sync::watch::channel(PeerScript::new(&trunk).unwrap());
+    let (address, server) = ScriptPlayer::from(scripts).bind_listener().await.unwrap();
+    tokio::spawn(server);
+    let node =
+        NodeSetup::new(&trunk, &[]).change_config(|config| config.peers.timeout = 10 * TIMEOUT).start().await;
+    let mut seeds = vec![address];
+    for (chain, expected_has_download) in chains.iter().zip([false, false, true]) {
+        let (leader, request_count) = start_stalling_seed(chain).await;
+        seeds.push(leader);
+        node.node.handle().replace_seeds(seeds.clone());
+        wait_until("the leader is asked for its block", || request_count.load(Relaxed) > 0).await;
+        comparison_count.store(0, Relaxed);
+        script_sender.send_replace(create_script(chain));
+        wait_until("the seed waits or downloads", || {
+            (comparison_count.load(Relaxed) >= 4 && !expected_has_download)
+                || download_count.load(Relaxed) > 0
+        })
+        .await;
+        assert_eq!(download_count.load(Relaxed) > 0, expected_has_download, "with {} seeds", seeds.len());
+    }
+}

@@ -21,6 +21,8 @@ fn create_seed(index: u8, claimed_work: Work, status: SyncStatus) -> PeerObserva
         status,
         is_deferred: false,
         has_deep_fork: false,
+        replaces_stable_block: false,
+        leader_id: None,
         validated_header_count: 0,
         proven_work: 0,
         staged_work: 0,
@@ -432,4 +434,34 @@ fn fault_renews_no_fork_grace() {
         is_ready = tracker.find_stage(&RULES, &state, start + Duration::from_secs(seconds)).is_none();
     }
     assert!(is_ready);
+}
+
+#[test]
+fn leaders_that_abandon_a_deep_fork_do_not_end_the_claim_of_a_waiting_seed() {
+    // Each stage has a leader, and the batches that it validates. In the first schedule, one leader pauses three times.
+    let pauses = (40..43).flat_map(|count| [(None, 1..2), (Some(9), count..count + 1)]);
+    let schedules = [
+        Vec::from_iter([(Some(9), 1..40)].into_iter().chain(pauses)),
+        Vec::from_iter((0..7).map(|leader_id| (Some(leader_id), 1..49))),
+    ];
+    for (schedule, last_leader_id) in
+        schedules.iter().flat_map(|schedule| [(schedule, None), (schedule, Some(20))])
+    {
+        let (mut tracker, mut now) = (ReadinessTracker::default(), Instant::now());
+        let mut peers =
+            [(1, TIP_WORK), (2, 2000)].map(|(index, work)| create_seed(index, work, SyncStatus::Ready));
+        for (leader_id, batch_counts) in schedule.iter().cloned().chain([(last_leader_id, 1..50)]) {
+            for batch_count in batch_counts {
+                peers[1].leader_id = leader_id;
+                peers[1].validated_header_count = batch_count * MAXIMUM_BATCH_LENGTH as u64;
+                now += Duration::from_secs(1);
+                let state =
+                    Observation { claimant_ordering: Ordering::Greater, ..create_observation(&peers) };
+                assert!(
+                    tracker.find_stage(&RULES, &state, now).is_some(),
+                    "ready at batch {batch_count} of leader {leader_id:?}"
+                );
+            }
+        }
+    }
 }
