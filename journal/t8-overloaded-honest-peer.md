@@ -51,7 +51,7 @@ Treating a nonce's 65th and later requests as first ones: they displaced the wal
 The unmarked connects of a filtered address, such as those through Tor or of older wallets, get a smaller share.
 
 **Released wallets.** A model that tested that fix found that the flagged requests took their address's whole quota. Wallets that set no flag adopted the fork in 94 of 180 syncs, and in 31 of 180 before the fix (`filter_starves_released_wallets`).
-Flagged requests now have a quota of their own, and the others pass as they did without priorities. A filtered address thus gets up to 2.4 times as many claim requests through.
+Flagged requests now have a quota of their own, and the others pass as they did without priorities. A filtered address thus gets up to 2.4 times as many claim requests through. In two runs, 25 of 120 such wallets adopted the fork, and none of 60 new ones.
 Tests: `claim_requests_that_follow_a_loss_displace_no_others_of_their_source`, `a_source_with_a_priority_shift_of_zero_has_no_priority_packets`.
 
 **What remains.** The wallet's address can send more packets that look like the wallet's than the node answers. The node cannot tell them apart, so some wallet gets no reply.
