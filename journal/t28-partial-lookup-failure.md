@@ -29,10 +29,24 @@ If only its AAAA query fails, IPv6 counts as unroutable after 3 s of retries. Th
 **Tests.** `a_routed_address_hides_no_temporary_failure_of_the_other_family`, `a_family_is_unsupported_only_if_it_alone_fails_for_the_discovery_name_too`,
 `a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_lacks_that_family`.
 
-**Limit.** The fix is for Unix. A resolver that fails all AAAA queries for over 3 s looks like one that never answers them, and hides the IPv6 machines.
-Expected failure: `a_failure_of_all_ipv6_lookups_for_over_3_s_hides_no_machine`.
+**Limit.** The fix is for Unix.
 
 **Result.** With the honest machine behind a failing AAAA query, 9 of 9 syncs adopted the fork before, and none does now.
 
 **Cost.** One more query for a name of one family. A name whose one family always fails blocks the syncs that draw it.
 With an IPv6 route, a sync takes 4 s instead of 0.01 s if the resolver fails every AAAA query, and 25 s instead of 15 s if it drops them.
+
+## Third round
+
+**Symptom.** A resolver that failed all AAAA queries for over 3 s hid the IPv6 machines, also if the IPv4 ones were dead.
+
+**Fix.** That family counts as unroutable only once a machine of the other has authenticated as the peer.
+
+**Found in the fix.** If the resolver dropped those queries, the repeated lookup outlasted the deadline in 3 of 3 syncs. An authenticated answer now ends it.
+
+**Test.** `a_failure_of_all_ipv6_lookups_for_over_3_s_hides_no_machine`.
+
+**Cost.** With an IPv6 route and such a resolver, a dead peer with a name blocks the syncs that draw it.
+
+**What remains.** An IPv4 machine that lags still answers for the hidden IPv6 one. The inputs are those of a healthy peer behind a resolver that never answers AAAA queries,
+so a rule that refuses here refuses every sync on that network. Expected failure: `a_failure_of_all_ipv6_lookups_hides_no_replica_of_an_answering_ipv4_machine`.

@@ -18,3 +18,9 @@ Found by a model that tested the wallet and wrote none of it.
 Expected failure: `a_heavier_withdrawal_of_another_machine_behind_the_same_address_does_not_expire_a_known_tip`.
 
 **Cost.** In those 45 s the node signs each claim by itself. A ready node takes one more lock for each signature.
+
+**A failed attempt.** A withdrawal counted only if that peer had named exactly the withdrawn work in this call. That passes the expected failure.
+But a node withdraws the most work that it has named to any wallet. In `scenarios/hostile-peers.toml` with 60,000 blocks, 345 of about 28,000 syncs refused with `silent_higher_claim` instead of none.
+It also fails if both machines have named the same false tip.
+
+**Untried.** Each reply could identify its process, which takes the space of one of three known tips. The orphaned branch would still win whenever the first request reaches its machine.

@@ -13,4 +13,5 @@ Found by the simulator, and by a model that simulated honest peers after a deep 
 With a quarter of the tips orphaned, 3 of 1,000 syncs end in `header_budget`, and one in `close_race`.
 `reorgs_of_one_block_during_a_large_audit_cause_no_refusal` is the expected failure.
 Failed attempt: let extensions wait for the newest audited tip instead of the orphan. The failing sync was unchanged.
-Untried: the verifier could let a heavier sibling with contiguous headers inherit the audit.
+Second attempt: the verifier let a sibling with no less work, and a common block among the last k, inherit a complete audit against the stored chain.
+One of the four refusals remained. It was not kept, because it changes the proof of promise 1.

@@ -73,3 +73,11 @@ In one run of `scenarios/restarts.toml`, with 42 restarts, 79 of 2,129 attempts 
 | With 128 machines, the wait used up the call's budget, and the refusal named nobody. | It asks at most six of the winner's claimants again. | `the_wait_for_a_known_tip_does_not_use_up_the_budget_with_many_machines` |
 | A wallet whose network newly blocked UDP drew the whole list, and so that node, in every retry. | That refusal stores that UDP is blocked. | `sync_that_one_peer_blocks_stores_that_udp_is_blocked` |
 | If the nodes relayed no claims, those retries still drew the whole list, because each omitted peer counted as silent. 4 of 4 wallets refused six times. | Without UDP, omissions draw further peers only once a claim has been relayed or a request is overdue. Those wallets verified in their second or third call. The first still draws the whole list. | `sync_without_udp_draws_no_further_peers_if_no_node_relays` |
+
+## Nodes that name no known tips
+
+**A failed attempt.** The sync waited for each unready peer that named nothing and was not near the winner. That passes the expected failure.
+But of 6,000 simulated syncs, 2,030 refused instead of 1,496, and 394 needlessly instead of 2. It also broke the controls of two tests.
+The reply of such a node equals that of an upgraded one which has just lost its seeds, and is the same whether the other peers are honest or forked.
+
+**Untried.** An upgraded node could mark each unready claim, so that only the others are awaited. It could then not sign those in batches, and overloaded nodes become unready.

@@ -18,7 +18,9 @@ use crate::{
     environment::create_generator,
     peers::draw_peers,
     requests::TrafficBudget,
-    sync::{Action, ConnectionId, Input, MAXIMUM_ASKED_PEERS, StateMachine, SyncMachine, SyncOutcome},
+    sync::{
+        Action, ConnectionId, Endpoint, Input, MAXIMUM_ASKED_PEERS, StateMachine, SyncMachine, SyncOutcome,
+    },
 };
 
 /// The polls in which a sync reads two full passes over its sockets, with the runtime's budget of 128 events per poll.
@@ -272,5 +274,9 @@ impl StateMachine for RecordingMachine<'_> {
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {
         self.inner.get_read_limit(connection)
+    }
+
+    fn is_authenticated(&self, endpoint: Endpoint) -> bool {
+        self.inner.is_authenticated(endpoint)
     }
 }

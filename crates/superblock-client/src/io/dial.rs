@@ -109,6 +109,7 @@ async fn connect_through_proxy(
         Err(cause @ (ConnectionRefused | HostUnreachable | NetworkUnreachable)) => {
             Err(io::Error::new(io::ErrorKind::HostUnreachable, cause))
         }
+        Err(cause @ GeneralSocksServerFailure) => Err(io::Error::new(io::ErrorKind::NetworkDown, cause)),
         Err(cause) => Err(io::Error::other(cause)),
     }
 }

@@ -28,7 +28,8 @@ const FIRST_LOOKUP_DELAY: Duration = Duration::from_millis(250);
 const MAXIMUM_LOOKUP_DELAY: Duration = Duration::from_secs(4);
 /// The limit before any answer, when the device may be offline and its lookups may reach no name server.
 const MAXIMUM_OFFLINE_LOOKUP_DELAY: Duration = Duration::from_millis(500);
-/// How long a family is looked up again if the resolver fails it for every name. After that it counts as unroutable.
+/// How long a family is looked up again if the resolver fails it for every name. After that it counts as unroutable,
+/// once a machine of the other family has answered.
 const UNSUPPORTED_FAMILY_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Replica {
@@ -45,6 +46,8 @@ struct Replica {
     backoff: Option<LookupBackoff>,
     /// Set if it stands for the machines of an address family whose lookup has failed, to the start of that lookup.
     partial_lookup_time: Option<Duration>,
+    /// The addresses of that lookup, if it is complete as soon as one of them authenticates as the peer.
+    unconfirmed_addresses: Vec<SocketAddr>,
 }
 
 impl Replica {
@@ -57,6 +60,7 @@ impl Replica {
             is_lookup_pending: false,
             backoff: None,
             partial_lookup_time: None,
+            unconfirmed_addresses: Vec::new(),
         }
     }
 
@@ -107,12 +111,19 @@ pub(super) struct Directory {
     lookups: Vec<Lookup>,
     /// The peers that the running state machine has contacted. It may not know the others.
     contacted_peers: BTreeSet<usize>,
+    /// The machines that have authenticated as their peers, among the peers with a partial lookup.
+    authenticated_endpoints: BTreeSet<Endpoint>,
 }
 
 impl Directory {
     pub(super) fn new(addresses: &[PeerAddress], resolver: Option<Resolver>) -> Self {
-        let mut directory =
-            Self { peers: Vec::new(), resolver, lookups: Vec::new(), contacted_peers: BTreeSet::new() };
+        let mut directory = Self {
+            peers: Vec::new(),
+            resolver,
+            lookups: Vec::new(),
+            contacted_peers: BTreeSet::new(),
+            authenticated_endpoints: BTreeSet::new(),
+        };
         for address in addresses {
             directory.add_address(address);
         }
@@ -272,6 +283,39 @@ impl Directory {
         }
     }
 
+    /// Records the machines of the peers with a partial lookup for which `is_authenticated` holds, and ends the repeated lookups
+    /// that this makes needless. Each can take 20 s if the resolver drops queries.
+    pub(super) fn record_authentications(&mut self, is_authenticated: impl Fn(Endpoint) -> bool) {
+        for (peer, replicas) in self.peers.iter().enumerate() {
+            if replicas.iter().any(|replica| replica.partial_lookup_time.is_some()) {
+                let endpoints = (0..replicas.len()).map(|replica| Endpoint { peer, replica });
+                self.authenticated_endpoints.extend(endpoints.filter(|endpoint| is_authenticated(*endpoint)));
+            }
+        }
+        for index in 0..self.lookups.len() {
+            let Endpoint { peer, replica } = self.lookups[index].endpoint;
+            if let Some(address) =
+                self.find_authenticated_address(peer, &self.peers[peer][replica].unconfirmed_addresses)
+            {
+                let result = HostAddresses {
+                    addresses: vec![address],
+                    unrouted_addresses: Vec::new(),
+                    discovery_error: None,
+                    missing_family: None,
+                };
+                self.lookups[index].addresses = Box::pin(std::future::ready(Ok(result)));
+            }
+        }
+    }
+
+    /// Returns one of `addresses` whose machine has authenticated as `peer`.
+    fn find_authenticated_address(&self, peer: usize, addresses: &[SocketAddr]) -> Option<SocketAddr> {
+        let endpoints = self.authenticated_endpoints.iter().filter(|endpoint| endpoint.peer == peer);
+        endpoints
+            .filter_map(|endpoint| self.find_resolved_address(*endpoint))
+            .find(|address| addresses.contains(address))
+    }
+
     pub(super) fn has_pending_lookup(&self) -> bool {
         !self.lookups.is_empty()
     }
@@ -309,7 +353,8 @@ impl Directory {
     }
 
     /// After a partial lookup, one further replica stands for the missing family. It stays unresolved, and so keeps its
-    /// window open, until a lookup has both families.
+    /// window open, until a lookup has both families. A failure that can be permanent also ends once one of the lookup's
+    /// addresses has authenticated as the peer.
     fn record_lookup(
         &mut self,
         endpoint: Endpoint,
@@ -320,11 +365,19 @@ impl Directory {
         let replicas = &self.peers[endpoint.peer];
         let Replica { listed, partial_lookup_time, .. } = &replicas[endpoint.replica];
         let first_time = partial_lookup_time.unwrap_or(start_time);
-        let is_partial = result.missing_family.is_some_and(|family| {
-            family == MissingFamily::Failed || now < first_time + UNSUPPORTED_FAMILY_TIMEOUT
+        let may_be_permanent = result.missing_family.is_some_and(|family| match family {
+            MissingFamily::Failed => false,
+            MissingFamily::Unsupported => now >= first_time + UNSUPPORTED_FAMILY_TIMEOUT,
+            MissingFamily::Ambiguous => true,
         });
-        let placeholder = is_partial
-            .then(|| Replica { partial_lookup_time: Some(first_time), ..Replica::new(listed.clone()) });
+        let is_partial = result.missing_family.is_some()
+            && !(may_be_permanent
+                && self.find_authenticated_address(endpoint.peer, &result.addresses).is_some());
+        let placeholder = is_partial.then(|| Replica {
+            partial_lookup_time: Some(first_time),
+            unconfirmed_addresses: if may_be_permanent { result.addresses.clone() } else { Vec::new() },
+            ..Replica::new(listed.clone())
+        });
         if partial_lookup_time.is_some() {
             let is_new = |address: &SocketAddr| {
                 let mut known =

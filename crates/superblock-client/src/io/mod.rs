@@ -246,6 +246,7 @@ impl Session {
             on_input(&input);
             now = self.environment.clock.get_elapsed_time().saturating_sub(start);
             machine.handle_input(now, input);
+            self.directory.record_authentications(|endpoint| machine.is_authenticated(endpoint));
             tokio::task::coop::consume_budget().await;
         }
     }

@@ -275,6 +275,7 @@ async fn a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_la
         let mut directory = Directory::new(&[peer], Some(resolver));
         assert_eq!(resolve_replica(&mut directory, 0, 0).await, Some(ipv4));
         assert_eq!(directory.count_replicas(0), 2);
+        directory.record_authentications(|endpoint| endpoint.replica == 0);
         assert_eq!(resolve_replica(&mut directory, 1, 2).await, None);
         recovery_flag.store(true, Relaxed);
         assert_eq!(resolve_replica(&mut directory, 1, 40).await, expected, "{missing_family:?}");
@@ -284,9 +285,7 @@ async fn a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_la
 }
 
 /// Until the resolver recovers, its results are those of one that never answers AAAA queries.
-#[tokio::test]
-#[should_panic(expected = "T28: the IPv4 address replaced the unresolved IPv6 machine")]
-async fn a_failure_of_all_ipv6_lookups_for_over_3_s_hides_no_machine() {
+async fn check_ipv6_lookup_outage(has_ipv4_answer: bool) {
     use superblock_wire::dial::{MissingFamily, PartialLookup};
     let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
     let (recovery_flag, has_recovered) = create_flag();
@@ -300,10 +299,48 @@ async fn a_failure_of_all_ipv6_lookups_for_over_3_s_hides_no_machine() {
     let mut directory = Directory::new(&[peer], Some(resolver));
     assert_eq!(resolve_replica(&mut directory, 0, 0).await, Some(ipv4));
     assert_eq!(resolve_replica(&mut directory, 1, 2).await, None);
+    directory.record_authentications(|endpoint| has_ipv4_answer && endpoint.replica == 0);
     let address = resolve_replica(&mut directory, 1, 4).await;
     assert_ne!(address, Some(ipv4), "T28: the IPv4 address replaced the unresolved IPv6 machine");
     recovery_flag.store(true, Relaxed);
     assert_eq!(resolve_replica(&mut directory, 1, 8).await, Some(ipv6));
+}
+
+#[tokio::test]
+async fn a_failure_of_all_ipv6_lookups_for_over_3_s_hides_no_machine() {
+    check_ipv6_lookup_outage(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "T28: the IPv4 address replaced the unresolved IPv6 machine")]
+async fn a_failure_of_all_ipv6_lookups_hides_no_replica_of_an_answering_ipv4_machine() {
+    check_ipv6_lookup_outage(true).await;
+}
+
+#[tokio::test]
+async fn an_authenticated_address_ends_the_repeated_lookup_of_an_ambiguous_name() {
+    use superblock_wire::dial::{MissingFamily, PartialLookup};
+    let address: IpAddr = "192.0.2.7".parse().unwrap();
+    let (outage_flag, has_outage) = create_flag();
+    let resolver = Arc::new(move |_: &str| {
+        let partial = PartialLookup { addresses: vec![address], missing_family: MissingFamily::Ambiguous };
+        Err(if has_outage() {
+            io::ErrorKind::TimedOut.into()
+        } else {
+            io::Error::new(io::ErrorKind::TimedOut, partial)
+        })
+    });
+    let peer = format!("{}@node.test:1", PublicKey([1; 32])).parse().unwrap();
+    let mut directory = Directory::new(&[peer], Some(resolver));
+    assert_eq!(resolve_replica(&mut directory, 0, 0).await, Some(address));
+    outage_flag.store(true, Relaxed);
+    let (endpoint, clock) = (Endpoint { peer: 0, replica: 1 }, ManualClock(Duration::ZERO));
+    for is_authenticated in [false, true] {
+        directory.start_lookup(endpoint, Vec::new(), &RouteMonitor::new(|_| true).has_route, clock.0);
+        directory.record_authentications(|endpoint| is_authenticated && endpoint.replica == 0);
+        let result = poll_fn(|context| directory.poll_lookups(context, &clock)).await.result;
+        assert_eq!(result.is_ok(), is_authenticated);
+    }
 }
 
 /// Returns a session that has had an answer and has a pending connect, and the listener of its proxy.
@@ -355,6 +392,19 @@ async fn a_proxy_that_closes_is_a_local_failure_only_before_the_connect_request(
             });
         });
         let input = wait_for_input(&mut session, |input| !matches!(input, Input::ReadPass { .. })).await;
+        assert!(matches!(input, Some(Input::Disconnect { failure, .. }) if failure == expected), "{input:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_general_failure_of_the_proxy_is_local_and_a_refusal_is_not() {
+    for (reply_code, expected) in [(1, ConnectionFailure::Local), (5, ConnectionFailure::Unreachable)] {
+        let (mut session, proxy) = create_proxy_session().await;
+        tokio::spawn(async move {
+            let reply = [5, reply_code, 0, 1, 0, 0, 0, 0, 0, 0];
+            accept_connect_request(&proxy).await.write_all(&reply).await.unwrap();
+        });
+        let input = wait_for_input(&mut session, |input| matches!(input, Input::Disconnect { .. })).await;
         assert!(matches!(input, Some(Input::Disconnect { failure, .. }) if failure == expected), "{input:?}");
     }
 }

@@ -84,4 +84,9 @@ pub trait StateMachine {
     /// Returns the size of the largest message that `connection` may deliver next; 0 if it owes nothing.
     /// A longer one is an [`Input::Disconnect`], because its length is not authenticated.
     fn get_read_limit(&self, connection: ConnectionId) -> usize;
+
+    /// Returns whether `endpoint` is known to have answered a direct request with its peer's key.
+    fn is_authenticated(&self, _endpoint: Endpoint) -> bool {
+        false
+    }
 }

@@ -36,7 +36,7 @@ pub use superblock_verifier::{
     RememberedAudit, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain, compute_mean_difficulty,
     find_stable_tip,
 };
-use superblock_verifier::{Evidence, Missing, PeerIndex, StandingClaim, TipIndex, Verifier};
+use superblock_verifier::{Evidence, Missing, PeerIndex, StandingClaim, TipIndex, Verifier, Window};
 
 use self::{
     plan::{Plan, build_plan},
@@ -323,5 +323,10 @@ impl StateMachine for SyncMachine {
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {
         self.state.table.get_read_limit(&self.state.verifier, connection)
+    }
+
+    fn is_authenticated(&self, endpoint: Endpoint) -> bool {
+        let peer = self.evidence().peers().get(endpoint.peer);
+        peer.and_then(|peer| peer.windows.get(endpoint.replica)) == Some(&Window::Answered)
     }
 }

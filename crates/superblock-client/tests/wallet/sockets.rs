@@ -347,6 +347,27 @@ async fn only_a_definite_failure_of_a_lookup_counts_against_its_peer() {
 }
 
 #[tokio::test]
+async fn an_ambiguous_name_resolves_only_if_its_address_authenticates_as_the_peer() {
+    use superblock_wire::dial::{MissingFamily, PartialLookup};
+    let mut network = create_network_with_honest_name().await;
+    let mut options = build_socket_options(&network, None).0;
+    options.environment.resolver = Arc::new(|_| {
+        let partial = PartialLookup {
+            addresses: vec![Ipv4Addr::LOCALHOST.into()],
+            missing_family: MissingFamily::Ambiguous,
+        };
+        Err(io::Error::new(io::ErrorKind::TimedOut, partial))
+    });
+    let client = Client::new(network.network_file.clone(), None, options.clone()).unwrap();
+    assert_eq!(expect_verified(&client).await.tip.height, TIP_HEIGHT);
+    // The address is now that of another key, as with a wildcard.
+    network.disable_relays();
+    network.network_file.peers[0].port = network.network_file.peers[1].port;
+    let report = network.open_with_options(options).sync(Duration::from_secs(10)).await.unwrap();
+    assert!(report.result.is_err(), "{report:?}");
+}
+
+#[tokio::test]
 async fn a_name_that_keeps_failing_temporarily_gets_few_lookups_and_is_named_in_the_refusal() {
     let network = create_network_with_honest_name().await;
     let (mut options, lookup_count) = (build_socket_options(&network, None).0, Arc::new(AtomicUsize::new(0)));

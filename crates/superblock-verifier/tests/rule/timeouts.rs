@@ -103,6 +103,16 @@ fn the_window_starts_at_the_first_transmission_and_a_late_attempt_extends_it() {
 }
 
 #[test]
+fn a_window_closes_only_if_its_last_connect_fails_after_at_least_3150_ms() {
+    for (duration, expected) in [(3149, None), (3150, Some(4000))] {
+        assert_eq!(
+            find_expiry(&[Datagram, Wait(600), FullAttempt, Wait(duration), Failure(Unreachable, 0)]),
+            expected
+        );
+    }
+}
+
+#[test]
 fn each_request_expires_once_at_its_time_and_stays_open() {
     let mut timeouts = create_timeouts(&[10]);
     let ids = [(); 2].map(|()| run_request(&mut timeouts, &[FullAttempt, Wait(100)]));

@@ -11,8 +11,10 @@ use std::{
 use libc::{AF_INET, AF_INET6, c_int};
 
 use super::{
-    MissingFamily, has_route, is_resource_exhaustion, is_temporary_lookup_failure, lookup::PartialLookup,
-    name_sources::NameSources, nat64::DISCOVERY_NAME,
+    MissingFamily, has_route, is_resource_exhaustion, is_temporary_lookup_failure,
+    lookup::PartialLookup,
+    name_sources::{NameSources, read_system_file},
+    nat64::DISCOVERY_NAME,
 };
 
 /// Only a default route covers these documentation addresses. Nothing is sent to them.
@@ -36,7 +38,11 @@ pub(super) fn complete_all_families(
     result: io::Result<Vec<IpAddr>>,
     is_slow: bool,
 ) -> io::Result<Vec<IpAddr>> {
-    let is_static = is_in_hosts_file(name) && NameSources::read_configuration().prefers_hosts_file();
+    let static_addresses = read_static_addresses(name);
+    let is_static = !static_addresses.is_empty() && NameSources::read_configuration().prefers_hosts_file();
+    // Without `multi on` in `host.conf`, glibc returns only the first entry.
+    let result =
+        if is_static { result.map(|addresses| merge_addresses(addresses, static_addresses)) } else { result };
     let has_route = |address: &IpAddr| has_route(*address, 1);
     complete_unless_static(result, is_static, has_route, |result| {
         report_missing_family(name, result, is_slow, resolve_family, has_route)
@@ -56,11 +62,23 @@ fn complete_unless_static(
     }
 }
 
-/// Returns whether the hosts file has `name`. Its entries match no absolute name.
-pub(super) fn is_in_hosts_file(name: &str) -> bool {
-    let text = std::fs::read_to_string("/etc/hosts").unwrap_or_default();
-    let entries = text.lines().filter_map(|line| line.split('#').next());
-    entries.flat_map(str::split_whitespace).any(|word| word.eq_ignore_ascii_case(name))
+/// Returns the addresses of `name` in the hosts file. Its entries match no absolute name.
+pub(super) fn read_static_addresses(name: &str) -> Vec<IpAddr> {
+    parse_static_addresses(&read_system_file("/etc/hosts"), name)
+}
+
+fn parse_static_addresses(text: &str, name: &str) -> Vec<IpAddr> {
+    let parse_entry = |line: &str| {
+        let mut words = line.split('#').next()?.split_whitespace();
+        words.next()?.parse().ok().filter(|_| words.any(|word| word.eq_ignore_ascii_case(name)))
+    };
+    text.lines().filter_map(parse_entry).collect()
+}
+
+/// Returns `addresses`, followed by those of `other_addresses` that it lacks.
+pub(super) fn merge_addresses(addresses: Vec<IpAddr>, mut other_addresses: Vec<IpAddr>) -> Vec<IpAddr> {
+    other_addresses.retain(|address| !addresses.contains(address));
+    [addresses, other_addresses].concat()
 }
 
 /// Returns whether this thread's last lookup ended with a name server's error, such as FORMERR, and clears that state.
@@ -295,6 +313,13 @@ mod tests {
             let result = complete_unless_static(result, is_static, |_| has_route, |_| Err(TimedOut.into()));
             assert_eq!(result.is_ok(), is_static && has_route);
         }
+    }
+
+    #[test]
+    fn each_entry_of_a_name_in_the_hosts_file_counts() {
+        let text = "192.0.2.7 node\n192.0.2.8 other # node\n2001:db8::7 alias NODE\n";
+        let expected: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
+        assert_eq!(merge_addresses(vec![expected[0]], parse_static_addresses(text, "node")), expected);
     }
 
     #[test]

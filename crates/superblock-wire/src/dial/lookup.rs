@@ -10,7 +10,7 @@ use std::{
 
 use tokio::sync::watch;
 
-use super::is_resource_exhaustion;
+use super::{is_resource_exhaustion, nat64::DISCOVERY_NAME};
 
 /// Resolves a host name. It may block: it runs on a thread of its own, which no caller waits for. An error of the
 /// kind `TimedOut` means that no name server has answered, and any other that the name has no address.
@@ -29,13 +29,15 @@ pub fn is_temporary_lookup_failure(error: &io::Error) -> bool {
         || TEMPORARY_FAILURE_MESSAGES.iter().any(|message| error.to_string().ends_with(message))
 }
 
-/// Why a lookup lacks one address family.
+/// Why a lookup lacks one address family, or may lack both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MissingFamily {
     /// Its query failed temporarily, so the name may have further machines.
     Failed,
     /// The resolver fails that family's queries for other names too, and answers those of the other family.
     Unsupported,
+    /// Another name that a relative one can mean failed temporarily, so the addresses may be those of another host.
+    Ambiguous,
 }
 
 /// The payload of a [`Resolver`]'s `TimedOut` error if only one address family has failed.
@@ -76,16 +78,36 @@ pub fn get_system_resolver() -> Resolver {
 /// Like [`get_system_resolver`], for a caller that must ask every machine. On Unix it reports a [`PartialLookup`].
 pub fn get_exhaustive_resolver() -> Resolver {
     static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| {
-        Arc::new(|name| {
-            #[cfg(unix)]
-            if !super::family_lookup::is_in_hosts_file(name) {
-                use super::search_list::{read_search_domains, resolve_candidates};
-                return resolve_candidates(name, &read_search_domains(), resolve_all_families);
-            }
-            resolve_all_families(name)
+        Arc::new(|name| match cfg!(target_os = "linux") {
+            true => resolve_all_candidates(name),
+            false => confirm_missing_name(resolve_all_candidates(name), resolve_both_families),
         })
     });
     RESOLVER.clone()
+}
+
+fn resolve_all_candidates(name: &str) -> io::Result<Vec<IpAddr>> {
+    #[cfg(unix)]
+    if super::family_lookup::read_static_addresses(name).is_empty() {
+        use super::search_list::{has_zero_ndots, read_search_domains, resolve_candidates};
+        return resolve_candidates(name, &read_search_domains(), has_zero_ndots(), resolve_all_families);
+    }
+    resolve_all_families(name)
+}
+
+/// A C library may report a resolver's outage as a missing name. So such a `result` is temporary unless `resolve_name` finds
+/// [`DISCOVERY_NAME`], which always exists.
+fn confirm_missing_name(
+    result: io::Result<Vec<IpAddr>>,
+    resolve_name: impl Fn(&str) -> io::Result<Vec<IpAddr>>,
+) -> io::Result<Vec<IpAddr>> {
+    result.map_err(|error| {
+        let is_definite = !is_temporary_lookup_failure(&error) && !is_resource_exhaustion(&error);
+        match is_definite && resolve_name(DISCOVERY_NAME).is_err() {
+            true => io::Error::new(io::ErrorKind::TimedOut, error),
+            false => error,
+        }
+    })
 }
 
 fn resolve_all_families(name: &str) -> io::Result<Vec<IpAddr>> {
@@ -149,5 +171,30 @@ pub(super) async fn resolve_name(
         }
         Some(Err(cause)) => Err(create_error(io::ErrorKind::NotFound, cause)),
         _ => Err(create_error(io::ErrorKind::NotFound, &"it has no address")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use io::ErrorKind::{NotFound, TimedOut};
+
+    use super::*;
+
+    fn classify_missing_name(has_discovery_name: bool) -> io::ErrorKind {
+        let resolve_name =
+            |_: &str| has_discovery_name.then(|| vec![[192, 0, 0, 170].into()]).ok_or(NotFound.into());
+        confirm_missing_name(Err(NotFound.into()), resolve_name).unwrap_err().kind()
+    }
+
+    #[test]
+    fn a_missing_name_is_definite_only_if_the_discovery_name_resolves() {
+        assert_eq!([true, false].map(classify_missing_name), [NotFound, TimedOut]);
+    }
+
+    /// The results of the C library are those for a removed name.
+    #[test]
+    #[should_panic(expected = "T46: an outage counted as a missing name")]
+    fn an_outage_is_temporary_if_the_discovery_name_is_cached() {
+        assert_eq!(classify_missing_name(true), TimedOut, "T46: an outage counted as a missing name");
     }
 }

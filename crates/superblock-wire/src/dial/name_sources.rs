@@ -1,22 +1,29 @@
 //! The order of the sources in `nsswitch.conf`. `getaddrinfo` reports only the status of the last one that it asks.
 
-/// The sources of the `hosts` database, without their actions.
+/// Returns the text of the file at `path`, which is empty after an error. The C library accepts any encoding.
+pub(super) fn read_system_file(path: impl AsRef<std::path::Path>) -> String {
+    String::from_utf8_lossy(&std::fs::read(path).unwrap_or_default()).into_owned()
+}
+
+/// The sources of the `hosts` database, without their actions. Those of several lines are concatenated, because the line
+/// that applies depends on the version of glibc.
 pub(super) struct NameSources(Vec<String>);
 
 impl NameSources {
     pub(super) fn read_configuration() -> Self {
-        Self::parse_configuration(&std::fs::read_to_string("/etc/nsswitch.conf").unwrap_or_default())
+        Self::parse_configuration(&read_system_file("/etc/nsswitch.conf"))
     }
 
     fn parse_configuration(text: &str) -> Self {
-        let line = text.lines().find_map(|line| line.split('#').next()?.trim().strip_prefix("hosts:"));
-        let words = line.unwrap_or_default().split(['[', ']']).flat_map(str::split_whitespace);
+        let lines = text.lines().filter_map(|line| line.split('#').next()?.trim().strip_prefix("hosts:"));
+        let words = lines.flat_map(|line| line.split(['[', ']'])).flat_map(str::split_whitespace);
         Self(words.filter(|word| !word.contains('=')).map(String::from).collect())
     }
 
-    /// Returns the sources before and after `dns`.
+    /// Returns the sources before and after `dns`, or without that source, `resolve`.
     fn split_at_dns(&self) -> Option<(&[String], &[String])> {
-        let index = self.0.iter().position(|source| source == "dns")?;
+        let find_source = |name| self.0.iter().position(|source| source == name);
+        let index = find_source("dns").or_else(|| find_source("resolve"))?;
         Some((&self.0[..index], &self.0[index + 1..]))
     }
 
@@ -39,6 +46,20 @@ impl NameSources {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_source_after_resolve_or_in_a_second_line_hides_a_failure() {
+        for text in ["hosts: files resolve myhostname", "hosts: files dns\nhosts: files dns myhostname"] {
+            assert!(NameSources::parse_configuration(text).may_hide_dns_failure("node.test"), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_file_with_a_latin_1_comment_keeps_its_entries() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, b"# ge\xe4ndert\nhosts: files dns myhostname\n").unwrap();
+        assert!(NameSources::parse_configuration(&read_system_file(&file)).may_hide_dns_failure("node.test"));
+    }
 
     #[test]
     fn only_a_source_after_dns_hides_its_failure() {

@@ -42,7 +42,7 @@ pub(super) async fn discover_prefix(resolver: &Resolver) -> io::Result<Prefix> {
         })
     });
     prefix.ok_or_else(|| match missing_family {
-        Some(MissingFamily::Failed) => {
+        Some(MissingFamily::Failed | MissingFamily::Ambiguous) => {
             io::Error::new(io::ErrorKind::TimedOut, "the NAT64 discovery failed temporarily")
         }
         _ => io::Error::new(io::ErrorKind::NotFound, "the network has no NAT64 prefix"),

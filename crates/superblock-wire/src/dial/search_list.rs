@@ -2,19 +2,35 @@
 
 use std::{io, net::IpAddr};
 
-use super::{MissingFamily, PartialLookup, is_resource_exhaustion, is_temporary_lookup_failure};
+use super::{
+    MissingFamily, PartialLookup, family_lookup::merge_addresses, is_resource_exhaustion,
+    is_temporary_lookup_failure, name_sources::read_system_file,
+};
 
 /// Only a wildcard answers for a name with this label.
 const WILDCARD_PROBE_LABEL: &str = "no-such-label";
 
 /// Returns the domains that the resolver may append to a name, in its order.
 pub(super) fn read_search_domains() -> Vec<String> {
-    let read_text = |path| String::from_utf8_lossy(&std::fs::read(path).unwrap_or_default()).into_owned();
-    let mut configuration = read_text("/etc/resolv.conf");
+    let mut configuration = read_system_file("/etc/resolv.conf");
     if let Ok(domains) = std::env::var("LOCALDOMAIN") {
         configuration = format!("search . {domains}");
     }
-    parse_search_domains(&configuration, &read_text("/proc/sys/kernel/hostname"))
+    parse_search_domains(&configuration, &read_system_file("/proc/sys/kernel/hostname"))
+}
+
+/// Returns whether the resolver has `ndots:0`, with which it tries a name without a dot before the search domains.
+pub(super) fn has_zero_ndots() -> bool {
+    let options = std::env::var("RES_OPTIONS").unwrap_or_default();
+    parse_ndots(&format!("{}\noptions {options}", read_system_file("/etc/resolv.conf"))) == Some(0)
+}
+
+fn parse_ndots(configuration: &str) -> Option<u32> {
+    let options = configuration.lines().filter_map(|line| line.strip_prefix("options"));
+    options
+        .flat_map(str::split_whitespace)
+        .rev()
+        .find_map(|option| option.strip_prefix("ndots:")?.parse().ok())
 }
 
 fn parse_search_domains(configuration: &str, host_name: &str) -> Vec<String> {
@@ -38,18 +54,23 @@ fn split_result(result: &io::Result<Vec<IpAddr>>) -> (Vec<IpAddr>, bool) {
     }
 }
 
-/// Returns the result of the first candidate with an address: the absolute `name` if it has a dot, `name` in each of
+/// Returns the result of the first candidate with an address: the absolute `name` if it has a dot or `has_zero_ndots`, `name` in each of
 /// `domains`, and then `name` itself, for sources other than DNS. An earlier temporary failure makes it a [`PartialLookup`].
+///
+/// With a source before `dns`, a `name` without a dot precedes the search domains, so its own addresses count too.
 pub(super) fn resolve_candidates(
     name: &str,
     domains: &[String],
+    has_zero_ndots: bool,
     resolve_name: impl Fn(&str) -> io::Result<Vec<IpAddr>>,
 ) -> io::Result<Vec<IpAddr>> {
     if domains.is_empty() || name.ends_with('.') {
         return resolve_name(name);
     }
     let (mut absolute_error, mut search_error) = (None, None);
-    if name.contains('.') {
+    let resolve_short_name =
+        || if name.contains('.') { Vec::new() } else { split_result(&resolve_name(name)).0 };
+    if name.contains('.') || has_zero_ndots {
         let result = resolve_name(&format!("{name}."));
         match split_result(&result) {
             (addresses, _) if !addresses.is_empty() => return result,
@@ -65,17 +86,31 @@ pub(super) fn resolve_candidates(
             continue;
         }
         // A resolver without an upstream fails each absolute name. A record for `candidate` itself shows that `name` is relative.
-        let may_be_wildcard = || {
+        let probe_wildcard = |_| {
             let probe_name = candidate.replacen('.', &format!(".{WILDCARD_PROBE_LABEL}."), 1);
-            split_result(&resolve_name(&probe_name)) != (Vec::new(), false)
+            match split_result(&resolve_name(&probe_name)) {
+                (addresses, _) if !addresses.is_empty() => Some(MissingFamily::Failed),
+                (_, has_failed) => has_failed.then_some(MissingFamily::Ambiguous),
+            }
         };
-        if search_error.is_some() || (absolute_error.is_some() && may_be_wildcard()) {
-            let partial = PartialLookup { addresses, missing_family: MissingFamily::Failed };
-            return Err(io::Error::new(io::ErrorKind::TimedOut, partial));
-        }
-        return result;
+        let partial = result.err().and_then(|error| error.downcast::<PartialLookup>().ok());
+        let missing_family = match search_error
+            .map(|_| MissingFamily::Failed)
+            .or_else(|| absolute_error.and_then(probe_wildcard))
+        {
+            failure @ Some(MissingFamily::Failed) => failure,
+            failure => partial.map(|partial| partial.missing_family).or(failure),
+        };
+        return build_result(merge_addresses(addresses, resolve_short_name()), missing_family);
     }
-    absolute_error.or(search_error).map_or_else(|| resolve_name(name), Err)
+    let Some(error) = absolute_error.or(search_error) else { return resolve_name(name) };
+    let addresses = resolve_short_name();
+    if addresses.is_empty() { Err(error) } else { build_result(addresses, Some(MissingFamily::Ambiguous)) }
+}
+
+fn build_result(addresses: Vec<IpAddr>, missing_family: Option<MissingFamily>) -> io::Result<Vec<IpAddr>> {
+    let Some(missing_family) = missing_family else { return Ok(addresses) };
+    Err(io::Error::new(io::ErrorKind::TimedOut, PartialLookup { addresses, missing_family }))
 }
 
 #[cfg(test)]
@@ -101,7 +136,7 @@ mod tests {
     }
 
     fn run_lookup(name: &str, records: &[(&str, Response)], default_response: Response) -> Response {
-        let result = resolve_candidates(name, &["lan", "corp"].map(String::from), |candidate| {
+        let result = resolve_candidates(name, &["lan", "corp"].map(String::from), false, |candidate| {
             let record = records.iter().find(|record| record.0 == candidate);
             Ok(vec![[192, 0, 2, record.map_or(default_response, |record| record.1)?].into()])
         });
@@ -142,11 +177,45 @@ mod tests {
         check_lookup("node.test", &records, Err(NotFound), REAL);
     }
 
+    /// Resolves `name` with `search lan`. Each name but `existing_name` gets `default_response`.
+    fn resolve_with_record(
+        name: &str,
+        existing_name: &str,
+        default_response: Response,
+    ) -> io::Result<Vec<IpAddr>> {
+        resolve_candidates(name, &["lan".to_owned()], false, |candidate| {
+            Ok(vec![[192, 0, 2, if candidate == existing_name { REAL } else { default_response }?].into()])
+        })
+    }
+
     #[test]
-    #[should_panic(expected = "T48: the relative name did not resolve")]
-    fn a_relative_name_resolves_if_each_other_name_of_its_domain_fails() {
-        let response = run_lookup("node.test", &[("node.test.lan.", REAL)], Err(TimedOut));
-        assert_eq!(response, REAL, "T48: the relative name did not resolve");
+    fn a_relative_name_is_ambiguous_if_each_other_name_fails() {
+        for (name, existing_name) in [("node.test", "node.test.lan."), ("node", "node")] {
+            let error = resolve_with_record(name, existing_name, Err(TimedOut)).unwrap_err();
+            let PartialLookup { addresses, missing_family } = error.downcast().unwrap();
+            assert_eq!((addresses, missing_family), (vec![[192, 0, 2, 8].into()], MissingFamily::Ambiguous));
+        }
+    }
+
+    #[test]
+    fn a_wildcard_search_domain_hides_no_address_of_a_name_without_a_dot() {
+        let addresses = resolve_with_record("node", "node", WILDCARD).unwrap();
+        assert!(addresses.contains(&[192, 0, 2, 8].into()), "{addresses:?}");
+    }
+
+    #[test]
+    fn with_ndots_0_a_wildcard_hides_no_failure_of_a_name_without_a_dot() {
+        for (configuration, is_complete) in [("options edns0 ndots:0", false), ("# options ndots:0", true)] {
+            let result = resolve_candidates(
+                "node",
+                &["lan".to_owned()],
+                parse_ndots(configuration) == Some(0),
+                |name| {
+                    if name == "node." { Err(TimedOut.into()) } else { Ok(vec![[192, 0, 2, 7].into()]) }
+                },
+            );
+            assert_eq!(result.is_ok(), is_complete, "{configuration}");
+        }
     }
 
     #[test]
@@ -161,7 +230,7 @@ mod tests {
         check_lookup("node", &[("node", REAL)], Err(NotFound), REAL);
         let resolve_name =
             |name: &str| if name == "node.test" { Ok(Vec::new()) } else { Err(TimedOut.into()) };
-        assert!(resolve_candidates("node.test", &[], resolve_name).is_ok());
+        assert!(resolve_candidates("node.test", &[], false, resolve_name).is_ok());
     }
 
     #[test]

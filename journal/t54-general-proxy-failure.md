@@ -1,0 +1,15 @@
+# T54: a proxy's general failure counted against a peer
+
+Named as a lead by a model that tested the wallet and wrote none of it.
+
+**Symptom.** If the SOCKS5 proxy answered each CONNECT to the honest peer with code 1, that peer timed out, and the fork could win.
+
+**Cause.** That reply counted as the peer's reset, although it reports a failure of the proxy.
+
+**Fix.** It is a local failure, which restarts the timer.
+
+**Test.** `a_general_failure_of_the_proxy_is_local_and_a_refusal_is_not`.
+
+**Limit.** Code 2 reports that the proxy's rules forbid the address. It counts against that machine like a missing route, which is [T16](t16-unheard-honest-peer.md).
+
+**Cost.** Behind a proxy that reports a dead peer with code 1, the syncs that draw it refuse at their deadline.
