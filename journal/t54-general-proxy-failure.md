@@ -2,11 +2,11 @@
 
 Named as a lead by a model that tested the wallet and wrote none of it.
 
-**Symptom.** If the SOCKS5 proxy answered each CONNECT to the honest peer with code 1, that peer timed out, and the fork could win.
+**Symptom.** If the SOCKS5 proxy answered each CONNECT to the honest peer with code 1, 2 of 3 syncs adopted the fork. Case: `general_proxy_failure`.
 
 **Cause.** That reply counted as the peer's reset, although it reports a failure of the proxy.
 
-**Fix.** It is a local failure, which restarts the timer.
+**Fix.** It is a local failure, which restarts the timer. None of the 3 syncs adopts the fork now.
 
 **Test.** `a_general_failure_of_the_proxy_is_local_and_a_refusal_is_not`.
 

@@ -88,6 +88,15 @@ fn an_unheard_network_blocks_each_winner_until_a_machine_of_that_peer_has_heard_
 }
 
 #[test]
+fn a_delisted_peer_keeps_each_known_tip_but_the_unheard_one() {
+    let (mut driver, winner) = start_sync(1);
+    send_known_tips(&mut driver, to_endpoint(1), false, &[HEAVIER_TIP, KnownTip::UNHEARD]);
+    assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, HEAVIER_TIP.work), (1, 0)]);
+    driver.verifier.mark_delisted(PeerIndex(1));
+    assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, HEAVIER_TIP.work)]);
+}
+
+#[test]
 fn a_relayed_claim_shows_that_its_peer_has_heard_the_network_only_if_it_is_ready() {
     for is_ready in [false, true] {
         let (mut driver, winner) = start_sync(1);
