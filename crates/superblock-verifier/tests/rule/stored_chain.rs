@@ -223,3 +223,12 @@ fn a_costly_reorg_that_is_no_close_race_is_audited_as_usual() {
     driver.expect_adoption(&leader);
     assert_eq!(driver.count_samples(&leader), 66);
 }
+
+#[test]
+fn a_stored_close_race_is_audited_in_full_below_the_supporter_count_of_the_policy() {
+    let (stored, leader) = build_race(930);
+    let policy = superblock_verifier::Policy { supporter_count: 13, ..build_policy() };
+    let mut driver = Driver::start_sync(policy, Some(store_chain(&stored)), vec![Peer::new(&leader); 12]);
+    driver.expect_adoption(&leader);
+    assert_eq!(driver.count_samples(&leader), compute_sample_count(&stored, &leader, stored.tip().work));
+}
