@@ -17,3 +17,23 @@ fn an_inherited_audit_does_not_suppress_a_close_race() {
         assert_eq!(result.ok().map(|chain| chain.stable_tip().height), None, "change_time {change_time}");
     }
 }
+
+#[test]
+fn a_late_heavier_branch_is_audited_against_the_extension_of_an_audited_rival() {
+    let base = build_fork(450, 240);
+    let extension = build_branch(&base, base.tip().height, 20, 7);
+    let create_peer = |prover, milliseconds| SimulatedPeer {
+        round_trip: to_duration(milliseconds),
+        ..SimulatedPeer::from_prover(prover)
+    };
+    let lightest = build_fork(450, 160);
+    for round_trip in [400, 1200] {
+        let mut peers = vec![create_peer(&base, 40); 5];
+        peers.extend([
+            create_peer(&lightest, 40),
+            create_peer(&extension, round_trip),
+            create_peer(&HONEST, round_trip),
+        ]);
+        assert_adopts_honest_tip(&create_setup(&HONEST, peers).run_sync());
+    }
+}

@@ -189,7 +189,11 @@ impl<'a> Planner<'a> {
         let extensions = self.extract_extensions(&mut ranking);
         let first_tip = *ranking.first().ok_or_else(|| Halt::Refuse(explain_lack_of_tips(evidence)))?;
         for (rank, &tip) in ranking.iter().enumerate() {
-            let others = ranking.iter().copied().filter(|other| *other != tip);
+            // A heavier tip of another branch must beat the extensions too. Their base suffices for its screen.
+            let rival_extensions = extensions.iter().filter(|other| {
+                evidence.get_tip(tip).proof().is_some() && self.get_work(**other) < self.get_work(tip)
+            });
+            let others = rival_extensions.chain(&ranking).copied().filter(|other| *other != tip);
             let (heavier, lighter): (Vec<_>, Vec<_>) =
                 others.partition(|other| self.get_work(*other) > self.get_work(tip));
             // During congestion, further peers are no help while another claimant is prompt.
