@@ -70,6 +70,7 @@ struct SharedState {
     snapshot: ArcSwap<Snapshot>,
     snapshot_changes: watch::Sender<()>,
     is_publication_stopped: AtomicBool,
+    has_starvation_report: AtomicBool,
     pool: TransactionPool,
     peer_list: PeerListStore,
     peers: Mutex<BTreeMap<u64, Arc<Peer>>>,
@@ -103,6 +104,7 @@ impl NodeHandle {
             snapshot: ArcSwap::from_pointee(snapshot),
             snapshot_changes: watch::Sender::new(()),
             is_publication_stopped: AtomicBool::new(false),
+            has_starvation_report: AtomicBool::new(false),
             pool: TransactionPool::new(&metrics, rand::random()),
             peer_list: PeerListStore::default(),
             peers: Mutex::default(),
@@ -303,6 +305,16 @@ impl NodeHandle {
 
     pub(crate) fn survey_requests(&self) -> &Notify {
         &self.0.survey_requests
+    }
+
+    /// Records that the proof server has a backlog, and lacks the CPU time for it.
+    pub(crate) fn report_starvation(&self) {
+        self.0.has_starvation_report.store(true, Relaxed);
+    }
+
+    /// Returns whether [`Self::report_starvation`] has been called since the last call.
+    pub(crate) fn take_starvation_report(&self) -> bool {
+        self.0.has_starvation_report.swap(false, Relaxed)
     }
 
     pub(crate) fn progress(&self) -> &ChainProgress {

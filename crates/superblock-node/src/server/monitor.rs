@@ -73,6 +73,9 @@ pub(super) async fn monitor_server(server: Arc<Server>, datagram_socket: OwnedFd
     loop {
         let start_time = Instant::now();
         tokio::time::sleep(MONITOR_INTERVAL).await;
+        if server.starvation.is_starved(start_time) {
+            server.node.report_starvation();
+        }
         let delay = start_time.elapsed().saturating_sub(MONITOR_INTERVAL + TIMER_TOLERANCE);
         server.metrics.record_events(Event::TimerDelay, delay.as_millis() as usize);
         operation.record_progress();

@@ -25,6 +25,8 @@ const FIRST_SCRUB_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
 const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// The pause between passes, which keeps a node with a short chain idle.
 const SCRUB_PAUSE: Duration = Duration::from_secs(2);
+/// The pause after each step while the proof server is starved. A low priority frees no time if the server has it too.
+const STARVED_SCRUB_PAUSE: Duration = Duration::from_secs(2);
 
 pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: mpsc::Receiver<u64>) {
     let (chain, merges) = (&context.chain, Notify::new());
@@ -120,6 +122,12 @@ fn index_segments(chain: &ChainService) -> Result<(), StoreError> {
     Ok(())
 }
 
+async fn yield_to_server(chain: &ChainService) {
+    if chain.handle.take_starvation_report() {
+        sleep(STARVED_SCRUB_PAUSE).await;
+    }
+}
+
 async fn scrub_store(chain: &Arc<ChainService>) {
     // The proof's blocks are spread over the whole chain, so they show extensive damage at once.
     run_job(chain, |chain| Ok(Prover::new(chain.store.view()).map(drop)?)).await;
@@ -128,6 +136,7 @@ async fn scrub_store(chain: &Arc<ChainService>) {
     while let Some(Some(byte_count)) = run_job(chain, scrub_changes).await {
         chain.handle.metrics().scrubbed_byte_count.inc_by(byte_count);
         sleep(Duration::from_secs_f64(byte_count as f64 / FIRST_SCRUB_BYTES_PER_SECOND)).await;
+        yield_to_server(chain).await;
     }
     let (mut cursor, mut is_first_pass) = (ScrubCursor::default(), true);
     loop {
@@ -146,10 +155,49 @@ async fn scrub_store(chain: &Arc<ChainService>) {
         let bytes_per_second =
             if is_first_pass { FIRST_SCRUB_BYTES_PER_SECOND } else { SCRUB_BYTES_PER_SECOND };
         sleep_until(start_time + Duration::from_secs_f64(step.byte_count as f64 / bytes_per_second)).await;
+        yield_to_server(chain).await;
         if step.is_pass_complete {
             metrics.scrub_pass_count.inc();
             is_first_pass = false;
             sleep(SCRUB_PAUSE).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use superblock_chain::{Consensus, Parameters};
+    use superblock_store::Store;
+
+    use super::*;
+    use crate::proof_cache::ProofCache;
+
+    /// Returns the scrub passes over an empty store in one minute.
+    async fn count_scrub_passes(is_starved: bool) -> u64 {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(&directory, &Consensus::new(Parameters::default()).unwrap()).unwrap();
+        let (chain, _inbox) =
+            ChainService::start(store, ProofCache::new(directory.path()), mpsc::channel(1).0);
+        let run_monitor = async {
+            for _ in 0..120 {
+                if is_starved {
+                    chain.handle.report_starvation();
+                }
+                sleep(Duration::from_millis(500)).await;
+            }
+        };
+        tokio::select! {
+            () = scrub_store(&chain) => panic!("the scrub has ended"),
+            () = run_monitor => chain.handle.metrics().scrub_pass_count.get(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_starved_server_slows_the_scrub_and_does_not_stop_it() {
+        let (normal_count, starved_count) = (count_scrub_passes(false).await, count_scrub_passes(true).await);
+        assert!(
+            (1..normal_count * 2 / 3).contains(&starved_count),
+            "{starved_count} passes with starvation, and {normal_count} without"
+        );
     }
 }

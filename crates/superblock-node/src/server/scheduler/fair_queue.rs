@@ -15,6 +15,8 @@ const BURST_DURATION: Duration = Duration::from_millis(5);
 /// The virtual time grows no slower than if this many sources shared the time. That bounds the accounts, and
 /// leaves a carrier's NAT some share among any number of forged addresses.
 const MAXIMUM_SHARE_COUNT: usize = 512;
+/// Bounds the cost of [`FairQueue::promote_item`].
+const PROMOTION_SEARCH_LENGTH: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Order {
@@ -97,6 +99,16 @@ impl<T> FairQueue<T> {
             self.raise_rank(source, Duration::ZERO);
         }
         (self.length > self.length_limit).then(|| self.displace_item(source))?
+    }
+
+    /// Makes the newest item of `source` that satisfies `is_selected` its oldest, if it is among the last [`PROMOTION_SEARCH_LENGTH`].
+    pub(super) fn promote_item(&mut self, source: IpAddr, is_selected: impl Fn(&T) -> bool) {
+        if let Some(Account { items, .. }) = self.accounts.get_mut(&source)
+            && let Some(offset) = items.iter().rev().take(PROMOTION_SEARCH_LENGTH).position(is_selected)
+            && let Some(item) = items.remove(items.len() - 1 - offset)
+        {
+            items.push_front(item);
+        }
     }
 
     fn raise_rank(&mut self, source: IpAddr, cost: Duration) -> &mut Account<T> {

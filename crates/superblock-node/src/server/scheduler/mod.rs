@@ -178,6 +178,7 @@ impl Scheduler {
         }
         let is_relayed = class == Class::Admitted
             && matches!(jobs[0].work, Work::Datagram((DatagramRequest::Relay { .. }, _)));
+        let is_connection = matches!(jobs[0].work, Work::Connection(_));
         let start_time = (!is_relayed).then(ThreadTime::now);
         let sources = Vec::from_iter(jobs.iter().map(|job| job.source));
         let (mut datagrams, mut cost) = (Vec::with_capacity(jobs.len()), Duration::ZERO);
@@ -195,6 +196,10 @@ impl Scheduler {
         self.metrics.record_cost(class, cost);
         let queues = &mut self.state.lock().queues;
         sources.iter().for_each(|source| queues.charge_source(class, *source, cost / sources.len() as u32));
+        if class == Class::Admitted && is_connection {
+            // Connections may wait longer than datagrams, which would all expire behind them. Their phones would then connect too.
+            queues.promote_item(class, sources[0], |job| matches!(job.work, Work::Datagram(_)));
+        }
         true
     }
 

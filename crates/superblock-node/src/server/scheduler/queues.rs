@@ -74,6 +74,11 @@ impl<T> ClassQueues<T> {
         self.queues[class as usize].insert_item(source, |items| items.push_front(item))
     }
 
+    /// Makes the newest item of `source` that satisfies `is_selected` count as its oldest.
+    pub(super) fn promote_item(&mut self, class: Class, source: IpAddr, is_selected: impl Fn(&T) -> bool) {
+        self.queues[class as usize].promote_item(source, is_selected);
+    }
+
     /// Returns the next item among `classes`, or as many claims as one signature covers.
     pub(super) fn pop_items(&mut self, classes: &[Class]) -> Option<(Class, Vec<T>)> {
         let waiting_classes = classes.iter().copied().filter(|class| self.has_item(&[*class]));

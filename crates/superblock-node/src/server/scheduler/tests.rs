@@ -100,3 +100,22 @@ fn an_evicted_or_expired_connection_is_dropped_without_a_turn() {
     }
     assert!(!scheduler.has_job(&Class::ALL));
 }
+
+#[test]
+fn datagrams_alternate_with_a_backlog_of_connections_from_their_address() {
+    let (scheduler, request_count) = (create_scheduler(Duration::MAX), Arc::default());
+    let _connections = Vec::from_iter((0..100).map(|_| start_connection(&scheduler, 1, &request_count)));
+    while scheduler.run_next(&[Class::Handshake], |_| Duration::ZERO) {}
+    while request_count.load(Relaxed) < 100 {
+        scheduler.run_next(&Class::ALL, |_| Duration::ZERO);
+    }
+    scheduler.queue_datagrams([1; 50].map(create_datagram).into(), Instant::now());
+    let mut datagram_count = 0;
+    for _ in 0..40 {
+        scheduler.run_next(&Class::ALL, |_| {
+            datagram_count += 1;
+            Duration::ZERO
+        });
+    }
+    assert_eq!((datagram_count, request_count.load(Relaxed)), (20, 120));
+}
