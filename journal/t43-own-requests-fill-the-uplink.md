@@ -14,8 +14,10 @@ Stopping the link clock while the bound is high passed the case, but slowed the 
 
 **Tests.** `queued_packets_delay_a_timeout_until_a_later_one_is_answered`, `the_repeated_syns_of_many_pending_connects_delay_a_timeout`.
 
-**Limit.** Only the wait of a request's first packet is excluded. If that is lost, its repeats can still wait beyond the window.
-The expected failure `a_request_does_not_time_out_while_its_repeats_are_queued` shows that.
-An uplink that becomes slower during the sync is not detected. Neither are the packets of other apps, or of a list's download beside the sync.
+**Second round.** That excluded only the wait of a request's first packet. If it was lost, its repeats could wait beyond the window. Now a full attempt also starts to count by that bound.
+The test is `a_request_does_not_time_out_while_its_repeats_are_queued`. Applying it to data requests failed `stallers_with_many_tips_use_only_their_own_allowance_and_are_named`,
+which named one staller of seven. So it applies to those only with `supporter_count`, where their timeouts can permit an adoption.
+
+**Limit.** An uplink that becomes slower during the sync is not detected. Neither are the packets of other apps, or of a list's download beside the sync.
 
 **Cost.** On a fast link with a round trip of 300 ms, a sync with 56 dead addresses took 27.2 s instead of 7.3 s. With 8, or at 40 ms, the difference was under 0.1 s. Each is one sync.

@@ -58,5 +58,13 @@ Tests: `claim_requests_that_follow_a_loss_displace_no_others_of_their_source`, `
 A starved node accepts 10 to 100 connects a second from such addresses. If no connect completes, that wallet's inputs are those of a dead peer, which is [T16](t16-unheard-honest-peer.md).
 If one does, they are those of a paused node. The expected failure is `an_honest_peer_that_serves_no_request_for_13_s_prevents_a_lighter_fork`.
 
-**Open.** A model that tested the longer window found that it counts from the sync's start. After an outage of 10 s, 6 of 6 syncs adopted the fork beside a paused honest node.
-The expected failure is `an_outage_at_the_start_does_not_shorten_the_window_of_an_overloaded_node`.
+## Third round
+
+A model that tested the longer window found that it counted from the sync's start. After an outage of 10 s, 6 of 6 syncs adopted the fork beside a paused honest node.
+Case: `outage_shortens_overload_window`.
+
+**Fix.** The window counts from the sync's first answer. A peer that is first asked over 9 s after that still gets only 4 s.
+
+**Test.** `an_outage_at_the_start_does_not_shorten_the_window_of_an_overloaded_node`.
+
+**Cost.** A sync that draws a paused node refuses if its first answer comes within 13 s of the deadline.

@@ -89,7 +89,11 @@ struct Timer {
     /// The counted time that its restart has removed. `None` while it can be restarted.
     restarted_duration: Option<Duration>,
     has_expired: bool,
-    /// It does not expire before this time while its machine [may be overloaded](MachineRecord::may_be_overloaded).
+    awaits_uplink: bool,
+    /// With `awaits_uplink`, the time from which its full attempt counts at the earliest, because its packets may be queued until then.
+    attempt_start: Duration,
+    /// While its machine [may be overloaded](MachineRecord::may_be_overloaded), it does not expire within this time of the
+    /// [restart](Timeouts::restart_timers) of the timers.
     overload_deadline: Duration,
 }
 
@@ -107,6 +111,7 @@ impl Timer {
         scale: f64,
         machines: &BTreeMap<Endpoint, MachineRecord>,
         awaits_lookups: bool,
+        restarted_at: Duration,
     ) -> Option<Duration> {
         let machine = machines
             .get(&self.endpoint)
@@ -115,10 +120,11 @@ impl Timer {
             .map(|duration| Duration::try_from_secs_f64(duration.as_secs_f64() * scale).ok());
         let attempt_end =
             self.updated_at.checked_add(attempt_duration?.saturating_sub(self.counted_duration))?;
+        let attempt_end = attempt_end.max(self.attempt_start.checked_add(attempt_duration?)?);
         let start = self.first_sent_at?.max(machine.lookup_end.unwrap_or_default());
         let time = attempt_end.max(start.checked_add(window?)?);
         let time = if awaits_lookups && machine.may_be_overloaded() {
-            time.max(self.overload_deadline)
+            time.max(restarted_at.saturating_add(self.overload_deadline))
         } else {
             time
         };
@@ -171,6 +177,7 @@ pub struct Timeouts {
     round_trip: Option<Duration>,
     backlog: Option<Backlog>,
     awaits_lookups: bool,
+    restarted_at: Duration,
 }
 
 impl Timeouts {
@@ -217,16 +224,23 @@ impl Timeouts {
             updated_at: self.clock.now(),
 
             has_expired: false,
+            awaits_uplink: true,
+            attempt_start: Duration::ZERO,
             overload_deadline: Duration::ZERO,
         };
         self.timers.insert(id, timer);
         id
     }
 
-    /// Keeps `id` from expiring before `deadline` if its machine completes connects. Like the wait for lookups, that applies
-    /// only after [`Self::restart_timers`] with `awaits_lookups`.
+    /// Keeps `id` from expiring within `deadline` of [`Self::restart_timers`] if its machine completes connects. Like the wait
+    /// for lookups, that applies only with `awaits_lookups`.
     pub(crate) fn set_overload_deadline(&mut self, id: RequestId, deadline: Duration) {
         self.timers.entry(id).and_modify(|timer| timer.overload_deadline = deadline);
+    }
+
+    /// Lets the full attempt at `id` count while its repeats may be queued on the uplink. Its timeout must permit no adoption.
+    pub(crate) fn ignore_queued_repeats(&mut self, id: RequestId) {
+        self.timers.entry(id).and_modify(|timer| timer.awaits_uplink = false);
     }
 
     /// Returns whether `id` is neither answered nor cancelled. An expired request stays open.
@@ -251,6 +265,9 @@ impl Timeouts {
         if is_counting(timer) && (!was_counting || timer.counted_duration < counted_duration) {
             // Time from before this attempt or restart must not be refunded into it.
             self.clock.refund_time(Duration::ZERO);
+            if timer.awaits_uplink && timer.counted_duration.is_zero() {
+                timer.attempt_start = self.clock.compute_window_start();
+            }
         }
     }
 
@@ -269,7 +286,7 @@ impl Timeouts {
     /// Discards the time that has counted against the open requests, the expired ones included. With `awaits_lookups`,
     /// no request expires from now on during a lookup for its machine, up to the first that begins from now on.
     pub(crate) fn restart_timers(&mut self, awaits_lookups: bool) {
-        self.awaits_lookups = awaits_lookups;
+        (self.awaits_lookups, self.restarted_at) = (awaits_lookups, self.clock.now());
         for machine in self.machines.values_mut() {
             (machine.has_lookup_result, machine.is_lookup_outdated) = (false, machine.is_lookup_pending);
         }
@@ -434,7 +451,9 @@ impl Timeouts {
         let scale = self.compute_scale();
         self.timers
             .values()
-            .filter_map(|timer| timer.find_expiry_time(scale, &self.machines, self.awaits_lookups))
+            .filter_map(|timer| {
+                timer.find_expiry_time(scale, &self.machines, self.awaits_lookups, self.restarted_at)
+            })
             .min()
     }
 
@@ -444,7 +463,7 @@ impl Timeouts {
         let mut expired_ids = Vec::new();
         for (id, timer) in &mut self.timers {
             if timer
-                .find_expiry_time(scale, &self.machines, self.awaits_lookups)
+                .find_expiry_time(scale, &self.machines, self.awaits_lookups, self.restarted_at)
                 .is_some_and(|time| time <= now)
             {
                 timer.has_expired = true;

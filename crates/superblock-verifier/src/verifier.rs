@@ -219,7 +219,7 @@ impl Verifier {
         id
     }
 
-    /// By default, keeps the window of a machine that completes connects open until the link time `deadline`.
+    /// By default, keeps the window of a machine that completes connects open until `deadline` after the first answer.
     pub fn set_overload_deadline(&mut self, deadline: Duration) {
         self.overload_deadline = deadline;
     }
@@ -260,7 +260,11 @@ impl Verifier {
     pub fn open_round(&mut self, endpoint: Endpoint, tip: TipIndex, round: &Round) -> Option<RequestId> {
         let questions =
             Some(self.evidence.list_questions(tip, round)).filter(|questions| !questions.is_empty())?;
-        Some(self.open_request(endpoint, Some(tip), questions, self.evidence.policy.get_round_limit()))
+        let id = self.open_request(endpoint, Some(tip), questions, self.evidence.policy.get_round_limit());
+        if !self.evidence.policy.allows_overruling() {
+            self.timeouts.ignore_queued_repeats(id);
+        }
+        Some(id)
     }
 
     /// Returns the nonce with which `id` asks for a signed claim.

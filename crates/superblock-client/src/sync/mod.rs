@@ -57,7 +57,8 @@ pub(crate) const DRAIN_TIMEOUT_COUNT: u8 = 2;
 const UNBATCHED_REQUEST_COUNT: usize = 128;
 const BATCH_INTERVAL: Duration = Duration::from_millis(125);
 
-/// A sync waits until this age, or half of its deadline, for a silent machine that completes connects. It may be overloaded.
+/// After its first answer, a sync waits for this long, or for half of its deadline, for a silent machine that completes connects.
+/// That machine may be overloaded.
 const OVERLOAD_DEADLINE: Duration = Duration::from_secs(13);
 
 /// One sync.

@@ -258,7 +258,6 @@ fn a_sync_without_udp_whose_requests_are_delayed_makes_few_connects() {
 }
 
 #[test]
-#[should_panic(expected = "T8: an outage shortened the window of an overloaded node")]
 fn an_outage_at_the_start_does_not_shorten_the_window_of_an_overloaded_node() {
     let peers = oppose_peer(start_late(&HONEST, to_duration(22_000)), 7).into_iter();
     let peers = peers.map(|peer| peer.add_partition(to_duration(0)..to_duration(10_000)));
@@ -267,4 +266,19 @@ fn an_outage_at_the_start_does_not_shorten_the_window_of_an_overloaded_node() {
         !result.is_ok_and(|chain| chain.tip() == LIGHTER.tip()),
         "T8: an outage shortened the window of an overloaded node"
     );
+}
+
+fn count_requests(record: &SyncRecord, is_counted: fn(&DatagramRequest) -> bool) -> usize {
+    record.peers.iter().flat_map(|peer| &peer.datagrams).filter(|(_, request)| is_counted(request)).count()
+}
+
+/// A relay can only repeat the live machine's claim, and those requests leave a network less capacity for its recovery.
+#[test]
+#[should_panic(expected = "L2: dead replicas add requests to live machines")]
+fn dead_replicas_add_no_requests_to_live_machines() {
+    let peer = SimulatedPeer { replicas: list_silent_peers(1), ..SimulatedPeer::from_prover(&HONEST) };
+    let [record, _] = run_both_clients(vec![peer; 20]);
+    assert_adopts_honest_tip(&record);
+    let relay_count = count_requests(&record, |request| matches!(request, DatagramRequest::Relay { .. }));
+    assert_eq!(relay_count, 0, "L2: dead replicas add requests to live machines");
 }

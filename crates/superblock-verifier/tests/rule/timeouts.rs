@@ -389,7 +389,6 @@ fn the_repeated_syns_of_many_pending_connects_delay_a_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "T43: the request timed out")]
 fn a_request_does_not_time_out_while_its_repeats_are_queued() {
     let mut timeouts = create_slow_uplink();
     let [id, other_id] = [(); 2].map(|()| run_request(&mut timeouts, &[Datagram]));
