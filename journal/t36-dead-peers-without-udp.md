@@ -1,4 +1,4 @@
-# T36: without UDP, dead peers make a first sync refuse (open)
+# T36: without UDP, dead peers make a first sync refuse
 
 Found by a model that tested the wallet and wrote none of it.
 
@@ -6,6 +6,10 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Cause**, by reading. Before any answer, the backoff allows three connects in 45 s.
 
-**Fix.** None was tried.
+**Fix.** From 20 s on, such a sync gives eight silent machines one connect of 950 ms each, with the fallback of [T50](t50-filtered-datagrams.md).
 
-**Test.** The expected failure `a_dead_minority_prevents_no_first_sync_without_udp`.
+**Cost.** Up to 16 more SYNs from a new phone that an overloaded network has not answered for 20 s.
+
+**Limit.** Those syncs still take over 20 s. The rule does not apply if UDP has worked on that network before, or if the sync follows an overload, because such phones make up a collapse.
+
+**Test.** `a_dead_minority_prevents_no_first_sync_without_udp`.

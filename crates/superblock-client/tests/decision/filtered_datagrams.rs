@@ -19,7 +19,6 @@ fn peers_that_answer_only_on_a_connection_complete_the_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "T36: a dead minority prevented a sync without UDP")]
 fn a_dead_minority_prevents_no_first_sync_without_udp() {
     let datagrams = DatagramService::Dropped;
     let live = SimulatedPeer { datagrams, ..SimulatedPeer::from_prover(&HONEST) };

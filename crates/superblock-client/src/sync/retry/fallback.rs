@@ -8,10 +8,15 @@ use std::{collections::BTreeMap, time::Duration};
 use superblock_verifier::{Endpoint, RequestId};
 
 use super::{DIRECT_REQUEST_TIME, has_quorum};
-use crate::{requests::Carrier, sync::state::SyncState};
+use crate::{
+    requests::Carrier,
+    sync::{Transport, state::SyncState},
+};
 
 /// The connects that each machine with a direct answer allows. Under overload few answer, so few are made.
 const CONNECTS_PER_ANSWER: usize = 4;
+/// The connects of a sync without any answer on a network that may block UDP. The backoff's few may all go to dead peers.
+const UNANSWERED_CONNECT_LIMIT: usize = 8;
 /// The connects to one machine, if it has reset the earlier ones.
 const MACHINE_CONNECT_LIMIT: usize = 3;
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
@@ -37,7 +42,7 @@ impl Fallback {
         }
     }
 
-    /// Sends one of `ids` on a connection, if a datagram has been answered and no machine reports an overload.
+    /// Sends one of `ids` on a connection, if the connect limit allows it and no machine reports an overload.
     /// Returns the time at which more is due.
     pub(super) fn send_request(&mut self, state: &mut SyncState, ids: &[RequestId]) -> Duration {
         let mut wake_time = Duration::MAX;
@@ -60,9 +65,7 @@ impl Fallback {
 
     fn select_request(&self, state: &SyncState, ids: &[RequestId]) -> Option<RequestId> {
         let (table, entries) = (&state.table, state.table.entries());
-        let connect_limit = CONNECTS_PER_ANSWER * table.list_answering_machines().count();
-        if self.connect_counts.values().sum::<usize>() >= connect_limit
-            || !table.has_datagram_answer()
+        if self.connect_counts.values().sum::<usize>() >= compute_connect_limit(state)
             || table.list_answering_machines().any(|endpoint| table.get_overload_mark(endpoint) == Some(true))
         {
             return None;
@@ -85,4 +88,14 @@ impl Fallback {
             (is_further_machine, count_connects(id), entry.endpoint.replica)
         })
     }
+}
+
+fn compute_connect_limit(state: &SyncState) -> usize {
+    let (options, answer_count) = (&state.options, state.table.list_answering_machines().count());
+    if state.has_datagram_answer() {
+        return CONNECTS_PER_ANSWER * answer_count;
+    }
+    let may_lack_udp =
+        options.transport == Transport::Datagrams && !options.has_used_datagrams && !options.follows_overload;
+    if answer_count == 0 && may_lack_udp { UNANSWERED_CONNECT_LIMIT } else { 0 }
 }
