@@ -23,7 +23,7 @@ use std::{
 pub(crate) use budget::{Allowance, Traffic, TrafficBudget};
 pub use interface::{Action, ConnectionId, Input, StateMachine};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use superblock_verifier::{Endpoint, RequestId, Timeouts};
+use superblock_verifier::{ConnectionFailure, Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     Request,
     datagram::{Cookie, Nonce, SignedClaim},
@@ -160,7 +160,8 @@ pub(crate) struct RequestTable {
     slow_handshake_count: usize,
     /// For each machine that has answered a new connection, whether the last such connect had lost a packet.
     connect_losses: BTreeMap<Endpoint, bool>,
-    last_connect_time: Duration,
+    /// Whether the client itself has failed to send a request.
+    has_local_failure: bool,
     /// The new chunks of all answers but those of relays.
     round_chunk_count: usize,
     connection_count: u32,
@@ -191,7 +192,7 @@ impl RequestTable {
             idle_connections: Vec::new(),
             wasted_read_counts: BTreeMap::new(),
             connect_losses: BTreeMap::new(),
-            last_connect_time: Duration::ZERO,
+            has_local_failure: false,
             round_chunk_count: 0,
             connection_count: 0,
             session: generator.random(),
@@ -260,8 +261,8 @@ impl RequestTable {
         2 * self.connect_losses.values().filter(|has_loss| **has_loss).count() > self.connect_losses.len()
     }
 
-    pub(crate) fn last_connect_time(&self) -> Duration {
-        self.last_connect_time
+    pub(crate) fn has_local_failure(&self) -> bool {
+        self.has_local_failure
     }
 
     pub(crate) fn round_chunk_count(&self) -> usize {
@@ -391,6 +392,12 @@ impl RequestTable {
         protocol.timeouts_mut().clock_mut().advance_to(now);
         let run_time = protocol.timeouts_mut().clock().run_time();
         self.cookies.retain(|_, (_, time)| run_time - *time < COOKIE_LIFETIME);
+        self.has_local_failure |= matches!(
+            input,
+            Input::UnsentDatagram(_)
+                | Input::UnsentRequest(_)
+                | Input::Disconnect { failure: ConnectionFailure::Local, .. }
+        );
         match *input {
             Input::Datagram(datagram) => self.receive_datagram(protocol, datagram),
             Input::DatagramError(endpoint) => self.record_send_error(protocol.timeouts_mut(), endpoint),

@@ -15,7 +15,7 @@ use super::{
 
 /// A congested sync without a quorum at this time draws the whole sample, because its first peers may be hostile.
 const WIDENING_TIME: Duration = Duration::from_secs(18);
-/// The least time between the connects of a sync with [connect losses](SyncState::has_connect_losses).
+/// A sync with [connect losses](SyncState::has_connect_losses) makes no further connect until it has this age.
 pub(super) const CONNECT_INTERVAL: Duration = Duration::from_secs(10);
 
 impl SyncState {
@@ -131,8 +131,7 @@ impl SyncState {
 
     /// Returns the time until which such a sync holds back its next connect.
     pub(super) fn find_next_connect_time(&self) -> Option<Duration> {
-        Some(self.table.last_connect_time() + CONNECT_INTERVAL)
-            .filter(|time| self.has_connect_losses() && *time > self.now())
+        Some(CONNECT_INTERVAL).filter(|time| self.has_connect_losses() && *time > self.now())
     }
 
     /// Returns the time from which lasting losses make the sync draw the whole sample.

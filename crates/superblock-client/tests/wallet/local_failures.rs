@@ -334,3 +334,35 @@ async fn a_payment_is_unknown_if_a_local_failure_leaves_a_peer_unasked() {
         assert_eq!(report.get_status(), expected);
     }
 }
+
+/// Has no route from its time on.
+struct FailingSocket(Box<dyn DatagramSocket>, Instant);
+
+impl DatagramSocket for FailingSocket {
+    fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
+        if Instant::now() >= self.1 {
+            return Err(io::ErrorKind::NetworkUnreachable.into());
+        }
+        self.0.send_datagram(peer, datagram)
+    }
+
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        self.0.poll_datagram(context)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_local_failure_after_the_claims_names_no_peer() {
+    let (network, failure_time) = (TestNetwork::new(8), Instant::now() + Duration::from_millis(250));
+    network.set_round_trip(Duration::from_millis(20));
+    split_network(&network, 0..4, Duration::from_millis(300));
+    let mut options = network.build_options();
+    let open_socket = options.environment.datagram_socket.take().unwrap();
+    options.environment.datagram_socket =
+        Some(Arc::new(move || Box::new(FailingSocket(open_socket(), failure_time))));
+    let ports = network.network_file.peers.iter().map(|peer| peer.port).collect();
+    fail_connects(&mut options, ports, || io::Error::from_raw_os_error(EMFILE));
+    let report = network.open_with_options(options).sync(Duration::from_secs(10)).await.unwrap();
+    assert!(report.result.is_err());
+    assert_eq!(report.stalled_peers, []);
+}

@@ -161,7 +161,7 @@ impl RetryPolicy {
             .min(connect_time)
     }
 
-    /// A sync with congestion, connect losses or no budget has held requests back, so a slow peer may be honest. This removes those peers
+    /// A sync with congestion, connect losses, a local failure or no budget has held requests back, so a slow peer may be honest. This removes those peers
     /// from `reason` that have neither timed out, nor failed as many connects as in a timeout, nor failed the stall check,
     /// nor named a known tip.
     pub(super) fn remove_unproven_stalls(
@@ -171,7 +171,11 @@ impl RetryPolicy {
         mut reason: UndecidedReason,
     ) -> UndecidedReason {
         let UndecidedReason::SilentHigherClaim { peers, .. } = &mut reason else { return reason };
-        if !state.is_congested && !state.has_connect_losses() && !state.table.is_over_budget() {
+        if !state.is_congested
+            && !state.has_connect_losses()
+            && !state.table.is_over_budget()
+            && !state.table.has_local_failure()
+        {
             return reason;
         }
         let evidence = state.evidence();
