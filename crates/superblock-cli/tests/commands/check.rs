@@ -10,12 +10,12 @@ use serde_json::Value;
 
 use crate::support::{Process, Workspace, fetch_tip, wait_until};
 
-/// Starts a mining node on `data` that appends to node.log, and returns its addresses.
+/// Starts a mining node on `data` that appends to node.log and events.log, and returns its addresses.
 fn start_node(workspace: &Workspace) -> (Process, Value) {
     let log = File::options().create(true).append(true).open(workspace.get_path("node.log")).unwrap();
     let output_path = workspace.get_path("node.json");
     let arguments = "node --json --network chain/network.toml --data-directory data --key-file node.key \
-                     --listen 127.0.0.1:0 --http 127.0.0.1:0 --mine --mining-interval 50ms";
+                     --listen 127.0.0.1:0 --http 127.0.0.1:0 --mine --mining-interval 50ms --event-log events.log";
     let mut command = Command::new(env!("CARGO_BIN_EXE_superblock"));
     command.args(arguments.split_whitespace()).current_dir(workspace.get_path("")).env_remove("RUST_LOG");
     let process = Process::spawn(command.stdout(File::create(&output_path).unwrap()).stderr(log));
@@ -55,8 +55,10 @@ fn histories_logs_and_disks_merge_and_real_block_loss_is_caught() {
         sync_count += report["sync_count"].as_u64().unwrap();
         process.stop_with_signal(Signal::KILL);
     }
-    workspace.run_command("check node.log --disk data --output disk.jsonl", 0);
-    let check = "check 1.jsonl 2.jsonl node.log disk.jsonl";
+    // A kill loses the queued lines of node.log, so only events.log is complete.
+    assert_eq!(workspace.run_json("check node.log --disk data", 0)["restart_count"], 1);
+    workspace.run_command("check events.log --disk data --output disk.jsonl", 0);
+    let check = "check 1.jsonl 2.jsonl events.log disk.jsonl";
     let report = workspace.run_json(&format!("{check} --chain chain"), 0);
     assert!(sync_count > 20 && report["sync_count"] == sync_count, "{report}");
     for (figure, expected) in [("unchecked_count", 0), ("restart_count", 1), ("disk_count", 1)] {

@@ -214,6 +214,18 @@ fn relayed_blocked_and_paying_clients_are_served_and_checked() {
 }
 
 #[test]
+fn no_node_becomes_unready_because_the_run_ends() {
+    for _ in 0..5 {
+        let workspace = Workspace::new();
+        workspace.write_file("s.toml", "duration = '0s'\nchain.block_count = 100\nnodes.count = 2");
+        workspace.run_json("scenario s.toml --history run.jsonl", 0);
+        let text = fs::read_to_string(workspace.get_path("run.jsonl")).unwrap();
+        let mut records = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        assert_eq!(records.rfind(|record| record["type"] == "node").unwrap()["is_ready"], true);
+    }
+}
+
+#[test]
 fn mistakes_are_named_with_their_line_before_anything_starts() {
     let workspace = Workspace::new();
     for (text, expected_phrases) in [
