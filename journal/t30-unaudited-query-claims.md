@@ -43,3 +43,7 @@ A node of release 0.4.0 names no known tips, so its download can still cause suc
 **Test.** `heavier_fork_in_a_query_after_the_second_sync_stands`.
 
 **Cost.** One to three more connections in such a call. If none delivers the headers within 2 s, the call syncs again, or refuses if it has no time left.
+
+**Found in the fix**, by a model that tested it and wrote none of it. With a backlog of resends and round trips of 1.15 s, the restarted attempt resent more, got further claims,
+and had no time for the headers. 6 of 6 syncs refused (`extension_fetch_misses_deadline`), and none does now. A call that a claim restarts after a resend leaves the other resends to the next call.
+The test is `call_that_the_claim_of_a_resend_has_restarted_leaves_further_resends_to_the_next_call`.

@@ -68,6 +68,7 @@ impl Client {
 
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);
         let mut search_results = SearchResults::default();
+        let (skips_resends, mut has_resent) = (call.hides_sends || evidence.skips_resends, false);
         let mut queries = Queries::new(self, &mut session, &outcome.peers, deadline)
             .with_memory(&state.peer_memory)
             .with_evidence(evidence);
@@ -94,8 +95,10 @@ impl Client {
             let has_answer = outcome.peers.iter().any(|peer| peer.tip.is_some());
             if has_answer && !checked_sends.is_empty() {
                 self.apply_search_results(&checked_sends, verified, &search_results, &mut send_changes);
-                if !call.hides_sends {
+                if !skips_resends {
+                    let round_trip_count = queries.round_trip_count;
                     queries.resend_transactions(&mut send_changes).await?;
+                    has_resent = queries.round_trip_count > round_trip_count;
                 }
             }
             queries.update_list(&mut state, &list, outcome.result.is_ok()).await?;
@@ -120,6 +123,7 @@ impl Client {
         let has_heavier_claim = verified
             .is_some_and(|verified| evidence.has_heavier_claim(&self.network.consensus, verified.proof()))
             || evidence.has_unbeaten_late_claim();
+        evidence.skips_resends |= has_resent && has_heavier_claim && !has_new_list;
         let verified = verified.filter(|_| !has_heavier_claim);
         if !has_heavier_claim {
             self.stage_update(|ledger| send_changes.apply_to(ledger));

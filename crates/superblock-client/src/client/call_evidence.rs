@@ -57,6 +57,8 @@ pub(super) struct CallEvidence {
     /// The blocks that contiguous headers have shown to extend that tip by at most k blocks.
     pub(super) extension_hashes: Vec<Hash>,
     draw_count: usize,
+    /// Whether a claim has restarted an attempt with resends. Further resends would bring further claims, and use up the time.
+    pub(super) skips_resends: bool,
     pub(super) budget: TrafficBudget,
 }
 
@@ -76,6 +78,7 @@ impl CallEvidence {
             has_late_claim: false,
             extension_hashes: Vec::new(),
             draw_count: 0,
+            skips_resends: false,
             budget: TrafficBudget::default(),
         })
     }

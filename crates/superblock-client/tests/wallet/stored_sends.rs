@@ -275,6 +275,29 @@ async fn winner_is_audited_against_a_lighter_claim_that_a_resend_brings() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn call_that_the_claim_of_a_resend_has_restarted_leaves_further_resends_to_the_next_call() {
+    let network = TestNetwork::new(8);
+    network.peers.iter().for_each(|peer| set_receipt(peer, Err(SendRefusal::PoolFull)));
+    for byte in 0..2 {
+        let _ = network.open_client().send(&[byte; 16_384], TIMEOUT).await.unwrap();
+    }
+    network.clock.offset_seconds.fetch_add(900, Ordering::Relaxed);
+    let (peer, extension) = (std::sync::Arc::downgrade(&network.peers[0]), build_main_prover(TIP_HEIGHT + 1));
+    network.peers[0].retained_provers.lock().unwrap().push(build_main_prover(TIP_HEIGHT));
+    network.peers[0].set_datagram_filter(move |_, reply| {
+        peer.upgrade()?.set_prover(&extension);
+        Some(reply)
+    });
+    network.disable_relays();
+    network.set_behavior(|_| Reaction::Answer);
+    network.peers[1].transactions.lock().unwrap().clear();
+    for expected_count in [1, 2] {
+        assert_eq!(expect_verified(&network.open_client()).await.tip.height, TIP_HEIGHT + 1);
+        assert_eq!(network.peers[1].transactions.lock().unwrap().len(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn send_that_another_call_found_stable_is_reported_once_to_each_client_and_follower() {
     let network = TestNetwork::new(8);
     let (app, other_app) = (network.open_client(), network.open_client());
