@@ -15,6 +15,6 @@ The largest case now peaks at 210 MB.
 
 **Tests.** `oversized_hello_is_not_buffered`, `prefetch_of_several_segments_shares_one_payload_limit`. Only the cases measure the responses' memory.
 `hello_of_more_than_one_fragment_is_refused` tests a real node. It bans the peer at the first full fragment: `hello_of_more_than_one_fragment_is_refused_before_it_ends`.
-The script of `one_address_exceeds_memory_limit` fails at that reset. `one_address_with_unfinished_hellos` replaces it, with the longest unfinished `Hello` that causes no ban.
+It then ends its own stream, and discards up to 288 KiB for 5 s, so that the sender gets no reset. So it does for a banned address. Such connections count among the 256.
 
 **Cost.** A full block takes 17 writes instead of one.

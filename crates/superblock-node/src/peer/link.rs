@@ -99,6 +99,15 @@ impl Link {
         Ok(())
     }
 
+    /// Ends the outgoing stream, and discards up to one message's fragments, so that their sender gets no reset.
+    pub(super) async fn close_gracefully(mut self) -> Result<(), TransportError> {
+        self.writer.0.shutdown().await?;
+        for _ in 0..=MAXIMUM_MESSAGE_BYTES / FRAGMENT_LENGTH {
+            self.reader.reader.read_message(FRAGMENT_LENGTH).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn read_hello(&mut self) -> Result<Hello, PeerError> {
         match self.reader.read_fragments(MAXIMUM_HELLO_BYTES, |_| {}).await? {
             Message::Hello(hello) => Ok(hello),

@@ -69,8 +69,16 @@ struct OpenedLink {
 
 enum ConnectionEvent {
     Opened(Endpoint, Result<Box<OpenedLink>, PeerError>),
-    Closed { peer_id: u64, endpoint: Endpoint, error: PeerError, duration: Duration },
+    Closed {
+        peer_id: u64,
+        endpoint: Endpoint,
+        error: PeerError,
+        duration: Duration,
+    },
     FollowerEnded,
+    /// An inbound peer violated the protocol before its session.
+    Rejected(SocketAddr, PeerError, Box<Link>),
+    RejectedLinkClosed,
 }
 
 pub(crate) struct PeerNetwork {
@@ -230,7 +238,7 @@ impl PeerNetwork {
         let ip_address = remote_address.ip().to_canonical();
         let socket_address = SocketAddr::new(ip_address, remote_address.port());
         if !self.selector.accepts_inbound(ip_address, Instant::now()) {
-            return;
+            return self.close_rejected_link(ip_address, connection.into());
         }
         let mut addresses = match self.config.is_discovery_enabled {
             true => self.selector.book.sample_addresses(ip_address),
@@ -242,6 +250,20 @@ impl PeerNetwork {
         }
         let link = async move { Ok((connection.into(), socket_address)) };
         let opening = self.spawn_opening(Endpoint::Inbound(socket_address), addresses, link);
+        self.record_opening(ip_address, opening);
+    }
+
+    /// The link counts as an opening until it is closed, and has the same timeout.
+    fn close_rejected_link(&mut self, ip_address: IpAddr, link: Link) {
+        let close = tokio::time::timeout(self.config.timeout / 2, link.close_gracefully());
+        let opening = self.tasks.spawn(async move {
+            close.await.ok();
+            ConnectionEvent::RejectedLinkClosed
+        });
+        self.record_opening(ip_address, opening);
+    }
+
+    fn record_opening(&mut self, ip_address: IpAddr, opening: AbortHandle) {
         self.inbound_openings.retain(|(_, opening)| !opening.is_finished());
         self.inbound_openings.push((ip_address, opening));
         if self.inbound_openings.len() > fit_reserved_count(MAXIMUM_OPENING_COUNT) {
@@ -263,24 +285,36 @@ impl PeerNetwork {
         let is_probe = matches!(&endpoint, Endpoint::Outbound(address) if self.selector.probed_address.as_ref() == Some(address));
         let inbound_limit = matches!(endpoint, Endpoint::Inbound(_)).then_some(self.config.inbound_limit);
         let handle = self.context.chain.handle.clone();
-        let open = PeerError::apply_timeout("Hello", self.config.timeout / 2, async move {
-            let (mut link, socket_address) = connect.await?;
-            let announcement = feeds.announcement.borrow_and_update().clone();
-            let own_hello = Hello { advertised_address, addresses, announcement };
-            let (hello, unsent_hello) = match is_probe {
-                true => (link.read_hello().await?, Some(own_hello)),
-                false => (link.exchange_hello(own_hello).await?, None),
-            };
-            let latency = start_time.elapsed() / 2;
-            let count_inbound_peers =
-                || handle.list_connections().iter().filter(|peer| !peer.is_outbound()).count();
-            let can_be_survey = hello.announcement.tip.height == 0 && hello.advertised_address.is_none();
-            if can_be_survey && inbound_limit.is_some_and(|limit| count_inbound_peers() >= limit) {
-                link.answer_survey(handle.clock().read_time().as_secs()).await?;
+        let timeout = self.config.timeout / 2;
+        self.tasks.spawn(async move {
+            let mut pending_link = None;
+            let open = PeerError::apply_timeout("Hello", timeout, async {
+                let (link, socket_address) = connect.await?;
+                let link = pending_link.insert(link);
+                let announcement = feeds.announcement.borrow_and_update().clone();
+                let own_hello = Hello { advertised_address, addresses, announcement };
+                let (hello, unsent_hello) = match is_probe {
+                    true => (link.read_hello().await?, Some(own_hello)),
+                    false => (link.exchange_hello(own_hello).await?, None),
+                };
+                let latency = start_time.elapsed() / 2;
+                let count_inbound_peers =
+                    || handle.list_connections().iter().filter(|peer| !peer.is_outbound()).count();
+                let can_be_survey = hello.announcement.tip.height == 0 && hello.advertised_address.is_none();
+                if can_be_survey && inbound_limit.is_some_and(|limit| count_inbound_peers() >= limit) {
+                    link.answer_survey(handle.clock().read_time().as_secs()).await?;
+                }
+                let link = pending_link.take().expect("the link was inserted above");
+                Ok(Box::new(OpenedLink { link, socket_address, hello, unsent_hello, feeds, latency }))
+            });
+            let result = open.await;
+            match (endpoint, result, pending_link) {
+                (Endpoint::Inbound(address), Err(error @ PeerError::Violation(_)), Some(link)) => {
+                    ConnectionEvent::Rejected(address, error, Box::new(link))
+                }
+                (endpoint, result, _) => ConnectionEvent::Opened(endpoint, result),
             }
-            Ok(Box::new(OpenedLink { link, socket_address, hello, unsent_hello, feeds, latency }))
-        });
-        self.tasks.spawn(async move { ConnectionEvent::Opened(endpoint, open.await) })
+        })
     }
 
     /// Returns false for a probe that found no better machine than the connected one.
@@ -344,7 +378,11 @@ impl PeerNetwork {
                 }
                 self.record_failure(&endpoint, &error, duration);
             }
-            ConnectionEvent::FollowerEnded => {}
+            ConnectionEvent::Rejected(address, error, link) => {
+                self.record_failure(&Endpoint::Inbound(address), &error, Duration::ZERO);
+                self.close_rejected_link(address.ip(), *link);
+            }
+            ConnectionEvent::FollowerEnded | ConnectionEvent::RejectedLinkClosed => {}
         }
     }
 
