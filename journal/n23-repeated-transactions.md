@@ -15,7 +15,7 @@ One takeover at a time still gave 8 copies. With the longer times for a repeated
 A response that waited behind blocks still looked like a withheld one. A peer now also waits for 16 of its own response times, which are long if the node's link is the cause.
 
 **Result.** At 5 Mbit/s the node was ready throughout 120 s. At 2 Mbit/s each transaction arrives 1.0 to 1.1 times for the pool, and once in its block (`slow_link_repeats_transactions`).
-With [the repeated blocks](n7-repeated-downloads.md#beside-transactions), the node receives 3.1 and 3.5 times the bytes of its blocks, and is unready for 13% and 0% of two runs. One run before had 3.7 times and 43%.
+With [the repeated blocks](n7-repeated-downloads.md#beside-transactions), the node received 3.2 times the bytes of its blocks, and was unready for 3% of one run. Three runs before had 3.4 to 3.7 times, and 21% to 43%. At 1.2 Mbit/s it is unready for 57%.
 
 **Still open.** While the other peers answer at once, a delayed response has the same inputs as a withheld one. `delayed_transaction_is_requested_once` is an expected failure.
 

@@ -40,14 +40,15 @@ A catch-up of 4 million blocks from one seed on loopback took 10.6 to 11.7 s at 
 
 ## Beside transactions
 
-The fixer measured a catch-up at 2 Mbit/s while the network mined 0.5 Mbit/s of transactions (`slow_link_repeats_transactions`). It received 1.72 times its blocks' bytes.
+The fixer measured a catch-up at 2 Mbit/s while the network mined 0.5 Mbit/s of transactions (`slow_link_repeats_transactions`). In three runs it received 1.39, 1.72 and 1.76 times its blocks' bytes.
 
 | cause | fix | test |
 |---|---|---|
 | When a download ended, its waiting attempts restarted together, and each one with a higher priority requested the next block again. | An attempt that has not started waits for one further outbound download that awaits a heavier block of its chain. | `attempt_with_priority_joins_the_download_of_the_next_block_once` |
 | One response at 96 KiB/s made the link count as fast, so a block that shared it with transactions was repeated after 3 s. | That needs 256 KiB/s. | `full_block_at_2_megabits_per_second_is_no_fast_response` |
 
-Two runs then received 1.16 and 1.17 times the bytes. A node that follows the tip on that link still gets up to 1.4 copies of a block.
+One run then received 1.38 times the bytes. At 1.2 Mbit/s the catch-up did not end within 140 s.
+Waiting for any number of downloads gave 1.16 and 1.17, but would let a leader slow a catch-up by announcing one block at a time. A node that follows the tip on that link still gets up to 1.4 copies of a block.
 The cost is that an outbound peer can delay a full block by 12 s on links of up to 2 Mbit/s, instead of 0.8.
 
 ## Recovery in an overload

@@ -15,6 +15,7 @@ Its address must be an interface's. A tester found that a successful `bind`, the
 
 With anycast or direct server return, each replica listens on the shared address. A first version required `no_replicas` for every address, which made every single node unready after its upgrade.
 But a shared address must not answer ARP, so it is usually on a loopback or dummy interface. On a machine that also has a link, such an address now needs `no_replicas`.
+A tester started the replica before its link had an address (`anycast_replica_starts_before_link`), so a link without one counts too. A link that is created later does not.
 
 **No fix exists** for a shared address on the link's own interface. The kernel delivers each dial locally, and no replica can dial in, so the node has exactly the inputs of a single node, which must become ready.
 `replica_that_listens_on_a_shared_address_keeps_it_as_a_seed` is an expected failure.

@@ -68,3 +68,7 @@ so any rule that awaits the heavier one also gives a hostile seed that time. `he
 
 Nor can the time before the first headers, or a stall of 12 s, be covered. The node then has only the seed's claim, which costs a hostile seed nothing.
 A rule that stays unready for t seconds without verified data lets one such seed make every node unready for t seconds, and a longer stall still defeats it.
+
+A tester showed two more gaps after the headers have proved more work (`ready_after_headers_prove_more_work`). No fix was attempted.
+The node is ready while a minority's interrupted download repeats its blocks: `interrupted_download_of_a_minority_keeps_the_node_unready`.
+Below about 175 kbit/s it is ready before and between full blocks: `blocks_that_take_20_s_keep_the_node_unready`. Both are expected failures.

@@ -221,7 +221,13 @@ fn an_own_seed_on_the_loopback_interface_of_a_connected_machine_needs_no_replica
         ("192.0.2.1:7400", "", true),
         ("198.51.100.1:7401", "--no-replicas", true),
         ("198.51.100.1:7402", "", false),
+        ("198.51.100.1:7403", "", false),
     ] {
+        if address.ends_with(":7403") {
+            let script =
+                "for name in first second; do ip link set $name down; ip address flush dev $name; done";
+            assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success());
+        }
         let (_process, node) = workspace.start_server(&format!(
             "node --network history/network.toml --data-directory history --key-file node.key --http 127.0.0.1:0 \
              --listen {address} --peer {}@{address} {flags}",

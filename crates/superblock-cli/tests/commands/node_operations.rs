@@ -311,7 +311,13 @@ fn a_flipped_bit_that_leaves_the_modification_time_is_reported_within_10_s() {
 #[cfg(target_os = "linux")]
 #[should_panic(expected = "N7: ")]
 fn a_catch_up_on_an_overloaded_core_takes_at_most_ten_times_as_long() {
-    use std::time::{Duration, Instant};
+    use std::{
+        sync::{
+            Barrier, OnceLock,
+            atomic::{AtomicUsize, Ordering::Relaxed},
+        },
+        time::{Duration, Instant},
+    };
 
     use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
@@ -333,18 +339,21 @@ fn a_catch_up_on_an_overloaded_core_takes_at_most_ten_times_as_long() {
     cores.set(sched_getcpu());
     sched_setaffinity(None, &cores).unwrap();
     let (_process, node) = start_node(&workspace, &format!("empty --peer {}", get_peer(&seed)));
-    let (barrier, deadline) = (std::sync::Barrier::new(129), std::sync::OnceLock::new());
-    let get_deadline = || *deadline.get_or_init(|| Instant::now() + 10 * cpu_time);
+    // The seed runs only while all threads are busy.
+    let (thread_count, deadline) = (AtomicUsize::new(0), OnceLock::new());
+    let barrier = Barrier::new(128);
     std::thread::scope(|scope| {
         for _ in 0..128 {
             scope.spawn(|| {
                 barrier.wait();
-                while Instant::now() < get_deadline() {}
+                if thread_count.fetch_add(1, Relaxed) == 127 {
+                    deadline.set(Instant::now() + 10 * cpu_time).unwrap();
+                    seed_process.send_signal(Signal::CONT);
+                }
+                while deadline.get().is_none_or(|deadline| Instant::now() < *deadline) {}
                 seed_process.send_signal(Signal::STOP);
             });
         }
-        seed_process.send_signal(Signal::CONT);
-        barrier.wait();
     });
     sched_setaffinity(None, &all_cores).unwrap();
     assert!(fetch_status(&node)["ready"] == true, "N7: unready after ten times the CPU time of {cpu_time:?}");

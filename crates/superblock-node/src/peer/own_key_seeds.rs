@@ -37,18 +37,20 @@ fn is_interface_address(ip_address: IpAddr) -> bool {
     if ip_address.is_loopback() {
         return true;
     }
-    let mut interfaces = Vec::from_iter(getifaddrs().into_iter().flatten().filter_map(|interface| {
-        let ipv4_address = interface.address?.as_sockaddr_in().map(|socket| IpAddr::from(socket.ip()));
-        let address =
-            ipv4_address.or(interface.address?.as_sockaddr_in6().map(|socket| socket.ip().into()))?;
+    let mut interfaces = Vec::from_iter(getifaddrs().into_iter().flatten().map(|interface| {
+        let address = interface.address.and_then(|address| {
+            let ipv4_address = address.as_sockaddr_in().map(|socket| IpAddr::from(socket.ip()));
+            ipv4_address.or(address.as_sockaddr_in6().map(|socket| socket.ip().into()))
+        });
         let is_link = interface.flags.contains(InterfaceFlags::IFF_POINTOPOINT)
             || !interface.flags.intersects(InterfaceFlags::IFF_LOOPBACK | InterfaceFlags::IFF_NOARP);
-        Some((address, is_link))
+        (address, is_link)
     }));
+    // A link may have no address yet.
     if interfaces.iter().any(|(_, is_link)| *is_link) {
         interfaces.retain(|(_, is_link)| *is_link);
     }
-    interfaces.iter().any(|(address, _)| *address == ip_address)
+    interfaces.iter().any(|(address, _)| *address == Some(ip_address))
 }
 
 #[derive(Default)]

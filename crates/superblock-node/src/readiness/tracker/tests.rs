@@ -465,3 +465,24 @@ fn leaders_that_abandon_a_deep_fork_do_not_end_the_claim_of_a_waiting_seed() {
         }
     }
 }
+
+/// Until the download ends, the inputs are those of a seed that repeats its blocks without end.
+#[test]
+#[should_panic(expected = "T29: the node was ready while the download repeated its blocks")]
+fn interrupted_download_of_a_minority_keeps_the_node_unready() {
+    let unready_seconds = list_unready_seconds(true, |seconds, seed| {
+        (seed.proven_work, seed.staged_work) = (TIP_WORK + 1, 1 + Work::from(seconds.min(79) % 40));
+    });
+    assert!(unready_seconds.contains(&39));
+    assert!(unready_seconds.contains(&70), "T29: the node was ready while the download repeated its blocks");
+}
+
+#[test]
+#[should_panic(expected = "T29: the node was ready between two slow blocks")]
+fn blocks_that_take_20_s_keep_the_node_unready() {
+    let unready_seconds = list_unready_seconds(true, |seconds, seed| {
+        (seed.proven_work, seed.staged_work) = (TIP_WORK + 1, Work::from(seconds.min(80) / 20));
+    });
+    assert!(unready_seconds.contains(&20));
+    assert!(unready_seconds.contains(&39), "T29: the node was ready between two slow blocks");
+}
