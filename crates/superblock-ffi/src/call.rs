@@ -29,6 +29,10 @@ impl Cancellation {
     }
 }
 
+pub(crate) fn is_cancelled(cancellation: Option<&Cancellation>) -> bool {
+    cancellation.is_some_and(|cancellation| cancellation.0.is_cancelled())
+}
+
 pub(crate) fn convert_milliseconds(milliseconds: u32) -> Duration {
     Duration::from_millis(milliseconds.into())
 }
@@ -38,7 +42,7 @@ pub(crate) fn run_call<T: Into<R>, R>(
     cancellation: Option<Arc<Cancellation>>,
     call: impl Future<Output = Result<T, superblock_client::ClientError>>,
 ) -> Result<R, WalletError> {
-    if cancellation.as_ref().is_some_and(|cancellation| cancellation.0.is_cancelled()) {
+    if is_cancelled(cancellation.as_deref()) {
         return Err(WalletError::Cancelled);
     }
     run_started_call(cancellation, call)

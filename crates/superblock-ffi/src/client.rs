@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use superblock_client::{Client, ClientOptions, Environment, SyncOptions};
 
 use crate::{
-    call::{Cancellation, convert_milliseconds, run_call, run_started_call},
+    call::{Cancellation, convert_milliseconds, is_cancelled, run_call, run_started_call},
     common_types::{BlockId, convert_all},
     error::{ListenerError, WalletError, parse_argument, parse_arguments},
     listener_gate::GatedListener,
@@ -145,7 +145,10 @@ impl WalletClient {
         timeout_ms: u32,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SendResult, WalletError> {
-        match run_started_call(cancellation, self.0.send(&transaction, convert_milliseconds(timeout_ms))) {
+        let (timeout, token) = (convert_milliseconds(timeout_ms), cancellation.clone());
+        let call =
+            self.0.send_with_cancellation(&transaction, timeout, move || is_cancelled(token.as_deref()));
+        match run_started_call(cancellation, call) {
             // An error permits another payment.
             Err(error @ WalletError::System(_)) => {
                 self.describe_unstarted_send(transaction, error.to_string()).ok_or(error)

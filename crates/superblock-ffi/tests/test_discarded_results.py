@@ -12,7 +12,15 @@ from typing import Any
 from unittest.mock import patch
 
 import pytest
-from superblock import AsyncWalletClient, Follower, WalletClient, WalletOptions, compute_transaction_id
+from superblock import (
+    AsyncWalletClient,
+    Cancellation,
+    Follower,
+    WalletClient,
+    WalletError,
+    WalletOptions,
+    compute_transaction_id,
+)
 from support import EXECUTABLE, TIMEOUT_SECONDS, Devnet, format_peer, start_devnet, wait_until
 
 CALL_ARGUMENTS: dict[str, list[object]] = {
@@ -176,3 +184,13 @@ def test_send_that_is_interrupted_twice_is_stored_before_it_returns(devnet: Devn
     ):
         client.send(b"pay 5")
     assert not interrupts and len(client.list_sends()) == 1
+
+
+def test_cancelled_send_does_not_undo_a_withdrawal_that_precedes_its_write(devnet: Devnet, state_path: str) -> None:
+    client, cancellation = WalletClient(devnet.network_path, state_path), Cancellation()
+    cancellation.cancel()
+    client.withdraw_send(compute_transaction_id(b"pay 5"))
+    with pytest.raises(WalletError.Cancelled):
+        client.send(b"pay 5", cancellation=cancellation)
+    assert not client.list_sends()
+    assert client.send(b"pay 5").accepted_peer_count > 0

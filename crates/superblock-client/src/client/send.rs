@@ -41,6 +41,18 @@ impl Client {
     /// Fails, before anything is sent or stored, if the transaction is empty, has more than 16 KiB, or is known to be
     /// new and cannot be stored.
     pub async fn send(&self, bytes: &[u8], timeout: Duration) -> Result<SendReport, ClientError> {
+        self.send_with_cancellation(bytes, timeout, || false).await
+    }
+
+    /// Like [`Self::send`], for a caller that drops the future once `is_cancelled` holds. The app can withdraw the
+    /// transaction between its cancellation and the first write, so a cancelled call undoes no withdrawal.
+    #[doc(hidden)]
+    pub async fn send_with_cancellation(
+        &self,
+        bytes: &[u8],
+        timeout: Duration,
+        is_cancelled: impl Fn() -> bool + Send + 'static,
+    ) -> Result<SendReport, ClientError> {
         let transaction = Transaction(bytes.to_vec());
         transaction.check_size().map_err(ClientError::Transaction)?;
         let (id, start) = (transaction.compute_id(), self.get_time());
@@ -49,6 +61,9 @@ impl Client {
             unix_time.saturating_add(timeout.as_secs()).saturating_add(DISCARD_MARGIN_SECONDS);
         let stored_bytes = bytes.to_vec();
         let store = move |sends: &mut Sends| {
+            if is_cancelled() && sends.is_withdrawn(id) {
+                return Ok(());
+            }
             sends.begin_attempt(id, stored_bytes.clone(), unix_time, Some(discard_deadline))
         };
         // An error permits another payment, so it is none if an earlier attempt has left, or a later call can make one.

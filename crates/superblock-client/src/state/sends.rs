@@ -186,6 +186,10 @@ impl Sends {
         self.find_index(id).is_some() || self.evicted_ids.may_contain(id)
     }
 
+    pub(crate) fn is_withdrawn(&self, id: Hash) -> bool {
+        self.find_index(id).is_some_and(|index| self.entries[index].bytes.is_empty())
+    }
+
     /// Returns false only if the transaction with `id` has never left, and no later call can transmit it.
     pub(crate) fn may_have_sent(&self, id: Hash) -> bool {
         self.has_lost_ids || self.has_record(id)
@@ -200,7 +204,8 @@ impl Sends {
     pub(super) fn record_copy(&mut self, record: &SendRecord) -> bool {
         self.has_lost_ids = true;
         let withdrawn_ids = HashSet::<_>::from_iter(&record.withdrawn_ids);
-        let mut needs_repeat = record.last_id.is_some_and(|id| !self.has_record(id));
+        let has_lost_repeat = self.list_withdrawn_ids().iter().any(|id| !withdrawn_ids.contains(id));
+        let mut needs_repeat = record.last_id.is_some_and(|id| has_lost_repeat || !self.has_record(id));
         for send in self.iter_mut() {
             if withdrawn_ids.contains(&send.payment.id) {
                 send.record_withdrawal();

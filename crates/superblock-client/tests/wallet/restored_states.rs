@@ -49,3 +49,18 @@ async fn repeated_restores_do_not_revive_a_withdrawn_send() {
         assert_eq!(network.open_client().list_sends().unwrap(), []);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_that_loses_the_repeat_of_a_withdrawn_send_is_reported() {
+    for is_repeated in [false, true] {
+        let network = TestNetwork::new(8);
+        let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
+        network.open_client().withdraw_send(id).await.unwrap().unwrap();
+        let older_state = fs::read(network.get_state_path()).unwrap();
+        if is_repeated {
+            let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+        }
+        fs::write(network.get_state_path(), older_state).unwrap();
+        assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some(), is_repeated);
+    }
+}
