@@ -70,6 +70,8 @@ pub(crate) trait Directory: Send + Sync {
 pub(crate) trait AppendFile: Send {
     fn append(&mut self, bytes: &[u8]) -> Result<(), StoreError>;
     fn flush(&mut self) -> Result<(), StoreError>;
+    /// Frees the preallocated space beyond the file's end, if it can.
+    fn release_excess_space(&mut self) {}
     /// Returns the stamp of the open file, whichever name it has.
     fn read_stamp(&self) -> Result<FileStamp, StoreError>;
     /// Returns the first `length` bytes of the open file.

@@ -153,6 +153,10 @@ impl Log {
             Some(tip_work) => self.append_frame(&(commit, tip_work))?,
             None => self.append_frame(commit)?,
         }
+        // The first commit completes a new log. The next reservation needs the rest of its space.
+        if self.frame_count == 2 {
+            self.file.release_excess_space();
+        }
         self.file.flush()?;
         self.stamp = Some(self.file.read_stamp()?);
         Ok(())

@@ -235,6 +235,10 @@ impl AppendFile for SystemFile {
         self.file.sync_data().map_err(add_context("flush", &self.path))
     }
 
+    fn release_excess_space(&mut self) {
+        self.file.metadata().and_then(|metadata| self.file.set_len(metadata.len())).ok();
+    }
+
     fn read_stamp(&self) -> Result<FileStamp, StoreError> {
         self.file.metadata().map(FileStamp::from).map_err(add_context("examine", &self.path))
     }

@@ -288,3 +288,16 @@ fn a_prefixed_copy_repairs_the_segment_of_its_name() {
     model.assert_matches(&open_store(&directory).unwrap().view());
     assert!(!copy.exists());
 }
+
+/// On a full disk, the next reservation needs that space.
+#[test]
+fn restored_log_keeps_no_excess_space() {
+    use std::os::unix::fs::MetadataExt;
+
+    let (directory, _) = create_directory();
+    let (store, path) = (open_store(&directory).unwrap(), directory.path().join("chain.log"));
+    let expected_block_count = path.metadata().unwrap().blocks();
+    fs::remove_file(&path).unwrap();
+    store.check_files().unwrap();
+    assert_eq!(path.metadata().unwrap().blocks(), expected_block_count);
+}
