@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use superblock_client::sync::Transport;
 use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncRecord, SyncSetup};
-use superblock_testkit::chains::build_false_claim;
+use superblock_testkit::{adversary::Action, chains::build_false_claim};
 use superblock_verifier::UndecidedReason;
 use superblock_wire::datagram::DatagramRequest;
 
@@ -270,6 +270,34 @@ fn an_outage_at_the_start_does_not_shorten_the_window_of_an_overloaded_node() {
 
 fn count_requests(record: &SyncRecord, is_counted: fn(&DatagramRequest) -> bool) -> usize {
     record.peers.iter().flat_map(|peer| &peer.datagrams).filter(|(_, request)| is_counted(request)).count()
+}
+
+fn count_downloads(record: &SyncRecord) -> usize {
+    count_requests(record, |request| matches!(request, DatagramRequest::Data { .. }))
+}
+
+#[test]
+fn a_congested_sync_repeats_no_request_that_a_node_may_still_have_queued() {
+    let peer = list_marking_peers(1).remove(0).alter_datagrams(|_, request, actions| {
+        let delay = to_duration(490) * u32::from(request.get_cookie().is_some());
+        [vec![Action::Delay(delay)], actions].concat()
+    });
+    for (setup, seed) in set_up_both_clients(vec![peer; 20]).iter().cycle().zip(0..10) {
+        let record = SyncSetup { seed, ..setup.clone() }.run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_eq!(count_downloads(&record), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_congested_sync_downloads_no_tip_that_an_imminent_claim_replaces() {
+    let mut peers = list_marking_peers(20);
+    let parent_peer = SimulatedPeer::from_prover(&build_fork(1, 0)).add_overload_marks();
+    peers[0] = SimulatedPeer { round_trip: to_duration(80), ..parent_peer };
+    for record in run_both_clients(peers) {
+        assert_adopts_honest_tip(&record);
+        assert_eq!(count_downloads(&record), 1);
+    }
 }
 
 /// A relay can only repeat the live machine's claim, and those requests leave a network less capacity for its recovery.

@@ -15,6 +15,14 @@ impl<'a> Planner<'a> {
     /// for that: the proof makes the search for a fork shorter, and often needless. A lone forger's proof must wait
     /// for its screen.
     pub(super) fn prefetch_proof(&mut self, ranking: &[TipIndex]) -> Step<()> {
+        // The claims that are about to arrive may be of a newer tip.
+        if self.state.is_congested
+            && self.is_claim_expected()
+            && !self.has_misbehaviour
+            && self.state.now() < self.state.table.get_retransmission_timeout()
+        {
+            return Ok(());
+        }
         let tip = match self.state.first_download {
             Some(first_id) => self.state.list_requests().find_map(|(id, entry, purpose)| match purpose {
                 Purpose::Round { tip, extent: Some(ProofExtent::Prefetch) } => {

@@ -364,7 +364,9 @@ fn compute_queue_delay(state: &SyncState, id: RequestId) -> Duration {
     let earlier_count =
         earlier.filter(|(_, entry, purpose)| find_waiting_tip(entry, *purpose) == Some(tip)).count();
     let is_audit = !state.evidence().get_tip(tip).unanswered_points().is_empty();
-    NODE_QUEUE_TIMEOUT * ((1 << (earlier_count + usize::from(is_audit)).min(4)) / 2)
+    let factor = (1 << (earlier_count + usize::from(is_audit)).min(4)) / 2;
+    // An overloaded node answers most rounds just before their queue timeout, which is twice that of a claim.
+    NODE_QUEUE_TIMEOUT * u32::max(factor, 2 * u32::from(state.is_congested))
 }
 
 /// Returns the time at which all that has been sent of `id` counts as lost.
