@@ -67,8 +67,9 @@ Attempt 18 left three collapses. These are variants of `collapse_at_packet_limit
   Marking stallers are therefore overruled later: the check starts after about 12 s. Ending the congestion after 22 s instead was worse than no change: 2%.
 - **Dead replicas** cost two relay requests each, which could only repeat the live machine's claim. A congested sync omits them. Omitting them always lowered the normal load to 53%,
   but gave 6 and 8 needless refusals in the random syncs, whose limit is 5. Repeating the requests to all replicas after each backoff, with earlier full attempts at them, gained nothing.
-- **Without UDP**, the first backoff opened five connections, and each slow round more. Now the first three backoffs open two each. While most connects have lost a packet, one follows every 10 s,
+- **Without UDP**, the first backoff opened five connections, and each slow round more. Now the first three backoffs open two each. While most connects have lost a packet, no further one is made in the first 10 s,
   and no claimant counts as slow for 10 s. One connect per backoff with wider evidence of loss recovered at 120 syncs/s after 40 s, but gave 6 needless refusals. The wider evidence alone left the load at 140%.
+  An interval of 10 s between all such connects fails `held_connects_hide_no_honest_peer_and_no_staller`.
 - **Three kinds of connect were needless.** The backoff forgot its connection while a relay was asked for the same claim. The first chunk after a repeat counted as heavy loss. Without those, the model of
   a fork made 0.32 connects for each sync instead of 0.409. And a new block looked like a minority's tip although the peers on its parent served no data either.
 
@@ -131,10 +132,47 @@ Data that several peers withhold looks the same, and the tests require a prompt 
 `phones_that_meet_an_overload_during_a_fork_send_few_requests`. The model's nodes use the node's detector. The model does not reproduce the collapse itself.
 
 `a_sync_whose_data_is_dropped_without_a_mark_makes_few_connects` and `phones_that_meet_an_overload_during_a_fork_make_few_connects` pass with their limits unchanged.
-`a_sync_without_udp_whose_requests_are_delayed_makes_few_connects` is an expected failure.
+`a_sync_without_udp_whose_requests_are_delayed_makes_few_connects` and `dead_replicas_add_no_requests_to_live_machines` are expected failures.
 `recovery_starves_under_overload` failed at e609d83, with 39 s and 54 s against 38 s and 41 s, and at 13448c2 with 39 s and 60 s. It has no test, because it compares times.
 
-## A regression (open)
+## The case with faults has no margin (open)
 
-`collapse_after_faults` fails again. On cores of its own, it passed at 51852c3, and 13% and 23% verified at 5ab8d9c. The other two cases passed there.
-In one run each, 4ac8f93 passed, and its child 05f35e4 failed with 33%. Which of that commit's rules causes it is unknown, and no test shows it.
+`collapse_after_faults` seemed to fail from 05f35e4 on, by one run for each commit. That bisection does not hold: 51852c3 failed twice, with 69% and 4%, and 3dda5a2 passed three times.
+The nodes' core is over 90% busy before the faults, and the tunnel takes 40% to 50% of it afterwards. The results vary widely, probably with the load on the host's other cores.
+
+**Causes**, from the nodes' metrics and traces of single syncs:
+
+- A source's connections and data requests share one queue, in which datagrams expire first. Behind a backlog of connections, the nodes answered 688 of about 41,000 data requests in 10 s.
+  Those phones connected at their fourth backoff, which sustained the backlog.
+- The scrub read 70 to 190 MB a second, in about a tenth of the nodes' time. Its low priority frees nothing if the node has that priority too.
+- Congested syncs repeated requests that were still queued, and downloaded the tip of their first claim although newer ones were about to arrive.
+
+**Fix, in part.** A source's newest datagram follows each job of its connections. A starved node scrubs 1 MiB every 2 s. A congested sync waits for its first claims, and 500 ms longer for data.
+The nodes then answered at least 8,000 data requests in each 10 s of one run at 470 syncs/s.
+
+Each figure is one run, and is the share that verified within 10 s, 60 s after the faults. The case requires over 98% at 400 syncs/s. The host's load average was 100 to 270 on 32 cores.
+
+| attempt | 400 syncs/s | 470 syncs/s |
+|---|---|---|
+| none (3dda5a2) | 100%, 100%, 100%; earlier 13% and 23% at 5ab8d9c | 10% |
+| 19. every timeout of a congested sync is 600 ms longer | 100% | |
+| 20. instead longer timeouts for data and relays, claims before data, and direct repeats of the last two claims | 100% | 100%, 1% |
+| 19 and 20, with direct repeats of four claims | | 2% |
+| 21. only the changes to the node | **73%**, 100% | 96% |
+| 20 and 21 | **80%** | 83% (1) |
+| 22. 21, a longer timeout for data, and claims before data (kept) | **94%**, 100% | |
+
+(1) And without a wider draw for known tips.
+
+With attempt 22, `collapse_at_packet_limit` recovered at once. `collapse_under_fork` did after 40 s, as at 3dda5a2. `overload_gives_lighter_fork` passed.
+
+**What remains.** No run with the changes to the node ended below 73%, but the backlog can take over 60 s to drain. Two leads were not followed:
+
+- In most slow runs a second node, probably the repairing one, was unready for 40 s or more. Its known tip can make a sync widen its draw, and ask six claimants again.
+- In the run with 80%, relays omitted up to 14,000 claims a second. Phones treat omitted peers as dead, and make full attempts at them.
+
+**Cost.** An address whose datagrams have a backlog gets its connections served at about half of the earlier rate. While a flood starves a node, a scrub pass takes 8 times as long, and the first up to 256 times.
+A congested sync takes up to 500 ms longer for each lost request for data.
+
+**Tests.** `datagrams_alternate_with_a_backlog_of_connections_from_their_address`, `a_starved_server_slows_the_scrub_and_does_not_stop_it`,
+`a_congested_sync_repeats_no_request_that_a_node_may_still_have_queued` and `a_congested_sync_downloads_no_tip_that_an_imminent_claim_replaces`. No test shows the slow drain.
