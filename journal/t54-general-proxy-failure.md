@@ -13,3 +13,6 @@ Named as a lead by a model that tested the wallet and wrote none of it.
 **Limit.** Code 2 reports that the proxy's rules forbid the address. It counts against that machine like a missing route, which is [T16](t16-unheard-honest-peer.md).
 
 **Cost.** Behind a proxy that reports a dead peer with code 1, the syncs that draw it refuse at their deadline.
+
+**A related error**, found by a model that tested the fix. An IPv4-only proxy answers an IPv6 CONNECT with code 8. That counted as a reset, whose faster reconnects used up the traffic budget.
+It now counts like a missing route.

@@ -106,7 +106,7 @@ async fn connect_through_proxy(
     let (user_name, password) = (peer.key.to_string(), format!("{password:032x}"));
     match Socks5Stream::connect_with_password_and_socket(stream, target, &user_name, &password).await {
         Ok(tunnel) => Ok(tunnel.into_inner().stream),
-        Err(cause @ (ConnectionRefused | HostUnreachable | NetworkUnreachable)) => {
+        Err(cause @ (ConnectionRefused | HostUnreachable | NetworkUnreachable | AddressTypeNotSupported)) => {
             Err(io::Error::new(io::ErrorKind::HostUnreachable, cause))
         }
         Err(cause @ GeneralSocksServerFailure) => Err(io::Error::new(io::ErrorKind::NetworkDown, cause)),

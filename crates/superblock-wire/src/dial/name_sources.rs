@@ -16,7 +16,9 @@ impl NameSources {
 
     fn parse_configuration(text: &str) -> Self {
         let lines = text.lines().filter_map(|line| line.split('#').next()?.trim().strip_prefix("hosts:"));
-        let words = lines.flat_map(|line| line.split(['[', ']'])).flat_map(str::split_whitespace);
+        let mut lines = Vec::from_iter(lines.map(str::trim));
+        lines.dedup();
+        let words = lines.iter().flat_map(|line| line.split(['[', ']'])).flat_map(str::split_whitespace);
         Self(words.filter(|word| !word.contains('=')).map(String::from).collect())
     }
 
@@ -25,6 +27,12 @@ impl NameSources {
         let find_source = |name| self.0.iter().position(|source| source == name);
         let index = find_source("dns").or_else(|| find_source("resolve"))?;
         Some((&self.0[..index], &self.0[index + 1..]))
+    }
+
+    /// Returns whether a source such as `mymachines` can answer a name without a dot before DNS does.
+    pub(super) fn has_local_source(&self) -> bool {
+        let mut sources = self.0.iter().take_while(|source| *source != "dns");
+        sources.any(|source| source != "files" && !source.starts_with("mdns"))
     }
 
     /// Returns whether a name in the hosts file has no further addresses in DNS.
@@ -59,6 +67,13 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, b"# ge\xe4ndert\nhosts: files dns myhostname\n").unwrap();
         assert!(NameSources::parse_configuration(&read_system_file(&file)).may_hide_dns_failure("node.test"));
+    }
+
+    #[test]
+    fn a_repeated_line_changes_nothing_and_only_other_sources_than_files_are_local() {
+        let sources = NameSources::parse_configuration("hosts: files dns\nhosts: files dns");
+        assert!(sources.prefers_hosts_file() && !sources.has_local_source());
+        assert!(NameSources::parse_configuration("hosts: files mymachines dns").has_local_source());
     }
 
     #[test]

@@ -19,13 +19,13 @@ pub(super) fn read_search_domains() -> Vec<String> {
     parse_search_domains(&configuration, &read_system_file("/proc/sys/kernel/hostname"))
 }
 
-/// Returns whether the resolver has `ndots:0`, with which it tries a name without a dot before the search domains.
-pub(super) fn has_zero_ndots() -> bool {
+/// Returns the number of dots from which the resolver tries a name before the search domains.
+pub(super) fn read_ndots() -> usize {
     let options = std::env::var("RES_OPTIONS").unwrap_or_default();
-    parse_ndots(&format!("{}\noptions {options}", read_system_file("/etc/resolv.conf"))) == Some(0)
+    parse_ndots(&format!("{}\noptions {options}", read_system_file("/etc/resolv.conf"))).unwrap_or(1)
 }
 
-fn parse_ndots(configuration: &str) -> Option<u32> {
+fn parse_ndots(configuration: &str) -> Option<usize> {
     let options = configuration.lines().filter_map(|line| line.strip_prefix("options"));
     options
         .flat_map(str::split_whitespace)
@@ -54,25 +54,35 @@ fn split_result(result: &io::Result<Vec<IpAddr>>) -> (Vec<IpAddr>, bool) {
     }
 }
 
-/// Returns the result of the first candidate with an address: the absolute `name` if it has a dot or `has_zero_ndots`, `name` in each of
+/// Returns the result of the first candidate with an address: the absolute `name` if it has a dot or `ndots` is 0, `name` in each of
 /// `domains`, and then `name` itself, for sources other than DNS. An earlier temporary failure makes it a [`PartialLookup`].
 ///
-/// With a source before `dns`, a `name` without a dot precedes the search domains, so its own addresses count too.
+/// The addresses that the C library would prefer count too: those of a search domain if `name` has fewer dots than `ndots`,
+/// and with `has_local_source` those of a `name` without a dot.
 pub(super) fn resolve_candidates(
     name: &str,
     domains: &[String],
-    has_zero_ndots: bool,
+    ndots: usize,
+    has_local_source: bool,
     resolve_name: impl Fn(&str) -> io::Result<Vec<IpAddr>>,
 ) -> io::Result<Vec<IpAddr>> {
     if domains.is_empty() || name.ends_with('.') {
         return resolve_name(name);
     }
     let (mut absolute_error, mut search_error) = (None, None);
-    let resolve_short_name =
-        || if name.contains('.') { Vec::new() } else { split_result(&resolve_name(name)).0 };
-    if name.contains('.') || has_zero_ndots {
+    let dot_count = name.matches('.').count();
+    let add_short_name = |result| {
+        if has_local_source && dot_count == 0 { merge_results(result, resolve_name(name)) } else { result }
+    };
+    if dot_count > 0 || ndots == 0 {
         let result = resolve_name(&format!("{name}."));
         match split_result(&result) {
+            (addresses, _) if !addresses.is_empty() && dot_count < ndots => {
+                return domains
+                    .iter()
+                    .map(|domain| resolve_name(&format!("{name}.{domain}.")))
+                    .fold(result, merge_results);
+            }
             (addresses, _) if !addresses.is_empty() => return result,
             (_, has_failed) => absolute_error = result.err().filter(|_| has_failed),
         }
@@ -101,11 +111,27 @@ pub(super) fn resolve_candidates(
             failure @ Some(MissingFamily::Failed) => failure,
             failure => partial.map(|partial| partial.missing_family).or(failure),
         };
-        return build_result(merge_addresses(addresses, resolve_short_name()), missing_family);
+        return add_short_name(build_result(addresses, missing_family));
     }
-    let Some(error) = absolute_error.or(search_error) else { return resolve_name(name) };
-    let addresses = resolve_short_name();
-    if addresses.is_empty() { Err(error) } else { build_result(addresses, Some(MissingFamily::Ambiguous)) }
+    absolute_error.or(search_error).map_or_else(|| resolve_name(name), |error| add_short_name(Err(error)))
+}
+
+/// Returns the addresses of both results, or `first` if there are none. The failure of a whole lookup makes them ambiguous.
+fn merge_results(first: io::Result<Vec<IpAddr>>, second: io::Result<Vec<IpAddr>>) -> io::Result<Vec<IpAddr>> {
+    let addresses = merge_addresses(split_result(&first).0, split_result(&second).0);
+    let failures = [&first, &second].map(|result| {
+        let partial =
+            result.as_ref().err()?.get_ref().and_then(|cause| cause.downcast_ref::<PartialLookup>());
+        split_result(result)
+            .1
+            .then(|| partial.map_or(MissingFamily::Ambiguous, |partial| partial.missing_family))
+    });
+    let mut kinds = [MissingFamily::Failed, MissingFamily::Unsupported, MissingFamily::Ambiguous].into_iter();
+    if addresses.is_empty() {
+        first
+    } else {
+        build_result(addresses, kinds.find(|kind| failures.contains(&Some(*kind))))
+    }
 }
 
 fn build_result(addresses: Vec<IpAddr>, missing_family: Option<MissingFamily>) -> io::Result<Vec<IpAddr>> {
@@ -136,7 +162,7 @@ mod tests {
     }
 
     fn run_lookup(name: &str, records: &[(&str, Response)], default_response: Response) -> Response {
-        let result = resolve_candidates(name, &["lan", "corp"].map(String::from), false, |candidate| {
+        let result = resolve_candidates(name, &["lan", "corp"].map(String::from), 1, false, |candidate| {
             let record = records.iter().find(|record| record.0 == candidate);
             Ok(vec![[192, 0, 2, record.map_or(default_response, |record| record.1)?].into()])
         });
@@ -183,7 +209,7 @@ mod tests {
         existing_name: &str,
         default_response: Response,
     ) -> io::Result<Vec<IpAddr>> {
-        resolve_candidates(name, &["lan".to_owned()], false, |candidate| {
+        resolve_candidates(name, &["lan".to_owned()], 1, true, |candidate| {
             Ok(vec![[192, 0, 2, if candidate == existing_name { REAL } else { default_response }?].into()])
         })
     }
@@ -209,13 +235,36 @@ mod tests {
             let result = resolve_candidates(
                 "node",
                 &["lan".to_owned()],
-                parse_ndots(configuration) == Some(0),
+                parse_ndots(configuration).unwrap_or(1),
+                false,
                 |name| {
                     if name == "node." { Err(TimedOut.into()) } else { Ok(vec![[192, 0, 2, 7].into()]) }
                 },
             );
             assert_eq!(result.is_ok(), is_complete, "{configuration}");
         }
+    }
+
+    #[test]
+    fn an_absolute_name_with_fewer_dots_than_ndots_hides_no_search_domain() {
+        for (ndots, expected_count) in [(1, 1), (5, 2)] {
+            let resolve_name = |name: &str| Ok(vec![[192, 0, 2, name.len() as u8].into()]);
+            let addresses =
+                resolve_candidates("node.test", &["lan".to_owned()], ndots, false, resolve_name).unwrap();
+            assert_eq!(addresses.len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn a_name_without_a_dot_keeps_the_failure_of_its_address_family() {
+        let result = resolve_candidates("node", &["lan".to_owned()], 1, true, |name| match name {
+            "node" => build_result(vec![[192, 0, 2, 7].into()], Some(MissingFamily::Failed)),
+            _ => Err(TimedOut.into()),
+        });
+        assert_eq!(
+            result.unwrap_err().downcast::<PartialLookup>().unwrap().missing_family,
+            MissingFamily::Failed
+        );
     }
 
     #[test]
@@ -230,7 +279,7 @@ mod tests {
         check_lookup("node", &[("node", REAL)], Err(NotFound), REAL);
         let resolve_name =
             |name: &str| if name == "node.test" { Ok(Vec::new()) } else { Err(TimedOut.into()) };
-        assert!(resolve_candidates("node.test", &[], false, resolve_name).is_ok());
+        assert!(resolve_candidates("node.test", &[], 1, false, resolve_name).is_ok());
     }
 
     #[test]
