@@ -11,3 +11,5 @@ Found by a model that tested the operator's tools and wrote none of them.
 **Test.** `each_procedure_of_the_manual_works_as_written`.
 
 **Cost.** The operator must delete that copy.
+
+The restore also flushes that key, and removes the backup's `chain.log.length`, which gave a false defect under an earlier release (`restore_under_old_release`).
