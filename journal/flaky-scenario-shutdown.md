@@ -6,7 +6,7 @@ Found by a model that repeated the tests and wrote none of the code.
 
 **Probable cause.** The scenario killed its nodes one after another. In 3 of 10 small runs, the last one lost its peers and logged that it was unready. The time until its next event counts for the run.
 
-**Fix.** All nodes are paused before the first is killed.
+**Fix.** All nodes have stopped before the first is killed. Sending SIGSTOP without a wait still failed the test in 1 of 16 runs under load.
 
 **Test.** `no_node_becomes_unready_because_the_run_ends`. Without the fix it fails only if the node wins that race in one of five runs.
 

@@ -191,6 +191,15 @@ impl DevnetNode {
         self.send_signal(Signal::STOP)
     }
 
+    /// Waits until [`Self::pause`] has stopped every thread, or the process has exited.
+    pub(crate) fn wait_until_paused(&self) -> io::Result<()> {
+        use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+        let Some(process) = &self.process else { return Ok(()) };
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        rustix::io::retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(process)), options))?;
+        Ok(())
+    }
+
     /// Sends SIGCONT.
     pub fn resume(&self) -> io::Result<()> {
         self.send_signal(Signal::CONT)

@@ -269,6 +269,7 @@ impl Network {
     pub(super) fn record_nodes(&mut self) -> anyhow::Result<()> {
         // A running node would become unready once its peers are killed, and that would count for the run.
         self.devnet.nodes.iter().try_for_each(|node| node.pause())?;
+        self.devnet.nodes.iter().try_for_each(|node| node.wait_until_paused())?;
         self.devnet.nodes.iter_mut().try_for_each(|node| node.kill())?;
         let mut inspector = DiskInspector::default();
         for node in &self.devnet.nodes[..self.honest_count] {
