@@ -105,9 +105,9 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t33-known-tip-behind-load-balancer](t33-known-tip-behind-load-balancer.md) | T33: another machine's ready answer expired a known tip |
 | [t34-orphaned-stored-tip](t34-orphaned-stored-tip.md) | T34: a repairing node's orphaned tip caused refusals |
 | [t35-claim-after-the-decision](t35-claim-after-the-decision.md) | T35: a claim that arrived during the queries was ignored |
-| [t36-dead-peers-without-udp](t36-dead-peers-without-udp.md) | T36: without UDP, dead peers make a first sync refuse (open) |
-| [t37-refusals-during-restarts](t37-refusals-during-restarts.md) | T37: restarting nodes cause refusals (open) |
-| [t38-delisted-unheard-peer](t38-delisted-unheard-peer.md) | T38: a delisted node that has heard no seed blocks one call (open) |
+| [t36-dead-peers-without-udp](t36-dead-peers-without-udp.md) | T36: without UDP, dead peers make a first sync refuse |
+| [t37-refusals-during-restarts](t37-refusals-during-restarts.md) | T37: restarting nodes caused refusals |
+| [t38-delisted-unheard-peer](t38-delisted-unheard-peer.md) | T38: a delisted node that had heard no seed blocked one call |
 | [t40-hung-proxy](t40-hung-proxy.md) | T40: a hung proxy timed an honest peer out |
 | [t41-firewall-before-first-packet](t41-firewall-before-first-packet.md) | T41: a firewall that started before a machine's first packet timed it out |
 | [t42-full-send-buffer](t42-full-send-buffer.md) | T42: a datagram that found the send buffer full counted as sent |
@@ -120,6 +120,10 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t49-hosts-file-needs-name-server](t49-hosts-file-needs-name-server.md) | T49: a name in the hosts file needed a name server |
 | [t50-filtered-datagrams](t50-filtered-datagrams.md) | T50: live peers were never asked on a connection |
 | [t51-large-audit-deadlocks](t51-large-audit-deadlocks.md) | T51: two deadlocks of large audits |
+| [t52-search-domain-shadows-short-name](t52-search-domain-shadows-short-name.md) | T52: a search domain shadowed a name without a dot |
+| [t53-misread-name-configuration](t53-misread-name-configuration.md) | T53: the wallet misread the hosts file and `nsswitch.conf` |
+| [t54-general-proxy-failure](t54-general-proxy-failure.md) | T54: a proxy's general failure counted against a peer |
+| [t55-extension-of-a-rival](t55-extension-of-a-rival.md) | T55: a rival's extension blocked a sync |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |
@@ -155,6 +159,12 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [w33-cancellation-undoes-withdrawal](w33-cancellation-undoes-withdrawal.md) | W33: a cancelled Python send stored a withdrawn transaction again |
 | [w34-lock-takeover-loses-stamp](w34-lock-takeover-loses-stamp.md) | W34: a lock takeover with several waiters marked the state as a copy |
 | [w35-python-repeat-without-thread](w35-python-repeat-without-thread.md) | W35: Python's repeat of an accepted send raised an error if no thread could start |
+| [w36-briefly-missing-state](w36-briefly-missing-state.md) | W36: a state that was briefly missing stopped all resends |
+| [w37-second-restore](w37-second-restore.md) | W37: a second restore resent a withdrawn send |
+| [w38-unwritable-lock-file](w38-unwritable-lock-file.md) | W38: another user's lock file was never updated |
+| [w39-blocking-send-interrupted-twice](w39-blocking-send-interrupted-twice.md) | W39: a second Ctrl-C ended Python's `send` before it was stored |
+| [w40-withdrawal-before-restoration](w40-withdrawal-before-restoration.md) | W40: a cancelled task stored a send after its withdrawal |
+| [w41-restore-drops-repeat](w41-restore-drops-repeat.md) | W41: a restore silently dropped the repeat of a withdrawn send |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |
@@ -182,12 +192,14 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [n30-reorg-on-full-disk](n30-reorg-on-full-disk.md) | N30: a reorg on a full disk lost transactions |
 | [n31-log-replaced-before-stop](n31-log-replaced-before-stop.md) | N31: a log that was replaced just before a stop lost blocks |
 | [n32-unreadable-pool](n32-unreadable-pool.md) | N32: an unreadable pool file counted as corrupt |
+| [n33-connect-filter-needs-capability](n33-connect-filter-needs-capability.md) | N33: some kernels filter connects only with a capability (open) |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
 | [l1-traffic-budget](l1-traffic-budget.md) | L1: only its deadline bounded a call's traffic |
 | [l3-false-overload-marks](l3-false-overload-marks.md) | L3: anyone can make a node mark an overload |
 | [l4-honest-peers-named-as-stalled](l4-honest-peers-named-as-stalled.md) | L4: a congested sync names honest peers as stalled |
 | [l5-no-udp-and-one-family](l5-no-udp-and-one-family.md) | L5: no sync on a network without UDP and IPv6 |
 | [l6-known-tip-exhausts-budget](l6-known-tip-exhausts-budget.md) | L6: the wait for a known tip uses up the traffic budget |
+| [l7-own-failure-names-peers](l7-own-failure-names-peers.md) | L7: the phone's own failure names honest peers as stalled |
 | [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignored its seed |
 | [o2-backup-without-key](o2-backup-without-key.md) | O2: a backup without a usable key passed |
 | [o3-forgotten-rotation](o3-forgotten-rotation.md) | O3: a restored node forgot the publisher's rotation |
@@ -213,5 +225,8 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [o26-incomplete-event-log](o26-incomplete-event-log.md) | O26: a full disk left gaps in the event log |
 | [o27-repeated-backup](o27-repeated-backup.md) | O27: a repeated backup overwrote the good one, and a restore could do nothing |
 | [o28-list-race-at-start](o28-list-race-at-start.md) | O28: a peer's list could fail a node's start |
+| [o29-restore-overwrites-key](o29-restore-overwrites-key.md) | O29: a restore overwrote the node's key |
+| [o30-dropped-signing-key](o30-dropped-signing-key.md) | O30: a new list dropped a peer's signing key |
 | [c1-c6-weakened-tests](c1-c6-weakened-tests.md) | C1 to C6: weakened tests |
+| [c6-no-mutation-test-in-ci](c6-no-mutation-test-in-ci.md) | C6: no mutation test in CI |
 | [c7-narrowed-promises](c7-narrowed-promises.md) | C7: narrowed promises and contradictions |
