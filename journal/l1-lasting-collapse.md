@@ -160,11 +160,11 @@ Each figure is one run, and is the share that verified within 10 s, 60 s after t
 | 19 and 20, with direct repeats of four claims | | 2% |
 | 21. only the changes to the node | **73%**, 100% | 96% |
 | 20 and 21 | **80%** | 83% (1) |
-| 22. 21, a longer timeout for data, and claims before data (kept) | **94%**, 100% | |
+| 22. 21, a longer timeout for data, and claims before data (kept) | **94%**, 100%, 100% | |
 
 (1) And without a wider draw for known tips.
 
-With attempt 22, `collapse_at_packet_limit` recovered at once. `collapse_under_fork` did after 40 s, as at 3dda5a2. `overload_gives_lighter_fork` passed.
+In three runs of attempt 22, which the two cases made on shared cores, `collapse_at_packet_limit` recovered at once. `collapse_under_fork` did after 40 s, as at 3dda5a2. `overload_gives_lighter_fork` passed.
 
 **What remains.** No run with the changes to the node ended below 73%, but the backlog can take over 60 s to drain. Two leads were not followed:
 

@@ -13,4 +13,4 @@ Found by a model that tested the wallet and wrote none of it.
 **Limit.** Those syncs still take over 20 s. The rule does not apply if UDP has worked on that network before, or if the sync follows an overload, because such phones make up a collapse.
 In the case, none of 300 first syncs refuses now. It still fails, because 2 of 150 phones that remember blocked UDP reach their deadline when 3 of 8 peers are dead.
 
-**Test.** `a_dead_minority_prevents_no_first_sync_without_udp`.
+**Test.** `a_dead_minority_prevents_no_first_sync_without_udp`. `a_dead_minority_prevents_no_sync_that_remembers_blocked_udp` is an expected failure.

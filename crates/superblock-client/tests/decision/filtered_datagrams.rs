@@ -26,3 +26,25 @@ fn a_dead_minority_prevents_no_first_sync_without_udp() {
         create_setup(&HONEST, [list_silent_peers(3), vec![live; 5]].concat()).run_sync().outcome.result;
     assert!(result.is_ok(), "T36: a dead minority prevented a sync without UDP");
 }
+
+#[test]
+#[should_panic(expected = "T36: a dead minority prevented a sync that remembers blocked UDP")]
+fn a_dead_minority_prevents_no_sync_that_remembers_blocked_udp() {
+    let dead_masks = (0..=u8::MAX).filter(|mask| mask.count_ones() == 3);
+    for (dead_mask, seed) in dead_masks.cycle().zip(0..280) {
+        let mut peers = list_peers(&HONEST, 8);
+        for index in (0..8).filter(|index| dead_mask >> index & 1 == 1) {
+            peers[index] = list_silent_peers(1).remove(0);
+        }
+        let mut setup = create_setup(&HONEST, peers);
+        (setup.seed, setup.blocks_udp, setup.options.defers_datagrams) = (seed, true, true);
+        (setup.options.transport, setup.options.direct_peer_count) =
+            (superblock_client::sync::Transport::Streams, 1);
+        let result = setup.run_sync().outcome.result;
+        assert_eq!(
+            result.err(),
+            None,
+            "T36: a dead minority prevented a sync that remembers blocked UDP, with seed {seed}"
+        );
+    }
+}
