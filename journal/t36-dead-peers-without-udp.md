@@ -8,6 +8,9 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Fix.** From 20 s on, such a sync gives eight silent machines one connect of 950 ms each, with the fallback of [T50](t50-filtered-datagrams.md).
 
+At first these used up that fallback's allowance, so 39 of 40 syncs with three dead peers refused after an outage of 25 s (`first_sync_after_outage_refuses`).
+The first answer by datagram now resets it: `connects_during_an_outage_leave_the_allowance_for_after_it`.
+
 **Cost.** Up to 16 more SYNs from a new phone that an overloaded network has not answered for 20 s.
 
 **Limit.** Those syncs still take over 20 s. The rule does not apply if UDP has worked on that network before, or if the sync follows an overload, because such phones make up a collapse.

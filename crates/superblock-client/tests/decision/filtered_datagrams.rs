@@ -48,3 +48,18 @@ fn a_dead_minority_prevents_no_sync_that_remembers_blocked_udp() {
         );
     }
 }
+
+#[test]
+fn connects_during_an_outage_leave_the_allowance_for_after_it() {
+    for seed in 0..10 {
+        let peers = [list_peers(&HONEST, 8), list_silent_peers(3)].concat().into_iter();
+        let mut peers =
+            Vec::from_iter(peers.map(|peer| peer.add_partition(to_duration(0)..to_duration(25_000))));
+        peers.rotate_left(seed as usize);
+        peers
+            .iter_mut()
+            .for_each(|peer| peer.relay_fault = superblock_testkit::adversary::RelayFault::OmitAll);
+        let result = SyncSetup { seed, ..create_setup(&HONEST, peers) }.run_sync().outcome.result;
+        assert_eq!(result.err(), None, "seed is {seed}");
+    }
+}

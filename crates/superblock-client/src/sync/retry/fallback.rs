@@ -26,6 +26,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(950);
 #[derive(Debug, Default)]
 pub(super) struct Fallback {
     connect_counts: BTreeMap<Endpoint, usize>,
+    has_datagram_answer: bool,
     next_time: Duration,
     /// The pending connects, each with the time at which it is abandoned.
     connect_deadlines: Vec<(RequestId, Duration)>,
@@ -45,6 +46,10 @@ impl Fallback {
     /// Sends one of `ids` on a connection, if the connect limit allows it and no machine reports an overload.
     /// Returns the time at which more is due.
     pub(super) fn send_request(&mut self, state: &mut SyncState, ids: &[RequestId]) -> Duration {
+        if !self.has_datagram_answer && state.has_datagram_answer() {
+            // The earlier connects may have been lost in an outage.
+            (self.has_datagram_answer, self.connect_counts) = (true, BTreeMap::new());
+        }
         let mut wake_time = Duration::MAX;
         if let Some(id) = self.select_request(state, ids) {
             let now = state.now();
