@@ -230,3 +230,13 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [c1-c6-weakened-tests](c1-c6-weakened-tests.md) | C1 to C6: weakened tests |
 | [c6-no-mutation-test-in-ci](c6-no-mutation-test-in-ci.md) | C6: no mutation test in CI |
 | [c7-narrowed-promises](c7-narrowed-promises.md) | C7: narrowed promises and contradictions |
+| [c7d-cheap-deep-confirmations](c7d-cheap-deep-confirmations.md) | C7d: confirmations beyond 1,152 were cheap to forge |
+| [c7f-discarded-results](c7f-discarded-results.md) | C7f: a cancellation discarded a result with its one-time notices |
+| [flaky-deep-confirmation-count](flaky-deep-confirmation-count.md) | A new wallet counted too few confirmations after a rise of the difficulty |
+| [flaky-killed-log](flaky-killed-log.md) | A test expected a killed node's standard error to be complete |
+| [flaky-planted-faults](flaky-planted-faults.md) | Two planted faults depended on the recorded run |
+| [flaky-relay-on-a-stream](flaky-relay-on-a-stream.md) | The second checker missed a relay request on a stream |
+| [flaky-reserved-udp-port](flaky-reserved-udp-port.md) | Another socket took a node's reserved UDP port |
+| [flaky-saturated-scenarios](flaky-saturated-scenarios.md) | Scenarios refuse syncs on saturated cores (open) |
+| [flaky-scenario-shutdown](flaky-scenario-shutdown.md) | The end of a scenario made its last node unready |
+| [flaky-tcp-filter-without-root](flaky-tcp-filter-without-root.md) | Two tests of the TCP filter failed without root |

@@ -60,7 +60,7 @@ Another such model read those from 51852c3 to e50d4e3, whose rows begin at `a_pe
 | `a_known_tip_near_the_winner_costs_no_round_trip`, and the verifier's test of a heavier known tip | Justified: both required the adoption of less work than a known tip (T7). New tests require a refusal. |
 | `hello_of_more_than_one_fragment_is_refused` | An unfinished oversized `Hello` is discarded until its timeout, and no longer penalized at once. Its other cases are stricter. |
 | `version_3_opens_with_every_send_...` | Justified: format 3 cannot prove `not_sent` (W8). |
-| `a_peer_that_knows_of_no_tip_prevents_a_lighter_fork` | Passed only with a new input. The old one, a node of release 0.4.0, is an expected failure again (T7). |
+| `a_peer_that_knows_of_no_tip_prevents_a_lighter_fork` | Passed only with a new input. The old one, a node of commit a475eb0, is an expected failure again (T7). |
 | The wallet tests' `lock_state` | Gained a tag, so three tests lost their empty lock file. Restored. Two pass unchanged. `strict_timeout_ends_the_wait_for_another_writer` has both inputs, and requires `unknown` with `save_error` instead of an error for the empty file (W24). |
 | The manual's `restore_node` | No longer restored a backup that ran beside the miner. Restored, and passes. |
 | `unready_node_names_the_tip_of_a_seed_and_not_that_of_a_stranger` | Ignored the answers that name the unheard tip. It checks them too, and passes. |

@@ -24,7 +24,7 @@ The verifier's survivors were gaps in its tests: the first request that can with
 a `supporter_count` above 12 in a stored close race, the limit of a lookup, and the restart after an unsent datagram.
 
 **The client's survivor showed a bug.** Nothing assigned `RequestTable::last_connect_time`, so returning zero changed nothing. A sync without UDP that loses connects
-thus held them back only for its first 10 s, instead of making one every 10 s. That mutant has no exception.
+thus held them back only for its first 10 s, instead of making one every 10 s. Assigning it [failed a test](l1-lasting-collapse.md), so the field and that promise were removed. The excess connects are part of L2.
 
 **Tests.** The verifier's `uplink.rs`, `overloaded_machines.rs`, `local_failures.rs`, `known_tip_sources.rs`, `audited_work.rs` and `counted_peers.rs`,
 and the table's `congestion_signals.rs` and `reported_traffic.rs`.

@@ -40,7 +40,7 @@ A catch-up of 4 million blocks from one seed on loopback took 10.6 to 11.7 s at 
 
 ## Beside transactions
 
-The fixer measured a catch-up at 2 Mbit/s while the network mined 0.5 Mbit/s of transactions (`slow_link_repeats_transactions`). In three runs it received 1.39, 1.72 and 1.76 times its blocks' bytes.
+A catch-up was measured at 2 Mbit/s while the network mined 0.5 Mbit/s of transactions (`slow_link_repeats_transactions`). In three runs it received 1.39, 1.72 and 1.76 times its blocks' bytes.
 
 | cause | fix | test |
 |---|---|---|

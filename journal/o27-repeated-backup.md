@@ -18,7 +18,7 @@ Merges failed each slow backup (`backup_fails_during_merges`), so it now copies 
 
 ## Disk space
 
-Suspected by a model that read the commands, and shown by the fixer's tests.
+Suspected by a model that read the commands, and shown by tests.
 
 | symptom | fix | test |
 |---|---|---|

@@ -30,7 +30,7 @@ It now restarts the call.
 **Found in the fix**, by a model that tested it and wrote none of it. While a node downloaded 400,000 blocks, 5 of 19 calls refused.
 The margin was never requested, because the plan drops an audited rival; its test had passed without it. Both are corrected.
 A claim within a beaten known tip of its peer now restarts nothing (`peer_that_downloads_a_beaten_known_tip_does_not_restart_the_call`). That relies on one honest seed of that peer.
-A node of release 0.4.0 names no known tips, so its download can still cause such a refusal.
+A node of commit a475eb0 names no known tips, so its download can still cause such a refusal.
 
 ## Third round
 

@@ -21,3 +21,4 @@ which named one staller of seven. So it applies to those only with `supporter_co
 **Limit.** An uplink that becomes slower during the sync is not detected. Neither are the packets of other apps, or of a list's download beside the sync.
 
 **Cost.** On a fast link with a round trip of 300 ms, a sync with 56 dead addresses took 27.2 s instead of 7.3 s. With 8, or at 40 ms, the difference was under 0.1 s. Each is one sync.
+After the second round, syncs with 24 dead addresses took another 1 to 4 s.

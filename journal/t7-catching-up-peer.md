@@ -59,7 +59,7 @@ The sync asks it directly every 2 s, and refuses after 16 s. Any machine of that
 **Tests.** `a_peer_that_knows_of_no_tip_prevents_a_lighter_fork`, whose peer now names that entry, `node_names_the_unheard_tip_until_it_has_heard_a_seed`,
 `a_sync_waits_until_a_starting_peer_has_heard_a_seed`, `a_starting_machine_with_a_ready_replica_blocks_no_sync`, `the_tip_is_unheard_until_the_seeds_have_answered_and_after_a_long_isolation`.
 
-**Limit.** A node of release 0.4.0 or older names nothing.
+**Limit.** A node of commit a475eb0 or older names nothing.
 Expected failure: `an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork`.
 
 **Cost.** A sync that draws a starting node waits for it. A listed node that reaches no ready seed blocks each sync that draws it, and the refusal names it.

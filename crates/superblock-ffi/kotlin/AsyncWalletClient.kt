@@ -86,11 +86,14 @@ private suspend fun <T> runCall(
             coroutineScope {
                 // A thrown `WalletException.Cancelled` would fail the parent job instead of cancelling this one.
                 val result = async(Dispatchers.IO, CoroutineStart.ATOMIC) { runCatching { call(cancellation) }.also { outcome = it } }
-                try {
-                    result.await().getOrThrow()
-                } finally {
-                    cancellation.cancel()
-                }
+                // Without a dispatcher, this runs within `Job.cancel`, and so before a withdrawal that follows it.
+                async(Dispatchers.Unconfined, CoroutineStart.UNDISPATCHED) {
+                    try {
+                        result.await()
+                    } finally {
+                        cancellation.cancel()
+                    }
+                }.await().getOrThrow()
             }
         }
     } catch (error: CancellationException) {

@@ -137,7 +137,8 @@ impl WalletClient {
     }
 
     /// Stores `transaction` and sends it to several peers. Unless its status is "not sent", later calls resend
-    /// it until it is confirmed or withdrawn, also if the call is cancelled. Sending the same bytes again is safe.
+    /// it until it is confirmed or withdrawn, also if the call is cancelled. Sending the same bytes again is safe. A
+    /// call that is cancelled before its first write undoes no withdrawal.
     #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
     pub fn send(
         &self,

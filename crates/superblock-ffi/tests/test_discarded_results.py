@@ -194,3 +194,28 @@ def test_cancelled_send_does_not_undo_a_withdrawal_that_precedes_its_write(devne
         client.send(b"pay 5", cancellation=cancellation)
     assert not client.list_sends()
     assert client.send(b"pay 5").accepted_peer_count > 0
+
+
+def test_withdrawal_before_a_cancelled_task_resumes_is_kept(devnet: Devnet, state_path: str) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    may_start, has_ended, send_transaction = threading.Event(), threading.Event(), client.send
+
+    def send_when_started(*arguments: Any) -> object:
+        try:
+            return may_start.wait(TIMEOUT_SECONDS) and send_transaction(*arguments)
+        finally:
+            has_ended.set()
+
+    async def cancel_and_withdraw() -> None:
+        task = asyncio.create_task(AsyncWalletClient(client).send(b"pay 5"))
+        await asyncio.sleep(0)
+        task.cancel()
+        client.withdraw_send(compute_transaction_id(b"pay 5"))
+        may_start.set()
+        assert has_ended.wait(TIMEOUT_SECONDS)
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    with patch.object(client, "send", send_when_started):
+        asyncio.run(cancel_and_withdraw())
+    assert not client.list_sends()

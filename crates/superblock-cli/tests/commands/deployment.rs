@@ -194,7 +194,7 @@ fn a_backup_is_restored_onto_a_disk_that_is_over_half_full() {
     workspace.run_command("key generate backup/node.key", 0);
     let commands = list_blocks().find(|block| block.starts_with("superblock verify-store")).unwrap();
     let script = format!(
-        "superblock() {{ \"$0\" \"$@\" >&2; }}; systemctl() {{ :; }}; chown() {{ :; }}; install() {{ :; }}
+        "superblock() {{ \"$0\" \"$@\" >&2; }}; systemctl() {{ :; }}; chown() {{ :; }}; install() {{ :; }}; sync() {{ :; }}
          mkdir disk && mount -t tmpfs -o size=14m none disk && cp backup/* disk && truncate -s 10 disk/chain.log &&
          {} && exec \"$0\" verify-store --data-directory disk --json",
         commands.replace("/var/lib/superblock", "disk")

@@ -41,6 +41,19 @@ class UndoableCall(Generic[Result]):
             self.undo(result)
 
 
+class CancellingFuture(asyncio.Future[None]):
+    """Ends with `future`. `Task.cancel` requests `cancellation` through it at once, and does not cancel `future`."""
+
+    def __init__(self, future: asyncio.Future[Result], cancellation: Cancellation) -> None:
+        super().__init__()
+        self.cancellation = cancellation
+        future.add_done_callback(lambda _: None if self.done() else self.set_result(None))
+
+    def cancel(self, msg: object = None) -> bool:
+        self.cancellation.cancel()
+        return super().cancel(msg)
+
+
 def cancel_and_wait(cancellation: Cancellation, future: Future[Result] | None) -> None:
     """Waits until the call of `future` has ended, and only then raises any further exception of a signal handler."""
     try:
@@ -87,8 +100,9 @@ async def run_async(call: Callable[[Cancellation], Result], undo: Callable[[Resu
     future = asyncio.get_running_loop().run_in_executor(executor, undoable.run_call, cancellation)
     try:
         executor.shutdown(wait=False)
-        # Without the shield, a call whose thread has not started would never run, and a send would not be stored.
-        return await asyncio.shield(future)
+        # If `future` were cancelled, a call whose thread has not started would never run, and store no send.
+        await CancellingFuture(future, cancellation)
+        return future.result()
     except BaseException as error:
         cancellation.cancel()
         undoable.discard_result()

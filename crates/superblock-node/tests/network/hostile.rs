@@ -263,10 +263,8 @@ async fn hello_of_more_than_one_fragment_is_refused() {
         let (genesis_hash, counter) = (chain.state().consensus().genesis().hash, ByteCounter::default());
         let (mut connection, _) =
             connect(stream, &genesis_hash, &node.address().key, &request, 0, counter).await.unwrap();
-        for (index, length) in lengths.iter().enumerate() {
-            // The node closes the connection after the first fragment.
-            let result = connection.writer.write_message(&vec![0; *length]).await;
-            assert!(result.is_ok() || index > 0, "{result:?}");
+        for length in lengths {
+            connection.writer.write_message(&vec![0; *length]).await.unwrap();
         }
         let wait_until_closed =
             async { while connection.reader.read_message(FRAGMENT_LENGTH).await.is_ok() {} };

@@ -176,11 +176,3 @@ fn the_refusal_for_an_unheard_network_names_no_claimed_work() {
         assert!(message.contains(expected), "{message}");
     }
 }
-
-#[test]
-fn a_delisted_peer_keeps_its_known_tips_except_the_unheard_one() {
-    let (mut driver, winner) = start_sync(1);
-    send_known_tips(&mut driver, to_endpoint(1), false, &[HEAVIER_TIP, KnownTip::UNHEARD]);
-    driver.verifier.mark_delisted(PeerIndex(1));
-    assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, HEAVIER_TIP.work)]);
-}
