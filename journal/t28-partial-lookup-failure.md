@@ -51,5 +51,5 @@ With an IPv6 route, a sync takes 4 s instead of 0.01 s if the resolver fails eve
 **What remains.** An IPv4 machine that lags still answers for the hidden IPv6 one. The inputs are those of a healthy peer behind a resolver that never answers AAAA queries,
 so a rule that refuses here refuses every sync on that network. Expected failure: `a_failure_of_all_ipv6_lookups_hides_no_replica_of_an_answering_ipv4_machine`.
 
-**Open**, found by a model that tested the fix. A lookup's queries run in sequence. With a silent first name server and an IPv6 route they take 20 s, so a send gives up after 11 s,
-and a sync that draws a removed name refuses. If all AAAA queries fail, a name in the second search domain blocks its syncs. Neither has a test.
+**Open**, found by a model that tested the fix. If all AAAA queries fail, a name in the second search domain blocks its syncs.
+Expected failure: `a_failure_of_all_ipv6_lookups_blocks_no_name_in_the_second_search_domain`. [T56](t56-silent-first-name-server.md) covers a silent first name server.

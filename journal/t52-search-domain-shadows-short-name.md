@@ -12,6 +12,7 @@ Case: `search_domain_shadows_short_name`.
 **Tests.** `a_wildcard_search_domain_hides_no_address_of_a_name_without_a_dot`, `a_relative_name_is_ambiguous_if_each_other_name_fails`, `with_ndots_0_a_wildcard_hides_no_failure_of_a_name_without_a_dot`.
 
 **Cost.** One more lookup for such a name. With `ndots:0`, the limit of T48 applies to it, and a resolver that drops the queries for other names adds 20 s.
+Expected failure: `with_ndots_0_a_short_name_needs_no_authentication_if_each_other_name_fails`.
 
 **Found in the fix**, by a model that tested it and wrote none of it, in 3 of 3 syncs each.
 

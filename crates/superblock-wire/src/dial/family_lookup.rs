@@ -14,9 +14,10 @@ use super::{
     MissingFamily, has_route, is_resource_exhaustion, is_temporary_lookup_failure,
     lookup::PartialLookup,
     name_sources::{NameSources, read_system_file},
-    nat64::DISCOVERY_NAME,
 };
 
+/// Without the final dot, the C library repeats an AAAA query that gives no address in each search domain.
+const ABSOLUTE_DISCOVERY_NAME: &str = "ipv4only.arpa.";
 /// Only a default route covers these documentation addresses. Nothing is sent to them.
 const IPV4_ROUTE_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 const IPV6_ROUTE_ADDRESS: IpAddr = IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1));
@@ -114,11 +115,13 @@ fn report_missing_family(
     resolve_family: impl Fn(&str, c_int) -> io::Result<Vec<IpAddr>>,
     has_route: impl Fn(&IpAddr) -> bool,
 ) -> io::Result<Vec<IpAddr>> {
-    // No peer controls `DISCOVERY_NAME`. If both of its families fail, the resolver has an outage.
+    // No peer controls `ABSOLUTE_DISCOVERY_NAME`. If both of its families fail, the resolver has an outage.
     let is_unsupported = |family| {
         (family == AF_INET6 || !has_route(&IPV4_ROUTE_ADDRESS))
-            && resolve_family(DISCOVERY_NAME, family).is_err_and(|error| is_temporary_lookup_failure(&error))
-            && resolve_family(DISCOVERY_NAME, if family == AF_INET { AF_INET6 } else { AF_INET }).is_ok()
+            && resolve_family(ABSOLUTE_DISCOVERY_NAME, family)
+                .is_err_and(|error| is_temporary_lookup_failure(&error))
+            && resolve_family(ABSOLUTE_DISCOVERY_NAME, if family == AF_INET { AF_INET6 } else { AF_INET })
+                .is_ok()
     };
     let has_routed_address = result.as_ref().is_ok_and(|addresses| addresses.iter().any(&has_route));
     let failure = Cell::new(None);
@@ -277,7 +280,7 @@ mod tests {
             (ipv4, &[AF_INET6], Some(IPV6_ROUTE_ADDRESS), None),
         ] {
             for is_slow in [false, true] {
-                let resolve_family = |name: &str, family| match name == DISCOVERY_NAME {
+                let resolve_family = |name: &str, family| match name == ABSOLUTE_DISCOVERY_NAME {
                     true if !failed_families.contains(&family) => Ok(Vec::new()),
                     _ => Err(TimedOut.into()),
                 };
@@ -291,6 +294,80 @@ mod tests {
                 assert_eq!(summary, (vec![address], expected), "{failed_families:?}, {unrouted_address:?}");
             }
         }
+    }
+
+    /// Resolves `name` with `search lan corp` and routes for both families. `answer_query` gets an absolute name and a family.
+    /// Returns the result and the number of sequential queries, each of which takes 5 s.
+    fn simulate_lookup(
+        name: &str,
+        ndots: usize,
+        answer_query: impl Fn(&str, c_int) -> io::Result<Vec<IpAddr>>,
+    ) -> (io::Result<Vec<IpAddr>>, usize) {
+        let (domains, query_count) = (["lan", "corp"].map(String::from), Cell::new(0));
+        let resolve_family = |name: &str, family| {
+            let suffixes = if name.ends_with('.') { &[""][..] } else { &[".", ".lan.", ".corp."] };
+            let results = suffixes.iter().map(|suffix| answer_query(&format!("{name}{suffix}"), family));
+            results
+                .inspect(|_| query_count.set(query_count.get() + 1))
+                .find(|result| !result.as_ref().is_ok_and(Vec::is_empty))
+                .unwrap_or(Ok(Vec::new()))
+        };
+        let is_slow = std::time::Duration::from_secs(5) >= crate::dial::lookup::SLOW_LOOKUP_DURATION;
+        let result = crate::dial::search_list::resolve_candidates(name, &domains, ndots, false, |name| {
+            report_missing_family(name, resolve_family(name, AF_INET), is_slow, resolve_family, |_| true)
+        });
+        (result, query_count.get())
+    }
+
+    fn answer_from_ipv4_zone(name: &str, family: c_int) -> io::Result<Vec<IpAddr>> {
+        let has_record = family == AF_INET && ["node.test.", "node.corp.", "ipv4only.arpa."].contains(&name);
+        Ok(Vec::from_iter(has_record.then_some([192, 0, 2, 7].into())))
+    }
+
+    #[test]
+    fn a_slow_lookup_of_a_full_name_queries_no_search_domain() {
+        let (result, query_count) = simulate_lookup("node.test", 1, answer_from_ipv4_zone);
+        assert_eq!((result.unwrap().len(), query_count), (1, 2), "T56: the address and query counts");
+    }
+
+    /// After 8 queries of 5 s each, a sync of 45 s still has time for a window of 4 s.
+    #[test]
+    #[should_panic(expected = "T56: a removed name needed")]
+    fn a_slow_lookup_of_a_removed_name_ends_before_the_sync_deadline() {
+        let (result, query_count) = simulate_lookup("removed.test", 1, answer_from_ipv4_zone);
+        assert!(result.unwrap().is_empty());
+        assert!(query_count <= 8, "T56: a removed name needed {query_count} sequential queries");
+    }
+
+    fn find_missing_family(result: io::Result<Vec<IpAddr>>) -> Option<MissingFamily> {
+        Some(result.err()?.downcast::<PartialLookup>().unwrap().missing_family)
+    }
+
+    #[test]
+    #[should_panic(expected = "T28: the AAAA failure in the first search domain blocks the sync")]
+    fn a_failure_of_all_ipv6_lookups_blocks_no_name_in_the_second_search_domain() {
+        let (result, _) = simulate_lookup("node", 1, |name, family| match family {
+            AF_INET => answer_from_ipv4_zone(name, family),
+            _ => Err(TimedOut.into()),
+        });
+        assert!(
+            find_missing_family(result) != Some(MissingFamily::Failed),
+            "T28: the AAAA failure in the first search domain blocks the sync"
+        );
+    }
+
+    /// A resolver that has cached a wildcard's answer gives the same results in an outage.
+    #[test]
+    #[should_panic(expected = "T48: the name of a dead peer stays ambiguous")]
+    fn with_ndots_0_a_short_name_needs_no_authentication_if_each_other_name_fails() {
+        let (result, _) = simulate_lookup("node", 0, |name, family| match name {
+            "node.lan." => answer_from_ipv4_zone("node.test.", family),
+            _ => Err(TimedOut.into()),
+        });
+        assert!(
+            find_missing_family(result) != Some(MissingFamily::Ambiguous),
+            "T48: the name of a dead peer stays ambiguous"
+        );
     }
 
     #[test]

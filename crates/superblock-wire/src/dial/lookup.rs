@@ -20,6 +20,10 @@ pub type Resolver = Arc<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>;
 type LookupKey = (u32, usize, String);
 type RunningLookups = BTreeMap<LookupKey, watch::Receiver<Option<io::Result<Vec<IpAddr>>>>>;
 
+/// A longer lookup may have lost all queries of one family. By default that takes 10 s or more, and a silent first name server 5 s.
+#[cfg(unix)]
+pub(super) const SLOW_LOOKUP_DURATION: std::time::Duration = std::time::Duration::from_secs(8);
+
 /// The text of `EAI_AGAIN` in musl and in the other C libraries. The standard library does not expose that code.
 const TEMPORARY_FAILURE_MESSAGES: [&str; 2] = ["Try again", "Temporary failure in name resolution"];
 
@@ -118,9 +122,8 @@ fn confirm_missing_name(
 }
 
 fn resolve_all_families(name: &str) -> io::Result<Vec<IpAddr>> {
-    // No resolver waits less than a second for a lost query.
     #[cfg(unix)]
-    let slow_time = std::time::Instant::now() + std::time::Duration::from_secs(1);
+    let slow_time = std::time::Instant::now() + SLOW_LOOKUP_DURATION;
     let result = resolve_both_families(name);
     #[cfg(unix)]
     let result =
