@@ -166,7 +166,7 @@ Each figure is one run, and is the share that verified within 10 s, 60 s after t
 
 In three runs of attempt 22, which the two cases made on shared cores, `collapse_at_packet_limit` recovered at once. `collapse_under_fork` did after 40 s, as at 3dda5a2. `overload_gives_lighter_fork` passed.
 
-**What remains.** No run with the changes to the node ended below 73%, but the backlog can take over 60 s to drain. Two leads were not followed:
+**What remains.** The backlog can take over 60 s to drain, or stay: at 5c4837e, three runs ended at **4%**, 99% and **91%**. Two leads were not followed:
 
 - In most slow runs a second node, probably the repairing one, was unready for 40 s or more. Its known tip can make a sync widen its draw, and ask six claimants again.
 - In the run with 80%, relays omitted up to 14,000 claims a second. Phones treat omitted peers as dead, and make full attempts at them.

@@ -19,6 +19,6 @@ and `evictions_are_counted_and_refusals_are_not`. They have not been run without
 
 **The third case** stops at its control, which requires exit status 1 from a SIGTERM on a full disk. Two models that did not write the fix found that requirement wrong:
 the save now succeeds, so 0 is right. A copy accepts that status, still requires 1 after a failed write of a block, and allows no loss at all, reported or not.
-commit a475eb0 lost 300 of 300 transactions in both its control and its trial, and the fixed node none.
+Commit a475eb0 lost 300 of 300 transactions in both its control and its trial, and the fixed node none.
 
 **Cost.** A node with a full disk refuses new transactions. After a restart the pool can hold 48 MiB instead of 32 MiB.

@@ -200,9 +200,9 @@ def test_withdrawal_before_a_cancelled_task_resumes_is_kept(devnet: Devnet, stat
     client = WalletClient(devnet.network_path, state_path)
     may_start, has_ended, send_transaction = threading.Event(), threading.Event(), client.send
 
-    def send_when_started(*arguments: Any) -> object:
+    def send_when_started(transaction: bytes, timeout_ms: int, cancellation: Cancellation) -> object:
         try:
-            return may_start.wait(TIMEOUT_SECONDS) and send_transaction(*arguments)
+            return may_start.wait(TIMEOUT_SECONDS) and send_transaction(transaction, timeout_ms, cancellation)
         finally:
             has_ended.set()
 
