@@ -176,3 +176,14 @@ A congested sync takes up to 500 ms longer for each lost request for data.
 
 **Tests.** `datagrams_alternate_with_a_backlog_of_connections_from_their_address`, `a_starved_server_slows_the_scrub_and_does_not_stop_it`,
 `a_congested_sync_repeats_no_request_that_a_node_may_still_have_queued` and `a_congested_sync_downloads_no_tip_that_an_imminent_claim_replaces`. No test shows the slow drain.
+
+**Further attempts**, not kept. Each is one run, with the share that verified 10, 20, 30 and 40 s after the faults.
+
+| attempt | verified |
+|---|---|
+| 23. a congested sync refuses after 12 s | 46%, 61%, 42%, 25% |
+| 24. no wider draw for omissions or known tips, and longer timeouts | 18%, 37%, 37%, 57% |
+| 25. a congested sync repeats its direct request, up to four times, to a peer whose relayed claim is unready or behind | 73%, 100%, 100%, 100% |
+
+Of 14 sampled refusals, 13 had drawn an unready node. Its relayed claim ends no window, so the retry policy treats it as omitted, relays again and holds the full attempt back.
+Attempt 25 addresses that, but in its run the host was faster and the repair ended within 20 s.

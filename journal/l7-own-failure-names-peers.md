@@ -11,3 +11,5 @@ Found by a model that tested the wallet and wrote none of it. Case: `own_outage_
 **Cost.** Such a sync gives `deadline` for a staller that has not timed out yet.
 
 **Test.** `a_local_failure_after_the_claims_names_no_peer`.
+
+**Still open.** In a recorded check of bc8b980, one call without a route during an overload named an honest peer, of 456 checks. It has no test.
