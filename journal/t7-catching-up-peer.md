@@ -59,9 +59,6 @@ The sync asks it directly every 2 s, and refuses after 16 s. Any machine of that
 **Tests.** `a_peer_that_knows_of_no_tip_prevents_a_lighter_fork`, whose peer now names that entry, `node_names_the_unheard_tip_until_it_has_heard_a_seed`,
 `a_sync_waits_until_a_starting_peer_has_heard_a_seed`, `a_starting_machine_with_a_ready_replica_blocks_no_sync`, `the_tip_is_unheard_until_the_seeds_have_answered_and_after_a_long_isolation`.
 
-**Limit.** A node of commit a475eb0 or older names nothing.
-Expected failure: `an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork`.
-
 **Cost.** A sync that draws a starting node waits for it. A listed node that reaches no ready seed blocks each sync that draws it, and the refusal names it.
 In one run of `scenarios/restarts.toml`, with 42 restarts, 79 of 2,129 attempts refused instead of 70 of 2,146. The p99 of the rolling restart rose from 0.7 to 5.4 s.
 
@@ -76,8 +73,21 @@ In one run of `scenarios/restarts.toml`, with 42 restarts, 79 of 2,129 attempts 
 
 ## Nodes that name no known tips
 
-**A failed attempt.** The sync waited for each unready peer that named nothing and was not near the winner. That passes the expected failure.
+**Symptom.** The only honest peer ran commit a475eb0, and was catching up. 5 of 5 syncs adopted the fork.
+
+**A failed attempt.** The sync waited for each unready peer that named nothing and was not near the winner.
 But of 6,000 simulated syncs, 2,030 refused instead of 1,496, and 394 needlessly instead of 2. It also broke the controls of two tests.
 The reply of such a node equals that of an upgraded one which has just lost its seeds, and is the same whether the other peers are honest or forked.
 
-**Untried.** An upgraded node could mark each unready claim, so that only the others are awaited. It could then not sign those in batches, and overloaded nodes become unready.
+**Fix.** An upgraded node marks each unready claim with its [process id](t33-known-tip-behind-load-balancer.md), and signs those claims in batches.
+An unmarked one counts like the unheard tip, unless its peer claims the winner or more work. None of 5 syncs adopts the fork.
+The simulator's altered peers dropped the request's marker, and so looked like old nodes. They now keep it.
+
+**Tests.** `an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork`, which was an expected failure, `a_drained_peer_without_known_tips_costs_no_time_unless_it_lags`,
+`an_unready_claim_without_known_tips_*`, `batches_with_known_tips_are_valid_and_amplify_no_request`.
+
+**Cost.** An old node that catches up for over 16 s makes the syncs that draw it refuse. A drained one that lags by a block costs 2 s and a wider sample.
+Eight nodes were upgraded from a475eb0 in turn, each after 4 s of draining, with about six blocks a second. None of 567 syncs refused, and the p99 rose from 0.24 to 2.0 s.
+An unready node's claim reply has no stripe.
+
+**Limit.** If the other peers serve exactly the old node's stale tip, its answer equals that of a drained node, and that tip is adopted. It is a block of the honest chain.

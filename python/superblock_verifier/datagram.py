@@ -33,6 +33,7 @@ class Claim:
     list_version: int
     encoding: bytes
     known_tips: tuple[KnownTip, ...] = ()
+    process_id: bytes | None = None
 
 
 def derive_signing_key(private_key: bytes) -> bytes:
@@ -94,8 +95,11 @@ def verify_claim_reply(genesis_hash: bytes, key: bytes, signing_key: bytes, nonc
     claim, signature = read_claim(reader), read_signature(reader, nonce)
     if kind == KNOWN_TIPS_REPLY:
         start = reader.offset
-        known_tips = tuple(read_known_tip(reader) for _ in range(reader.read_varint(64)))
-        claim = replace(claim, known_tips=known_tips, encoding=claim.encoding + reader.get_bytes_since(start))
+        entries = [read_known_tip(reader) for _ in range(reader.read_varint(64))]
+        process_id = next((entry.ancestor[1] for entry in entries if entry.ancestor and entry.work == 0), None)
+        known_tips = tuple(entry for entry in entries if not entry.ancestor or entry.work > 0)
+        encoding = claim.encoding + reader.get_bytes_since(start)
+        claim = replace(claim, known_tips=known_tips, process_id=process_id, encoding=encoding)
     check_claim(genesis_hash, (key, signing_key), claim, *signature)
     return claim
 

@@ -38,6 +38,7 @@ def test_known_tips_are_decoded() -> None:
     claim = verify_claim_reply(GENESIS_HASH, KEY, SIGNING_KEY, *KNOWN_TIPS_EXCHANGE)
     ancestors = {index: (1000, bytes([index]) * 20) for index in (5, 4, 3)} | {2: None}
     assert not claim.is_ready
+    assert claim.process_id == bytes(20)
     assert {tip.work - claim.header.work: tip.ancestor for tip in claim.known_tips} == ancestors
 
 

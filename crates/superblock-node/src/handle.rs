@@ -114,7 +114,7 @@ impl NodeHandle {
             progress: ChainProgress::default(),
             seeds: watch::Sender::default(),
             seed_reports: Mutex::default(),
-            known_tips: Mutex::default(),
+            known_tips: Mutex::new(KnownTips::new(rand::random())),
             lost_peers: Mutex::default(),
             survey_requests: Notify::new(),
             metrics,

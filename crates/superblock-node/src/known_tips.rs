@@ -5,7 +5,9 @@ use std::{cmp::Reverse, collections::HashMap, time::Duration};
 
 use superblock_chain::{BlockReference, ChainView, Work};
 use superblock_store::StoreView;
-use superblock_wire::{KnownTip, MAXIMUM_KNOWN_TIPS_BYTES, PublicKey, encode, message::shorten_hash};
+use superblock_wire::{
+    KnownTip, MAXIMUM_KNOWN_TIPS_BYTES, ProcessId, PublicKey, encode, message::shorten_hash,
+};
 use tokio::time::Instant;
 
 use crate::peer::protocol::{Announcement, SyncStatus};
@@ -48,6 +50,8 @@ struct DownloadProgress {
 
 #[derive(Default)]
 pub(crate) struct KnownTips {
+    /// A wallet accepts a withdrawal only for the tips that came with the same id.
+    pub process_id: ProcessId,
     stored_tip: Option<KnownTip>,
     /// The work of a chain that the node had set aside, and is restoring.
     pub kept_work: Option<Work>,
@@ -68,6 +72,10 @@ fn describe_block(block: BlockReference) -> KnownTip {
 }
 
 impl KnownTips {
+    pub fn new(process_id: ProcessId) -> Self {
+        Self { process_id, ..Self::default() }
+    }
+
     /// Records the store's tip, which is ahead of the served one during a repair. It is named by the block k / 2 below it:
     /// if the tip is orphaned, a wallet would otherwise have to audit the winner from the served tip on.
     pub fn record_stored_chain(&mut self, view: &StoreView) {

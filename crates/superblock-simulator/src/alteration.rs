@@ -85,8 +85,9 @@ impl SimulatedPeer {
                 let mut actions = Vec::new();
                 for (index, request) in unpack_requests(message).iter().enumerate() {
                     let answer = match *message {
-                        Request::Batch { tip, .. } if index == 0 => {
-                            responder(context, &Request::Batch { tip, requests: vec![encode(request)] })
+                        // The original bytes can be the marker that asks for known tips.
+                        Request::Batch { tip, ref requests } if index == 0 => {
+                            responder(context, &Request::Batch { tip, requests: requests[..1].to_vec() })
                         }
                         _ => responder(context, request),
                     };

@@ -245,7 +245,7 @@ impl Evidence {
             // A peer that catches up names the chain that it downloads, and `winner` has beaten that too.
             let known_work = self
                 .list_known_tips(claim)
-                .map(|known| known.work)
+                .map(|known| known.tip.work)
                 .filter(|work| *work <= self.get_tip(winner).block.work)
                 .max();
             audited_work.max(remembered_audit.map(|audit| audit.work)).max(known_work)

@@ -4,10 +4,11 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use superblock_chain::{Consensus, Hash, Header};
 use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
-use superblock_wire::{Claim, ClaimDetails, KnownTip, PublicKey, SigningKey, message::list_named_ancestors};
+use superblock_wire::{Claim, ClaimDetails, PublicKey, SigningKey, message::list_named_ancestors};
 
 use crate::{
-    HEADER_BUDGET, Policy, RequestId, StoredChain, Tip, WrongReply, stalls::ClaimMachines, tip::NamedBlock,
+    HEADER_BUDGET, KnownTipRecord, Policy, RequestId, StoredChain, Tip, WrongReply, stalls::ClaimMachines,
+    tip::NamedBlock,
 };
 
 /// Identifies a peer by its position in the draw.
@@ -68,7 +69,7 @@ pub struct Peer {
     pub(crate) failed_replicas: BTreeSet<usize>,
     /// The first request after it last named a known tip.
     pub(crate) known_tips_fresh_from: RequestId,
-    /// Whether any of its machines has answered as ready, or directly and without [`KnownTip::UNHEARD`].
+    /// Whether any of its machines has answered as ready, or with a list of known tips that lacks the unheard one.
     pub(crate) has_heard_network: bool,
 }
 
@@ -102,8 +103,10 @@ pub struct ClaimRecord {
     pub tip: TipIndex,
     /// Recent ancestors of the tip, by the claimant's unverified statement.
     pub ancestors: [NamedBlock; 5],
-    /// The heavier tips that the claimant has named with it while unready, each with its machine, unless that is unknown.
-    pub known_tips: Vec<(Option<usize>, KnownTip)>,
+    /// The heavier tips that the claimant has named with it while unready.
+    pub known_tips: Vec<KnownTipRecord>,
+    /// Whether a machine has stated it directly, unready and without a list of known tips, as earlier releases do.
+    pub(crate) lacks_known_tips: bool,
     /// The newest request that it has answered.
     pub request: RequestId,
     /// The newest request that it has answered while the machine was ready.
@@ -215,6 +218,7 @@ impl Evidence {
                 tip,
                 ancestors,
                 known_tips: Vec::new(),
+                lacks_known_tips: false,
                 request,
                 ready_request: None,
                 is_late: true,

@@ -2,7 +2,7 @@
 
 use superblock_chain::Work;
 use superblock_proof::Proof;
-use superblock_wire::KnownTip;
+use superblock_wire::{KnownTip, ProcessId};
 
 use crate::{
     ClaimRecord, Evidence, PeerIndex, RequestId, Requirement, TipIndex, evidence::Origin, tip::NamedBlock,
@@ -31,8 +31,26 @@ pub struct UnbeatenTip {
     pub gap: KnownTipGap,
 }
 
+/// A [`KnownTip`], and the machine that has named it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KnownTipRecord {
+    pub(crate) tip: KnownTip,
+    /// `None` if it is from before this sync.
+    pub(crate) replica: Option<usize>,
+    pub(crate) process_id: Option<ProcessId>,
+}
+
+impl KnownTipRecord {
+    /// Returns the tips among `entries`, one list from `replica`.
+    pub(crate) fn parse_list(entries: &[KnownTip], replica: Option<usize>) -> impl Iterator<Item = Self> {
+        let process_id = entries.iter().find_map(KnownTip::to_process_id);
+        let tips = entries.iter().filter(|entry| entry.to_process_id().is_none());
+        tips.map(move |tip| Self { tip: *tip, replica, process_id })
+    }
+}
+
 impl Evidence {
-    /// Handles the ready answer of `peer` to `request`. With `withdrawals`, that machine states that no seed has served the
+    /// Handles the ready answer of `peer` to `request`. With `withdrawals`, that process states that no seed has served the
     /// tips that it named, so they expire. Readiness alone does not show that: behind a load balancer, another machine may
     /// have answered. The answer to an older request may predate them, because the path can delay it.
     pub(crate) fn expire_known_tips(
@@ -45,11 +63,15 @@ impl Evidence {
         if request < self.peers[peer.0].known_tips_fresh_from {
             return;
         }
-        let Some(withdrawn_work) = withdrawals.iter().map(|withdrawal| withdrawal.work).max() else { return };
-        let (replica, has_one_machine) = (origin.get_replica(), self.has_one_machine(peer));
+        let Some(withdrawal) = KnownTipRecord::parse_list(withdrawals, origin.get_replica()).next() else {
+            return;
+        };
+        let has_one_machine = self.has_one_machine(peer);
         for claim in self.claims.iter_mut().filter(|claim| claim.peer == peer) {
-            claim.known_tips.retain(|(source, known)| {
-                known.work > withdrawn_work || (!has_one_machine && *source != replica)
+            claim.known_tips.retain(|known| {
+                known.tip.work > withdrawal.tip.work
+                    || known.process_id != withdrawal.process_id
+                    || (!has_one_machine && known.replica != withdrawal.replica)
             });
         }
     }
@@ -66,15 +88,32 @@ impl Evidence {
     ) {
         let index = self.find_claim(peer, tip).expect("the caller has added the claim");
         let recorded = &mut self.claims[index].known_tips;
-        for entry in known_tips.iter().map(|known| (origin.get_replica(), *known)) {
+        for entry in KnownTipRecord::parse_list(known_tips, origin.get_replica()) {
             self.peers[peer.0].known_tips_fresh_from = next_id;
             if !recorded.contains(&entry) {
                 recorded.push(entry);
             }
         }
         // A relayed claim has no known tips, so it shows nothing by lacking one.
+        self.claims[index].lacks_known_tips |= origin.get_replica().is_some() && known_tips.is_empty();
         self.peers[peer.0].has_heard_network |=
-            origin.get_replica().is_some() && !known_tips.contains(&KnownTip::UNHEARD);
+            !known_tips.is_empty() && !known_tips.contains(&KnownTip::UNHEARD);
+    }
+
+    /// Returns whether `peer` is listed, and none of its machines has shown that it has heard the network's tip.
+    pub(crate) fn awaits_network_tip(&self, peer: PeerIndex) -> bool {
+        !self.peers[peer.0].has_heard_network && !self.peers[peer.0].is_delisted
+    }
+
+    /// Returns whether `claim` is of a release without known tips, whose node may be downloading a heavier chain than
+    /// `winner`. A drained node is told apart by claiming `winner` itself. A heavier claim is compared like any other.
+    fn may_hide_known_tip(&self, winner: TipIndex, claim: &ClaimRecord) -> bool {
+        let get_work = |tip| self.get_tip(tip).block.work;
+        claim.lacks_known_tips
+            && self.awaits_network_tip(claim.peer)
+            && !self
+                .list_peer_claims(claim.peer)
+                .any(|own| own.tip == winner || get_work(own.tip) > get_work(winner))
     }
 
     /// Returns the known tips of `claim`. [`KnownTip::UNHEARD`] is among them only until any machine of that peer has
@@ -82,19 +121,21 @@ impl Evidence {
     pub(crate) fn list_known_tips<'a>(
         &self,
         claim: &'a ClaimRecord,
-    ) -> impl Iterator<Item = &'a KnownTip> + use<'a> {
-        let peer = &self.peers[claim.peer.0];
-        let is_awaited = !peer.has_heard_network && !peer.is_delisted;
-        let known_tips = claim.known_tips.iter().map(|(_, known)| known);
-        known_tips.filter(move |known| is_awaited || **known != KnownTip::UNHEARD)
+    ) -> impl Iterator<Item = &'a KnownTipRecord> + use<'a> {
+        let is_awaited = self.awaits_network_tip(claim.peer);
+        claim.known_tips.iter().filter(move |known| is_awaited || known.tip != KnownTip::UNHEARD)
     }
 
     /// Returns the known tips that `winner`, whose proof is `proof`, has not beaten. A peer's own claim replaces its known
     /// tips of no more work.
     pub fn list_unbeaten_tips(&self, winner: TipIndex, proof: &Proof) -> Vec<UnbeatenTip> {
-        let known_tips = self
-            .list_valid_claims()
-            .flat_map(|claim| self.list_known_tips(claim).map(move |known| (claim, known)));
+        let known_tips = self.list_valid_claims().flat_map(|claim| {
+            let hidden_tip = self.may_hide_known_tip(winner, claim).then_some(&KnownTip::UNHEARD);
+            self.list_known_tips(claim)
+                .map(|known| &known.tip)
+                .chain(hidden_tip)
+                .map(move |known| (claim, known))
+        });
         let unbeaten = known_tips.filter_map(|(claim, known)| {
             let mut own_claims = self.list_peer_claims(claim.peer);
             if *known != KnownTip::UNHEARD

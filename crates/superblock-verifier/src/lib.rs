@@ -45,7 +45,7 @@ pub use check::Missing;
 pub use clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD};
 pub use evidence::{Candidate, ClaimRecord, ClaimState, Evidence, Peer, PeerIndex, TipIndex, Window};
 pub use fork::{Fork, compute_work_ratio};
-pub use known_tips::{KnownTipGap, UnbeatenTip};
+pub use known_tips::{KnownTipGap, KnownTipRecord, UnbeatenTip};
 pub use peers::Support;
 pub use policy::{HEADER_BUDGET, MAXIMUM_ASKED_PEERS, OPTIONAL_HEADER_LIMIT, Policy, WIDE_SAMPLE_SIZE};
 pub use reason::{UndecidedReason, WrongReply};

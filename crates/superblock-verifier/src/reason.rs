@@ -47,10 +47,11 @@ pub enum UndecidedReason {
     Delayed,
 }
 
-/// `claimed_work` is 0 if the peers have named only [`KnownTip::UNHEARD`](superblock_wire::KnownTip::UNHEARD).
+/// `claimed_work` is 0 if the peers have named only [`KnownTip::UNHEARD`](superblock_wire::KnownTip::UNHEARD), or are of a release
+/// without known tips.
 fn describe_unserved_work(claimed_work: Work) -> String {
     match claimed_work {
-        0 => "had not heard the network's tip from any seed".to_owned(),
+        0 => "had not heard the network's tip from any seed, or were catching up with a release that does not name it".to_owned(),
         _ => format!("claimed up to work {claimed_work} and did not serve it"),
     }
 }

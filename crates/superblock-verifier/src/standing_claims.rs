@@ -3,7 +3,7 @@
 use superblock_chain::{Consensus, Hash, Header, Work};
 use superblock_wire::{Claim, ClaimDetails, KnownTip, PublicKey, message::list_named_ancestors};
 
-use crate::{Evidence, MAXIMUM_ASKED_PEERS, PeerIndex, RequestId, Tip, tip::NamedBlock};
+use crate::{Evidence, KnownTipRecord, MAXIMUM_ASKED_PEERS, PeerIndex, RequestId, Tip, tip::NamedBlock};
 
 /// An authentic claim that an earlier sync has not refuted.
 #[derive(Clone, Debug)]
@@ -12,7 +12,8 @@ pub struct StandingClaim {
     header: Header,
     hash: Hash,
     ancestors: [NamedBlock; 5],
-    known_tips: Vec<KnownTip>,
+    known_tips: Vec<KnownTipRecord>,
+    lacks_known_tips: bool,
 }
 
 impl StandingClaim {
@@ -31,12 +32,23 @@ impl StandingClaim {
             let aligned_ancestor = ancestors[unknown.parents.len()];
             ancestors[..unknown.parents.len()].fill(aligned_ancestor);
         }
-        Some(Self { key, header: *tip.header(), hash: tip.block.hash, ancestors, known_tips: Vec::new() })
+        Some(Self {
+            key,
+            header: *tip.header(),
+            hash: tip.block.hash,
+            ancestors,
+            known_tips: Vec::new(),
+            lacks_known_tips: false,
+        })
     }
 
-    /// Returns this claim with the `known_tips` that its signature covers.
+    /// Returns this unready claim with the `known_tips` that its signature covers.
     pub fn with_known_tips(self, known_tips: &[KnownTip]) -> Self {
-        Self { known_tips: known_tips.to_vec(), ..self }
+        Self {
+            known_tips: KnownTipRecord::parse_list(known_tips, None).collect(),
+            lacks_known_tips: known_tips.is_empty(),
+            ..self
+        }
     }
 
     /// Returns the claimant's key.
@@ -61,6 +73,7 @@ impl Evidence {
                 hash: tip.block.hash,
                 ancestors: claim.ancestors,
                 known_tips: self.list_known_tips(claim).copied().collect(),
+                lacks_known_tips: claim.lacks_known_tips && self.awaits_network_tip(claim.peer),
             }
         });
         claims.collect()
@@ -73,7 +86,10 @@ impl Evidence {
         let tip =
             self.insert_tip(claim.header, claim.hash).expect("an earlier sync has validated the header");
         let index = self.insert_claim(PeerIndex(peer), tip, claim.ancestors, RequestId::default());
-        self.claims[index].known_tips.extend(claim.known_tips.iter().map(|known| (None, *known)));
+        self.claims[index]
+            .known_tips
+            .extend(claim.known_tips.iter().map(|known| KnownTipRecord { replica: None, ..*known }));
+        self.claims[index].lacks_known_tips |= claim.lacks_known_tips;
         (self.claims[index].is_inherited, self.claims[index].is_late) = (true, false);
     }
 }

@@ -7,7 +7,7 @@ use superblock_chain::Work;
 
 use crate::{TipSource, claim::ShortHash, encode, nonce_tree::Nonce};
 
-/// The size limit of an encoded list of [`KnownTip`]s. In a datagram, the list replaces the longest path of a nonce.
+/// The size limit of an encoded list of [`KnownTip`]s, without the entry that has the [`ProcessId`].
 pub const MAXIMUM_KNOWN_TIPS_BYTES: usize = 100;
 
 /// [`Request::Details`](crate::Request::Details) with its variant number in two bytes, which every release decodes. A
@@ -17,6 +17,9 @@ pub const MARKED_DETAILS_REQUEST: [u8; 2] = [0x8a, 0x00];
 /// The first bytes of the nonce of a client that accepts known tips. The signature covers the nonce, so neither a relay
 /// nor the path can remove them.
 const NONCE_MARKER: [u8; 4] = *b"tips";
+
+/// Random, and new at each start of a node. It distinguishes the machines of one key behind a load balancer.
+pub type ProcessId = [u8; 20];
 
 /// A tip with more work than the one that an unready node claims. Its source may be hostile.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +33,16 @@ pub struct KnownTip {
 impl KnownTip {
     /// Stands for the network's tip, of which the node has not heard. No chain beats it.
     pub const UNHEARD: Self = Self { work: 0, ancestor: None };
+
+    /// Returns the last entry of each list from the process with `process_id`. It stands for no tip.
+    pub fn from_process_id(process_id: ProcessId) -> Self {
+        Self { work: 0, ancestor: Some((0, process_id)) }
+    }
+
+    /// Returns the argument of [`Self::from_process_id`], or `None` for any other entry.
+    pub fn to_process_id(&self) -> Option<ProcessId> {
+        self.ancestor.filter(|_| self.work == 0).map(|(_, process_id)| process_id)
+    }
 }
 
 /// Returns `nonce` with the marker that asks for known tips.
@@ -42,23 +55,37 @@ pub(crate) fn is_marked_nonce(nonce: &Nonce) -> bool {
     nonce.starts_with(&NONCE_MARKER)
 }
 
-/// Returns the list that `source` sends with a claim of `claimed_work`. With a ready claim, it is a withdrawal.
-pub(crate) fn build_known_tips(source: &dyn TipSource, claimed_work: Work, is_ready: bool) -> Vec<KnownTip> {
-    if !is_ready {
-        return select_known_tips(source.list_known_tips(), claimed_work);
-    }
-    let work = source.get_named_work();
-    Vec::from_iter((work > claimed_work).then_some(KnownTip { work, ancestor: None }))
+/// Returns the list of at most `byte_limit` bytes that `source` sends with a claim of `claimed_work`. With a ready claim, it
+/// is a withdrawal or empty. With an unready one it is never empty, unlike that of a release without known tips.
+pub(crate) fn build_known_tips(
+    source: &dyn TipSource,
+    claimed_work: Work,
+    is_ready: bool,
+    byte_limit: usize,
+) -> Vec<KnownTip> {
+    let process_entry = KnownTip::from_process_id(source.get_process_id());
+    let mut tips = if is_ready {
+        let work = source.get_named_work();
+        if work <= claimed_work {
+            return Vec::new();
+        }
+        vec![KnownTip { work, ancestor: None }]
+    } else {
+        let byte_limit = MAXIMUM_KNOWN_TIPS_BYTES.min(byte_limit - encode(&process_entry).len());
+        select_known_tips(source.list_known_tips(), claimed_work, byte_limit)
+    };
+    tips.push(process_entry);
+    tips
 }
 
-/// Returns those of `tips` that exceed `claimed_work`, heaviest first, within [`MAXIMUM_KNOWN_TIPS_BYTES`].
+/// Returns those of `tips` that exceed `claimed_work`, heaviest first, within `byte_limit`.
 /// [`KnownTip::UNHEARD`] follows them if `tips` has it.
 ///
 /// The tips that do not fit become one entry without an ancestor. If they were omitted, hostile seeds could displace an
 /// honest seed's tip by announcing heavier ones.
-fn select_known_tips(mut tips: Vec<KnownTip>, claimed_work: Work) -> Vec<KnownTip> {
+fn select_known_tips(mut tips: Vec<KnownTip>, claimed_work: Work, byte_limit: usize) -> Vec<KnownTip> {
     let marker = tips.contains(&KnownTip::UNHEARD).then_some(KnownTip::UNHEARD);
-    let byte_limit = MAXIMUM_KNOWN_TIPS_BYTES - marker.map_or(0, |marker| encode(&marker).len());
+    let byte_limit = byte_limit - marker.map_or(0, |marker| encode(&marker).len());
     tips.retain(|tip| tip.work > claimed_work);
     tips.sort_by_key(|tip| (Reverse(tip.work), tip.ancestor));
     tips.dedup();

@@ -28,7 +28,7 @@ pub mod transport;
 
 pub use atomic_file::{FileAccess, copy_file_access, follow_links, write_atomically};
 pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
-pub use known_tip::{KnownTip, MARKED_DETAILS_REQUEST, MAXIMUM_KNOWN_TIPS_BYTES, mark_nonce};
+pub use known_tip::{KnownTip, MARKED_DETAILS_REQUEST, MAXIMUM_KNOWN_TIPS_BYTES, ProcessId, mark_nonce};
 pub use message::{Claim, ClaimDetails, Request, Response, SendRefusal, decode, encode};
 pub use network_file::NetworkFile;
 pub use network_group::NetworkGroup;

@@ -144,13 +144,13 @@ pub enum Response {
     /// The claims that the node has fetched from the named peers.
     RelayedClaims(RelayedClaims),
     /// Replaces [`Self::Details`] for a client that has sent [`MARKED_DETAILS_REQUEST`](crate::MARKED_DETAILS_REQUEST), if the
-    /// node is unready and knows of more work, or is ready and withdraws that.
+    /// node is unready, or is ready and withdraws the tips that it has named.
     KnownTips {
         /// The details of the connection's tip.
         details: ClaimDetails,
         /// The key of the node's signed claims.
         signing_key: SigningKey,
-        /// The tips with more work than the connection's.
+        /// The tips with more work than the connection's, and the entry with the node's [`ProcessId`](crate::ProcessId).
         known_tips: Vec<KnownTip>,
     },
 }

@@ -74,8 +74,9 @@ impl StreamResponder {
             }
             Request::Details => {
                 let details = build_details(prover, source.get_list_version());
+                let is_ready = *is_ready && source.is_ready();
                 let known_tips = match accepts_known_tips {
-                    true => build_known_tips(source, prover.tip().work, *is_ready && source.is_ready()),
+                    true => build_known_tips(source, prover.tip().work, is_ready, usize::MAX),
                     false => Vec::new(),
                 };
                 Ok(vec![match known_tips.is_empty() {

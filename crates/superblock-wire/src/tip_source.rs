@@ -6,7 +6,7 @@ use superblock_chain::{Hash, ReadError, Work};
 use superblock_proof::{Prover, Update};
 
 use crate::{
-    Claim, ClaimDetails, KnownTip, Request, build_claim, build_details,
+    Claim, ClaimDetails, KnownTip, ProcessId, Request, build_claim, build_details,
     datagram::encode_query_body,
     encode,
     message::{ShortHash, shorten_hash},
@@ -37,6 +37,11 @@ pub trait TipSource {
     /// state it, and so withdraw those tips.
     fn get_named_work(&self) -> Work {
         0
+    }
+
+    /// Returns the id that the responders send with known tips and withdrawals.
+    fn get_process_id(&self) -> ProcessId {
+        ProcessId::default()
     }
 
     /// Returns the version of [`Self::get_peer_list`], or 0.

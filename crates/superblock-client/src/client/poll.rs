@@ -91,10 +91,8 @@ impl Client {
             peer: peer.clone(),
             work: claim.tip.header.work,
             claim: authentic.and_then(|(claim, details)| {
-                Some(
-                    StandingClaim::new(consensus, peer.key, &claim, details.as_ref())?
-                        .with_known_tips(if claim.is_ready { &[] } else { &known_tips }),
-                )
+                let standing = StandingClaim::new(consensus, peer.key, &claim, details.as_ref())?;
+                Some(if claim.is_ready { standing } else { standing.with_known_tips(&known_tips) })
             }),
         })
     }

@@ -5,10 +5,15 @@ use std::{sync::Arc, time::Duration};
 use superblock_proof::Prover;
 use superblock_simulator::SimulatedPeer;
 use superblock_testkit::{
-    adversary::ForgedChain,
+    adversary::{Action, ForgedChain},
     chains::build_branch,
 };
-use superblock_wire::{KnownTip, TipSource, message::shorten_hash};
+use superblock_wire::{
+    KnownTip, ProcessId, Response, TipSource,
+    datagram::{DatagramReply, DatagramRequest, SignedClaim},
+    decode, encode,
+    message::shorten_hash,
+};
 
 use super::setup::*;
 use crate::fixture::*;
@@ -35,6 +40,59 @@ impl TipSource for CatchingUpSource {
     fn get_named_work(&self) -> u128 {
         self.known_tips.iter().map(|tip| tip.work).max().unwrap_or(0)
     }
+}
+
+/// One of the machines behind a load balancer.
+struct ProcessSource(CatchingUpSource, ProcessId);
+
+impl TipSource for ProcessSource {
+    fn get_current_prover(&self) -> Arc<Prover> {
+        self.0.get_current_prover()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.0.is_ready()
+    }
+
+    fn list_known_tips(&self) -> Vec<KnownTip> {
+        self.0.list_known_tips()
+    }
+
+    fn get_named_work(&self) -> u128 {
+        self.0.get_named_work()
+    }
+
+    fn get_process_id(&self) -> ProcessId {
+        self.1
+    }
+}
+
+/// Returns `peer` with the answers of a release that has no known tips.
+fn remove_known_tips(peer: SimulatedPeer) -> SimulatedPeer {
+    let SimulatedPeer { accept_connection, answer_datagram, .. } = peer;
+    SimulatedPeer::new(
+        move |context| {
+            let mut respond = accept_connection(context);
+            Box::new(move |context, request| {
+                let convert = |action: Action| match action.get_message().map(decode) {
+                    Some(Ok(Response::KnownTips { details, signing_key, .. })) => {
+                        Action::Send(encode(&Response::Details { details, signing_key }))
+                    }
+                    _ => action,
+                };
+                respond(context, request).into_iter().map(convert).collect()
+            })
+        },
+        move |context, datagram| {
+            let actions = answer_datagram(context, datagram);
+            let Some(DatagramRequest::Claim { nonce, .. }) = DatagramRequest::decode(datagram) else { return actions };
+            let reply = actions[0].get_message().and_then(DatagramReply::decode);
+            let Some(DatagramReply::Claim { tag, signed, cookie, stripe }) = reply else { return actions };
+            let ((claim, details), genesis) = (signed.get_unverified_claim(), HONEST.view().consensus().genesis().hash);
+            let signed = SignedClaim::sign_batch(&genesis, context.key_pair, claim, details, &[nonce]).remove(0);
+            vec![Action::Send(DatagramReply::Claim { tag, signed, cookie, stripe }.encode())]
+        },
+    )
 }
 
 /// Returns what a node learns from the announcement of `prover`.
@@ -263,33 +321,53 @@ fn a_known_tip_is_awaited_and_named_despite_many_machines_or_overload_marks() {
     }
 }
 
-/// A node older than 0.4.0 names no known tips. The inputs are those of a sync with seven honest peers and one such node.
 #[test]
-#[should_panic(expected = "T7: an unready node without known tips did not prevent the lighter fork")]
 fn an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork() {
-    let record = set_up_new_client(oppose_peer(create_catching_up_peer(0, Vec::new()), 7)).run_sync();
-    if record.outcome.result.is_ok() {
-        assert_adopts(&record, &LIGHTER);
-        panic!("T7: an unready node without known tips did not prevent the lighter fork");
+    for (height, fork) in [(0, LIGHTER.clone()), (20_000, LIGHTER.clone()), (HONEST_HEIGHT - 3, build_fork(3, 1))] {
+        let peer = remove_known_tips(create_catching_up_peer(height, Vec::new()));
+        for record in run_both_clients([vec![peer], list_peers(&fork, 7)].concat()) {
+            assert_blocked_by(&record, [0]);
+        }
     }
 }
 
-/// The inputs are those of one machine that names two false tips in turn, and withdraws both.
 #[test]
-#[should_panic(expected = "T33: another machine's withdrawal expired the known tip")]
+fn a_drained_peer_without_known_tips_costs_no_time_unless_it_lags() {
+    for (height, time_limit) in [(HONEST_HEIGHT, 1000), (HONEST_HEIGHT - 1, 3000)] {
+        let provers = [build_branch(&HONEST, height, 0, 0), HONEST.clone()];
+        let [early, late] = provers.map(|prover| SimulatedPeer::from_syncing_prover(&prover));
+        let select_peer = move |now| if now < to_duration(1000) { early.clone() } else { late.clone() };
+        let select_datagram_peer = select_peer.clone();
+        let peer = remove_known_tips(SimulatedPeer::new(
+            move |context| (select_peer(context.now).accept_connection)(context),
+            move |context, datagram| (select_datagram_peer(context.now).answer_datagram)(context, datagram),
+        ));
+        for record in run_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()) {
+            assert_adopts_honest_tip(&record);
+            assert_ends_within(&record, time_limit);
+        }
+    }
+}
+
+#[test]
 fn a_heavier_withdrawal_of_another_machine_behind_the_same_address_does_not_expire_a_known_tip() {
     let known = announce_tip(&build_fork(100, 300));
-    let run_with_withdrawal = |work| {
+    let run_with_withdrawal = |work, process_id| {
         let prover = build_branch(&HONEST, 0, 0, 0);
         let balancer = SimulatedPeer::from_source(move |context| match context.now < to_duration(1000) {
-            true => CatchingUpSource { prover: prover.clone(), known_tips: vec![known] },
-            false => CatchingUpSource { prover: HONEST.clone(), known_tips: vec![KnownTip { work, ancestor: None }] },
+            true => ProcessSource(CatchingUpSource { prover: prover.clone(), known_tips: vec![known] }, [1; 20]),
+            false => {
+                let known_tips = vec![KnownTip { work, ancestor: None }];
+                ProcessSource(CatchingUpSource { prover: HONEST.clone(), known_tips }, process_id)
+            }
         });
         set_up_new_client([vec![balancer], list_peers(&HONEST, 7)].concat()).run_sync()
     };
-    assert_blocked_by(&run_with_withdrawal(known.work - 1), [0]);
-    let result = run_with_withdrawal(2 * known.work).outcome.result;
-    assert!(result.is_err(), "T33: another machine's withdrawal expired the known tip");
+    for work in [known.work - 1, known.work, 2 * known.work] {
+        assert_blocked_by(&run_with_withdrawal(work, [2; 20]), [0]);
+    }
+    assert_blocked_by(&run_with_withdrawal(known.work - 1, [1; 20]), [0]);
+    assert_adopts_honest_tip(&run_with_withdrawal(2 * known.work, [1; 20]));
 }
 
 /// The peer serves genesis, and names its stored tip by the block k / 2 below it, as a node does that awaits a repair.

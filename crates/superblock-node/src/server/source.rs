@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use superblock_chain::{ChainView, Hash, ReadError};
 use superblock_proof::{Prover, Update};
 use superblock_wire::{
-    KnownTip, Request, RespondError, TipSource,
+    KnownTip, ProcessId, Request, RespondError, TipSource,
     datagram::encode_query_body,
     encode_update,
     message::{ShortHash, shorten_hash},
@@ -124,6 +124,10 @@ impl TipSource for NodeSource {
 
     fn get_named_work(&self) -> superblock_chain::Work {
         self.server.node.lock_known_tips().get_named_work(tokio::time::Instant::now())
+    }
+
+    fn get_process_id(&self) -> ProcessId {
+        self.server.node.lock_known_tips().process_id
     }
 
     fn get_list_version(&self) -> u64 {

@@ -21,7 +21,11 @@ async fn fetch_known_tips(node: &TestNode) -> Vec<KnownTip> {
     socket.send_to(&request.encode(), node.address().to_socket_address().unwrap()).await.unwrap();
     let length = timeout(TIMEOUT, socket.recv(&mut reply)).await.unwrap().unwrap();
     match DatagramReply::decode(&reply[..length]) {
-        Some(DatagramReply::Claim { signed, .. }) => signed.known_tips().to_vec(),
+        Some(DatagramReply::Claim { signed, .. }) => {
+            let (last, tips) = signed.known_tips().split_last().unzip();
+            assert!(last.is_none_or(|last| last.to_process_id().is_some_and(|id| id != [0; 20])), "{last:?}");
+            tips.unwrap_or_default().to_vec()
+        }
         reply => panic!("expected a claim, got {reply:?}"),
     }
 }

@@ -8,7 +8,7 @@ use superblock_verifier::{
     CLOCK_POLL_INTERVAL, Candidate, ClaimKind, Endpoint, Evidence, Missing, PeerIndex, Policy, RequestId,
     StoredChain, Timeouts, Tip, TipIndex, VerifiedChain, Verifier, WrongReply,
 };
-use superblock_wire::{Response, build_unknown_tip, encode};
+use superblock_wire::{KnownTip, Response, build_unknown_tip, encode};
 
 use crate::chains::Chain;
 pub use crate::peers::*;
@@ -129,7 +129,15 @@ impl Driver {
 
     /// Answers `id` over Noise with the claim of `peer`.
     pub fn answer_claim_request(&mut self, id: RequestId, peer: &Peer) {
-        let details = Response::Details { details: peer.details, signing_key: KEY_PAIRS[0].signing_key() };
+        let (details, signing_key) = (peer.details, KEY_PAIRS[0].signing_key());
+        let details = match peer.claim.is_ready {
+            true => Response::Details { details, signing_key },
+            false => Response::KnownTips {
+                details,
+                signing_key,
+                known_tips: vec![KnownTip::from_process_id([0; 20])],
+            },
+        };
         self.send_responses(id, &[details, Response::Claim(peer.claim)]);
     }
 

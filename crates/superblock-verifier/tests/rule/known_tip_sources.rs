@@ -176,3 +176,84 @@ fn the_refusal_for_an_unheard_network_names_no_claimed_work() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn only_the_process_that_named_a_known_tip_withdraws_it() {
+    let build_list = |byte| [HEAVIER_TIP, KnownTip::from_process_id([byte; 20])];
+    for is_inherited in [false, true] {
+        let (mut driver, winner) = start_sync(1);
+        send_known_tips(&mut driver, to_endpoint(1), false, &build_list(1));
+        if is_inherited {
+            let claim = driver.evidence().list_standing_claims().remove(1);
+            driver = start_sync(1).0;
+            driver.verifier.inherit_claim(&claim);
+        }
+        for withdrawal in [&build_list(2)[..], &[HEAVIER_TIP]] {
+            send_known_tips(&mut driver, to_endpoint(1), true, withdrawal);
+            assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, HEAVIER_TIP.work)]);
+        }
+        send_known_tips(&mut driver, to_endpoint(1), true, &build_list(1));
+        assert_eq!(list_unbeaten_tips(&driver, &winner), []);
+    }
+}
+
+/// Makes the second peer claim `chain` as an unready node of a release without known tips does.
+fn send_claim_without_known_tips(driver: &mut Driver, chain: &Chain) {
+    let Peer { claim, details, .. } = Peer::new(chain).mark_unready();
+    let id = driver.verifier.open_claim_request(to_endpoint(1), ClaimKind::First);
+    let details = Response::Details { details, signing_key: KEY_PAIRS[1].signing_key() };
+    driver.send_responses(id, &[details, Response::Claim(claim)]);
+}
+
+#[test]
+fn an_unready_claim_without_known_tips_blocks_a_winner_that_its_peer_has_not_reached() {
+    let sibling = build_fork(TIP_HEIGHT - 1, 1);
+    assert_eq!(sibling.tip().work, build_honest(TIP_HEIGHT).tip().work);
+    for (later_chain, is_blocked) in
+        [(sibling, true), (build_honest(TIP_HEIGHT), false), (build_honest(TIP_HEIGHT + 1), false)]
+    {
+        let (mut driver, winner) = start_sync(1);
+        send_claim_without_known_tips(&mut driver, &build_honest(CLAIMED_HEIGHT));
+        assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, 0)]);
+        send_claim_without_known_tips(&mut driver, &later_chain);
+        assert_eq!(!list_unbeaten_tips(&driver, &winner).is_empty(), is_blocked);
+    }
+}
+
+#[test]
+fn an_unready_claim_without_known_tips_stands_until_its_peer_has_heard_the_network() {
+    for has_heard_network in [false, true] {
+        let (mut earlier, winner) = start_sync(1);
+        send_claim_without_known_tips(&mut earlier, &build_honest(CLAIMED_HEIGHT));
+        if has_heard_network {
+            send_known_tips(&mut earlier, to_endpoint(1), false, &[KnownTip::from_process_id([1; 20])]);
+        }
+        let (mut driver, _) = start_sync(1);
+        earlier
+            .evidence()
+            .list_standing_claims()
+            .iter()
+            .for_each(|claim| driver.verifier.inherit_claim(claim));
+        for driver in [earlier, driver] {
+            assert_eq!(list_unbeaten_tips(&driver, &winner).is_empty(), has_heard_network);
+        }
+    }
+}
+
+#[test]
+fn only_a_direct_claim_shows_that_its_peer_lacks_known_tips() {
+    let (peer, (mut driver, winner)) = (build_lagging_peer(false), start_sync(1));
+    let id = driver.verifier.open_relay_request(to_endpoint(0), &[PeerIndex(1)].into());
+    let (batch, genesis) = (RelayBatch::new(&[driver.verifier.get_nonce(id)]), read_block(&winner, 0).hash);
+    let claims = SignedClaim::sign_batch(&genesis, &KEY_PAIRS[1], peer.claim, peer.details, &[batch.root()]);
+    driver.verifier.add_relayed_claims(id, &batch.build_reply(0, claims.iter().enumerate()));
+    let polled =
+        StandingClaim::new(driver.evidence().consensus(), KEY_PAIRS[1].public_key(), &peer.claim, None)
+            .unwrap();
+    for claim in [driver.evidence().list_standing_claims().remove(1), polled.clone()] {
+        driver.verifier.inherit_claim(&claim);
+        assert_eq!(list_unbeaten_tips(&driver, &winner), []);
+    }
+    driver.verifier.inherit_claim(&polled.with_known_tips(&[]));
+    assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, 0)]);
+}

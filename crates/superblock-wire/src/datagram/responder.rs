@@ -61,15 +61,20 @@ impl DatagramResponder {
     ) {
         let (claim, details) = source.get_claim();
         let current_tip = shorten_hash(&claim.tip.compute_hash());
-        let known_tips = build_known_tips(source, claim.tip.header.work, claim.is_ready);
+        let byte_limit = SignedClaim::count_free_bytes(&claim, &details);
+        let known_tips = build_known_tips(source, claim.tip.header.work, claim.is_ready, byte_limit);
         let needs_known_tips = |nonce: &Nonce| !known_tips.is_empty() && is_marked_nonce(nonce);
         let nonces = requests.iter().filter_map(|(_, request)| match request {
-            DatagramRequest::Claim { nonce, .. } if !needs_known_tips(nonce) => Some(*nonce),
+            DatagramRequest::Claim { nonce, .. } => Some(*nonce),
             _ => None,
         });
-        let nonces: Vec<_> = nonces.collect();
+        let (marked_nonces, nonces): (Vec<_>, Vec<_>) = nonces.partition(needs_known_tips);
+        let (genesis, key_pair) = (&self.genesis, &self.key_pair);
         let mut signed_claims =
-            SignedClaim::sign_batch(&self.genesis, &self.key_pair, claim, details, &nonces).into_iter();
+            SignedClaim::sign_batch(genesis, key_pair, claim, details, &nonces).into_iter();
+        let mut claims_with_known_tips =
+            SignedClaim::sign_with_known_tips(genesis, key_pair, claim, details, &known_tips, &marked_nonces)
+                .into_iter();
         for (index, &(address, ref request)) in requests.iter().enumerate() {
             let tag = request.get_tag();
             let mut send_body = |body: Option<&[u8]>, offset, length| match body {
@@ -80,16 +85,7 @@ impl DatagramResponder {
             };
             match *request {
                 DatagramRequest::Claim { nonce, .. } if needs_known_tips(&nonce) => {
-                    let (genesis, key_pair) = (&self.genesis, &self.key_pair);
-                    let signed = SignedClaim::sign_with_known_tips(
-                        genesis,
-                        key_pair,
-                        claim,
-                        details,
-                        &known_tips,
-                        &[nonce],
-                    )
-                    .remove(0);
+                    let signed = claims_with_known_tips.next().expect("each nonce was signed");
                     let cookie = Cookie::create(&self.cookie_secret, address, now);
                     send_reply(index, DatagramReply::Claim { tag, signed, cookie, stripe: None });
                 }

@@ -53,6 +53,11 @@ impl SignedClaim {
     /// The claim, its details, the signature, the index and the path, with the longest integers.
     pub(crate) const MAXIMUM_SIZE: usize = 132 + 70 + 64 + 1 + (1 + MAXIMUM_DEPTH * size_of::<TreeNode>());
 
+    /// Returns the bytes that a reply with `claim` and `details` has for known tips and the nodes of a path together.
+    pub(crate) fn count_free_bytes(claim: &Claim, details: &ClaimDetails) -> usize {
+        Self::MAXIMUM_SIZE - encode(&(claim, details)).len() - (64 + 1 + 1)
+    }
+
     /// Returns the claim for each of `nonces`, with one signature per [`MAXIMUM_SIGNED_BATCH_LENGTH`].
     pub fn sign_batch(
         genesis: &Hash,
@@ -64,7 +69,7 @@ impl SignedClaim {
         Self::sign_with_known_tips(genesis, key_pair, claim, details, &[], nonces)
     }
 
-    /// Like [`Self::sign_batch`]. With `known_tips`, a reply has room for no path, so `nonces` must have one element.
+    /// Like [`Self::sign_batch`]. A batch is shorter if `known_tips` leave no room for the longest path.
     pub(crate) fn sign_with_known_tips(
         genesis: &Hash,
         key_pair: &KeyPair,
@@ -74,7 +79,13 @@ impl SignedClaim {
         nonces: &[Nonce],
     ) -> Vec<Self> {
         let mut signed_claims = Vec::with_capacity(nonces.len());
-        for nonces in nonces.chunks(MAXIMUM_SIGNED_BATCH_LENGTH) {
+        let depth = match known_tips {
+            [] => MAXIMUM_DEPTH,
+            _ => {
+                (Self::count_free_bytes(&claim, &details) - encode(&known_tips).len()) / size_of::<TreeNode>()
+            }
+        };
+        for nonces in nonces.chunks(1 << depth.min(MAXIMUM_DEPTH)) {
             let tree = NonceTree::new(LEAF_DOMAIN, nonces);
             let signature = key_pair.sign_message(&encode_signed_message(
                 genesis,
@@ -113,7 +124,7 @@ impl SignedClaim {
         signing_key.verify_signature(&message, signature).then_some((self.claim, self.details))
     }
 
-    /// Returns the heavier tips that an unready node knows of. They are authentic if [`Self::verify`] succeeds.
+    /// Returns the heavier tips that an unready node knows of, and the entry with its process id. They are authentic if [`Self::verify`] succeeds.
     pub fn known_tips(&self) -> &[KnownTip] {
         &self.known_tips
     }

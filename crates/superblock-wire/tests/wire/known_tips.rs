@@ -84,14 +84,16 @@ fn only_a_marked_request_to_an_unready_node_gets_known_tips() {
                 responder.respond(source, &encode_batch(None, &mut vec![request.clone()])).unwrap();
             (request_claim(source, nonce).1, messages.remove(0))
         });
-        if is_marked && !is_ready && count > 0 {
-            let expected = &source.known_tips[1..];
+        if is_marked && !is_ready {
+            let expected =
+                [&source.known_tips[1..], &[KnownTip::from_process_id(source.get_process_id())]].concat();
             assert_eq!(verify_known_tips(&replies.0, nonce).unwrap(), expected);
             assert!(
                 matches!(decode(&replies.1), Ok(Response::KnownTips { known_tips, .. }) if known_tips == expected)
             );
         } else {
             assert_eq!(replies, control_replies);
+            assert_eq!(verify_known_tips(&replies.0, nonce).unwrap(), []);
         }
     }
 }
@@ -132,5 +134,27 @@ fn known_tips_that_do_not_fit_are_merged_and_amplify_no_request() {
                     .any(|other| other == tip || (other.ancestor.is_none() && other.work >= tip.work))
             );
         }
+    }
+}
+
+#[test]
+fn batches_with_known_tips_are_valid_and_amplify_no_request() {
+    let responder = DatagramResponder::new(get_genesis_hash(), create_key_pair(1), [0; 16]);
+    let nonces =
+        Vec::from_iter((0..80).map(|byte| if byte % 2 == 0 { mark_nonce([byte; 16]) } else { [byte; 16] }));
+    let requests = Vec::from_iter(nonces.iter().map(|&nonce| {
+        (([127, 0, 0, 1], 1).into(), DatagramRequest::Claim { tag: Tag::default(), nonce, stripe: None })
+    }));
+    for (count, has_largest_claim) in (0..6).flat_map(|count| [(count, false), (count, true)]) {
+        let source = KnownTipSource { has_largest_claim, ..create_source(count) };
+        responder.respond(&source, Duration::ZERO, &requests, |index, reply| {
+            let (request, reply) = (requests[index].1.encode(), reply.encode());
+            assert!(
+                reply.len() <= AMPLIFICATION_LIMIT * request.len(),
+                "{} bytes for {count} tips",
+                reply.len()
+            );
+            assert_eq!(verify_known_tips(&reply, nonces[index]).unwrap().is_empty(), index % 2 == 1);
+        });
     }
 }
