@@ -20,7 +20,7 @@ or after an outage of 13 s. Cases: `two_stale_nodes_ready_while_behind`, `stale_
 
 **Tests.** `stale_seed_does_not_confirm_a_node_during_a_slow_download`, `stale_seed_does_not_confirm_the_first_heavier_prefix_of_a_deep_fork`,
 `node_that_cannot_read_its_last_headers_withdraws_its_announced_readiness` and `ready_stale_seed_does_not_confirm_a_node_that_is_far_behind_most_seeds` failed before their fixes.
-`only_new_blocks_of_a_heavier_chain_renew_the_claim_of_a_seed` and `settled_peers_confirm_a_tip_below_proven_work_only_after_the_minority_timeout` test the bounds.
+`repeated_blocks_of_a_heavier_chain_renew_the_claim_of_a_seed_for_a_bounded_time` and `settled_peers_confirm_a_tip_below_proven_work_only_after_the_minority_timeout` test the bounds.
 
 **Cost.** A seed that withholds the bodies of a heavier chain delays a start by 8 s instead of 5 s, and the restart of a whole network by 60 s.
 At first that was 12 s, and the scenario `hostile-peers` missed its limit of 10 s.

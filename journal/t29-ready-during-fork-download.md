@@ -69,6 +69,29 @@ so any rule that awaits the heavier one also gives a hostile seed that time. `he
 Nor can the time before the first headers, or a stall of 12 s, be covered. The node then has only the seed's claim, which costs a hostile seed nothing.
 A rule that stays unready for t seconds without verified data lets one such seed make every node unready for t seconds, and a longer stall still defeats it.
 
-A tester showed two more gaps after the headers have proved more work (`ready_after_headers_prove_more_work`). No fix was attempted.
-The node is ready while a minority's interrupted download repeats its blocks: `interrupted_download_of_a_minority_keeps_the_node_unready`.
-Below about 175 kbit/s it is ready before and between full blocks: `blocks_that_take_20_s_keep_the_node_unready`. Both are expected failures.
+## After the headers have proved more work
+
+Found by a model that tested the fixes above and wrote none of them. Case: `ready_after_headers_prove_more_work`.
+
+| symptom | cause | fix |
+|---|---|---|
+| The node was ready while a minority's interrupted download repeated its blocks. | The new attempt lost the proof, and only blocks above the earlier ones counted. | The proof outlasts the attempt. Repeated blocks count for eight restarts. |
+| Below about 175 kbit/s it was ready between full blocks. | A block counted for 12 s. | It counts for 3 minutes, the longest time that the timeouts allow a response. |
+| It was ready until the first block. | Only staged blocks showed the depth of a short fork, and counted as progress. | The headers show the depth, and the first KiB of an attempt's bodies counts like a block. |
+
+All three apply only to a chain with proved work that forks over k blocks deep or leads by over k. On real processes, one of three seeds had a heavier fork that was 40 blocks deep:
+
+| download | ready on the lighter fork, before | now |
+|---|---|---|
+| three full blocks at 128 kbit/s | 95 of 122 s | the first 0.4 of 74 s |
+| 40 at 2 Mbit/s, and the seed stops for 15 s | 29 of 85 s | the first 0.4 of 84 s |
+
+**Tests.** `interrupted_download_of_a_minority_keeps_the_node_unready` and `blocks_that_take_20_s_keep_the_node_unready` were expected failures, and pass unchanged.
+`ready_node_is_unready_from_the_first_bytes_of_a_deep_fork_whose_blocks_take_16_s`, `first_bytes_of_the_bodies_of_a_distant_chain_end_readiness_for_a_bounded_time`,
+`proof_of_a_distant_chain_outlasts_the_repeated_download_of_its_headers`, `distant_chain_that_the_tip_has_reached_is_not_awaited_after_a_removal_of_blocks`.
+
+Two tests required readiness 12 s after the last new block of a seed that repeats its blocks, which is the bug. They now assert the new bound exactly:
+`new_blocks_of_a_heavier_chain_end_readiness_if_it_is_over_k_blocks_from_the_tip` and `repeated_blocks_of_a_heavier_chain_renew_the_claim_of_a_seed_for_a_bounded_time`.
+
+**Cost.** If the only seed with such a chain fails during the download, the node is unready for 3 minutes instead of 12 s. A hostile seed that has mined one gets 3 minutes for each block, in up to nine attempts.
+For a minority, that ends when the node's tip passes the proved work, and a running miner continues meanwhile. A seed that sends no byte of the bodies gains nothing.

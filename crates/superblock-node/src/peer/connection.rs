@@ -70,8 +70,10 @@ pub(crate) struct Peer {
     pub pool_sequence: watch::Sender<u64>,
     /// Whether the current attempt has found a fork point that is a full batch or more below the stored tip.
     pub has_deep_fork: AtomicBool,
-    /// Whether the current attempt has staged a block that replaces over k stored ones.
+    /// Whether the current attempt has proved more work for a chain that replaces over k stored blocks.
     pub replaces_stable_block: AtomicBool,
+    /// Whether a response with bodies has begun to arrive in the current attempt.
+    pub has_body_bytes: AtomicBool,
     /// The id of the peer whose download `validated_header_count` describes.
     pub leader_id: AtomicU64,
     /// The headers validated in the current attempt to follow this peer.
@@ -125,6 +127,7 @@ impl Peer {
             pool_sequence: watch::Sender::new(0),
             has_deep_fork: AtomicBool::new(false),
             replaces_stable_block: AtomicBool::new(false),
+            has_body_bytes: AtomicBool::new(false),
             leader_id: AtomicU64::new(id),
             validated_header_count: AtomicU64::new(0),
             proven_tip: Mutex::default(),
@@ -198,6 +201,7 @@ impl Peer {
         *self.staged_work.lock() = staged_work;
         self.has_deep_fork.store(leader.has_deep_fork.load(Relaxed), Relaxed);
         self.replaces_stable_block.store(leader.replaces_stable_block.load(Relaxed), Relaxed);
+        self.has_body_bytes.store(leader.has_body_bytes.load(Relaxed), Relaxed);
         self.leader_id.store(leader.id, Relaxed);
         self.validated_header_count.store(leader.validated_header_count.load(Relaxed), Relaxed);
     }

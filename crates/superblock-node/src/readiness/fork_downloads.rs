@@ -4,6 +4,9 @@
 //! A deep fork's headers show more work only at their end, so a cheap fork looks like a heavier one until then. The time that
 //! a seed gains is bounded by the length of the fork that it has mined. A minority of the seeds gains only one shared grace.
 //! Both bounds outlast readiness and reconnects.
+//!
+//! A chain is *distant* if it forks over k blocks deep, or leads by over k. No minority of the miners can prove more work
+//! for one, so that proof also outlasts a slow block and an interrupted download.
 
 use std::{collections::HashMap, time::Duration};
 
@@ -12,12 +15,16 @@ use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
 use super::tracker::{DOWNLOAD_GRACE, Observation, PeerObservation};
-use crate::peer::protocol::MAXIMUM_BATCH_LENGTH;
+use crate::{config::DEFAULT_PEER_TIMEOUT, peer::protocol::MAXIMUM_BATCH_LENGTH};
 
 /// The headers of all of a seed's attempts count up to this multiple of its longest attempt. An interrupted one starts again.
 const ATTEMPT_COUNT: u64 = 3;
 /// The same for the downloads that other peers lead. Each outbound peer can abandon one before a waiting seed has priority.
 const LEADER_COUNT: u64 = 8;
+/// The interrupted downloads after which a minority's repeated blocks still count.
+pub(super) const RESTART_LIMIT: u64 = 8;
+/// Replaces [`DOWNLOAD_GRACE`] for a distant chain. A response has up to 18 fragments, and each restarts the timeout.
+pub(super) const DISTANT_CHAIN_GRACE: Duration = DEFAULT_PEER_TIMEOUT.saturating_mul(18);
 /// The time without progress after which a seed's earlier attempts no longer count.
 const HISTORY_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long headers that show no more work yet count without a majority of the seeds, for a ready node and for a starting one.
@@ -34,6 +41,8 @@ pub(super) struct ForkProgress {
     pub work: Work,
     /// The work that the headers have shown, which the tip can pass during the download.
     pub proven_work: Work,
+    /// Whether the headers have shown more work for a distant chain.
+    is_distant: bool,
 }
 
 #[derive(Default)]
@@ -51,6 +60,10 @@ struct AttemptHistory {
     highest_staged_work: Work,
     /// The work at which the chain of `highest_staged_work` counts as reached.
     awaited_work: Work,
+    /// The highest work that was proved for a distant chain.
+    distant_work: Work,
+    /// The attempts that have ended below `awaited_work`.
+    restart_count: u64,
 }
 
 #[derive(Default)]
@@ -59,6 +72,9 @@ struct ForkDownload {
     header_count: u64,
     leader_id: Option<u64>,
     staged_work: Work,
+    has_proof: bool,
+    /// Whether the first bytes of the current attempt's bodies have counted.
+    has_counted_bytes: bool,
     history: AttemptHistory,
     progress: Option<ForkProgress>,
 }
@@ -87,25 +103,52 @@ impl ForkDownload {
         is_longest || history.total_header_count <= history.highest_header_count.saturating_mul(attempt_count)
     }
 
-    /// Returns whether `peer` has delivered a new block of a heavier chain that forks over k blocks deep, or leads by over k.
-    fn record_blocks(&mut self, peer: &PeerObservation, state: &Observation) -> bool {
+    /// Forgets the chains that the tip has reached, so that a later removal of blocks does not make them count again.
+    fn record_tip_work(&mut self, tip_work: Work) {
         let history = &mut self.history;
-        if history.awaited_work <= state.tip_work {
-            history.highest_staged_work = 0;
+        if history.awaited_work <= tip_work {
+            (history.highest_staged_work, history.distant_work, history.restart_count) = (0, 0, 0);
         }
-        // An interrupted download starts again, which counts unless only a minority claims more work.
-        let repeated_work = if state.claimant_ordering.is_lt() { history.highest_staged_work } else { 0 };
-        let is_new = std::mem::replace(&mut self.staged_work, peer.staged_work) != peer.staged_work
-            && peer.staged_work > repeated_work;
+        if let Some(progress) = &mut self.progress {
+            progress.is_distant &= progress.work > tip_work;
+        }
+    }
+
+    /// Returns whether `peer` has delivered a block of a heavier distant chain, or the first bytes of an attempt's bodies.
+    fn record_blocks(&mut self, peer: &PeerObservation, state: &Observation) -> bool {
+        let (history, has_proof) = (&mut self.history, peer.proven_work > 0);
+        let previous_work = std::mem::replace(&mut self.staged_work, peer.staged_work);
+        if std::mem::replace(&mut self.has_proof, has_proof)
+            && (!has_proof || peer.staged_work < previous_work)
+        {
+            history.restart_count += 1;
+            self.has_counted_bytes = false;
+        }
+        // An interrupted download starts again. That counts only a few times if only a minority claims more work.
+        let can_repeat = !state.claimant_ordering.is_lt() || history.restart_count <= RESTART_LIMIT;
+        let repeated_work = if can_repeat { 0 } else { history.highest_staged_work };
         let is_distant = peer.proven_work > state.tip_work.saturating_add(state.suffix_work)
-            || peer.staged_work.saturating_add(state.suffix_work) <= state.tip_work
-            || peer.replaces_stable_block
-            || history.highest_staged_work > 0;
-        let is_progress = is_new && is_distant && peer.proven_work > 0 && peer.claimed_work > state.tip_work;
+            || (peer.staged_work > 0 && peer.staged_work.saturating_add(state.suffix_work) <= state.tip_work)
+            || peer.replaces_stable_block;
+        let has_new_block = peer.staged_work != previous_work
+            && peer.staged_work > repeated_work
+            && (is_distant || history.highest_staged_work > 0);
+        // The first block can take minutes on a slow link.
+        let has_first_bytes = peer.has_body_bytes
+            && !self.has_counted_bytes
+            && can_repeat
+            && is_distant
+            && peer.proven_work > state.tip_work;
+        self.has_counted_bytes |= has_first_bytes;
+        let is_progress =
+            (has_new_block || has_first_bytes) && has_proof && peer.claimed_work > state.tip_work;
         if is_progress {
             history.highest_staged_work = history.highest_staged_work.max(peer.staged_work);
             history.awaited_work =
                 if peer.proven_work > state.tip_work { peer.proven_work } else { peer.claimed_work };
+            if is_distant {
+                history.distant_work = history.distant_work.max(peer.proven_work);
+            }
         }
         is_progress
     }
@@ -121,6 +164,7 @@ pub(super) struct ForkDownloads {
 impl ForkDownloads {
     pub fn record_observation(&mut self, state: &Observation, now: Instant) {
         self.grace_deadline.take_if(|deadline| now >= *deadline + HISTORY_LIFETIME);
+        self.downloads.values_mut().for_each(|download| download.record_tip_work(state.tip_work));
         // The node's own key can have several connections, of which the most advanced one counts.
         let mut seeds =
             Vec::from_iter(state.peers.iter().filter_map(|peer| Some((peer.get_seed_key()?, peer))));
@@ -134,13 +178,15 @@ impl ForkDownloads {
             }
             let has_new_headers = download.record_headers(peer, state.tip_work);
             if download.record_blocks(peer, state) || has_new_headers {
+                let proven_work = peer.proven_work.max(download.history.distant_work);
                 download.progress = Some(ForkProgress {
                     key,
                     time: now,
                     work: peer.claimed_work,
-                    proven_work: peer.proven_work,
+                    proven_work,
+                    is_distant: download.history.distant_work > 0,
                 });
-                if peer.proven_work <= state.tip_work {
+                if proven_work <= state.tip_work {
                     let grace = if state.is_ready { READY_FORK_GRACE } else { STARTING_FORK_GRACE };
                     self.grace_deadline.get_or_insert(now + grace);
                 }
@@ -165,9 +211,13 @@ impl ForkDownloads {
         now: Instant,
     ) -> Option<ForkProgress> {
         (self.downloads.values().filter_map(|download| download.progress))
-            .filter(|progress| progress.work > tip_work && now < progress.time + DOWNLOAD_GRACE)
             .filter(|progress| {
-                progress.proven_work > tip_work || has_seed_support || Some(now) < self.grace_deadline
+                let is_credible = progress.proven_work > tip_work || has_seed_support;
+                let grace =
+                    if progress.is_distant && is_credible { DISTANT_CHAIN_GRACE } else { DOWNLOAD_GRACE };
+                progress.work > tip_work
+                    && now < progress.time + grace
+                    && (is_credible || Some(now) < self.grace_deadline)
             })
             .max_by_key(|progress| progress.time)
     }

@@ -290,6 +290,7 @@ impl ReadinessMonitor {
                 is_deferred: self.is_deferred(peer),
                 has_deep_fork: peer.has_deep_fork.load(Relaxed),
                 replaces_stable_block: peer.replaces_stable_block.load(Relaxed),
+                has_body_bytes: peer.has_body_bytes.load(Relaxed),
                 leader_id: Some(peer.leader_id.load(Relaxed)).filter(|id| *id != peer.id),
                 validated_header_count: peer.validated_header_count.load(Relaxed),
                 proven_work,

@@ -99,8 +99,10 @@ pub(crate) struct PeerObservation {
     pub is_deferred: bool,
     /// Whether the current download replaces a full batch of stored blocks or more.
     pub has_deep_fork: bool,
-    /// Whether it has staged a block that replaces over k stored ones.
+    /// Whether its heavier chain replaces over k stored blocks.
     pub replaces_stable_block: bool,
+    /// Whether a response with its bodies has begun to arrive.
+    pub has_body_bytes: bool,
     /// The id of the peer that leads it, if that is another one.
     pub leader_id: Option<u64>,
     pub validated_header_count: u64,

@@ -81,13 +81,11 @@ impl<'a> Download<'a> {
     }
 
     /// Records whether `blocks` replace over k stored ones. The fork point does not show that, because the leader chooses it.
-    pub fn record_replaced_blocks(&self, blocks: &[Block]) {
+    fn record_replaced_blocks(&self, blocks: &[ConnectedBlock]) {
         let view = self.context.chain.store.view();
         let stable_height = view.tip_height().saturating_sub(view.consensus().suffix_length());
-        let stable_block = blocks
-            .iter()
-            .map(|block| &block.connected.record)
-            .rfind(|record| record.header.height <= stable_height);
+        let stable_block =
+            blocks.iter().map(|block| &block.record).rfind(|record| record.header.height <= stable_height);
         if stable_block.is_some_and(|record| !contains_block(&view, record.header.height, record.hash)) {
             self.leader.replaces_stable_block.store(true, Relaxed);
         }
@@ -248,6 +246,7 @@ impl<'a> Download<'a> {
     ) -> impl Stream<Item = Result<Vec<Block>, SyncError>> + Send + 'b {
         batches
             .map_ok(move |ValidatedBatch { blocks, deferred_timestamp }| async move {
+                self.record_replaced_blocks(&blocks);
                 // The first bodies of several batches are fetched concurrently, the rest on demand.
                 let mut remaining = VecDeque::from(blocks);
                 let first_blocks = self.take_blocks(&mut remaining).await?;

@@ -50,7 +50,6 @@ pub(super) async fn import_blocks(
             context.chain.store.count_free_bytes()
         });
         let last_header = blocks[blocks.len() - 1].connected.record.header;
-        download.record_replaced_blocks(&blocks);
         download.record_staged_work(last_header.work);
         let is_last = last_header.height >= plan.claim.height;
         let append_blocks =

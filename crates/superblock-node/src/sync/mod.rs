@@ -196,6 +196,7 @@ async fn follow_announcements(context: &SyncContext, peer: &Arc<Peer>) -> Result
         *peer.proven_tip.lock() = None;
         peer.has_deep_fork.store(false, Relaxed);
         peer.replaces_stable_block.store(false, Relaxed);
+        peer.has_body_bytes.store(false, Relaxed);
         let deferred_timestamp =
             if let Err(SyncError::Deferred { timestamp }) = result { timestamp } else { 0 };
         peer.deferred_timestamp.store(deferred_timestamp, Relaxed);

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     SyncContext, SyncError,
     active_downloads::DownloadStatus,
-    hedging::{HedgeBudget, HedgeReason, HedgeTimer, Reception, is_steady_response},
+    hedging::{ACTIVITY_BYTE_COUNT, HedgeBudget, HedgeReason, HedgeTimer, Reception, is_steady_response},
 };
 use crate::peer::{
     Peer,
@@ -53,6 +53,13 @@ struct SentRequest {
     initial_byte_count: u64,
     expected_delay: Duration,
     reason: Option<HedgeReason>,
+}
+
+impl SentRequest {
+    /// Returns the bytes that `source` has sent since the request.
+    fn count_bytes(&self) -> u64 {
+        self.source.count_received_bytes() - self.initial_byte_count
+    }
 }
 
 pub(super) struct Sources<'a> {
@@ -101,6 +108,11 @@ impl<'a> Sources<'a> {
         let mut timer = HedgeTimer::new(self.count_received_bytes(), Instant::now());
         let (mut has_leader_refused, mut needs_source, mut can_wait) = (false, true, None);
         loop {
+            if matches!(request, PeerRequest::Bodies(_))
+                && sent_requests.iter().any(|sent| sent.count_bytes() >= ACTIVITY_BYTE_COUNT)
+            {
+                self.status.leader.has_body_bytes.store(true, Relaxed);
+            }
             let reason = self.find_hedge_reason(&mut timer, &sent_requests).filter(|_| !needs_source);
             let is_steady = |sent: &SentRequest| {
                 sent.source.is_outbound()
@@ -156,10 +168,9 @@ impl<'a> Sources<'a> {
         sent_requests: &[SentRequest],
     ) -> Option<HedgeReason> {
         let last_request = sent_requests.last()?;
-        let count_bytes = |sent: &SentRequest| sent.source.count_received_bytes() - sent.initial_byte_count;
         let reception = Reception {
             download_byte_count: self.count_received_bytes(),
-            request_byte_count: sent_requests.iter().map(count_bytes).max()?,
+            request_byte_count: sent_requests.iter().map(SentRequest::count_bytes).max()?,
             expected_delay: last_request.expected_delay,
             source_count: sent_requests.len() as u32,
             last_request_time: last_request.time,

@@ -245,6 +245,21 @@ async fn ready_node_becomes_unready_although_the_first_bodies_of_a_fork_end_near
     wait_until("the node is unready", || !node.is_ready()).await;
 }
 
+#[tokio::test]
+async fn ready_node_is_unready_from_the_first_bytes_of_a_deep_fork_whose_blocks_take_16_s() {
+    let trunk = create_chain(100, 50);
+    let old_chain = extend_chain(&trunk, 40);
+    let chain = extend_chain(&extend_with_full_blocks(&trunk, 2), 40);
+    let forked_seed = TestNode::start(&old_chain, &[]).await;
+    let node = TestNode::start(&old_chain, &[forked_seed.address()]).await;
+    node.wait_for_chain(&old_chain).await;
+    let seeds = LinkedSeeds::start(&chain, 1, create_link(128), Duration::ZERO).await;
+    node.node.handle().replace_seeds(vec![forked_seed.address().clone(), seeds.list_addresses()[0].clone()]);
+    wait_until("the node is unready", || !node.is_ready()).await;
+    assert_eq!(seeds.body_count.load(Relaxed), 1, "the node was ready until the first block had arrived");
+    assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+}
+
 /// Starts a seed that answers nothing from its first response with bodies on, and counts those.
 async fn start_stalling_seed(chain: &MemoryChain) -> (PeerAddress, Arc<AtomicUsize>) {
     let request_count = Arc::new(AtomicUsize::new(0));

@@ -1,7 +1,7 @@
 use super::*;
 use crate::{
     peer::protocol::MAXIMUM_BATCH_LENGTH,
-    readiness::fork_downloads::{READY_FORK_GRACE, STARTING_FORK_GRACE},
+    readiness::fork_downloads::{DISTANT_CHAIN_GRACE, READY_FORK_GRACE, RESTART_LIMIT, STARTING_FORK_GRACE},
 };
 
 const TIP_WORK: Work = 100;
@@ -22,6 +22,7 @@ fn create_seed(index: u8, claimed_work: Work, status: SyncStatus) -> PeerObserva
         is_deferred: false,
         has_deep_fork: false,
         replaces_stable_block: false,
+        has_body_bytes: false,
         leader_id: None,
         validated_header_count: 0,
         proven_work: 0,
@@ -152,11 +153,11 @@ fn claims_under_fresh_keys_delay_for_a_bounded_time() {
 }
 
 #[test]
-fn only_new_blocks_of_a_heavier_chain_renew_the_claim_of_a_seed() {
+fn repeated_blocks_of_a_heavier_chain_renew_the_claim_of_a_seed_for_a_bounded_time() {
     // The download stages one block every 10 s, and starts again after `block_count` blocks.
     for (is_seed, block_count, expected) in [
         (true, 1000, None),
-        (true, 3, Some(Duration::from_secs(20) + DOWNLOAD_GRACE)),
+        (true, 3, Some(Duration::from_secs(30 * RESTART_LIMIT + 20) + DISTANT_CHAIN_GRACE)),
         (false, 1000, Some(CLAIM_GRACE)),
     ] {
         let ready_time = find_ready_time(|elapsed, _| {
@@ -341,7 +342,8 @@ fn new_blocks_of_a_heavier_chain_end_readiness_if_it_is_over_k_blocks_from_the_t
         let unready_seconds = list_unready_seconds(true, |seconds, seed| {
             (seed.proven_work, seed.staged_work) = (proven_work, fork_work + 1 + Work::from(seconds % 20));
         });
-        let end_seconds = if is_distant { 19 + DOWNLOAD_GRACE.as_secs() } else { 0 };
+        let last_block_seconds = 20 * (1 + RESTART_LIMIT) - 1;
+        let end_seconds = if is_distant { last_block_seconds + DISTANT_CHAIN_GRACE.as_secs() } else { 0 };
         assert_eq!(unready_seconds, Vec::from_iter(0..end_seconds));
     }
 }
@@ -466,9 +468,7 @@ fn leaders_that_abandon_a_deep_fork_do_not_end_the_claim_of_a_waiting_seed() {
     }
 }
 
-/// Until the download ends, the inputs are those of a seed that repeats its blocks without end.
 #[test]
-#[should_panic(expected = "T29: the node was ready while the download repeated its blocks")]
 fn interrupted_download_of_a_minority_keeps_the_node_unready() {
     let unready_seconds = list_unready_seconds(true, |seconds, seed| {
         (seed.proven_work, seed.staged_work) = (TIP_WORK + 1, 1 + Work::from(seconds.min(79) % 40));
@@ -478,11 +478,52 @@ fn interrupted_download_of_a_minority_keeps_the_node_unready() {
 }
 
 #[test]
-#[should_panic(expected = "T29: the node was ready between two slow blocks")]
 fn blocks_that_take_20_s_keep_the_node_unready() {
     let unready_seconds = list_unready_seconds(true, |seconds, seed| {
         (seed.proven_work, seed.staged_work) = (TIP_WORK + 1, Work::from(seconds.min(80) / 20));
     });
     assert!(unready_seconds.contains(&20));
     assert!(unready_seconds.contains(&39), "T29: the node was ready between two slow blocks");
+}
+
+#[test]
+fn first_bytes_of_the_bodies_of_a_distant_chain_end_readiness_for_a_bounded_time() {
+    // The seed never completes a block. Its attempts end after `attempt_seconds`.
+    for (replaces_stable_block, attempt_seconds, end_seconds) in [
+        (false, 100, 0),
+        (true, 3600, DISTANT_CHAIN_GRACE.as_secs()),
+        (true, 100, 100 * RESTART_LIMIT + DISTANT_CHAIN_GRACE.as_secs()),
+    ] {
+        let unready_seconds = list_unready_seconds(true, |seconds, seed| {
+            seed.has_body_bytes = (seconds + 1) % attempt_seconds != 0;
+            seed.proven_work = if seed.has_body_bytes { TIP_WORK + 1 } else { 0 };
+            seed.replaces_stable_block = replaces_stable_block;
+        });
+        assert_eq!(unready_seconds, Vec::from_iter(0..end_seconds));
+    }
+}
+
+#[test]
+fn proof_of_a_distant_chain_outlasts_the_repeated_download_of_its_headers() {
+    // One block arrives. The next attempt needs 400 s for its headers.
+    let unready_seconds = list_unready_seconds(true, |seconds, seed| {
+        (seed.proven_work, seed.staged_work) = if seconds == 0 { (TIP_WORK + 1, 1) } else { (0, 0) };
+        seed.validated_header_count = seconds.min(400) * MAXIMUM_BATCH_LENGTH as u64;
+    });
+    assert_eq!(unready_seconds, Vec::from_iter(0..400 + DISTANT_CHAIN_GRACE.as_secs()));
+}
+
+#[test]
+fn distant_chain_that_the_tip_has_reached_is_not_awaited_after_a_removal_of_blocks() {
+    let (mut tracker, start) = (ReadinessTracker::default(), Instant::now());
+    let claimant =
+        PeerObservation { proven_work: 2000, staged_work: 101, ..create_seed(3, 2000, SyncStatus::Ready) };
+    let stages = [(0, TIP_WORK, vec![claimant]), (1, 2000, Vec::new()), (20, TIP_WORK, Vec::new())].map(
+        |(seconds, tip_work, claimants)| {
+            let peers = [create_quorum(SyncStatus::Ready), claimants].concat();
+            let state = Observation { tip_work, ..create_observation(&peers) };
+            tracker.find_stage(&RULES, &state, start + Duration::from_secs(seconds))
+        },
+    );
+    assert_eq!(stages.map(|stage| stage.is_none()), [false, true, true]);
 }
