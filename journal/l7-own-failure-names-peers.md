@@ -12,4 +12,4 @@ Found by a model that tested the wallet and wrote none of it. Case: `own_outage_
 
 **Test.** `a_local_failure_after_the_claims_names_no_peer`.
 
-**Still open.** In a recorded check of bc8b980, one call without a route during an overload named an honest peer, of 456 checks. It has no test.
+**Still open.** In a recorded check of bc8b980, one call without a route during an overload named an honest peer, of 456 checks. So does an outage that reports no error: `a_silent_outage_after_the_claims_names_no_peer` is an expected failure. [T43](t43-own-requests-fill-the-uplink.md) has a failed attempt.

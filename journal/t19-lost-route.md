@@ -12,7 +12,7 @@ while any earlier route is gone is a local failure, for connections and datagram
 
 **Tests.** `a_lost_route_is_a_local_failure_of_a_pending_connect_and_of_a_datagram`, `a_remaining_route_does_not_hide_a_lost_one`, `a_connect_without_a_free_port_is_resource_exhaustion`.
 
-**Limit.** An outage after the first answer that keeps the routes and drops the packets is T16.
+**Limit.** An outage after the first answer that keeps the routes and drops the packets is [T43](t43-own-requests-fill-the-uplink.md).
 
 **Cost.** A sync that loses a route for good, and is not told of the network change, refuses at its deadline.
 

@@ -18,7 +18,29 @@ Stopping the link clock while the bound is high passed the case, but slowed the 
 The test is `a_request_does_not_time_out_while_its_repeats_are_queued`. Applying it to data requests failed `stallers_with_many_tips_use_only_their_own_allowance_and_are_named`,
 which named one staller of seven. So it applies to those only with `supporter_count`, where their timeouts can permit an adoption.
 
-**Limit.** An uplink that becomes slower during the sync is not detected. Neither are the packets of other apps, or of a list's download beside the sync.
-
 **Cost.** On a fast link with a round trip of 300 ms, a sync with 56 dead addresses took 27.2 s instead of 7.3 s. With 8, or at 40 ms, the difference was under 0.1 s. Each is one sync.
 After the second round, syncs with 24 dead addresses took another 1 to 4 s.
+
+## A link that fails without an error
+
+**Symptom.** The bound misses an uplink that slows during the sync, the packets of other apps, and an outage that keeps the routes. In the simulator, near peers served their fork,
+and the link then dropped all packets for 5 to 15 s. 6 of 24 syncs adopted the fork.
+
+**Cause.** Nothing showed that the link still worked while a window ran.
+
+**Fix.** A second before a window closes, `LinkCheck` asks a machine that has answered for its claim, then three more, then eight. Without an answer the windows restart, and again at the next answer.
+
+**Failed attempts.**
+
+| attempt | result |
+|---|---|
+| Probes only by datagram | A link that begins to filter UDP never confirmed. Each third step now has a probe over Noise. |
+| The latest machine to answer first | That is the slowest hostile one. The random syncs had 8 and 9 needless refusals, against a limit of 5. |
+| The same check for data requests | It passes L7's expected failure. But a sync whose peers mostly stall then named none of them, and `overloaded_honest_peers_with_heavier_claims_prevent_a_lighter_tip` failed. |
+
+**Test.** `a_silent_outage_after_the_first_answer_causes_no_lighter_tip`.
+
+**Limit.** The check covers the end of a window. After a shorter outage, the honest peer has only the rest. Probes throughout the window would add
+four requests to each sync that draws a dead peer, when the other nodes already carry its load.
+
+**Cost.** A sync that waits for a silent machine sends one more request for a claim, and can learn of a newer tip from it. It refuses at its deadline if every machine that has answered falls silent.

@@ -105,8 +105,8 @@ impl Timer {
         self.updated_at = self.updated_at.max(now);
     }
 
-    /// Returns the time at which it expires, unless the attempt is not full or ends before that.
-    fn find_expiry_time(
+    /// Returns the time at which it expires if its full attempt continues.
+    fn estimate_expiry_time(
         &self,
         scale: f64,
         machines: &BTreeMap<Endpoint, MachineRecord>,
@@ -128,7 +128,7 @@ impl Timer {
         } else {
             time
         };
-        (self.missing_datagram_count == 0 && time <= self.attempt_end && !self.has_expired).then_some(time)
+        (self.missing_datagram_count == 0 && !self.has_expired).then_some(time)
     }
 }
 
@@ -448,27 +448,33 @@ impl Timeouts {
 
     /// Returns the earliest time at which a request expires if nothing else happens.
     pub fn find_next_expiry(&self) -> Option<Duration> {
-        let scale = self.compute_scale();
-        self.timers
-            .values()
-            .filter_map(|timer| {
-                timer.find_expiry_time(scale, &self.machines, self.awaits_lookups, self.restarted_at)
-            })
-            .min()
+        self.timers.keys().filter_map(|id| self.find_expiry(*id)).min()
+    }
+
+    /// Returns the time at which `id` expires if nothing else happens.
+    pub fn find_expiry(&self, id: RequestId) -> Option<Duration> {
+        self.estimate_expiry(id).filter(|time| *time <= self.timers[&id].attempt_end)
+    }
+
+    /// Returns the time at which `id` expires if each of its failed connections is retried in time.
+    pub fn estimate_expiry(&self, id: RequestId) -> Option<Duration> {
+        let timer = self.timers.get(&id)?;
+        timer.estimate_expiry_time(
+            self.compute_scale(),
+            &self.machines,
+            self.awaits_lookups,
+            self.restarted_at,
+        )
     }
 
     /// Returns the requests that have timed out since the last call.
     pub fn expire_requests(&mut self) -> Vec<RequestId> {
-        let (scale, now) = (self.compute_scale(), self.get_read_time());
-        let mut expired_ids = Vec::new();
-        for (id, timer) in &mut self.timers {
-            if timer
-                .find_expiry_time(scale, &self.machines, self.awaits_lookups, self.restarted_at)
-                .is_some_and(|time| time <= now)
-            {
-                timer.has_expired = true;
-                expired_ids.push(*id);
-            }
+        let now = self.get_read_time();
+        let ids = self.timers.keys().copied();
+        let expired_ids =
+            Vec::from_iter(ids.filter(|id| self.find_expiry(*id).is_some_and(|time| time <= now)));
+        for id in &expired_ids {
+            self.timers.entry(*id).and_modify(|timer| timer.has_expired = true);
         }
         expired_ids
     }

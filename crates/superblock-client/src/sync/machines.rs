@@ -211,7 +211,7 @@ impl SyncState {
     fn find_overdue_time(&self, entry: &Entry, purpose: Purpose) -> Option<Duration> {
         let delay = self.get_hedge_delay();
         match purpose {
-            Purpose::Probe | Purpose::Relay => None,
+            Purpose::Probe | Purpose::LinkProbe | Purpose::Relay => None,
             _ if entry.failed_attempt_count > 0 => Some(Duration::ZERO),
             Purpose::Claim { .. }
                 if entry.flight_count >= ATTEMPT_DATAGRAM_COUNT && self.has_datagram_answer() =>

@@ -219,6 +219,7 @@ impl SyncMachine {
 
     /// Sends what is due, or ends the sync. Unless `has_news`, the last plan still holds.
     fn advance(&mut self, has_news: bool) {
+        self.check_link();
         self.state.verifier.expire_requests();
         self.state.minority_cache = Default::default();
         let was_congested = self.state.is_congested;
@@ -233,6 +234,14 @@ impl SyncMachine {
             }
             None => self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time),
         }
+    }
+
+    fn check_link(&mut self) {
+        #[cfg(feature = "random-policy")]
+        if self.random_policy.is_some() {
+            return;
+        }
+        self.retry_policy.check_link(&mut self.state);
     }
 
     fn run_policy(&mut self, has_news: bool) -> Option<Result<VerifiedChain, UndecidedReason>> {

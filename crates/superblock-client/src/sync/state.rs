@@ -21,6 +21,8 @@ pub(super) enum Purpose {
     Relay,
     /// A claim whose delay shows whether a flood fills the link.
     Probe,
+    /// A claim whose arrival shows that the link works.
+    LinkProbe,
     Round {
         tip: TipIndex,
         extent: Option<ProofExtent>,
@@ -156,6 +158,13 @@ impl SyncState {
             }
         }
 
+        // A prompt answer refunds the time for which the probe's own reply has stopped the clock.
+        if let Input::Bytes { connection: Some(connection), .. } = input
+            && let Some(id) = self.table.find_request(connection)
+            && self.purposes[&id].1 == Purpose::LinkProbe
+        {
+            self.verifier.timeouts_mut().clock_mut().mark_read_unrequested();
+        }
         match input {
             Input::Datagram(_)
             | Input::Bytes { .. }
@@ -187,12 +196,12 @@ impl SyncState {
         self.purposes.insert(id, (endpoint, purpose));
     }
 
-    /// `purpose` is [`Purpose::Claim`] or [`Purpose::Probe`].
+    /// `purpose` is [`Purpose::Claim`] or a probe.
     pub(super) fn open_claim_request(&mut self, endpoint: Endpoint, purpose: Purpose) -> RequestId {
         let kind = if let Purpose::Claim(kind) = purpose { kind } else { ClaimKind::Refresh };
         let id = self.verifier.open_claim_request(endpoint, kind);
         self.insert_request(id, endpoint, purpose, Vec::new());
-        if purpose != Purpose::Probe {
+        if matches!(purpose, Purpose::Claim(_)) {
             self.machines.entry(endpoint).or_default().claim_request =
                 Some((id, self.verifier.timeouts().clock().now()));
         }

@@ -1,5 +1,8 @@
 //! With default options, no number of peers overrules a claim, and every drawn machine is heard.
 
+use std::time::Duration;
+
+use superblock_client::sync::UndecidedReason;
 use superblock_simulator::SimulatedPeer;
 use superblock_testkit::adversary::{Fault, Strategy};
 
@@ -91,3 +94,12 @@ fn a_paused_peer_blocks_no_sync() {
         assert_ends_within(&record, limit_milliseconds);
     }
 }
+
+#[test]
+#[should_panic(expected = "L7: the client's outage named an honest peer")]
+fn a_silent_outage_after_the_claims_names_no_peer() {
+    let record = crate::uplink::sync_during_outage(Duration::from_secs(2)..Duration::from_secs(17), false, false);
+    let is_named = matches!(record.outcome.result, Err(UndecidedReason::SilentHigherClaim { .. }));
+    assert!(!is_named, "L7: the client's outage named an honest peer");
+}
+

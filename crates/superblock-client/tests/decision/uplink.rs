@@ -1,7 +1,12 @@
-//! Requests to hostile peers that queue on the client's uplink ahead of those to an honest peer.
+//! A link of the client that delays or drops the requests to an honest peer.
 
-use superblock_simulator::SyncSetup;
-use superblock_testkit::chains::{build_false_claim, build_stored_chain};
+use std::{ops::Range, time::Duration};
+
+use superblock_simulator::{SyncRecord, SyncSetup};
+use superblock_testkit::{
+    adversary::RelayFault,
+    chains::{build_false_claim, build_stored_chain},
+};
 
 use crate::fixture::*;
 
@@ -30,4 +35,43 @@ fn a_slow_uplink_with_31_hostile_peers_causes_no_lighter_tip() {
         }
     }
     assert_eq!(failures, [], "(list index, link_bits_per_second) of the syncs that adopted the lighter fork");
+}
+
+/// Syncs with 7 near peers on a fork and a distant honest one. During `outage` the link drops every packet without an error,
+/// or with `is_queued` delays it.
+pub fn sync_during_outage(outage: Range<Duration>, is_queued: bool, blocks_udp: bool) -> SyncRecord {
+    let mut peers = [list_peers(&LIGHTER, 7), list_peers(&HONEST, 1)].concat();
+    peers[7].round_trip = Duration::from_millis(1200);
+    for peer in &mut peers {
+        peer.relay_fault = RelayFault::OmitAll;
+        if is_queued { &mut peer.pauses } else { &mut peer.partitions }.push(outage.clone());
+    }
+    SyncSetup { blocks_udp, ..create_setup(&HONEST, peers) }.run_sync()
+}
+
+#[test]
+fn a_silent_outage_after_the_first_answer_causes_no_lighter_tip() {
+    let mut failures = Vec::new();
+    for (is_queued, blocks_udp) in [(false, false), (false, true), (true, false), (true, true)] {
+        for start in [500, 1000, 2000, 3000].map(Duration::from_millis) {
+            for seconds in [5, 8, 15] {
+                let record =
+                    sync_during_outage(start..start + Duration::from_secs(seconds), is_queued, blocks_udp);
+                let result = record.outcome.result.map(|chain| chain.tip() == HONEST.tip());
+                // A claim that precedes a long outage stalls.
+                if result == Ok(false) || (result.is_err() && seconds == 5) {
+                    failures.push((is_queued, blocks_udp, start, seconds, result));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, [], "(is_queued, blocks_udp, start, seconds, is_honest_tip)");
+}
+
+#[test]
+#[should_panic(expected = "T43: the rest of the window was too short for the honest peer")]
+fn an_outage_that_ends_late_in_a_window_causes_no_lighter_tip() {
+    let record = sync_during_outage(Duration::from_millis(500)..Duration::from_millis(3200), false, false);
+    let is_lighter = record.outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip());
+    assert!(!is_lighter, "T43: the rest of the window was too short for the honest peer");
 }

@@ -396,3 +396,12 @@ fn a_request_does_not_time_out_while_its_repeats_are_queued() {
     apply_events(&mut timeouts, id, &[FullAttempt, Wait(8000)]);
     assert!(timeouts.expire_requests().is_empty(), "T43: the request timed out");
 }
+
+#[test]
+fn a_refused_connect_has_an_estimated_expiry_before_it_has_a_certain_one() {
+    let mut timeouts = create_timeouts(&[10]);
+    let id = run_request(&mut timeouts, &[FullAttempt, Failure(Unreachable, 0)]);
+    assert_eq!((timeouts.estimate_expiry(id), timeouts.find_expiry(id)), (Some(to_duration(4000)), None));
+    timeouts.cancel_request(id);
+    assert_eq!(timeouts.estimate_expiry(id), None);
+}

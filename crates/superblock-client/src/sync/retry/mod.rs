@@ -16,6 +16,7 @@
 mod backoff;
 mod budget;
 mod fallback;
+mod link_check;
 mod probes;
 mod relays;
 mod stall_check;
@@ -25,8 +26,8 @@ use std::time::Duration;
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, PeerIndex, RequestId, TipIndex, UndecidedReason};
 
 use self::{
-    backoff::Backoff, budget::AttemptBudget, fallback::Fallback, probes::Probes, relays::Relays,
-    stall_check::StallCheck,
+    backoff::Backoff, budget::AttemptBudget, fallback::Fallback, link_check::LinkCheck, probes::Probes,
+    relays::Relays, stall_check::StallCheck,
 };
 use super::{
     claims::is_awaiting_claim,
@@ -59,6 +60,7 @@ pub(super) struct RetryPolicy {
     fallback: Fallback,
     budget: AttemptBudget,
     stall_check: StallCheck,
+    link_check: LinkCheck,
 }
 
 /// How a request that the plan needs is sent.
@@ -83,7 +85,7 @@ impl RetryPolicy {
         let needed = state.list_requests().filter_map(|(id, _, purpose)| match purpose {
             Purpose::Claim(_) => is_awaiting_claim(state, plan, id).then_some((id, None)),
             Purpose::Round { tip, .. } => plan.queries.contains_key(&tip).then_some((id, Some(tip))),
-            Purpose::Relay | Purpose::Probe => None,
+            Purpose::Relay | Purpose::Probe | Purpose::LinkProbe => None,
         });
         let requests: Vec<_> = needed.collect();
         let claim_ids: Vec<_> = requests.iter().filter(|(_, tip)| tip.is_none()).map(|(id, _)| *id).collect();
@@ -158,7 +160,13 @@ impl RetryPolicy {
         wake_time
             .min(self.backoff.find_connect_deadline())
             .min(self.stall_check.send_flight(state))
+            .min(self.link_check.send_probes(state))
             .min(connect_time)
+    }
+
+    /// Keeps the windows open while the link may be down. This must precede each expiry of requests.
+    pub(super) fn check_link(&mut self, state: &mut SyncState) {
+        self.link_check.restart_unconfirmed_windows(state);
     }
 
     /// A sync with congestion, connect losses, a local failure or no budget has held requests back, so a slow peer may be honest. This removes those peers

@@ -1,0 +1,151 @@
+//! The probes that show, before a window closes, that the client's link still works.
+//!
+//! A link that drops or queues all packets reports no error. It differs from a dead peer only in that the other machines are silent too.
+
+use std::time::Duration;
+
+use superblock_verifier::{ClaimKind, Endpoint, RequestId, Timeouts};
+
+use crate::{
+    requests::{Allowance, Carrier, Entry},
+    sync::state::{Purpose, SyncState},
+};
+
+/// The number of probes in each of the first steps of a check. A later step, or one during congestion, has one.
+const STEP_PROBE_COUNTS: [usize; 3] = [1, 3, 8];
+/// One of this many steps also has a probe over Noise.
+const STREAM_STEP_INTERVAL: usize = 3;
+/// The least time between the later steps.
+const LATE_STEP_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct LinkCheck {
+    /// The unanswered probes, each with the time at which it was sent.
+    open_probes: Vec<(RequestId, Endpoint, Duration)>,
+    /// The time at which the latest answered probe was sent.
+    confirmed_at: Option<Duration>,
+    /// The steps and the probes since then.
+    step_count: usize,
+    probe_count: usize,
+    next_step_time: Duration,
+    /// Whether a window would have closed since then.
+    is_link_lost: bool,
+}
+
+impl LinkCheck {
+    /// Restarts the windows that would close without an answered probe. This must precede each expiry of requests.
+    pub(super) fn restart_unconfirmed_windows(&mut self, state: &mut SyncState) {
+        let was_link_lost = self.is_link_lost;
+        self.record_answers(state);
+        self.is_link_lost |= self
+            .find_unconfirmed_expiry(state, Timeouts::find_expiry)
+            .is_some_and(|time| time <= state.now());
+        if was_link_lost || self.is_link_lost {
+            for id in list_window_requests(state) {
+                state.verifier.timeouts_mut().record_unsent_request(id);
+                // The kernel repeats an old connect too rarely.
+                if !self.is_link_lost {
+                    state.table.abandon_connect(state.verifier.timeouts_mut(), id);
+                }
+            }
+        }
+    }
+
+    /// Sends the probes that are due. Returns the time at which more are.
+    pub(super) fn send_probes(&mut self, state: &mut SyncState) -> Duration {
+        let start_time = match self.find_unconfirmed_expiry(state, Timeouts::estimate_expiry) {
+            _ if self.is_link_lost && !list_window_requests(state).is_empty() => Duration::ZERO,
+            Some(time) => time.saturating_sub(compute_check_duration(state)),
+            None => return Duration::MAX,
+        };
+        let (now, due_time) = (state.now(), start_time.max(self.next_step_time));
+        if now < due_time {
+            return due_time;
+        }
+        let machines = list_probe_targets(state);
+        let count = STEP_PROBE_COUNTS.get(self.step_count).filter(|_| !state.is_congested);
+        let endpoints = machines.iter().cycle().skip(self.probe_count);
+        for &endpoint in endpoints.take(count.map_or(1, |count| machines.len().min(*count))) {
+            self.probe_count += 1;
+            let has_datagram_answer = state.table.get_overload_mark(endpoint).is_some();
+            let uses_datagram = has_datagram_answer && !state.reuses_connection(endpoint);
+            self.send_probe(state, endpoint, if uses_datagram { Carrier::Datagram } else { Carrier::Stream });
+        }
+        // The link may have begun to filter datagrams.
+        if self.step_count % STREAM_STEP_INTERVAL == STREAM_STEP_INTERVAL - 1
+            && let Some(&endpoint) = machines.iter().cycle().nth(self.step_count / STREAM_STEP_INTERVAL)
+        {
+            self.send_probe(state, endpoint, Carrier::Stream);
+        }
+        self.step_count += 1;
+        let interval = state.table.get_retransmission_timeout();
+        let is_late = self.step_count >= STEP_PROBE_COUNTS.len();
+        self.next_step_time = now + if is_late { interval.max(LATE_STEP_INTERVAL) } else { interval };
+        self.next_step_time
+    }
+
+    fn send_probe(&mut self, state: &mut SyncState, endpoint: Endpoint, carrier: Carrier) {
+        let has_connection = self.open_probes.iter().any(|(id, other, _)| {
+            *other == endpoint && state.table.entries().get(id).is_some_and(Entry::has_connection)
+        });
+        if carrier == Carrier::Datagram || !has_connection {
+            let id = state.open_claim_request(endpoint, Purpose::LinkProbe);
+            self.open_probes.push((id, endpoint, state.now()));
+            state.table.send_with_allowance(&mut state.verifier, id, carrier, Allowance::FullAttempts);
+        }
+    }
+
+    fn record_answers(&mut self, state: &mut SyncState) {
+        // Only a refutation of its peer cancels a probe.
+        let ended = self.open_probes.extract_if(.., |(id, ..)| !state.table.entries().contains_key(id));
+        let answered = ended.filter(|(_, endpoint, _)| !is_refuted(state, *endpoint));
+        let Some(sent_at) = answered.map(|(.., time)| time).max() else { return };
+        let others = std::mem::take(&mut self.open_probes);
+        state.cancel_requests(|_, id, _| others.iter().any(|(other, ..)| *other == id));
+        *self = Self { confirmed_at: Some(sent_at), ..Self::default() };
+    }
+
+    /// Returns the earliest time at which a window closes that the last answered probe is too old for.
+    fn find_unconfirmed_expiry(
+        &self,
+        state: &SyncState,
+        get_expiry: fn(&Timeouts, RequestId) -> Option<Duration>,
+    ) -> Option<Duration> {
+        let valid_until = self.confirmed_at.map(|time| time + compute_check_duration(state) * 3 / 2);
+        let requests = list_window_requests(state).into_iter();
+        let times = requests.filter_map(|id| get_expiry(state.verifier.timeouts(), id));
+        times.filter(|time| Some(*time) > valid_until).min().filter(|_| !list_probe_targets(state).is_empty())
+    }
+}
+
+/// Returns how long before the end of a window its check starts.
+fn compute_check_duration(state: &SyncState) -> Duration {
+    (state.evidence().policy().claim_timeout / 4).max(3 * state.table.get_retransmission_timeout())
+}
+
+/// Returns the requests with a full attempt whose timeouts would close a window.
+fn list_window_requests(state: &SyncState) -> Vec<RequestId> {
+    let requests = state.list_requests().filter(|(id, entry, purpose)| {
+        matches!(purpose, Purpose::Claim(ClaimKind::First | ClaimKind::FirstWithUpdate))
+            && entry.first_attempt_at.is_some()
+            && !state.verifier.timeouts().has_expired(*id)
+    });
+    requests.map(|(id, ..)| id).collect()
+}
+
+/// Returns the unrefuted machines that have answered, in the order of their first claims.
+fn list_probe_targets(state: &SyncState) -> Vec<Endpoint> {
+    let machines = state.table.list_answering_machines();
+    let mut machines = Vec::from_iter(machines.filter(|endpoint| !is_refuted(state, *endpoint)));
+    machines.sort_by_cached_key(|endpoint| {
+        let mut claims = state.evidence().claims().iter();
+        claims
+            .position(|claim| claim.peer.0 == endpoint.peer && claim.replica == Some(endpoint.replica))
+            .unwrap_or(usize::MAX)
+    });
+    machines
+}
+
+fn is_refuted(state: &SyncState, endpoint: Endpoint) -> bool {
+    state.evidence().peers()[endpoint.peer].wrong_reply.is_some()
+}
