@@ -35,9 +35,9 @@ pub enum NodeError {
     Open(StoreError),
     #[error("the node stopped, because it can no longer save blocks: {0}")]
     Save(String),
-    #[error("the queued transactions are lost: {0}")]
+    #[error("the queued transactions are lost, except those that an earlier stop saved: {0}")]
     SavePool(FileError),
-    #[error("cannot restore the queued transactions: {0}")]
+    #[error("cannot restore the queued transactions: {0}; to start without them, move that file")]
     RestorePool(FileError),
 }
 

@@ -7,7 +7,6 @@ use std::{
 };
 
 use superblock_chain::{Hash, Transaction, payload};
-use superblock_store::is_access_or_resource_error;
 use superblock_wire::{FileError, decode, encode, read_bounded_file};
 
 use super::{
@@ -40,7 +39,9 @@ impl PoolFile {
             })
         });
         pool.log_evictions();
-        let reservation = FileReservation::new(&self.directory);
+        // An insertion can outlast the node's tasks, and its reservation would change the length of the saved file.
+        let reservation =
+            pool.reservation.lock().take().unwrap_or_else(|| FileReservation::new(&self.directory));
         if transactions.is_empty() {
             // A file that remains holds only confirmed transactions, which the next start discards.
             fs::remove_file(&self.path).ok();
@@ -65,6 +66,10 @@ impl PoolFile {
         // A killed run of another user may have left a file that this one cannot open.
         fs::remove_file(reservation.get_path()).ok();
         *pool.reservation.lock() = Some(reservation);
+        // The next save needs space beside the restored file. Each insertion repeats a failed reservation.
+        if pool.state.lock().queues.count_transactions() > 0 {
+            pool.reserve_disk_space(0).ok();
+        }
         Ok(())
     }
 }
@@ -85,7 +90,8 @@ pub(super) fn decode_or_rename_file(
 ) -> Result<Vec<Transaction>, FileError> {
     let result = match read_result {
         Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        Err(FileError::Read { path, cause }) if is_access_or_resource_error(&cause) => {
+        // Even an I/O error can be transient, so only the contents show that a file is corrupt.
+        Err(FileError::Read { path, cause }) if cause.kind() != io::ErrorKind::FileTooLarge => {
             return Err(FileError::Read { path, cause });
         }
         Err(error) => Err(error.into()),

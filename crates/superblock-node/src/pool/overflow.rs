@@ -144,19 +144,25 @@ impl TransactionPool {
         }
     }
 
-    /// Queues the transactions of the oldest overflow file if they fit, and returns whether it did.
+    /// Queues the transactions of the oldest readable overflow file if they fit, and returns whether it did.
     /// Calls must not overlap.
     pub fn load_overflow_file(&self, load_view: impl Fn() -> Arc<dyn ChainView>) -> bool {
-        let find_oldest = |files: &OverflowFiles| files.keys.first().map(|key| (*key, files.get_path(*key)));
-        let Some((key, path)) = self.overflow_files.lock().as_ref().and_then(find_oldest) else {
-            return false;
-        };
+        let paths = self.overflow_files.lock().as_ref().map_or_else(Vec::new, |files| {
+            files.keys.iter().map(|key| (*key, files.get_path(*key))).collect()
+        });
         let has_space = self.state.lock().queues.count_free_recovered_bytes() >= 2 * BATCH_BYTES;
-        if !has_space || self.reserve_disk_space(2 * BATCH_BYTES).is_err() {
+        if paths.is_empty() || !has_space || self.reserve_disk_space(2 * BATCH_BYTES).is_err() {
             return false;
         }
-        let log_error = |error: &_| tracing::warn!(%error, "cannot load an overflow file yet");
-        let Ok(transactions) = load_transactions(&path).inspect_err(log_error) else { return false };
+        let mut last_error = None;
+        let loaded_file = paths.into_iter().find_map(|(key, path)| {
+            let transactions = load_transactions(&path).map_err(|error| last_error = Some(error)).ok()?;
+            Some((key, path, transactions))
+        });
+        if let Some(error) = last_error {
+            tracing::warn!(%error, "cannot load an overflow file yet");
+        }
+        let Some((key, path, transactions)) = loaded_file else { return false };
         self.recover_transactions(transactions, load_view);
         let mut files = self.overflow_files.lock();
         // The next start loads a file that remains, and discards its confirmed transactions.

@@ -307,12 +307,14 @@ fn transaction_remains_pending_when_a_block_removes_it() {
 }
 
 #[test]
-fn file_is_kept_if_its_read_lacks_a_permission_or_a_descriptor() {
+fn file_is_kept_if_its_read_fails() {
     use rustix::io::Errno;
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("pool.transactions");
     std::fs::write(&path, "").unwrap();
-    for (errno, is_kept) in [(Errno::ACCESS, true), (Errno::MFILE, true), (Errno::IO, false)] {
+    for (errno, is_kept) in
+        [(Errno::ACCESS, true), (Errno::MFILE, true), (Errno::IO, true), (Errno::FBIG, false)]
+    {
         let error = superblock_wire::FileError::Read { path: path.clone(), cause: errno.into() };
         assert_eq!(super::file::decode_or_rename_file(&path, Err(error)).is_err(), is_kept, "{errno}");
         assert_eq!(path.exists(), is_kept, "{errno}");
@@ -339,4 +341,51 @@ fn unusable_reservation_of_an_earlier_run_is_replaced() {
     file.restore_pool(&pool).unwrap();
     pool.change_state(|state| state.queues.restore_transaction(Transaction(vec![0])));
     file.save_pool(&pool).unwrap();
+}
+
+#[test]
+fn restored_pool_has_disk_space_for_its_next_save() {
+    let directory = tempfile::tempdir().unwrap();
+    let transactions = Vec::from_iter((0..100).map(|index| create_transaction(index, 16 << 10)));
+    let bytes = super::file::encode_transactions(&transactions);
+    std::fs::write(directory.path().join("pool.transactions"), &bytes).unwrap();
+    PoolFile::new(directory.path()).restore_pool(&TransactionPool::new(&NodeMetrics::default(), 0)).unwrap();
+    let metadata = std::fs::metadata(directory.path().join("pool.reserved"));
+    assert!(metadata.is_ok_and(|metadata| metadata.len() >= bytes.len() as u64));
+}
+
+#[test]
+fn unreadable_overflow_file_is_retried_and_delays_no_other() {
+    let (directory, Fixture { pool, chain, .. }) = (tempfile::tempdir().unwrap(), Fixture::new(0));
+    let transactions = [0, 1].map(|index| create_transaction(index, 256));
+    let paths = [0, 1].map(|index| directory.path().join(format!("{index}-1.overflow")));
+    let write_file = |index: usize| {
+        std::fs::write(&paths[index], super::file::encode_transactions(&transactions[index..=index])).unwrap()
+    };
+    let load_files = || {
+        while pool.load_overflow_file(|| chain.clone()) {}
+        transactions.each_ref().map(|transaction| pool.contains(&transaction.compute_id()))
+    };
+    // Not even root can read a directory as a file.
+    std::fs::create_dir(&paths[0]).unwrap();
+    write_file(1);
+    PoolFile::new(directory.path()).restore_pool(&pool).unwrap();
+    assert_eq!(load_files(), [false, true]);
+    std::fs::remove_dir(&paths[0]).expect("the unreadable file keeps its name");
+    write_file(0);
+    assert_eq!(load_files(), [true, true]);
+}
+
+#[test]
+fn insertion_after_the_save_does_not_change_the_reserved_file() {
+    let (directory, mut fixture) = (tempfile::tempdir().unwrap(), Fixture::new(0));
+    let file = PoolFile::new(directory.path());
+    file.restore_pool(&fixture.pool).unwrap();
+    fixture.pool.change_state(|state| state.queues.restore_transaction(Transaction(vec![0])));
+    file.save_pool(&fixture.pool).unwrap();
+    assert!(fixture.send(HONEST, 256).is_err());
+    assert!(
+        !directory.path().join("pool.reserved").exists(),
+        "the insertion has opened the file of the save"
+    );
 }
