@@ -13,9 +13,12 @@ to IPv6, so that a dual-stack node no longer answered its IPv4 subnet.
 
 **Cost.** Replies to unresolved addresses are not batched, and do not wait for a full link. Two more descriptors, and one table lookup for each reply without a cookie.
 
-**Still open.** During such a flood, a wallet of the subnet gets no first reply by UDP if it has the node's link-layer address, but the node's kernel has dropped the wallet's.
-Its request then equals a forged one, until its next ARP request. `a_flood_blocks_no_wallet_that_is_missing_from_the_neighbour_table` is an expected failure.
-A limit for each address would pass that test, but a flood from more addresses would fill the buffer again. The wallet's first TCP connect resolves its address.
+**New wallets.** During such a flood, a wallet of the subnet got no first reply if it had the node's link-layer address, but the node's kernel had dropped the wallet's. Its request equals a forged one.
+So while that socket is full, each address still gets 4 datagrams in 3 s through a spare socket, which is replaced when it is full. That costs up to two more descriptors, and 4,096 queued datagrams in 3 s.
+`a_flood_blocks_no_wallet_that_is_missing_from_the_neighbour_table` was an expected failure, and now also floods from 250 addresses.
+
+**Still open.** The spare socket serves 1,024 addresses in 3 s, so a flood from more still blocks such a wallet. It also fills the kernel's neighbour table, which has that size by default, and no program can then resolve a new address.
+`spare_datagrams_are_limited_for_each_address_and_interval` shows the limit.
 
 **Tests.** Case `unresolved_neighbours_block_udp`; `replies_to_unused_addresses_of_the_subnet_do_not_block_other_replies`, the three `the_first_flood_*` tests,
 and `a_flood_in_one_address_family_blocks_no_unresolved_wallet_of_the_other`.

@@ -8,4 +8,4 @@ Found by a model that ran the tests as an unprivileged user and wrote none of th
 
 **Fix.** None. The shipped unit does not grant the capability, because it would let a compromised node change the host's routes and firewall.
 
-**Test.** None, because the result depends on the kernel and the user.
+**Test.** `a_flood_of_connects_is_limited_although_the_kernel_refuses_the_filter` is an expected failure. It locks the socket's filter, which gives the same error on every kernel and for every user.

@@ -146,7 +146,7 @@ fn a_log_that_is_replaced_on_a_full_disk_loses_no_block() {
              while grep -h ^State /proc/$!/task/*/status | grep -qv stopped; do sleep 0.01; done
              {change}; head -c 32M </dev/zero >disk/filler
              kill -TERM $!; kill -CONT $!; wait $!
-             rm disk/filler && cp -r disk stopped"
+             rm disk/filler && cp -r disk stopped && wc -c <disk/chain.log >stopped/chain.log.length"
         );
         let output = build_isolated_command(&workspace, &script).output().unwrap();
         assert!(output.status.success(), "{output:?}");
@@ -192,11 +192,13 @@ fn a_backup_is_restored_onto_a_disk_that_is_over_half_full() {
     let workspace = Workspace::new();
     let tip = workspace.run_json("generate --blocks 50000 --output-directory backup", 0)["tip"].clone();
     workspace.run_command("key generate backup/node.key", 0);
+    let log_length = workspace.read_file("backup/chain.log").len();
+    workspace.write_file("backup/chain.log.length", log_length.to_string());
     let commands = list_blocks().find(|block| block.starts_with("superblock verify-store")).unwrap();
     let script = format!(
         "superblock() {{ \"$0\" \"$@\" >&2; }}; systemctl() {{ :; }}; chown() {{ :; }}; install() {{ :; }}; sync() {{ :; }}
          mkdir disk && mount -t tmpfs -o size=14m none disk && cp backup/* disk && truncate -s 10 disk/chain.log &&
-         {} && exec \"$0\" verify-store --data-directory disk --json",
+         {} && cp backup/chain.log.length disk && exec \"$0\" verify-store --data-directory disk --json",
         commands.replace("/var/lib/superblock", "disk")
     );
     let output = build_isolated_command(&workspace, &script).output().unwrap();
@@ -204,10 +206,10 @@ fn a_backup_is_restored_onto_a_disk_that_is_over_half_full() {
     assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["tip"], tip);
 }
 
-/// Anycast and direct server return put the shared address on an interface that does not answer ARP.
+/// Anycast and direct server return can put the shared address on any interface, also before a link exists.
 #[test]
 #[ignore = "needs user namespaces"]
-fn an_own_seed_on_the_loopback_interface_of_a_connected_machine_needs_no_replicas() {
+fn an_own_seed_needs_no_replicas_unless_it_has_a_loopback_address() {
     if rerun_in_network_namespace(
         "ip link set lo up; ip address add 198.51.100.1/32 dev lo; ip link add first type veth peer name second; \
          ip address add 192.0.2.1/24 dev first; ip link set first up; ip link set second up",
@@ -218,15 +220,21 @@ fn an_own_seed_on_the_loopback_interface_of_a_connected_machine_needs_no_replica
     workspace.run_json("generate --blocks 4000 --output-directory history", 0);
     let key = workspace.run_command("key generate node.key", 0).stdout;
     for (address, flags, expected_is_ready) in [
-        ("192.0.2.1:7400", "", true),
+        ("192.0.2.1:7400", "--no-replicas", true),
+        ("192.0.2.1:7404", "", false),
         ("198.51.100.1:7401", "--no-replicas", true),
         ("198.51.100.1:7402", "", false),
         ("198.51.100.1:7403", "", false),
+        ("198.51.100.1:7405", "", false),
+        ("127.0.0.1:7406", "", true),
     ] {
         if address.ends_with(":7403") {
             let script =
                 "for name in first second; do ip link set $name down; ip address flush dev $name; done";
             assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success());
+        }
+        if address.ends_with(":7405") {
+            assert!(Command::new("ip").args(["link", "delete", "first"]).status().unwrap().success());
         }
         let (_process, node) = workspace.start_server(&format!(
             "node --network history/network.toml --data-directory history --key-file node.key --http 127.0.0.1:0 \
@@ -434,20 +442,25 @@ fn a_flood_in_one_address_family_blocks_no_unresolved_wallet_of_the_other() {
 
 #[test]
 #[ignore = "needs user namespaces and iproute2"]
-#[should_panic(expected = "N11: the wallet has no reply")]
 fn a_flood_blocks_no_wallet_that_is_missing_from_the_neighbour_table() {
-    // The rerun passes only if it fails as expected. Its output must not count as that failure.
-    let is_blocked =
-        std::panic::catch_unwind(|| rerun_in_network_namespace("true")).expect("the rerun passes") || {
-            let node = SubnetNode::start();
-            let [wallet, _] = node.connect_wallets();
-            node.flush_neighbours();
-            // No resolution fails, and frees the buffer, while the test runs.
-            node.run_script("ip ntable change name arp_cache dev node0 retrans 600000");
-            let forged_sockets =
-                ["10.9.0.200:0", "10.9.0.201:0"].map(|source| connect_from(source, SubnetNode::ADDRESSES[0]));
-            send_request_rounds(&forged_sockets, 3000);
-            fetch_claim(&wallet).is_none()
-        };
-    assert!(!is_blocked, "N11: the wallet has no reply");
+    if rerun_in_network_namespace("true") {
+        return;
+    }
+    for address_count in [2, 250] {
+        let node = SubnetNode::start();
+        let [wallet, _] = node.connect_wallets();
+        node.flush_neighbours();
+        // No resolution fails, and frees the buffer, while the test runs.
+        node.run_script("ip ntable change name arp_cache dev node0 retrans 600000");
+        let forged_sockets = Vec::from_iter(
+            (2..255)
+                .rev()
+                .filter(|number| *number != 10)
+                .take(address_count)
+                .map(|number| connect_from(&format!("10.9.0.{number}:0"), SubnetNode::ADDRESSES[0])),
+        );
+        send_request_rounds(&forged_sockets, (6000 / address_count) as _);
+        assert!(fetch_claim(&wallet).is_some(), "no reply during a flood from {address_count} addresses");
+        node.run_script("ip link delete node0");
+    }
 }

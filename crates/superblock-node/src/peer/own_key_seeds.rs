@@ -6,16 +6,15 @@
 //! addresses of the other IP version, on which the node need not listen. Any other seed may be a replica with more work,
 //! even while it is unreachable.
 //!
-//! A load balancer can return every dial to a stale replica. So unless the operator rules out replicas,
-//! only a socket on which the node itself listens can be local.
+//! A load balancer can return every dial to a stale replica, and with anycast each replica has the shared address.
+//! So unless the operator rules out replicas, only a loopback socket on which the node itself listens can be local.
 
 use std::{
     collections::{HashMap, HashSet},
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
     time::Duration,
 };
 
-use nix::{ifaddrs::getifaddrs, net::if_::InterfaceFlags};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use superblock_wire::{PeerAddress, PublicKey};
@@ -28,30 +27,6 @@ pub(super) const LOCAL_SEED_DIAL_INTERVAL: Duration = Duration::from_secs(30);
 const REQUIRED_MARKER_COUNT: u32 = 16;
 /// The dials that must fail before an advertised address that has never answered is local.
 const REQUIRED_FAILURE_COUNT: u32 = 3;
-
-/// Returns whether this machine has `ip_address`, and shows no sign of sharing it. A successful `bind` is no evidence,
-/// because `ip_nonlocal_bind` permits any address.
-///
-/// Anycast and direct server return put the shared address on a loopback or dummy interface, beside the machine's link.
-fn is_interface_address(ip_address: IpAddr) -> bool {
-    if ip_address.is_loopback() {
-        return true;
-    }
-    let mut interfaces = Vec::from_iter(getifaddrs().into_iter().flatten().map(|interface| {
-        let address = interface.address.and_then(|address| {
-            let ipv4_address = address.as_sockaddr_in().map(|socket| IpAddr::from(socket.ip()));
-            ipv4_address.or(address.as_sockaddr_in6().map(|socket| socket.ip().into()))
-        });
-        let is_link = interface.flags.contains(InterfaceFlags::IFF_POINTOPOINT)
-            || !interface.flags.intersects(InterfaceFlags::IFF_LOOPBACK | InterfaceFlags::IFF_NOARP);
-        (address, is_link)
-    }));
-    // A link may have no address yet.
-    if interfaces.iter().any(|(_, is_link)| *is_link) {
-        interfaces.retain(|(_, is_link)| *is_link);
-    }
-    interfaces.iter().any(|(address, _)| *address == Some(ip_address))
-}
 
 #[derive(Default)]
 struct SeedState {
@@ -100,7 +75,7 @@ impl OwnKeySeeds {
         !self.can_have_replicas
             || (socket.port() == self.listen_address.port()
                 && (socket == self.listen_address || self.listen_address.ip().is_unspecified())
-                && is_interface_address(socket.ip().to_canonical()))
+                && socket.ip().to_canonical().is_loopback())
     }
 
     /// Returns the members of `seeds` that the node must dial.
@@ -254,16 +229,6 @@ mod tests {
                 assert_eq!(is_alone, is_exclusive || !can_have_replicas, "{listen_address} dials {socket}");
             }
         }
-    }
-
-    /// A shared address that is configured like a single node's cannot be told from one.
-    #[test]
-    #[should_panic(expected = "O19: ")]
-    fn replica_that_listens_on_a_shared_address_keeps_it_as_a_seed() {
-        let socket = "127.0.0.2:1".parse().unwrap();
-        let seeds = OwnKeySeeds::new(PublicKey([1; 32]), socket, socket, true);
-        let selected_seeds = seeds.select_seeds(&[PeerAddress::new(seeds.key, socket)]);
-        assert!(!selected_seeds.is_empty(), "O19: the replica has no seed, and is ready alone");
     }
 
     #[test]

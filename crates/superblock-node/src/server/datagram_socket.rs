@@ -2,6 +2,7 @@
 
 use std::{
     cell::RefCell,
+    collections::HashMap,
     io::{self, IoSliceMut},
     net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::{Once, OnceLock},
@@ -31,6 +32,11 @@ const WRITE_WEIGHT: usize = 4;
 /// The kernel can deliver up to 64 KiB of one sender's datagrams as one. The excess keeps the starts
 /// of the buffers in different cache sets.
 const RECEIVE_BUFFER_BYTES: usize = (64 << 10) + 448;
+/// The datagrams that each unresolved address gets in one [`SPARE_INTERVAL`] although its subnet socket is full.
+const SPARE_DATAGRAM_COUNT: u32 = 4;
+/// The default size of the kernel's neighbour table, and the time for which a resolution holds its datagrams.
+const SPARE_ADDRESS_COUNT: usize = 1024;
+const SPARE_INTERVAL: Duration = Duration::from_secs(3);
 
 thread_local! {
     /// Only the pages that the kernel writes become resident.
@@ -49,8 +55,35 @@ pub(super) struct DatagramSocket {
     local_subnets: LocalSubnets,
     /// Send the replies to unresolved addresses in `local_subnets`, for IPv4 and for IPv6.
     subnet_sockets: [OnceLock<UdpSocket>; 2],
+    spare_sockets: Mutex<SpareSockets>,
     metrics: ServerMetrics,
     offload_warning: Once,
+}
+
+/// Send each address's first datagrams while a subnet socket is full. A full spare socket is replaced, so only
+/// `datagram_counts` bounds the memory that the kernel holds for them.
+#[derive(Default)]
+struct SpareSockets {
+    /// For IPv4 and for IPv6.
+    sockets: [Option<UdpSocket>; 2],
+    datagram_counts: HashMap<IpAddr, u32>,
+    interval_end_time: Option<Instant>,
+}
+
+impl SpareSockets {
+    /// Counts one datagram for `ip`, unless that exceeds a limit.
+    fn take_permit(&mut self, ip: IpAddr, now: Instant) -> bool {
+        if self.interval_end_time < Some(now) {
+            self.datagram_counts.clear();
+            self.interval_end_time = Some(now + SPARE_INTERVAL);
+        }
+        if self.datagram_counts.len() >= SPARE_ADDRESS_COUNT && !self.datagram_counts.contains_key(&ip) {
+            return false;
+        }
+        let count = self.datagram_counts.entry(ip).or_default();
+        *count = count.saturating_add(1);
+        *count <= SPARE_DATAGRAM_COUNT
+    }
 }
 
 /// The next batch, and what the send buffer had no room for.
@@ -74,6 +107,11 @@ pub(super) struct ReplyPath {
 }
 
 impl ReplyPath {
+    /// Returns 0 for an IPv4 client, and 1 for an IPv6 one.
+    fn get_family_index(self) -> usize {
+        self.client.ip().to_canonical().is_ipv6().into()
+    }
+
     pub(super) fn new(client: SocketAddr, local_ip: Option<IpAddr>) -> Self {
         Self { client, local_ip, accepts_overload_mark: false }
     }
@@ -110,6 +148,7 @@ impl BoundSocket {
             unsent: Mutex::default(),
             local_subnets: LocalSubnets::new(),
             subnet_sockets: Default::default(),
+            spare_sockets: Mutex::default(),
             metrics,
             offload_warning: Once::new(),
         })
@@ -185,7 +224,7 @@ impl DatagramSocket {
     /// Like [`Self::queue_datagrams`], for a client whose address can be forged.
     ///
     /// A reply to an unused address of a local subnet occupies the send buffer for the seconds that its resolution
-    /// takes. So replies to unresolved addresses use another buffer, and are dropped if that is full.
+    /// takes. So replies to unresolved addresses use another buffer. If that is full, each address gets only a few.
     pub(super) fn queue_unverified_datagrams(&self, datagrams: &[u8], path: ReplyPath) -> Duration {
         let is_unresolved = self.local_subnets.is_unresolved(path.client.ip());
         let Some(socket) = is_unresolved.then(|| self.get_or_open_subnet_socket(path)).flatten() else {
@@ -193,31 +232,49 @@ impl DatagramSocket {
         };
         datagrams
             .chunks(MAXIMUM_DATAGRAM_SIZE)
-            .try_for_each(|datagram| self.send_contents(socket, datagram, path))
+            .try_for_each(|datagram| match self.send_contents(socket, datagram, path) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.send_spare_datagram(datagram, path)
+                }
+                result => result,
+            })
             .unwrap_or_else(
                 |error| tracing::debug!(address = %path.client, %error, "cannot send a datagram"),
             );
         self.unsent.lock().unit_cost * compute_weight(datagrams)
     }
 
+    fn send_spare_datagram(&self, datagram: &[u8], path: ReplyPath) -> io::Result<()> {
+        let mut spare_sockets = self.spare_sockets.lock();
+        if !spare_sockets.take_permit(path.client.ip(), Instant::now()) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let slot = &mut spare_sockets.sockets[path.get_family_index()];
+        match slot.as_ref().map(|socket| self.send_contents(socket, datagram, path)) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Some(result) => return result,
+            None => {}
+        }
+        self.send_contents(slot.insert(self.open_subnet_socket(path)?), datagram, path)
+    }
+
     /// The socket is connected to its own address, so that it receives no request. That restricts it to one address
     /// family, in which each datagram names its own source.
-    fn get_or_open_subnet_socket(&self, mut path: ReplyPath) -> Option<&UdpSocket> {
-        let slot = &self.subnet_sockets[usize::from(path.client.ip().to_canonical().is_ipv6())];
+    fn open_subnet_socket(&self, mut path: ReplyPath) -> io::Result<UdpSocket> {
+        // A link-local address would restrict the socket to one interface.
+        if matches!(path.local_ip, Some(IpAddr::V6(ip)) if ip.is_unicast_link_local() || ip.is_multicast()) {
+            path.local_ip = Some(Ipv6Addr::LOCALHOST.into());
+        }
+        let client = self.get_local_address(path)?;
+        let socket = self.open_connected_socket(ReplyPath { client, ..path })?;
+        UdpSocketState::new((&socket).into())?.set_send_buffer_size((&socket).into(), SOCKET_SEND_BYTES)?;
+        Ok(socket)
+    }
+
+    fn get_or_open_subnet_socket(&self, path: ReplyPath) -> Option<&UdpSocket> {
+        let slot = &self.subnet_sockets[path.get_family_index()];
         if slot.get().is_none() {
-            // A link-local address would restrict the socket to one interface.
-            if matches!(path.local_ip, Some(IpAddr::V6(ip)) if ip.is_unicast_link_local() || ip.is_multicast())
-            {
-                path.local_ip = Some(Ipv6Addr::LOCALHOST.into());
-            }
-            let open_socket = || {
-                let client = self.get_local_address(path)?;
-                let socket = self.open_connected_socket(ReplyPath { client, ..path })?;
-                UdpSocketState::new((&socket).into())?
-                    .set_send_buffer_size((&socket).into(), SOCKET_SEND_BYTES)?;
-                io::Result::Ok(socket)
-            };
-            match open_socket() {
+            match self.open_subnet_socket(path) {
                 Ok(socket) => drop(slot.set(socket)),
                 Err(error) => tracing::debug!(%error, "cannot open the socket for replies to local subnets"),
             }
@@ -297,6 +354,16 @@ impl DatagramSocket {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn spare_datagrams_are_limited_for_each_address_and_interval() {
+        let (mut sockets, now) = (SpareSockets::default(), Instant::now());
+        for time in [now, now + 2 * SPARE_INTERVAL] {
+            let addresses = (0..2000).flat_map(|index| [IpAddr::V6(Ipv6Addr::from_bits(index)); 10]);
+            let permit_count = addresses.filter(|ip| sockets.take_permit(*ip, time)).count();
+            assert_eq!(permit_count, SPARE_ADDRESS_COUNT * SPARE_DATAGRAM_COUNT as usize);
+        }
+    }
 
     #[tokio::test]
     async fn a_reply_that_cannot_be_sent_leaves_segmentation_offload_on() {

@@ -245,6 +245,29 @@ mod kernel {
         }
     }
 
+    /// `SO_LOCK_FILTER` makes every kernel refuse the filter with the error that some give without `CAP_NET_ADMIN`.
+    #[test]
+    #[should_panic(expected = "N33: the flood's connect was accepted")]
+    fn a_flood_of_connects_is_limited_although_the_kernel_refuses_the_filter() {
+        use std::os::fd::AsRawFd;
+
+        use nix::libc::{SO_LOCK_FILTER, SOL_SOCKET, c_int, setsockopt};
+        let (listener, is_locked): (_, c_int) = (TcpListener::bind("127.0.0.1:0").unwrap(), 1);
+        let (value, length) = ((&raw const is_locked).cast(), size_of::<c_int>() as _);
+        // SAFETY: `value` points to `length` bytes that outlive the call.
+        #[expect(unsafe_code, reason = "socket2 lacks this option")]
+        let result = unsafe { setsockopt(listener.as_raw_fd(), SOL_SOCKET, SO_LOCK_FILTER, value, length) };
+        assert_eq!(result, 0);
+        let accepts = [([127, 0, 0, 1].into(), 1_000_000)].into();
+        let counts = [IntervalCounts { accepts, ..create_counts() }];
+        let mut filters = [SourceFilter::new(PacketKind::Syn)];
+        assert!(filters[0].compute_next(&counts[0]).get_probability([127, 0, 0, 1].into()) < 0.1);
+        update_socket(&listener.try_clone().unwrap().into(), &mut filters, &counts);
+        let address = listener.local_addr().unwrap();
+        let connect = |_| std::net::TcpStream::connect_timeout(&address, Duration::from_millis(900)).is_ok();
+        assert!(!(0..16).all(connect), "N33: the flood's connect was accepted");
+    }
+
     #[test]
     fn only_the_connection_attempts_of_a_sampled_source_are_dropped() {
         if !can_filter_tcp() {
