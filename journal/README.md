@@ -193,6 +193,8 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [n31-log-replaced-before-stop](n31-log-replaced-before-stop.md) | N31: a log that was replaced just before a stop lost blocks |
 | [n32-unreadable-pool](n32-unreadable-pool.md) | N32: an unreadable pool file counted as corrupt |
 | [n33-connect-filter-needs-capability](n33-connect-filter-needs-capability.md) | N33: some kernels filter connects only with a capability (open) |
+| [n34-restored-pool-without-space](n34-restored-pool-without-space.md) | N34: a restored pool had no disk reservation |
+| [n35-late-insertion-corrupts-pool](n35-late-insertion-corrupts-pool.md) | N35: a stopping node corrupted its saved pool |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
 | [l1-traffic-budget](l1-traffic-budget.md) | L1: only its deadline bounded a call's traffic |
 | [l3-false-overload-marks](l3-false-overload-marks.md) | L3: anyone can make a node mark an overload |
@@ -227,6 +229,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [o28-list-race-at-start](o28-list-race-at-start.md) | O28: a peer's list could fail a node's start |
 | [o29-restore-overwrites-key](o29-restore-overwrites-key.md) | O29: a restore overwrote the node's key |
 | [o30-dropped-signing-key](o30-dropped-signing-key.md) | O30: a new list dropped a peer's signing key |
+| [o31-history-in-existing-directory](o31-history-in-existing-directory.md) | O31: the manual copied the history into a subdirectory |
 | [c1-c6-weakened-tests](c1-c6-weakened-tests.md) | C1 to C6: weakened tests |
 | [c6-no-mutation-test-in-ci](c6-no-mutation-test-in-ci.md) | C6: no mutation test in CI |
 | [c7-narrowed-promises](c7-narrowed-promises.md) | C7: narrowed promises and contradictions |

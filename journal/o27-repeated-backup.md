@@ -26,3 +26,8 @@ Suspected by a model that read the commands, and shown by tests.
 | A failed backup left its copy, and the links in `snapshot`, which keep merged segments on the disk. | A failure removes both. | `each_procedure_of_the_manual_works_as_written` |
 
 A backup that a signal interrupts leaves them until the next one.
+
+## Overlapping backups
+
+Suspected by a model that read the commands, and shown by a test. A second run replaced `backup.new` after the first had verified it, and the first then gave the unfinished copy the name `backup`, and succeeded.
+The commands now lock the data directory with `flock`, and a second run fails with a message. `each_procedure_of_the_manual_works_as_written` restores a backup that another has overlapped.

@@ -22,7 +22,7 @@ const SETTINGS: &str = include_str!("../../../../deploy/node.toml");
 /// The addresses that the manual gives its three machines.
 const ADDRESSES: [&str; 3] = ["192.0.2.1:7400", "node-b.example:7400", "node-c.example:7400"];
 const PRELUDE: &str = "useradd() { :; }; chown() { :; }; sysctl() { :; }\n";
-const BACKUP_PREFIX: &str = "rm -rf backup.new";
+const BACKUP_PREFIX: &str = "(flock";
 const SIGN_PREFIX: &str = "superblock peer-list sign";
 
 struct Machine {
@@ -217,6 +217,8 @@ fn start_network(deployment: &mut Deployment) {
         deployment.machines[index].key = deployment.run_block(index, "useradd");
         deployment.run_block(index, "echo net.core");
     }
+    // The data directory exists if it is a mount point.
+    deployment.run_script(0, "mkdir /var/lib/superblock");
     deployment.run_block(0, "superblock generate");
     (0..2).for_each(|index| deployment.start_node(index));
     for index in 0..2 {
@@ -267,9 +269,23 @@ fn upgrade_node(deployment: &mut Deployment, list_version: u64) {
     deployment.expect_peers("app.toml", list_version, [0, 2]);
 }
 
+/// Runs the backup's block as one script, after the shell functions of `prelude`.
+fn run_backup(deployment: &mut Deployment, prelude: &str) {
+    let script = format!("{prelude}\n{}", deployment.take_block(BACKUP_PREFIX));
+    let output = deployment.run_shell(0, "-c", &deployment.adapt_text(0, &script));
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// A second backup starts once the first is verified, and is interrupted at its first `cp`.
+fn run_overlapping_backups(deployment: &mut Deployment) {
+    let block = deployment.take_block(BACKUP_PREFIX);
+    let second_backup = format!("(cp() {{ exit 1; }}\n{block}\n)");
+    run_backup(deployment, &format!("superblock() {{ command superblock \"$@\" && ! {second_backup}; }}"));
+}
+
 fn restore_node(deployment: &mut Deployment, list_version: u64) {
     // The first backup runs beside the miner. The second has a known tip, and follows a link to another disk.
-    deployment.run_block(0, BACKUP_PREFIX);
+    run_overlapping_backups(deployment);
     // Without its peer and its `peer_list`, the node can have the blocks and the list only from the backup.
     deployment.control_service(2, "stop");
     deployment.change_setting(0, "\npeer_list", "\n# peer_list");
@@ -280,7 +296,7 @@ fn restore_node(deployment: &mut Deployment, list_version: u64) {
     deployment.run_script(0, "systemctl stop superblock\nmv /var/lib/superblock /var/lib/disk\nln -s disk /var/lib/superblock\nsystemctl start superblock");
     let expected_tip = deployment.get_node(0)["tip"].clone();
     assert!(expected_tip["hash"].is_string(), "{expected_tip}");
-    deployment.run_block(0, BACKUP_PREFIX);
+    run_backup(deployment, "");
     deployment.run_script(0, "rm /etc/superblock/node.key");
     // Without the key, a backup fails. An interactive shell continues after a failed line.
     let script = deployment.take_block(BACKUP_PREFIX);
