@@ -63,3 +63,26 @@ fn connects_during_an_outage_leave_the_allowance_for_after_it() {
         assert_eq!(result.err(), None, "seed is {seed}");
     }
 }
+
+#[test]
+fn a_sync_without_tcp_is_verified_after_a_silent_outage_at_its_start() {
+    let peer = SimulatedPeer {
+        connect_delay: to_duration(100_000),
+        relay_fault: superblock_testkit::adversary::RelayFault::OmitAll,
+        ..SimulatedPeer::from_prover(&HONEST)
+    };
+    let mut failures = Vec::new();
+    for (has_used_datagrams, outage_milliseconds) in
+        [(false, 3000), (false, 8000), (true, 3000), (true, 8000)]
+    {
+        let peers = vec![peer.clone().add_partition(to_duration(0)..to_duration(outage_milliseconds)); 8];
+        for seed in 0..20 {
+            let mut setup = SyncSetup { seed, ..create_setup(&HONEST, peers.clone()) };
+            setup.options.has_used_datagrams = has_used_datagrams;
+            if setup.run_sync().outcome.result.is_err() {
+                failures.push((has_used_datagrams, outage_milliseconds, seed));
+            }
+        }
+    }
+    assert_eq!(failures, [], "(has_used_datagrams, outage_milliseconds, seed) of the refusals");
+}

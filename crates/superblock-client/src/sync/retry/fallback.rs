@@ -59,6 +59,10 @@ impl Fallback {
             if wake_time <= now {
                 *self.connect_counts.entry(state.table.entries()[&id].endpoint).or_default() += 1;
                 state.table.send(&mut state.verifier, id, Carrier::Stream);
+                // The link may filter TCP instead, and have lost the earlier datagrams in an outage.
+                if state.has_datagram_answer() {
+                    state.table.send(&mut state.verifier, id, Carrier::Datagram);
+                }
                 let round_trip = state.verifier.timeouts().round_trip().unwrap_or_default();
                 self.connect_deadlines.push((id, now + CONNECT_TIMEOUT.max(2 * round_trip)));
                 self.next_time = now + CONNECT_INTERVAL;
