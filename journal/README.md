@@ -240,6 +240,6 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [flaky-planted-faults](flaky-planted-faults.md) | Two planted faults depended on the recorded run |
 | [flaky-relay-on-a-stream](flaky-relay-on-a-stream.md) | The second checker missed a relay request on a stream |
 | [flaky-reserved-udp-port](flaky-reserved-udp-port.md) | Another socket took a node's reserved UDP port |
-| [flaky-saturated-scenarios](flaky-saturated-scenarios.md) | Scenarios refuse syncs on saturated cores (open) |
+| [flaky-saturated-scenarios](flaky-saturated-scenarios.md) | Scenarios refuse syncs on saturated cores (partly fixed) |
 | [flaky-scenario-shutdown](flaky-scenario-shutdown.md) | The end of a scenario made its last node unready |
 | [flaky-tcp-filter-without-root](flaky-tcp-filter-without-root.md) | Two tests of the TCP filter failed without root |

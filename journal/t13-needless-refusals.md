@@ -44,4 +44,4 @@ Each has an expected failure whose message begins with `T13`, except the scenari
 - **`hostile-third`: p99.9 of 24.1 s.** One forger answers each round after 4.6 s and replaces its tip. Failed attempt: sample the replacement after the replaced tip's fork point in its first round.
   The replacements fork elsewhere, so the slowest of 60 simulated syncs rose from 18.1 to 22.7 s.
 - **Unrequested datagrams: 446 KB.** A phone cannot refuse a datagram before it has arrived. Closing the socket would only hide the bytes.
-- **Reorgs during a large audit.** See [T51](t51-large-audit-deadlocks.md).
+- **Slow peers on many sibling tips.** See [the scenarios on saturated cores](flaky-saturated-scenarios.md).

@@ -185,12 +185,11 @@ impl Evidence {
         let (stored, leader_work) = (self.stored()?, self.get_tip(leader).block.work);
         let work = stored.shown_work.min(compute_dense_work(&self.consensus, &stored.proof));
         let mut requirement = Requirement { start, work, rival: None };
-        let support = self.count_support(leader, &[], RequestId::default());
         // This overrules no claim, so it also applies without `supporter_count`.
         let has_quorum = if self.policy.allows_overruling() {
-            support.is_quorum(&self.policy)
+            self.count_support(leader, &[], RequestId::default()).is_quorum(&self.policy)
         } else {
-            support.is_minimum_quorum()
+            self.count_near_support(leader).is_minimum_quorum()
         };
         if self.find_close_race(leader, &requirement).is_some()
             && !self.is_affordable(leader, &requirement)
@@ -200,6 +199,34 @@ impl Evidence {
                 start.work + ((leader_work - start.work) as f64 * self.policy.close_race_ratio) as Work;
         }
         Some(requirement)
+    }
+
+    /// Returns each tip whose audit can show that `leader` meets `requirement`, the one of the stored chain, with the requirement
+    /// that it must meet for that. It is `leader`, or has a common block with it among the last k of both. The headers after that
+    /// block are contiguous, so the real work of the two tips differs exactly as their committed work does.
+    pub fn list_substitute_audits(
+        &self,
+        leader: TipIndex,
+        requirement: Requirement,
+    ) -> impl Iterator<Item = (TipIndex, Requirement)> {
+        let (leader_tip, relation) = (self.get_tip(leader), self.find_stored_tip_relation(leader));
+        let lead = leader_tip.block.work.saturating_sub(requirement.work);
+        (0..self.tips.len()).map(TipIndex).filter_map(move |index| {
+            let tip = self.get_tip(index);
+            let is_recent_in_both =
+                |block| [tip, leader_tip].iter().all(|side| side.has_recent_block(&self.consensus, &block));
+            let is_substitute = tip.contradiction.is_none()
+                && self.find_stored_tip_relation(index) == relation
+                && tip.walk().headers().iter().any(|header| is_recent_in_both(header.to_reference()));
+            let work = tip.block.work.saturating_sub(lead);
+            is_substitute.then_some((index, Requirement { work, ..requirement }))
+        })
+    }
+
+    /// Returns whether [any audit](Self::list_substitute_audits) shows that `leader` meets `requirement`, the one of the stored chain.
+    pub fn meets_stored_requirement(&self, leader: TipIndex, requirement: Requirement) -> bool {
+        self.list_substitute_audits(leader, requirement)
+            .any(|(tip, requirement)| self.meets_requirement(tip, &requirement))
     }
 
     /// New headers with too few superblocks for their committed work must show half of that work.

@@ -50,11 +50,14 @@ impl Evidence {
         let is_claimed = self.list_claims(winner).next().is_some();
         let proof =
             tip.proof().filter(|_| is_claimed && !self.lacks_ancestry(winner)).ok_or(Missing::Proof)?;
-        let mut requirements =
-            self.find_stored_requirement(winner).into_iter().chain(self.find_sparse_requirement(proof));
         require_condition(
             tip.unanswered_points.is_empty()
-                && requirements.all(|requirement| self.meets_requirement(winner, &requirement)),
+                && self
+                    .find_stored_requirement(winner)
+                    .is_none_or(|stored| self.meets_stored_requirement(winner, stored))
+                && self
+                    .find_sparse_requirement(proof)
+                    .is_none_or(|sparse| self.meets_requirement(winner, &sparse)),
             Missing::Audit,
         )?;
 

@@ -138,6 +138,20 @@ impl Evidence {
             && self.is_on_chain(winner, claim.tip)
     }
 
+    /// Counts the ready peers that are [near](Self::is_near) `leader`, and so on its side of a deep fork.
+    pub(crate) fn count_near_support(&self, leader: TipIndex) -> Support {
+        let mut support = Support::default();
+        for (index, peer) in self.list_drawn_peers().filter(|(_, peer)| peer.wrong_reply.is_none()) {
+            let is_supporter = !peer.is_delisted
+                && self
+                    .list_peer_claims(index)
+                    .any(|claim| claim.ready_request.is_some() && self.is_near(leader, claim));
+            support.supporter_count += usize::from(is_supporter);
+            support.sample_size += usize::from(is_supporter || !peer.has_answered());
+        }
+        support
+    }
+
     /// Counts the support for `winner` against the `unserved` tips, by the answers to the requests from
     /// `fresh_from` on. A peer leaves the sample only if it is refuted, or such an answer shows it to be
     /// unready or on a third chain.

@@ -71,7 +71,7 @@ fn the_sample_that_refutes_one_claimant_refutes_the_others() {
 
 #[test]
 fn blocks_that_arrive_during_an_audit_start_no_other() {
-    // An extension inherits the audit against a rival, but not the one against the stored chain.
+    // An extension inherits the audit against a rival, and the one against the stored chain.
     let fork = build_fork(2000, 1450);
     for is_stored in [false, true] {
         let build_peer = |index: u64| {
@@ -84,7 +84,7 @@ fn blocks_that_arrive_during_an_audit_start_no_other() {
             SyncSetup { stored, link_bits_per_second: 1_000_000, ..create_setup(&HONEST, peers) }.run_sync();
         let audited_peers = Vec::from_iter((0..6).filter(|peer| count_samples(&record, *peer as usize) > 32));
         assert!(matches!(audited_peers[..], [0..5]), "is_stored {is_stored}: {audited_peers:?}");
-        assert_adopts(&record, &build_fork(if is_stored { 5 * (5 - audited_peers[0]) } else { 0 }, 0));
+        assert_adopts_honest_tip(&record);
     }
 }
 

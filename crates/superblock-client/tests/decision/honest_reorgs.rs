@@ -77,10 +77,8 @@ fn a_slow_heaviest_tip_in_a_close_race_with_the_stored_chain_causes_no_deadlock(
 }
 
 #[test]
-#[should_panic(expected = "T13: reorgs during a large audit exceed the header budget")]
 fn reorgs_of_one_block_during_a_large_audit_cause_no_refusal() {
     let mut refusals = list_refusals_after_close_race();
     refusals.retain(is_over_budget);
-    assert!(refusals.len() < 10, "{refusals:?}");
     assert!(refusals.is_empty(), "T13: reorgs during a large audit exceed the header budget: {refusals:?}");
 }

@@ -11,6 +11,7 @@ mod dispute_costs;
 mod extreme_options;
 mod filtered_datagrams;
 mod fixture;
+mod forking_miners;
 mod header_budget;
 mod honest_reorgs;
 mod hostile_minority;

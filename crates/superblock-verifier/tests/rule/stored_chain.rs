@@ -2,7 +2,9 @@
 
 use superblock_chain::Work;
 use superblock_proof::{AncestryProof, ProofError};
-use superblock_verifier::{Missing, StoredChain, StoredTipRelation, UndecidedReason, WrongReply};
+use superblock_verifier::{
+    Missing, PeerIndex, Policy, StoredChain, StoredTipRelation, UndecidedReason, WrongReply,
+};
 use superblock_wire::Response;
 
 use crate::{
@@ -227,8 +229,94 @@ fn a_costly_reorg_that_is_no_close_race_is_audited_as_usual() {
 #[test]
 fn a_stored_close_race_is_audited_in_full_below_the_supporter_count_of_the_policy() {
     let (stored, leader) = build_race(930);
-    let policy = superblock_verifier::Policy { supporter_count: 13, ..build_policy() };
+    let policy = Policy { supporter_count: 13, ..build_policy() };
     let mut driver = Driver::start_sync(policy, Some(store_chain(&stored)), vec![Peer::new(&leader); 12]);
     driver.expect_adoption(&leader);
     assert_eq!(driver.count_samples(&leader), compute_sample_count(&stored, &leader, stored.tip().work));
+}
+
+/// Returns a sync that has audited `audited` against `stored`, before its peer claims `leader` and serves that proof.
+fn replace_audited_tip(stored: &Chain, audited: &Chain, leader: &Chain) -> Driver {
+    let mut driver = start_sync(stored, audited, 1);
+    driver.expect_adoption(audited);
+    driver.add_claim(0, leader);
+    driver.fetch_data(leader, &[WHOLE_PROOF]);
+    driver.fetch_data(leader, &[Request::Ancestry]);
+    driver
+}
+
+#[test]
+fn a_tip_inherits_the_audit_against_the_stored_chain_only_through_a_block_among_the_last_k_of_both() {
+    let (stored, audited) = build_race(500);
+    for (depth, block_count, is_inherited) in
+        [(0, 1, true), (1, 2, true), (0, K, true), (K, K, true), (1, K + 1, false), (K + 1, K, false)]
+    {
+        let leader = build_fork(1000 - depth, block_count);
+        let missing = replace_audited_tip(&stored, &audited, &leader).find_missing(&leader);
+        assert_eq!(missing != Some(Missing::Audit), is_inherited, "depth {depth}, block_count {block_count}");
+    }
+}
+
+#[test]
+fn a_substitute_audit_must_show_more_work_by_its_lead_over_the_winner() {
+    let (stored, audited) = build_race(500);
+    for block_count in [1, 30] {
+        let leader = build_fork(980, block_count);
+        let driver = replace_audited_tip(&stored, &audited, &leader);
+        let (evidence, tip) = (driver.evidence(), driver.find_tip(&leader));
+        let requirement = evidence.find_stored_requirement(tip).unwrap();
+        let works = evidence.list_substitute_audits(tip, requirement).map(|(_, own)| own.work);
+        assert_eq!(Vec::from_iter(works), [compute_work(520 - block_count), compute_work(500)]);
+        assert_eq!(evidence.meets_stored_requirement(tip, requirement), block_count == 30);
+    }
+}
+
+#[test]
+fn an_incomplete_or_contradicted_audit_against_the_stored_chain_is_not_inherited() {
+    let miner = Miner::fork_honest(700, 1).mine_with_work(BASE_LEVEL, DIFFICULTY + 1).mine_blocks(299);
+    let [audited, leader] = [miner.clone(), miner.mine_blocks(1)].map(Miner::build_chain);
+    for is_contradicted in [false, true] {
+        let mut driver = Driver::with_stored(
+            store_chain(&build_fork(0, 100)),
+            [Peer::new(&audited), Peer::new(&build_honest(0))],
+        );
+        driver.expect_adoption(&audited);
+        driver.add_claim(1, &leader);
+        driver.fetch_data(&leader, &[WHOLE_PROOF]);
+        driver.fetch_data(&leader, &[Request::Ancestry]);
+        assert_eq!(driver.find_missing(&leader), None);
+        match is_contradicted {
+            true => driver.fetch_data(&audited, &[700, 701].map(Request::Block)),
+            false => driver.draw_samples(&audited, 0, 1),
+        }
+        assert_eq!(driver.find_missing(&leader), Some(Missing::Audit));
+    }
+}
+
+#[test]
+fn by_default_the_quorum_of_a_stored_close_race_counts_the_ready_listed_peers_on_siblings() {
+    let (stored, leader) = build_race(930);
+    let (sibling, silent) = (Peer::new(&build_fork(998, 1)), Peer::without_claim(PeerState::Awaited));
+    for (last_peer, silent_count, is_delisted, has_quorum) in [
+        (sibling.clone(), 8, false, true),
+        (sibling.clone(), 9, false, false),
+        (sibling.clone(), 0, true, false),
+        (sibling.clone().mark_unready(), 0, false, false),
+        (Peer::new(&build_fork(900, 1)), 0, false, false),
+    ] {
+        let peers = repeat_peers([
+            (1, Peer::new(&leader)),
+            (10, sibling.clone()),
+            (1, last_peer),
+            (silent_count, silent.clone()),
+        ]);
+        let mut driver = Driver::start_sync(Policy::default(), Some(store_chain(&stored)), peers);
+        if is_delisted {
+            driver.verifier.mark_delisted(PeerIndex(11));
+        }
+        driver.fetch_data(&leader, &[WHOLE_PROOF]);
+        driver.fetch_data(&leader, &[Request::Ancestry]);
+        let requirement = driver.evidence().find_stored_requirement(driver.find_tip(&leader)).unwrap();
+        assert_eq!(requirement.work, compute_work(if has_quorum { 800 } else { 930 }));
+    }
 }

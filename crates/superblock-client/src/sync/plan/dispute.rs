@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use superblock_verifier::{FORK_SAMPLE_COUNT, Requirement, TipIndex};
+use superblock_verifier::{FORK_SAMPLE_COUNT, HEADER_BUDGET, Requirement, TipIndex};
 
 use super::{
     Halt, Planner, ProofExtent, Step,
@@ -239,13 +239,16 @@ impl Planner<'_> {
         let (evidence, has_misbehaviour) = (self.evidence, self.has_misbehaviour);
         let is_unproven =
             |tip: &&TipIndex| has_misbehaviour && evidence.get_tip(**tip).walk().headers().is_empty();
+        // Honest peers that are slow and mine have many sibling tips, whose suffixes would use up the budget.
+        let is_suffix_needed = evidence.list_drawn_peers().any(|(_, peer)| peer.wrong_reply.is_some())
+            || evidence.count_headers() <= HEADER_BUDGET / 5;
         let common_tip = self.find_common_tip();
         let tip_count =
             ranking.iter().position(|tip| Some(*tip) == common_tip).map_or(ranking.len(), |index| index + 1);
         for (rank, &tip) in ranking[..tip_count].iter().take_while(is_unproven).enumerate().skip(1) {
             let (settled, rivals): (Vec<_>, Vec<_>) =
                 ranking[rank + 1..].iter().partition(|rival| evidence.is_settled(tip, **rival));
-            if !settled.is_empty() {
+            if !settled.is_empty() && is_suffix_needed {
                 self.request_suffix(tip);
             }
             self.screen_against_one(tip, &rivals);

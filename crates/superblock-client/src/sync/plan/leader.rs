@@ -6,7 +6,7 @@ use superblock_verifier::{HEADER_BUDGET, OPTIONAL_HEADER_LIMIT, Requirement, Tip
 use super::{
     Halt, Planner, ProofExtent, Step,
     audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT},
-    wait_until,
+    has_large_audit, wait_until,
 };
 use crate::sync::{machines::Service, retry::compute_relay_lead, state::Purpose};
 
@@ -94,9 +94,14 @@ impl<'a> Planner<'a> {
             }
             self.require_block(leader, evidence.consensus().get_stable_height(tip.block().height));
         }
-        let (mut requirements, is_complete) = self.list_rival_requirements(leader, lighter)?;
+        let (mut requirements, mut is_complete) = self.list_rival_requirements(leader, lighter)?;
         let proof = self.request_proof(leader).ok_or(Halt::Pending)?;
-        requirements.extend(self.find_stored_requirement(leader)?);
+        if let Some(stored) = self.find_stored_requirement(leader)? {
+            match self.continue_substitute_audit(leader, stored) {
+                Some(has_passed) => is_complete &= has_passed,
+                None => requirements.push(stored),
+            }
+        }
         if let Some(sparse) = evidence.find_sparse_requirement(proof) {
             // A sparse span is almost never honest, and a screen exposes it.
             wait_until(self.require_screen(leader, &sparse.start))?;
@@ -156,6 +161,23 @@ impl<'a> Planner<'a> {
             query.round.needs_ancestry = needs_ancestry;
         }
         None
+    }
+
+    /// Continues the large audit of a sibling or an ancestor, if that can replace the audit of `leader` against the stored chain.
+    /// Samples belong to one tip, and the budget has no room for a second such audit. Returns whether it is complete.
+    fn continue_substitute_audit(&mut self, leader: TipIndex, stored: Requirement) -> Option<bool> {
+        let evidence = self.evidence;
+        if evidence.meets_stored_requirement(leader, stored) {
+            return Some(true);
+        }
+        let is_candidate = |(tip, _): &(TipIndex, _)| {
+            has_large_audit(evidence.get_tip(*tip))
+                && evidence.get_tip(*tip).sample_count() > evidence.get_tip(leader).sample_count()
+                && self.state.get_service(*tip) < Service::Stalled
+        };
+        let (tip, requirement) = evidence.list_substitute_audits(leader, stored).find(is_candidate)?;
+        let gap = evidence.find_audit_gap(tip, evidence.get_tip(tip).proof()?, &requirement)?;
+        Some(self.request_gap(tip, gap))
     }
 
     /// A costly close race with the stored chain gets cheaper with the supporter quorum, so more peers are asked.
