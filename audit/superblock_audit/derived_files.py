@@ -159,7 +159,9 @@ class DerivedFileRun:
             (directory / path.name).write_bytes(DAMAGES["flipped bit per bucket"](path.read_bytes()))
         damaged_files = set(directory.glob("*.index"))
         verify_store = partial(self._run_command, "verify-store", f"--data-directory={directory}")
-        self.report.check_promise("damage_is_reported", verify_store()["status"] == "corrupt", str(directory))
+        result = verify_store()
+        is_named = any(defect["file_name"].endswith(".index") for defect in result["defects"])
+        self.report.check_promise("damage_is_reported", result["status"] == "corrupt" and is_named, str(directory))
         with self._run_node("node") as node:
             self._confirm_payment(node, random.randbytes(32).hex())
             wait_until(lambda: set(directory.glob("*.index")) - damaged_files, "a new index file", 70)
