@@ -40,7 +40,14 @@ and the link then dropped all packets for 5 to 15 s. 6 of 24 syncs adopted the f
 
 **Test.** `a_silent_outage_after_the_first_answer_causes_no_lighter_tip`.
 
-**Limit.** The check covers the end of a window. After a shorter outage, the honest peer has only the rest. Probes throughout the window would add
+**Found in the fix**, by a model that tested it and wrote none of it.
+
+| symptom | fix | test |
+|---|---|---|
+| The link's delay rose by 1.3 s beside a dead peer. Each probe was late, and 12 of 12 syncs refused. | A late answer's delay extends the windows and the check. | `a_rising_delay_of_the_link_does_not_keep_a_dead_peer_from_timing_out` |
+| Without UDP, the honest peer's established connection stayed in the kernel's backoff, and 17 of 21 syncs adopted the fork. | The link's return replaces it. | `a_connection_from_before_an_outage_is_replaced` |
+
+**Limit.** The check covers one moment of a window. After an earlier outage, the honest peer has only the rest, and before a later one about 3 s: `an_outage_that_ends_late_in_a_window_causes_no_lighter_tip` is an expected failure. Probes throughout the window would add
 four requests to each sync that draws a dead peer, when the other nodes already carry its load.
 
 **Cost.** A sync that waits for a silent machine sends one more request for a claim, and can learn of a newer tip from it. It refuses at its deadline if every machine that has answered falls silent.

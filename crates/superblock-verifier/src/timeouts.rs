@@ -95,6 +95,8 @@ struct Timer {
     /// While its machine [may be overloaded](MachineRecord::may_be_overloaded), it does not expire within this time of the
     /// [restart](Timeouts::restart_timers) of the timers.
     overload_deadline: Duration,
+    /// Added to both parts of `limit`.
+    extension: Duration,
 }
 
 impl Timer {
@@ -116,8 +118,9 @@ impl Timer {
         let machine = machines
             .get(&self.endpoint)
             .filter(|machine| !(awaits_lookups && machine.is_lookup_pending && !machine.has_lookup_result))?;
-        let [window, attempt_duration] = [self.limit.window, self.limit.attempt_duration]
-            .map(|duration| Duration::try_from_secs_f64(duration.as_secs_f64() * scale).ok());
+        let [window, attempt_duration] = [self.limit.window, self.limit.attempt_duration].map(|duration| {
+            Duration::try_from_secs_f64(duration.as_secs_f64() * scale).ok()?.checked_add(self.extension)
+        });
         let attempt_end =
             self.updated_at.checked_add(attempt_duration?.saturating_sub(self.counted_duration))?;
         let attempt_end = attempt_end.max(self.attempt_start.checked_add(attempt_duration?)?);
@@ -227,6 +230,7 @@ impl Timeouts {
             awaits_uplink: true,
             attempt_start: Duration::ZERO,
             overload_deadline: Duration::ZERO,
+            extension: Duration::ZERO,
         };
         self.timers.insert(id, timer);
         id
@@ -236,6 +240,11 @@ impl Timeouts {
     /// for lookups, that applies only with `awaits_lookups`.
     pub(crate) fn set_overload_deadline(&mut self, id: RequestId, deadline: Duration) {
         self.timers.entry(id).and_modify(|timer| timer.overload_deadline = deadline);
+    }
+
+    /// Gives `id` `extension` more than its [`TimeLimit`].
+    pub fn set_extension(&mut self, id: RequestId, extension: Duration) {
+        self.timers.entry(id).and_modify(|timer| timer.extension = extension);
     }
 
     /// Lets the full attempt at `id` count while its repeats may be queued on the uplink. Its timeout must permit no adoption.

@@ -145,6 +145,15 @@ impl RequestTable {
         true
     }
 
+    /// Closes the connection of `id`, if it has one, as the client's own failure.
+    pub(crate) fn close_connection(&mut self, timeouts: &mut Timeouts, id: RequestId) {
+        if let Some(connection) = self.entries.get(&id).and_then(|entry| Some(entry.connection.as_ref()?.id))
+        {
+            self.actions.push_back(Action::Close { connection });
+            self.record_disconnect(timeouts, connection, ConnectionFailure::Local);
+        }
+    }
+
     pub(super) fn receive_message(
         &mut self,
         protocol: &mut impl Protocol,

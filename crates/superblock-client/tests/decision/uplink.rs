@@ -2,9 +2,9 @@
 
 use std::{ops::Range, time::Duration};
 
-use superblock_simulator::{SyncRecord, SyncSetup};
+use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
-    adversary::RelayFault,
+    adversary::{Action, RelayFault},
     chains::{build_false_claim, build_stored_chain},
 };
 
@@ -74,4 +74,40 @@ fn an_outage_that_ends_late_in_a_window_causes_no_lighter_tip() {
     let record = sync_during_outage(Duration::from_millis(500)..Duration::from_millis(3200), false, false);
     let is_lighter = record.outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip());
     assert!(!is_lighter, "T43: the rest of the window was too short for the honest peer");
+}
+
+/// The honest peer's first connection is in the kernel's retransmission backoff when the link returns.
+#[test]
+fn a_connection_from_before_an_outage_is_replaced() {
+    let honest = SimulatedPeer::from_prover(&HONEST).alter_responses(|context, _, mut actions| {
+        if context.now < to_duration(4000) {
+            actions.insert(0, Action::Delay(to_duration(40_000)));
+        }
+        actions
+    });
+    let mut peers = list_peers(&LIGHTER, 7);
+    for peer in &mut peers {
+        peer.relay_fault = RelayFault::OmitAll;
+        peer.partitions.push(to_duration(3000)..to_duration(18_000));
+    }
+    peers.insert(0, honest);
+    assert_adopts_honest_tip(&SyncSetup { blocks_udp: true, ..create_setup(&HONEST, peers) }.run_sync());
+}
+
+#[test]
+fn a_rising_delay_of_the_link_does_not_keep_a_dead_peer_from_timing_out() {
+    for delay in [1000, 1300, 2000, 3000].map(to_duration) {
+        let add_delay = move |now, mut actions: Vec<Action>| {
+            if now > to_duration(1000) {
+                actions.insert(0, Action::Delay(delay));
+            }
+            actions
+        };
+        let live = SimulatedPeer::from_prover(&HONEST)
+            .alter_responses(move |context, _, actions| add_delay(context.now, actions))
+            .alter_datagrams(move |context, _, actions| add_delay(context.now, actions));
+        let record = create_setup(&HONEST, [list_silent_peers(1), vec![live; 7]].concat()).run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 15_000);
+    }
 }

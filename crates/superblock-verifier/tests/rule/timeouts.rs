@@ -405,3 +405,11 @@ fn a_refused_connect_has_an_estimated_expiry_before_it_has_a_certain_one() {
     timeouts.cancel_request(id);
     assert_eq!(timeouts.estimate_expiry(id), None);
 }
+
+#[test]
+fn an_extension_delays_the_expiry() {
+    let mut timeouts = create_timeouts(&[10]);
+    let id = run_request(&mut timeouts, &[FullAttempt]);
+    timeouts.set_extension(id, to_duration(1500));
+    assert_eq!(timeouts.find_expiry(id), Some(to_duration(5500)));
+}

@@ -30,6 +30,8 @@ pub(super) struct LinkCheck {
     next_step_time: Duration,
     /// Whether a window would have closed since then.
     is_link_lost: bool,
+    /// The longest time that a late answer to a probe has taken. Each window and each check is that much longer.
+    link_delay: Duration,
 }
 
 impl LinkCheck {
@@ -37,15 +39,17 @@ impl LinkCheck {
     pub(super) fn restart_unconfirmed_windows(&mut self, state: &mut SyncState) {
         let was_link_lost = self.is_link_lost;
         self.record_answers(state);
+        let ids = list_window_requests(state);
+        ids.iter().for_each(|id| state.verifier.timeouts_mut().set_extension(*id, self.link_delay));
         self.is_link_lost |= self
             .find_unconfirmed_expiry(state, Timeouts::find_expiry)
             .is_some_and(|time| time <= state.now());
         if was_link_lost || self.is_link_lost {
-            for id in list_window_requests(state) {
+            for id in ids {
                 state.verifier.timeouts_mut().record_unsent_request(id);
-                // The kernel repeats an old connect too rarely.
+                // The kernel repeats the packets of an old connection too rarely.
                 if !self.is_link_lost {
-                    state.table.abandon_connect(state.verifier.timeouts_mut(), id);
+                    state.table.close_connection(state.verifier.timeouts_mut(), id);
                 }
             }
         }
@@ -55,7 +59,7 @@ impl LinkCheck {
     pub(super) fn send_probes(&mut self, state: &mut SyncState) -> Duration {
         let start_time = match self.find_unconfirmed_expiry(state, Timeouts::estimate_expiry) {
             _ if self.is_link_lost && !list_window_requests(state).is_empty() => Duration::ZERO,
-            Some(time) => time.saturating_sub(compute_check_duration(state)),
+            Some(time) => time.saturating_sub(compute_check_duration(state) + self.link_delay),
             None => return Duration::MAX,
         };
         let (now, due_time) = (state.now(), start_time.max(self.next_step_time));
@@ -102,7 +106,9 @@ impl LinkCheck {
         let Some(sent_at) = answered.map(|(.., time)| time).max() else { return };
         let others = std::mem::take(&mut self.open_probes);
         state.cancel_requests(|_, id, _| others.iter().any(|(other, ..)| *other == id));
-        *self = Self { confirmed_at: Some(sent_at), ..Self::default() };
+        let delay = state.now().saturating_sub(sent_at).min(state.evidence().policy().claim_timeout);
+        let link_delay = self.link_delay.max(delay * u32::from(self.is_link_lost));
+        *self = Self { confirmed_at: Some(sent_at), link_delay, ..Self::default() };
     }
 
     /// Returns the earliest time at which a window closes that the last answered probe is too old for.
@@ -111,7 +117,8 @@ impl LinkCheck {
         state: &SyncState,
         get_expiry: fn(&Timeouts, RequestId) -> Option<Duration>,
     ) -> Option<Duration> {
-        let valid_until = self.confirmed_at.map(|time| time + compute_check_duration(state) * 3 / 2);
+        let valid_until =
+            self.confirmed_at.map(|time| time + compute_check_duration(state) * 3 / 2 + self.link_delay);
         let requests = list_window_requests(state).into_iter();
         let times = requests.filter_map(|id| get_expiry(state.verifier.timeouts(), id));
         times.filter(|time| Some(*time) > valid_until).min().filter(|_| !list_probe_targets(state).is_empty())
