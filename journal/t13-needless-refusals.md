@@ -31,6 +31,7 @@ Each fix is in the plan, and changes no timeout. Its test was an expected failur
 | A default sync replaced peers beyond 32 in search of supporters, which it cannot use. | It stops at the widened sample. | p99 of 637 headers to at most 600 | `distinct_forks_cost_at_most_600_headers_...` |
 | The rival of a close race was compared with the other tips after its 48 samples. | Both run together. | 1.12 s to under 1 s | `seven_hostile_peers_of_twenty_cause_no_refusal_...` |
 | A default sync finished the disputes among lighter tips, although a stalled heaviest tip already forced a refusal. | From 15 s on it refuses once that tip has answered nothing for 12 s. It then names only the heavier stallers. | With 7 of 20 hostile, at most 36.2 to 25.3 s | `a_slow_rival_does_not_delay_the_refusal_...` |
+| A miner died with a tip that no other peer had. The others were asked again only once, when it stalled. | While only stalled tips near the winner block a default sync, it asks six claimants every 2 s. It still refuses if they gain no block in 12 s. | A refusal to a verified tip | `the_orphaned_tip_of_a_dead_peer_...` |
 
 ## Still open
 

@@ -14,3 +14,15 @@ The refresh of a claim had no timer, so the node was never asked again.
 **Result.** 0 of 1,502 syncs refuse. The p99 is 2.8 s; it was 1.5 s before syncs waited for a starting node.
 
 **Cost.** Such a sync repeats its requests for claims up to four times. If the node stays unready, it refuses after about 20 s.
+
+## The delay after a restart
+
+**Symptom.** `scenarios/restarts.toml` had a p99 of 5.3 and 5.5 s beside crashed nodes, against a target of 5 s.
+
+**Cause.** Those nodes restart within the window of a running sync. Their first answer names the unheard tip, and the sync asked again only after 2 s.
+
+**Fix.** Without congestion, the interval starts at 250 ms and doubles up to 2 s.
+
+**Test.** `a_peer_that_restarts_late_in_its_window_costs_no_whole_refresh_interval`, which took 6.0 s.
+
+**Cost.** Up to three more requests to each machine of such a peer.

@@ -86,7 +86,7 @@ The simulator's altered peers dropped the request's marker, and so looked like o
 **Tests.** `an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork`, which was an expected failure, `a_drained_peer_without_known_tips_costs_no_time_unless_it_lags`,
 `an_unready_claim_without_known_tips_*`, `batches_with_known_tips_are_valid_and_amplify_no_request`.
 
-**Cost.** An old node that catches up for over 16 s makes the syncs that draw it refuse. A drained one that lags by a block costs 2 s and a wider sample.
+**Cost.** An old node that catches up for over 16 s makes the syncs that draw it refuse. A drained one that lags by a block costs a [refresh](t37-refusals-during-restarts.md#the-delay-after-a-restart) and a wider sample.
 Eight nodes were upgraded from a475eb0 in turn, each after 4 s of draining, with about six blocks a second. None of 567 syncs refused, and the p99 rose from 0.24 to 2.0 s.
 An unready node's claim reply has no stripe.
 

@@ -13,6 +13,10 @@ use super::{
 /// While a decision lacks support, a peer that has given none is asked again at this interval.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A starting node hears its seeds within a fraction of a second. So a peer with known tips is first asked again at this
+/// interval, which doubles up to [`REFRESH_INTERVAL`].
+const FIRST_KNOWN_TIP_INTERVAL: Duration = Duration::from_millis(250);
+
 /// Returns whether the first machine of `peer` is being asked, or a relay for it, so that its others can wait.
 fn is_claim_in_flight(state: &SyncState, peer: usize) -> bool {
     let machine = state.get_machine(Endpoint { peer, replica: 0 });
@@ -54,27 +58,43 @@ pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
         plan.refreshed_peers.iter().flat_map(|peer| state.list_machines(*peer)).collect();
     for endpoint in machines {
         let last_request = state.get_machine(endpoint).claim_request;
+        let interval = get_refresh_interval(state, plan, endpoint);
         let is_due = last_request.is_none_or(|(id, time)| match is_awaiting_claim(state, plan, id) {
             true => {
                 id < plan.fresh_from
                     && state.get_request(id) == Some((endpoint, Purpose::Claim(ClaimKind::Refresh)))
             }
-            false => id < plan.fresh_from || state.now() >= time + REFRESH_INTERVAL,
+            false => id < plan.fresh_from || state.now() >= time + interval,
         });
         if is_due {
             state.cancel_requests(|_, id, _| last_request.is_some_and(|(last_id, _)| id == last_id));
             state.open_claim_request(endpoint, Purpose::Claim(ClaimKind::Refresh));
+            state.machines.entry(endpoint).or_default().known_tip_refresh_count +=
+                u32::from(plan.known_tip_peers.contains(&PeerIndex(endpoint.peer)));
         }
     }
 }
 
-/// Returns the time by which the peers with known tips are asked again. A congested sync builds no plan before then, and its
-/// interval grows with its age.
+fn get_refresh_interval(state: &SyncState, plan: &Plan, endpoint: Endpoint) -> Duration {
+    if state.is_congested || !plan.known_tip_peers.contains(&PeerIndex(endpoint.peer)) {
+        return REFRESH_INTERVAL;
+    }
+    let factor = 2u32.saturating_pow(state.get_machine(endpoint).known_tip_refresh_count);
+    FIRST_KNOWN_TIP_INTERVAL.saturating_mul(factor).min(REFRESH_INTERVAL)
+}
+
+/// Returns the time by which peers are asked again. A sync may build no plan before then. A congested one sets this timer only for
+/// the peers with known tips, and its interval grows with its age.
 pub(super) fn find_refresh_time(state: &SyncState, plan: &Plan) -> Duration {
-    let machines = plan.known_tip_peers.iter().flat_map(|peer| state.list_machines(*peer));
-    let requests = machines.filter_map(|endpoint| state.get_machine(endpoint).claim_request);
-    let times = requests.map(|(_, time)| time + REFRESH_INTERVAL + time / 3);
-    times.filter(|time| state.is_congested && *time > state.now()).min().unwrap_or(Duration::MAX)
+    let peers = match state.is_congested || state.evidence().policy().allows_overruling() {
+        true => &plan.known_tip_peers,
+        false => &plan.refreshed_peers,
+    };
+    let times = peers.iter().flat_map(|peer| state.list_machines(*peer)).filter_map(|endpoint| {
+        let (_, time) = state.get_machine(endpoint).claim_request?;
+        Some(time + get_refresh_interval(state, plan, endpoint) + time / 3 * u32::from(state.is_congested))
+    });
+    times.filter(|time| *time > state.now()).min().unwrap_or(Duration::MAX)
 }
 
 /// Returns whether `plan` needs the answer to `id`, a request for a claim. A relayed claim can replace the refresh of a peer's

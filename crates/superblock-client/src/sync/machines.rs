@@ -45,6 +45,8 @@ pub(super) struct MachineStatus {
     pub(super) longest_delay: Duration,
     /// The latest request for its claim, and the time at which that was opened.
     pub(super) claim_request: Option<(RequestId, Duration)>,
+    /// The number of times that it has been asked again for its known tips.
+    pub(super) known_tip_refresh_count: u32,
     pub(super) answered_rounds: Vec<(TipIndex, Option<ProofExtent>)>,
     /// The time of the last of those.
     pub(super) answered_at: Duration,
@@ -60,6 +62,7 @@ impl SyncState {
             is_slow: false,
             longest_delay: Duration::ZERO,
             claim_request: None,
+            known_tip_refresh_count: 0,
             answered_rounds: Vec::new(),
             answered_at: Duration::ZERO,
             failed_at: None,

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_client::sync::UndecidedReason;
 use superblock_proof::Prover;
-use superblock_simulator::{SimulatedPeer, SyncSetup};
+use superblock_simulator::{FOREVER, SimulatedPeer, SyncSetup};
 use superblock_testkit::chains::{build_branch, build_stored_chain};
 
 use crate::fixture::*;
@@ -81,4 +81,17 @@ fn reorgs_of_one_block_during_a_large_audit_cause_no_refusal() {
     let mut refusals = list_refusals_after_close_race();
     refusals.retain(is_over_budget);
     assert!(refusals.is_empty(), "T13: reorgs during a large audit exceed the header budget: {refusals:?}");
+}
+
+#[test]
+fn the_orphaned_tip_of_a_dead_peer_blocks_no_sync_once_the_others_have_more_work() {
+    let (orphan, early) = (build_fork(4, 2), build_fork(3, 0));
+    assert!(early.tip().work < orphan.tip().work && orphan.tip().work < HONEST.tip().work);
+    let dead = stop_after_claim(&orphan).add_outage(to_duration(120)..FOREVER);
+    for (change_time, time_limit) in [(1000, 7000), (9000, 12_000)] {
+        let live = SimulatedPeer::from_tip_change(&early, to_duration(change_time), &HONEST);
+        let record = create_setup(&HONEST, [vec![dead.clone()], vec![live; 7]].concat()).run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, time_limit);
+    }
 }

@@ -271,6 +271,16 @@ fn a_sync_waits_until_a_starting_peer_has_heard_a_seed() {
 }
 
 #[test]
+fn a_peer_that_restarts_late_in_its_window_costs_no_whole_refresh_interval() {
+    let peer = create_unready_peer(HONEST_HEIGHT - 1, vec![KnownTip::UNHEARD], to_duration(3800));
+    let peer = peer.add_pause(Duration::ZERO..to_duration(3500));
+    for record in run_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()) {
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 4600);
+    }
+}
+
+#[test]
 fn a_congested_sync_asks_a_starting_peer_again() {
     let peer = create_unready_peer(HONEST_HEIGHT - 1, vec![KnownTip::UNHEARD], to_duration(1000));
     let peers = [vec![peer], list_peers(&HONEST, 23)].concat();

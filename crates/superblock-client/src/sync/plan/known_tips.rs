@@ -6,7 +6,7 @@ use superblock_verifier::{KnownTipGap, RequestId, Requirement, TipIndex, Unbeate
 use super::{Halt, Planner};
 
 /// The winner's claimants that are asked again. All machines of a widened sample would use up the call's budget.
-const REFRESHED_CLAIMANT_COUNT: usize = 6;
+pub(super) const REFRESHED_CLAIMANT_COUNT: usize = 6;
 
 impl Planner<'_> {
     /// Adds the audits that known tips require of `leader` to `requirements`, if the budget allows them. Returns false

@@ -238,6 +238,7 @@ impl<'a> Planner<'a> {
                 Ok(Err(Missing::Support { unserved, fresh_from })) => {
                     self.seek_supporters(tip, &unserved);
                     wait_until(!unserved.is_empty())?;
+                    self.refresh_against_orphans(tip, &unserved);
                     let halt = self.wait_for_blockers(tip, &unserved);
                     return self.refresh_support(tip, &unserved, fresh_from).and(Err(halt));
                 }

@@ -2,7 +2,7 @@
 
 use superblock_verifier::{ClaimState, Peer, PeerIndex, RequestId, Support, TipIndex, WIDE_SAMPLE_SIZE};
 
-use super::{Planner, Step, wait_until};
+use super::{Planner, Step, known_tips::REFRESHED_CLAIMANT_COUNT, wait_until};
 use crate::sync::{machines::Service, state::Purpose};
 
 /// The most close races of one sync that are checked with new claims.
@@ -214,6 +214,24 @@ impl Planner<'_> {
                     .is_some_and(|answered_id| requests.all(|(id, time)| time < due_time || answered_id < id))
         };
         self.plan.refreshed_peers.extend(evidence.list_drawn_peers().map(|(index, _)| index).filter(is_due));
+    }
+
+    /// Asks some claimants of `winner` again while only stalled tips near it block it. Such a tip may be the last block of a miner
+    /// that has died, and their next blocks beat it.
+    pub(super) fn refresh_against_orphans(&mut self, winner: TipIndex, unserved: &[TipIndex]) {
+        let evidence = self.evidence;
+        let may_be_orphan = |tip: &TipIndex| {
+            self.state.get_service(*tip) == Service::Stalled
+                && evidence.list_claims(*tip).all(|claim| evidence.is_near(winner, claim))
+        };
+        if !evidence.policy().allows_overruling()
+            && !self.state.is_congested
+            && unserved.iter().all(may_be_orphan)
+        {
+            self.plan
+                .refreshed_peers
+                .extend(evidence.list_claimants(&[winner]).into_iter().take(REFRESHED_CLAIMANT_COUNT));
+        }
     }
 
     /// The claims of a close race may be from before and after a reorg, so both sides are asked again.
