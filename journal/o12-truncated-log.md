@@ -13,12 +13,13 @@ backup's commands record the length of their copy in `chain.log.length`. `verify
 A copy by other commands has no such file. So a stopping node records its log's id and length in `node.log-length`, which the commands of all releases copy.
 `verify-store` refuses a shorter log with that id. Each start writes a log with another id, so an outdated record causes no defect.
 
-A copy of a running or crashed node has neither record. Cut after commit n, its log equals the one that a copy just after commit n would have read, so no check can refuse one and accept the other.
-`verify-store` therefore refuses both, and names the height and the command that accepts it. A node's own directory needs no record: `chain.lock` holds its own inode number and creation time, which no copy keeps.
+**No fix exists** for a copy of a running or crashed node without `chain.log.length`. The log is copied first, and only grows. Cut after commit n, it equals the log that a copy just after commit n would have read,
+and the other files can be the same too. That copy is valid, so no check of the files can refuse one and accept the other.
+`a_backup_of_a_running_node_whose_log_is_cut_between_two_commits_has_a_defect` is an expected failure.
 
-**Tests.** `a_backup_of_a_running_node_whose_log_is_cut_between_two_commits_has_a_defect` was an expected failure. `the_directory_of_a_running_or_crashed_node_passes_and_its_copy_needs_a_recorded_length`,
-`a_backup_whose_log_is_cut_between_two_commits_has_a_defect`, `a_backup_with_a_truncated_or_damaged_log_has_a_defect`, `a_log_that_is_cut_between_two_commits_differs_from_its_recorded_length`.
-The tests that expect a valid copy of a running node, or valid files of an earlier release, now record the length first.
+**Tests.** `a_backup_whose_log_is_cut_between_two_commits_has_a_defect`, `a_backup_with_a_truncated_or_damaged_log_has_a_defect`, `a_log_that_is_cut_between_two_commits_differs_from_its_recorded_length`.
 
-**Cost.** An intact backup by earlier commands is refused until the operator records its length. So is a copy of a generated history, and the directory of an earlier release until this one has started in it.
-The directory of a node that stopped during a write has a defect until its next start. A backup during which the node commits and stops can fail, and must be repeated.
+**Cost.** The directory of a node that stopped during a write has a defect until its next start. A backup during which the node commits and stops can fail, and must be repeated.
+
+**A failed attempt.** Commit 8124443 refused every copy without a recorded length, which passes the expected failure. But it called each intact backup of an earlier release corrupt, and each copy of a generated history.
+Its remedy recorded the present length, and so accepted a truncated log too. The controls of `backup_without_key_verifies` and `restore_forgets_key_rotation` failed, and it was undone.

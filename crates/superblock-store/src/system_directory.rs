@@ -8,7 +8,6 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::UNIX_EPOCH,
 };
 
 use crate::{
@@ -46,19 +45,6 @@ fn flush_ancestors(
     Ok(())
 }
 
-/// Returns a line that differs for each copy of `file`: its inode number and creation time.
-fn format_identity(file: &File) -> io::Result<String> {
-    let metadata = file.metadata()?;
-    let creation_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(format!("{:020} {:020}\n", metadata.ino(), creation_time.unwrap_or_default().as_nanos()))
-}
-
-fn write_identity(file: &File) -> io::Result<()> {
-    let identity = format_identity(file)?;
-    file.write_all_at(identity.as_bytes(), 0)?;
-    file.set_len(identity.len() as u64)
-}
-
 /// A directory of the operating system.
 pub(crate) struct SystemDirectory {
     path: PathBuf,
@@ -85,28 +71,16 @@ impl SystemDirectory {
         fs::create_dir_all(path).map_err(add_context("create directory", path))?;
         flush_ancestors(path, flush)?;
         let lock_path = path.join(LOCK_FILE_NAME);
-        let result = File::options().write(true).create(true).truncate(false).open(&lock_path);
-        let lock_file = result.map_err(add_context("create", &lock_path))?;
+        let lock_file = File::create(&lock_path).map_err(add_context("create", &lock_path))?;
         match lock_file.try_lock() {
-            Ok(()) => {
-                // After a failure, as on a full disk, the directory counts as a copy until the next open.
-                write_identity(&lock_file).ok();
-                Ok(Self {
-                    path: path.to_owned(),
-                    lock_file: Some(lock_file),
-                    reserved_file: Mutex::default(),
-                })
-            }
+            Ok(()) => Ok(Self {
+                path: path.to_owned(),
+                lock_file: Some(lock_file),
+                reserved_file: Mutex::default(),
+            }),
             Err(TryLockError::WouldBlock) => Err(StoreError::InUse { directory: path.to_owned() }),
             Err(TryLockError::Error(cause)) => Err(add_context("lock", &lock_path)(cause)),
         }
-    }
-
-    /// Returns whether a store has opened this directory itself, rather than one from which it was copied.
-    pub(crate) fn is_original(&self) -> bool {
-        let compare_identity =
-            |file: File| io::Result::Ok(format_identity(&file)? == io::read_to_string(file)?);
-        File::open(self.path.join(LOCK_FILE_NAME)).and_then(compare_identity).unwrap_or(false)
     }
 
     /// Adds the file `name` of `source` as a hard link, or as a copy across file systems.

@@ -55,7 +55,7 @@ impl StoreView {
     }
 
     /// Checks that the log in `directory`, from which this chain was read, has both copies of each frame and
-    /// no other bytes, and the length that a backup has recorded. A copy of a directory must have such a record.
+    /// no other bytes, and the length that a backup has recorded.
     /// A store opens such a log, but a truncated one silently gives an earlier tip.
     pub fn verify_log(&self, directory: &Path) -> Result<Option<Defect>, StoreError> {
         let directory = SystemDirectory::open_unlocked(directory);
@@ -64,8 +64,7 @@ impl StoreView {
             if let Ok(frames) = decode_frames(&bytes)
                 && frames.is_complete()
             {
-                let final_length = read_final_length(&directory, frames.log_id)?;
-                if let Some(length) = final_length
+                if let Some(length) = read_final_length(&directory, frames.log_id)?
                     && bytes.len() < length
                 {
                     return Ok(Some(self.create_log_defect(format!(
@@ -74,14 +73,6 @@ impl StoreView {
                     ))));
                 }
                 let recorded = directory.read_file(LOG_LENGTH_FILE_NAME)?;
-                if recorded.is_none() && final_length.is_none() && !directory.is_original() {
-                    return Ok(Some(self.create_log_defect(format!(
-                        "the directory is a copy or from an earlier release, and has no {LOG_LENGTH_FILE_NAME}, so a truncation \
-                         between two commits cannot be ruled out. The log ends at height {last_height}. To accept that in a directory \
-                         that no node uses, run there: wc -c < {LOG_FILE_NAME} > {LOG_LENGTH_FILE_NAME}",
-                        last_height = self.tail.end_height() - 1
-                    ))));
-                }
                 let mismatch =
                     recorded.filter(|text| text.trim_ascii() != bytes.len().to_string().as_bytes());
                 return Ok(mismatch.map(|text| {

@@ -62,12 +62,7 @@ impl Fixture {
 fn node_keeps_its_key_and_chain_and_serves_the_released_proof() {
     for fixture in VERSIONS.map(Fixture::copy_release) {
         let Fixture { workspace, expected } = &fixture;
-        let command = "verify-store --data-directory data --network network.toml";
-        let defects = &workspace.run_json(command, 1)["defects"];
-        assert!(defects[0]["cause"].as_str().unwrap().contains("has no chain.log.length"), "{defects}");
-        workspace
-            .write_file("data/chain.log.length", workspace.read_file("data/chain.log").len().to_string());
-        let report = workspace.run_json(command, 0);
+        let report = workspace.run_json("verify-store --data-directory data --network network.toml", 0);
         assert_eq!(report["verified_block_count"], 121);
         let output = workspace.run_command("verify --network network.toml tip.proof --json", 0);
         assert!(output.stdout.contains(expected["tip"]["hash"].as_str().unwrap()), "{}", output.stdout);

@@ -3,7 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, bail, ensure};
@@ -23,6 +23,8 @@ pub(super) const EXAMPLE: &str = "Example:\n  \
     superblock peer-list sign --network network.toml --key-file publisher.key --output peers.toml \\\n    \
     --peer \"$(superblock key show node.key)@node-a.example:7400\"";
 const NETWORK_FILE_NAME: &str = "network.toml";
+/// Key files that were copied together can have modification times in any order.
+const KEY_FILE_TIME_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// Write a signed list for `superblock node --peer-list`.
 #[derive(clap::Args)]
@@ -36,7 +38,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
     /// An earlier key of the publisher. The first use retires it in favour of --key-file. Each use also signs
-    /// for the wallets of release 0.3.0 that have this key, and needs the last list in --output.
+    /// for the wallets of release 0.3.0 that have this key.
     #[arg(long, value_name = "FILE")]
     previous_key_file: Option<PathBuf>,
     /// A node, as key@host:port. Repeat a key for its replicas.
@@ -150,6 +152,16 @@ fn build_rotations(
     Ok(rotations)
 }
 
+/// Without an earlier list, only the files' modification times can contradict an edited network file.
+fn check_key_file_order(previous_path: &Path, path: &Path) -> anyhow::Result<()> {
+    ensure!(
+        fs::metadata(previous_path)?.modified()? <= fs::metadata(path)?.modified()? + KEY_FILE_TIME_TOLERANCE,
+        "--key-file is older than --previous-key-file and --output has no list of either, so the key files may be swapped. If they \
+         are not, copy the last list to --output, or first sign one with the previous key as --key-file"
+    );
+    Ok(())
+}
+
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (path, key_pair) = (&arguments.output, KeyPair::load(&arguments.key_file)?);
     let previous_key_pair = arguments.previous_key_file.as_deref().map(KeyPair::load).transpose()?;
@@ -171,12 +183,9 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         replaced.as_ref().and_then(|list| find_signer(list, &network, [key, unnamed_key_pair.signing_key()]));
     let rotations =
         build_rotations(&network, &history, replaced.as_ref(), last_key, previous_key_pair.as_ref(), key)?;
-    // A network file can have been edited, so only the last list shows which key is the previous one.
-    ensure!(
-        previous_key_pair.is_none() || last_key.is_some(),
-        "--output has no list of --previous-key-file or --key-file, so the key files may be swapped. Copy the list that \
-         the nodes serve to --output. If none was ever published, first sign one with only the key that the apps have"
-    );
+    if let (Some(previous_path), None) = (&arguments.previous_key_file, last_key) {
+        check_key_file_order(previous_path, &arguments.key_file)?;
+    }
     let directories = [network_path.parent(), path.parent(), arguments.key_file.parent()];
     let replaced_list = replaced
         .zip(network.publisher)
