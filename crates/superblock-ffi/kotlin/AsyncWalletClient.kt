@@ -6,11 +6,13 @@ import kotlinx.coroutines.DelicateCoroutinesApi
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.ExperimentalCoroutinesApi
 import kotlinx.coroutines.NonCancellable
-import kotlinx.coroutines.async
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.FlowCollector
+import kotlinx.coroutines.launch
+import kotlinx.coroutines.suspendCancellableCoroutine
 import kotlinx.coroutines.withContext
+import kotlin.coroutines.resume
 
 private const val DEFAULT_TIMEOUT_MS = 45000u
 
@@ -84,16 +86,15 @@ private suspend fun <T> runCall(
     try {
         return Cancellation().use { cancellation ->
             coroutineScope {
-                // A thrown `WalletException.Cancelled` would fail the parent job instead of cancelling this one.
-                val result = async(Dispatchers.IO, CoroutineStart.ATOMIC) { runCatching { call(cancellation) }.also { outcome = it } }
-                // Without a dispatcher, this runs within `Job.cancel`, and so before a withdrawal that follows it.
-                async(Dispatchers.Unconfined, CoroutineStart.UNDISPATCHED) {
-                    try {
-                        result.await()
-                    } finally {
-                        cancellation.cancel()
+                suspendCancellableCoroutine<Result<T>> { continuation ->
+                    // On every dispatcher, this runs within `Job.cancel`, and so before a withdrawal that follows it.
+                    // It throws if another thread has meanwhile ended the call and closed `cancellation`.
+                    continuation.invokeOnCancellation { runCatching { cancellation.cancel() } }
+                    launch(Dispatchers.IO, CoroutineStart.ATOMIC) {
+                        // A thrown `WalletException.Cancelled` would fail the parent job instead of cancelling this one.
+                        continuation.resume(runCatching { call(cancellation) }.also { outcome = it })
                     }
-                }.await().getOrThrow()
+                }.getOrThrow()
             }
         }
     } catch (error: CancellationException) {

@@ -12,6 +12,7 @@ import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withContext
 import superblock.AsyncWalletClient
 import superblock.BlockId
 import superblock.BlockStatus
@@ -136,6 +137,20 @@ private suspend fun checkRestoredState(
     check(result.status == SendStatus.UNKNOWN && result.stateRecovery != null) { "$result" }
 }
 
+/** Like Android's `Dispatchers.Main.immediate`, `Dispatchers.Unconfined` defers the coroutines that its own resume. */
+private suspend fun checkWithdrawalAfterCancellation(client: WalletClient) =
+    withContext(Dispatchers.Unconfined) {
+        repeat(100) { index ->
+            val transaction = "withdrawn in Kotlin $index".toByteArray()
+            val id = computeTransactionId(transaction)
+            val job = launch(start = CoroutineStart.UNDISPATCHED) { AsyncWalletClient(client).send(transaction) }
+            job.cancel()
+            client.withdrawSend(id)
+            job.join()
+            check(client.listSends().none { it.id == id }) { "W43: the withdrawn send $index is stored" }
+        }
+    }
+
 fun main(arguments: Array<String>) =
     runBlocking {
         val (networkPath, statePath, silentPeer) = arguments
@@ -170,6 +185,8 @@ fun main(arguments: Array<String>) =
             Thread.sleep(1000)
             send.cancelAndJoin()
             checkEqual(2, client.listSends().size)
+
+            checkWithdrawalAfterCancellation(client)
 
             File(statePath).writeText("corrupt")
             check(runCatching { client.listSends() }.exceptionOrNull() is WalletException.StateFile)

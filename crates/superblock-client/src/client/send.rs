@@ -59,9 +59,13 @@ impl Client {
         let (deadline, unix_time) = (start.saturating_add(timeout), self.get_unix_time());
         let discard_deadline =
             unix_time.saturating_add(timeout.as_secs()).saturating_add(DISCARD_MARGIN_SECONDS);
-        let stored_bytes = bytes.to_vec();
+        let (stored_bytes, state_file) = (bytes.to_vec(), self.state_file.clone());
         let store = move |sends: &mut Sends| {
-            if is_cancelled() && sends.is_withdrawn(id) {
+            let has_evicted_withdrawal = || {
+                sends.may_be_evicted(id)
+                    && state_file.as_ref().is_some_and(|file| file.has_withdrawal_record(id))
+            };
+            if is_cancelled() && (sends.is_withdrawn(id) || has_evicted_withdrawal()) {
                 return Ok(());
             }
             sends.begin_attempt(id, stored_bytes.clone(), unix_time, Some(discard_deadline))

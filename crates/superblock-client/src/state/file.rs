@@ -263,6 +263,11 @@ impl StateFile {
         self.read_ledger().is_ok_and(|ledger| !ledger.sends.may_have_sent(id))
     }
 
+    /// Returns whether the lock file lists `id` as withdrawn. That entry outlasts an eviction from the state.
+    pub(crate) fn has_withdrawal_record(&self, id: Hash) -> bool {
+        read_send_record(&self.path).withdrawn_ids.contains(&id)
+    }
+
     /// Applies `update` in memory, to the last valid contents if the file is unreadable. The next write stores it.
     pub(crate) fn stage_update<R>(&self, update: impl FnOnce(&mut SendLedger) -> R) -> R {
         let mut memory = self.lock_memory();

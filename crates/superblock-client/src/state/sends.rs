@@ -190,6 +190,11 @@ impl Sends {
         self.find_index(id).is_some_and(|index| self.entries[index].bytes.is_empty())
     }
 
+    /// Returns true for each `id` that a full state has dropped, and for few others.
+    pub(crate) fn may_be_evicted(&self, id: Hash) -> bool {
+        self.find_index(id).is_none() && self.evicted_ids.may_contain(id)
+    }
+
     /// Returns false only if the transaction with `id` has never left, and no later call can transmit it.
     pub(crate) fn may_have_sent(&self, id: Hash) -> bool {
         self.has_lost_ids || self.has_record(id)
@@ -358,10 +363,14 @@ impl Sends {
     /// Returns the last state of the send with `id`. An absent `id` is recorded too, because a cancelled call or a
     /// restored file can bring its send back.
     pub(crate) fn withdraw_send(&mut self, id: Hash) -> Option<SentPayment> {
-        match self.find_index(id) {
-            None if self.entries.len() < MAXIMUM_SEND_COUNT => self.entries.push(StoredSend::new(id)),
-            None => self.evicted_ids.insert(id),
-            Some(_) => {}
+        if self.find_index(id).is_none() {
+            // If all sends are active, the state exceeds `MAXIMUM_SEND_COUNT` by this one entry.
+            if self.entries.len() >= MAXIMUM_SEND_COUNT
+                && let Some(index) = self.entries.iter().position(|send| !send.is_active())
+            {
+                self.evicted_ids.insert(self.entries.remove(index).payment.id);
+            }
+            self.entries.push(StoredSend::new(id));
         }
         let send = self.iter_mut().find(|send| send.payment.id == id)?;
         let payment = send.payment;

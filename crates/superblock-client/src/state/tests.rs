@@ -149,3 +149,46 @@ fn copy_that_lacks_a_cancelled_send_needs_its_repeat() {
     record.record_sends(file.path(), file.as_file(), &sends);
     assert!(Sends::default().record_copy(&record));
 }
+
+#[test]
+fn full_state_records_the_withdrawal_of_an_absent_id() {
+    let create_id = |index: usize| crate::compute_transaction_id(&index.to_le_bytes());
+    for has_stable_sends in [true, false] {
+        let mut sends = Sends::default();
+        for index in 0..sends::MAXIMUM_SEND_COUNT {
+            sends.begin_attempt(create_id(index), vec![0], 0, None).unwrap();
+        }
+        sends.iter_mut().for_each(|send| send.payment.is_stable = has_stable_sends);
+        for id in (5000..5003).map(create_id) {
+            assert_eq!(sends.withdraw_send(id), None);
+            assert!(sends.is_withdrawn(id), "W42: has_stable_sends {has_stable_sends}");
+        }
+        let expected_counts = if has_stable_sends { (4093, 3) } else { (4096, 1) };
+        assert_eq!((sends.iter().count(), sends.list_withdrawn_ids().len()), expected_counts);
+        assert!((0..3).chain(5000..5003).all(|index| sends.has_record(create_id(index))));
+    }
+}
+
+#[tokio::test]
+async fn cancelled_send_does_not_undo_an_evicted_withdrawal() {
+    use futures_util::FutureExt;
+    let create_id = |index: usize| crate::compute_transaction_id(&index.to_le_bytes());
+    let ((network, state), mut sends) = (open_state(NETWORK_WITH_PEERS, STATE_WITH_PEERS), Sends::default());
+    for index in 0..sends::MAXIMUM_SEND_COUNT {
+        sends.begin_attempt(create_id(index), vec![0], 0, None).unwrap();
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("state");
+    std::fs::write(&path, encode_state(&state, &sends, &network.consensus)).unwrap();
+    let client = crate::Client::new(network, Some(&path), crate::ClientOptions::default()).unwrap();
+    // The withdrawal of the absent id evicts that of the oldest send.
+    for index in [0, 1, 5000] {
+        client.withdraw_send(create_id(index)).await.unwrap();
+    }
+    for (index, is_stored) in [(0_usize, false), (5000, false), (5001, true)] {
+        let (bytes, timeout) = (index.to_le_bytes(), std::time::Duration::from_secs(1));
+        assert!(client.send_with_cancellation(&bytes, timeout, || true).now_or_never().is_none());
+        let payments = client.list_sends().unwrap();
+        assert_eq!(payments.iter().any(|payment| payment.id == create_id(index)), is_stored, "W42: {index}");
+    }
+}
