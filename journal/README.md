@@ -124,6 +124,9 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t53-misread-name-configuration](t53-misread-name-configuration.md) | T53: the wallet misread the hosts file and `nsswitch.conf` |
 | [t54-general-proxy-failure](t54-general-proxy-failure.md) | T54: a proxy's general failure counted against a peer |
 | [t55-extension-of-a-rival](t55-extension-of-a-rival.md) | T55: a rival's extension blocked a sync |
+| [t56-silent-first-name-server](t56-silent-first-name-server.md) | T56: a silent first name server ended every send |
+| [t57-lookup-of-the-old-network](t57-lookup-of-the-old-network.md) | T57: calls waited for the old network's lookups |
+| [t58-full-names-below-ndots](t58-full-names-below-ndots.md) | T58: with `ndots:5`, syncs with full names refused |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |
@@ -165,6 +168,8 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [w39-blocking-send-interrupted-twice](w39-blocking-send-interrupted-twice.md) | W39: a second Ctrl-C ended Python's `send` before it was stored |
 | [w40-withdrawal-before-restoration](w40-withdrawal-before-restoration.md) | W40: a cancelled task stored a send after its withdrawal |
 | [w41-restore-drops-repeat](w41-restore-drops-repeat.md) | W41: a restore silently dropped the repeat of a withdrawn send |
+| [w42-withdrawal-in-a-full-state](w42-withdrawal-in-a-full-state.md) | W42: in a full state, a cancelled send undid its withdrawal |
+| [w43-deferred-kotlin-cancellation](w43-deferred-kotlin-cancellation.md) | W43: Kotlin's `cancel` reached the library after a withdrawal |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |

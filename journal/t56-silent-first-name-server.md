@@ -16,3 +16,4 @@ Found by a model that tested the wallet and wrote none of it. It is a regression
 
 **What remains.** A send gives up if a lookup takes over 11 s, as with two silent servers or a name in a later search domain.
 A removed name takes 12 queries with one search domain, so a sync that draws it refuses. Expected failure: `a_slow_lookup_of_a_removed_name_ends_before_the_sync_deadline`.
+Omitting the last lookup, that of the relative name, would leave 6. It stays, because it alone finds a name in another source or in a search domain that the wallet has misread, which would otherwise count as removed.

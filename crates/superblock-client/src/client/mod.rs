@@ -197,6 +197,7 @@ impl Client {
     /// device changes its network; otherwise the old connections fail only by timeout.
     pub fn notify_network_change(&self) {
         self.replace_network_hint(sync_run::NetworkHint::Changed);
+        superblock_wire::dial::invalidate_lookups(&self.options.environment.resolver);
         self.network_change.notify_waiters();
     }
 

@@ -109,7 +109,10 @@ async fn connect_through_proxy(
         Err(cause @ (ConnectionRefused | HostUnreachable | NetworkUnreachable | AddressTypeNotSupported)) => {
             Err(io::Error::new(io::ErrorKind::HostUnreachable, cause))
         }
-        Err(cause @ GeneralSocksServerFailure) => Err(io::Error::new(io::ErrorKind::NetworkDown, cause)),
+        // Neither reply shows that the proxy has contacted the peer.
+        Err(cause @ (GeneralSocksServerFailure | ConnectionNotAllowedByRuleset)) => {
+            Err(io::Error::new(io::ErrorKind::NetworkDown, cause))
+        }
         Err(cause) => Err(io::Error::other(cause)),
     }
 }

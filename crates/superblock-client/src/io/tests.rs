@@ -400,6 +400,7 @@ async fn a_proxy_that_closes_is_a_local_failure_only_before_the_connect_request(
 async fn a_general_failure_of_the_proxy_is_local_and_a_refusal_is_not() {
     for (reply_code, expected) in [
         (1, ConnectionFailure::Local),
+        (2, ConnectionFailure::Local),
         (5, ConnectionFailure::Unreachable),
         (8, ConnectionFailure::Unreachable),
     ] {

@@ -364,7 +364,9 @@ async fn an_ambiguous_name_resolves_only_if_its_address_authenticates_as_the_pee
     network.disable_relays();
     network.network_file.peers[0].port = network.network_file.peers[1].port;
     let report = network.open_with_options(options).sync(Duration::from_secs(10)).await.unwrap();
-    assert!(report.result.is_err(), "{report:?}");
+    assert_eq!(report.stalled_peers, network.network_file.peers[..1], "{report:?}");
+    assert!(report.describe_refusal().unwrap().contains("unresolved: slow.test:"), "{report:?}");
+    assert_eq!(report.result.unwrap_err().get_code(), "deadline");
 }
 
 #[tokio::test]
@@ -411,6 +413,32 @@ async fn send_waits_for_a_slow_lookup() {
     });
     let report = network.open_with_options(options).send(b"payment", TIMEOUT).await.unwrap();
     assert_eq!(report.accepted_peer_count, 1, "{report:?}");
+}
+
+#[tokio::test]
+async fn call_does_not_wait_for_a_lookup_from_before_a_network_change() {
+    let mut network = TestNetwork::new(1);
+    listen_as(&mut network, 0, bind_sockets("127.0.0.1").await.unwrap(), "node.test");
+    let (mut options, lookup_start) =
+        (build_socket_options(&network, None).0, Arc::new(tokio::sync::Notify::new()));
+    // The first lookup ends with the test, when `_sender` is dropped.
+    let (_sender, receiver) = mpsc::channel::<()>();
+    let shared = (lookup_start.clone(), Mutex::new(Some(receiver)));
+    options.environment.resolver = Arc::new(move |_| {
+        let Some(receiver) = shared.1.lock().unwrap().take() else {
+            return Ok(vec![Ipv4Addr::LOCALHOST.into()]);
+        };
+        shared.0.notify_one();
+        receiver.recv().map(|()| Vec::new()).map_err(io::Error::other)
+    });
+    let client = network.open_with_options(options);
+    let (report, ()) = tokio::join!(client.send(b"payment", TIMEOUT), async {
+        lookup_start.notified().await;
+        client.notify_network_change();
+    });
+    let report = report.unwrap();
+    assert_eq!(report.accepted_peer_count, 1, "T57: {report:?}");
+    assert_eq!(expect_verified(&client).await.tip.height, TIP_HEIGHT);
 }
 
 #[cfg(target_os = "linux")]

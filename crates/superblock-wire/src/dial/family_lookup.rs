@@ -218,6 +218,8 @@ fn resolve_family(name: &str, family: c_int) -> io::Result<Vec<IpAddr>> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
     use io::ErrorKind::{NotFound, TimedOut};
 
     use super::*;
@@ -297,18 +299,18 @@ mod tests {
     }
 
     /// Resolves `name` with `search lan corp` and routes for both families. `answer_query` gets an absolute name and a family.
-    /// Returns the result and the number of sequential queries, each of which takes 5 s.
+    /// Returns the result and the number of queries, each of which takes 5 s. With `ndots` up to 1 they are sequential.
     fn simulate_lookup(
         name: &str,
         ndots: usize,
-        answer_query: impl Fn(&str, c_int) -> io::Result<Vec<IpAddr>>,
+        answer_query: impl Fn(&str, c_int) -> io::Result<Vec<IpAddr>> + Sync,
     ) -> (io::Result<Vec<IpAddr>>, usize) {
-        let (domains, query_count) = (["lan", "corp"].map(String::from), Cell::new(0));
+        let (domains, query_count) = (["lan", "corp"].map(String::from), AtomicUsize::new(0));
         let resolve_family = |name: &str, family| {
             let suffixes = if name.ends_with('.') { &[""][..] } else { &[".", ".lan.", ".corp."] };
             let results = suffixes.iter().map(|suffix| answer_query(&format!("{name}{suffix}"), family));
             results
-                .inspect(|_| query_count.set(query_count.get() + 1))
+                .inspect(|_| _ = query_count.fetch_add(1, Ordering::Relaxed))
                 .find(|result| !result.as_ref().is_ok_and(Vec::is_empty))
                 .unwrap_or(Ok(Vec::new()))
         };
@@ -316,7 +318,7 @@ mod tests {
         let result = crate::dial::search_list::resolve_candidates(name, &domains, ndots, false, |name| {
             report_missing_family(name, resolve_family(name, AF_INET), is_slow, resolve_family, |_| true)
         });
-        (result, query_count.get())
+        (result, query_count.into_inner())
     }
 
     fn answer_from_ipv4_zone(name: &str, family: c_int) -> io::Result<Vec<IpAddr>> {

@@ -16,9 +16,18 @@ use super::{is_resource_exhaustion, nat64::DISCOVERY_NAME};
 /// kind `TimedOut` means that no name server has answered, and any other that the name has no address.
 pub type Resolver = Arc<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>;
 
-/// The process id, the resolver's address and the name. A forked child lacks its parent's threads.
-type LookupKey = (u32, usize, String);
-type RunningLookups = BTreeMap<LookupKey, watch::Receiver<Option<io::Result<Vec<IpAddr>>>>>;
+/// The process id, the resolver's address, the name and a sequence number. A forked child lacks its parent's threads.
+type LookupKey = (u32, usize, String, u64);
+type RunningLookups = BTreeMap<LookupKey, RunningLookup>;
+
+struct RunningLookup {
+    receiver: watch::Receiver<Option<io::Result<Vec<IpAddr>>>>,
+    /// Whether [`invalidate_lookups`] has been called since its start.
+    is_invalidated: bool,
+}
+
+/// The most running lookups of one name by one resolver. Further callers share the newest, even if it is invalidated.
+pub(super) const MAXIMUM_LOOKUPS_PER_NAME: usize = 8;
 
 /// A longer lookup may have lost all queries of one family. By default that takes 10 s or more, and a silent first name server 5 s.
 #[cfg(unix)]
@@ -136,17 +145,33 @@ fn lock_running_lookups() -> MutexGuard<'static, RunningLookups> {
     LOOKUPS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Returns at least one address. Callers share a running lookup, so a name that never resolves holds
-/// one thread in the whole process, until the resolver's own timeout.
+/// Keeps later callers from sharing the running lookups of `resolver`, which may ask the name servers of an earlier network.
+pub fn invalidate_lookups(resolver: &Resolver) {
+    for (key, lookup) in lock_running_lookups().iter_mut() {
+        lookup.is_invalidated |= key.1 == Arc::as_ptr(resolver).addr();
+    }
+}
+
+/// Returns at least one address. Callers share a running lookup until it is invalidated, so a name that never
+/// resolves holds one thread in the whole process, until the resolver's own timeout.
 pub(super) async fn resolve_name(
     resolver: &Resolver,
     name: &str,
 ) -> io::Result<(Vec<IpAddr>, Option<MissingFamily>)> {
-    let key = (std::process::id(), Arc::as_ptr(resolver).addr(), name.to_owned());
+    let create_key = |sequence_number| {
+        (std::process::id(), Arc::as_ptr(resolver).addr(), name.to_owned(), sequence_number)
+    };
     let create_error =
         |kind, cause: &dyn std::fmt::Display| io::Error::new(kind, format!("cannot resolve {name}: {cause}"));
     let mut receiver = {
         let mut lookups = lock_running_lookups();
+        let running = lookups.range(create_key(0)..=create_key(u64::MAX));
+        let can_start_lookup = running.clone().count() < MAXIMUM_LOOKUPS_PER_NAME;
+        let key = create_key(
+            running
+                .last()
+                .map_or(0, |(key, newest)| key.3 + u64::from(newest.is_invalidated && can_start_lookup)),
+        );
         if !lookups.contains_key(&key) {
             let (sender, receiver) = watch::channel(None);
             let (resolver, thread_key) = (resolver.clone(), key.clone());
@@ -160,9 +185,9 @@ pub(super) async fn resolve_name(
                         .send(Some(result.unwrap_or_else(|_| Err(io::Error::other("the resolver panicked")))))
                 })
                 .map_err(|cause| create_error(io::ErrorKind::QuotaExceeded, &cause))?;
-            lookups.insert(key.clone(), receiver);
+            lookups.insert(key.clone(), RunningLookup { receiver, is_invalidated: false });
         }
-        lookups[&key].clone()
+        lookups[&key].receiver.clone()
     };
     let result = receiver.wait_for(Option::is_some).await.map_err(io::Error::other)?;
     if let Some(Err(error)) = &*result

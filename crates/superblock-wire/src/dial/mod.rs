@@ -22,7 +22,7 @@ use std::{
 pub use exhaustion::{get_error_kind, is_resource_exhaustion};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 pub use lookup::{
-    MissingFamily, PartialLookup, Resolver, get_exhaustive_resolver, get_system_resolver,
+    MissingFamily, PartialLookup, Resolver, get_exhaustive_resolver, get_system_resolver, invalidate_lookups,
     is_temporary_lookup_failure,
 };
 use tokio::{

@@ -1,6 +1,6 @@
 //! Lookups of each absolute name that a relative one can mean. The C library reports the result of only one of them.
 
-use std::{io, net::IpAddr};
+use std::{io, net::IpAddr, panic::resume_unwind, thread};
 
 use super::{
     MissingFamily, PartialLookup, family_lookup::merge_addresses, is_resource_exhaustion,
@@ -64,7 +64,7 @@ pub(super) fn resolve_candidates(
     domains: &[String],
     ndots: usize,
     has_local_source: bool,
-    resolve_name: impl Fn(&str) -> io::Result<Vec<IpAddr>>,
+    resolve_name: impl Fn(&str) -> io::Result<Vec<IpAddr>> + Sync,
 ) -> io::Result<Vec<IpAddr>> {
     if domains.is_empty() || name.ends_with('.') {
         return resolve_name(name);
@@ -78,9 +78,9 @@ pub(super) fn resolve_candidates(
         let result = resolve_name(&format!("{name}."));
         match split_result(&result) {
             (addresses, _) if !addresses.is_empty() && dot_count < ndots => {
-                return domains
-                    .iter()
-                    .map(|domain| resolve_name(&format!("{name}.{domain}.")))
+                let candidates = Vec::from_iter(domains.iter().map(|domain| format!("{name}.{domain}.")));
+                return resolve_concurrently(&candidates, &resolve_name)
+                    .into_iter()
                     .fold(result, merge_results);
             }
             (addresses, _) if !addresses.is_empty() => return result,
@@ -114,6 +114,24 @@ pub(super) fn resolve_candidates(
         return add_short_name(build_result(addresses, missing_family));
     }
     absolute_error.or(search_error).map_or_else(|| resolve_name(name), |error| add_short_name(Err(error)))
+}
+
+/// Returns the result for each of `names`, in order. The calling thread resolves a name whose thread cannot start.
+fn resolve_concurrently(
+    names: &[String],
+    resolve_name: &(impl Fn(&str) -> io::Result<Vec<IpAddr>> + Sync),
+) -> Vec<io::Result<Vec<IpAddr>>> {
+    thread::scope(|scope| {
+        let handles = Vec::from_iter(names.iter().map(|name| {
+            thread::Builder::new()
+                .name("superblock-dns".to_owned())
+                .spawn_scoped(scope, || resolve_name(name))
+        }));
+        Vec::from_iter(handles.into_iter().zip(names).map(|(handle, name)| match handle {
+            Ok(handle) => handle.join().unwrap_or_else(|payload| resume_unwind(payload)),
+            Err(_) => resolve_name(name),
+        }))
+    })
 }
 
 /// Returns the addresses of both results, or `first` if there are none. The failure of a whole lookup makes them ambiguous.
@@ -253,6 +271,37 @@ mod tests {
                 resolve_candidates("node.test", &["lan".to_owned()], ndots, false, resolve_name).unwrap();
             assert_eq!(addresses.len(), expected_count);
         }
+    }
+
+    #[test]
+    fn the_search_domains_of_an_existing_name_are_resolved_concurrently() {
+        use std::sync::{Condvar, Mutex};
+        let domains = ["a", "bb", "ccc"].map(String::from);
+        let (start_count, condition) = (Mutex::new(0), Condvar::new());
+        let result = resolve_candidates("node.test", &domains, 5, false, |name| {
+            if name != "node.test." {
+                let mut count = start_count.lock().unwrap();
+                *count += 1;
+                condition.notify_all();
+                let timeout = std::time::Duration::from_secs(30);
+                let wait = condition.wait_timeout_while(count, timeout, |count| *count < domains.len());
+                assert!(!wait.unwrap().1.timed_out(), "T58: the next lookup waited for that of {name}");
+            }
+            Ok(vec![[192, 0, 2, name.len() as u8].into()])
+        });
+        assert_eq!(result.unwrap(), [10, 12, 13, 14].map(|byte| IpAddr::from([192, 0, 2, byte])));
+    }
+
+    /// The results are the same if the peer's name is relative, and an unrelated host has the absolute one.
+    #[test]
+    #[should_panic(expected = "T58: the name of a dead peer stays ambiguous")]
+    fn a_full_name_with_fewer_dots_than_ndots_needs_no_authentication_if_a_search_domain_fails() {
+        let result = resolve_candidates("node.test", &["lan".to_owned()], 5, false, |name| {
+            if name == "node.test." { Ok(vec![[192, 0, 2, 7].into()]) } else { Err(TimedOut.into()) }
+        });
+        let Err(error) = result else { return };
+        let missing_family = error.downcast::<PartialLookup>().unwrap().missing_family;
+        assert!(missing_family != MissingFamily::Ambiguous, "T58: the name of a dead peer stays ambiguous");
     }
 
     #[test]

@@ -98,6 +98,36 @@ async fn abandoned_lookups_of_one_name_share_one_thread() {
     assert_eq!(call_count.load(Ordering::Relaxed), 1);
 }
 
+#[tokio::test]
+async fn invalidated_lookups_are_shared_only_at_the_limit_per_name() {
+    let (call_count, gate) = (Arc::new(AtomicUsize::new(0)), Arc::new(std::sync::RwLock::new(())));
+    let shared = (call_count.clone(), gate.clone());
+    let resolver: Resolver = Arc::new(move |_| {
+        shared.0.fetch_add(1, Ordering::Relaxed);
+        drop(shared.1.read());
+        Ok(Vec::new())
+    });
+    let (host, other_resolver) = ("dead.test".parse().unwrap(), create_resolver(&[]));
+    for (invalidated_resolver, invalidation_count, expected_count) in
+        [(&other_resolver, 3, 1), (&resolver, 3, 3), (&resolver, 20, lookup::MAXIMUM_LOOKUPS_PER_NAME)]
+    {
+        let mut lookups = Vec::new();
+        {
+            let _guard = gate.write().unwrap();
+            for index in 0..2 * invalidation_count {
+                if index % 2 == 0 {
+                    invalidate_lookups(invalidated_resolver);
+                }
+                let mut lookup = Box::pin(resolve_host(&resolver, &host, 1));
+                assert!(lookup.as_mut().now_or_never().is_none());
+                lookups.push(lookup);
+            }
+        }
+        futures_util::future::join_all(lookups).await;
+        assert_eq!(call_count.swap(0, Ordering::Relaxed), expected_count);
+    }
+}
+
 #[test]
 fn a_connect_without_a_free_port_is_resource_exhaustion() {
     let error =
