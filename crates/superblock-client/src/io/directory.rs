@@ -5,6 +5,7 @@ use std::{
     collections::BTreeSet,
     io,
     net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     task::{Context, Poll},
     time::Duration,
 };
@@ -104,6 +105,28 @@ pub(super) struct LookupResult {
     pub(super) actions: Vec<Action>,
 }
 
+/// The addresses that each listed address first resolved to. Clones share them.
+#[derive(Clone, Default)]
+struct LookupLog(Arc<Mutex<Vec<LoggedLookup>>>);
+
+struct LoggedLookup {
+    listed: PeerAddress,
+    addresses: Vec<SocketAddr>,
+}
+
+impl LookupLog {
+    fn lock_lookups(&self) -> MutexGuard<'_, Vec<LoggedLookup>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn find_addresses(&self, listed: &PeerAddress) -> Option<Vec<SocketAddr>> {
+        self.lock_lookups()
+            .iter()
+            .find(|lookup| lookup.listed == *listed)
+            .map(|lookup| lookup.addresses.clone())
+    }
+}
+
 pub(super) struct Directory {
     peers: Vec<Vec<Replica>>,
     /// `None` if a proxy or a dialer resolves the hosts.
@@ -113,6 +136,9 @@ pub(super) struct Directory {
     contacted_peers: BTreeSet<usize>,
     /// The machines that have authenticated as their peers, among the peers with a partial lookup.
     authenticated_endpoints: BTreeSet<Endpoint>,
+    lookup_log: LookupLog,
+    /// The `lookup_log` of another directory, whose entries replace lookups.
+    reused_lookups: LookupLog,
 }
 
 impl Directory {
@@ -123,11 +149,19 @@ impl Directory {
             lookups: Vec::new(),
             contacted_peers: BTreeSet::new(),
             authenticated_endpoints: BTreeSet::new(),
+            lookup_log: LookupLog::default(),
+            reused_lookups: LookupLog::default(),
         };
         for address in addresses {
             directory.add_address(address);
         }
         directory
+    }
+
+    /// Takes the addresses of each name that `other` has resolved by the time of its use. They can lack machines, so
+    /// this directory must not serve a sync.
+    pub(super) fn reuse_lookups(&mut self, other: &Self) {
+        self.reused_lookups = other.lookup_log.clone();
     }
 
     pub(super) fn add_address(&mut self, address: &PeerAddress) -> Endpoint {
@@ -253,7 +287,12 @@ impl Directory {
         let replica = &mut self.peers[endpoint.peer][endpoint.replica];
         replica.is_lookup_pending = true;
         let message = replica.find_backoff(now).map(|backoff| backoff.message.clone());
+        let known_addresses = self.reused_lookups.find_addresses(&replica.listed);
+        let known_addresses = known_addresses.filter(|_| replica.resolved.is_none());
         let addresses = Box::pin(async move {
+            if let Some(addresses) = known_addresses {
+                return Ok(HostAddresses { addresses, ..HostAddresses::default() });
+            }
             match message {
                 Some(message) => Err(io::Error::new(io::ErrorKind::TimedOut, message)),
                 None => {
@@ -364,6 +403,14 @@ impl Directory {
     ) -> io::Result<()> {
         let replicas = &self.peers[endpoint.peer];
         let Replica { listed, partial_lookup_time, .. } = &replicas[endpoint.replica];
+        let is_routed = result.addresses.iter().all(|address| !result.unrouted_addresses.contains(address));
+        if is_routed
+            && matches!(listed.host, Host::Name(_))
+            && self.lookup_log.find_addresses(listed).is_none()
+        {
+            let lookup = LoggedLookup { listed: listed.clone(), addresses: result.addresses.clone() };
+            self.lookup_log.lock_lookups().push(lookup);
+        }
         let first_time = partial_lookup_time.unwrap_or(start_time);
         let may_be_permanent = result.missing_family.is_some_and(|family| match family {
             MissingFamily::Failed => false,

@@ -149,13 +149,16 @@ impl Session {
     }
 
     /// Returns a session that runs beside this one. The machine of each gets the other's stream bytes as
-    /// [`Input::Bytes`] too, so that no peer times out because the other has filled the link.
+    /// [`Input::Bytes`] too, so that no peer times out because the other has filled the link. It reuses this
+    /// session's lookups, which can take longer than a query's timeout, and must not run a sync.
     pub(crate) fn create_sibling(&self, peers: &[PeerAddress]) -> Self {
-        Self {
+        let mut sibling = Self {
             stream_counter: self.stream_counter.clone(),
             budget: self.budget.clone(),
             ..Self::new(&self.consensus, peers, self.environment.clone())
-        }
+        };
+        sibling.directory.reuse_lookups(&self.directory);
+        sibling
     }
 
     /// Returns whether a datagram was sent.

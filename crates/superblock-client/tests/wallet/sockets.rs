@@ -460,6 +460,36 @@ async fn list_is_requested_during_a_sync_from_a_name_with_two_addresses() {
     assert_eq!(report.result.unwrap_err().get_code(), "deadline");
 }
 
+/// Each lookup of the last name, and each repeated one, ends only with the test.
+#[tokio::test]
+async fn list_is_fetched_during_a_sync_without_another_lookup() {
+    let (mut network, publisher) =
+        (TestNetwork::new(4), superblock_wire::KeyPair::from_private_key([200; 32]));
+    network.disable_relays();
+    network.network_file.publisher = Some(publisher.signing_key());
+    for index in 0..4 {
+        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), &format!("n{index}.test"));
+    }
+    let list = superblock_wire::PeerList { version: 5, peers: network.network_file.peers[..3].to_vec() };
+    let list =
+        list.sign_with_rotations(network.network_file.genesis_hash(), &publisher, Vec::new(), &publisher);
+    let bytes = list.unwrap().to_toml();
+    network.peers.iter().for_each(|peer| *peer.peer_list.lock().unwrap() = (5, Some(bytes.clone())));
+    let mut options = build_socket_options(&network, None).0;
+    let (_sender, receiver) = mpsc::channel::<()>();
+    let (names, receiver) = (Mutex::new(BTreeSet::from(["n3.test".to_owned()])), Mutex::new(receiver));
+    options.environment.resolver = Arc::new(move |name| {
+        if !names.lock().unwrap().insert(name.to_owned()) {
+            receiver.lock().unwrap().recv().map_err(io::Error::other)?;
+        }
+        Ok(vec![Ipv4Addr::LOCALHOST.into()])
+    });
+    let _ = network.open_with_options(options).sync(Duration::from_secs(10)).await.unwrap();
+    let report =
+        network.open_with_options(build_socket_options(&network, None).0).sync(TIMEOUT).await.unwrap();
+    assert_eq!(report.peers.len(), 3, "T60: the first sync stored no list");
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn connect_to_a_peer_without_udp_has_the_priority_mark() {
