@@ -219,3 +219,33 @@ def test_withdrawal_before_a_cancelled_task_resumes_is_kept(devnet: Devnet, stat
     with patch.object(client, "send", send_when_started):
         asyncio.run(cancel_and_withdraw())
     assert not client.list_sends()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W44: a task group cancels its tasks only later")
+def test_withdrawal_after_the_cancellation_of_a_task_group_is_kept(devnet: Devnet, state_path: str) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    may_start, has_ended, send_transaction = threading.Event(), threading.Event(), client.send
+
+    def send_when_started(transaction: bytes, timeout_ms: int, cancellation: Cancellation) -> object:
+        try:
+            return may_start.wait(TIMEOUT_SECONDS) and send_transaction(transaction, timeout_ms, cancellation)
+        finally:
+            has_ended.set()
+
+    async def send_in_group() -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(AsyncWalletClient(client).send(b"pay 5"))
+
+    async def cancel_and_withdraw() -> None:
+        task = asyncio.create_task(send_in_group())
+        for _ in range(2):
+            await asyncio.sleep(0)
+        task.cancel()
+        client.withdraw_send(compute_transaction_id(b"pay 5"))
+        may_start.set()
+        has_ended.wait(TIMEOUT_SECONDS)
+        await asyncio.gather(task, return_exceptions=True)
+
+    with patch.object(client, "send", send_when_started):
+        asyncio.run(cancel_and_withdraw())
+    assert not client.list_sends(), "W44: the withdrawn send is stored"
