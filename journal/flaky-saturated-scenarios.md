@@ -20,6 +20,8 @@ Blocks come every 250 ms, and take up to 1.5 s to each peer. In the severe case 
 **Tests.** `slow_peers_on_sibling_tips_cause_no_refusal_after_a_close_race_with_the_stored_chain`, and the last four of the verifier's module `stored_chain`.
 `blocks_that_arrive_during_an_audit_start_no_other` required the audited ancestor, and now requires the newest tip.
 
+**Result.** With three scenarios on two cores, the returning phones' maximum was 455 to 578 headers in six runs, and 490 to 726 before. No run of either build failed, so the failure rate was not measured again.
+
 **Limit.** Each new heaviest tip still costs its last k headers. That is part of [T13](t13-needless-refusals.md).
 
 **Cause of the others.** Syncs stay slow after a slow start. With 12 busy loops on its core for 25 s, the paused-node scenario had a median of 38 s instead of 16 s.

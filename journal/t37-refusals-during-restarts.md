@@ -25,4 +25,6 @@ The refresh of a claim had no timer, so the node was never asked again.
 
 **Test.** `a_peer_that_restarts_late_in_its_window_costs_no_whole_refresh_interval`, which took 6.0 s.
 
+**Result.** In four runs each with 20,000 blocks and half the load, that p99 fell from 4.2 to 5.4 s to 3.8 to 4.6 s. That of the rolling restart fell from about 5.5 s to at most 1.6 s. The full size was not measured.
+
 **Cost.** Up to three more requests to each machine of such a peer.
