@@ -87,7 +87,7 @@ The simulator's altered peers dropped the request's marker, and so looked like o
 `an_unready_claim_without_known_tips_*`, `batches_with_known_tips_are_valid_and_amplify_no_request`.
 
 **Cost.** An old node that catches up for over 16 s makes the syncs that draw it refuse. A drained one that lags by a block costs a [refresh](t37-refusals-during-restarts.md#the-delay-after-a-restart) and a wider sample.
-Eight nodes were upgraded from a475eb0 in turn, each after 4 s of draining, with about six blocks a second. None of 567 syncs refused, and the p99 rose from 0.24 to 2.0 s.
+Eight nodes were upgraded from a475eb0 in turn, each after 4 s of draining, with about six blocks a second. None of 1,235 syncs refused, and the p99 rose from 0.24 to 0.26 s. With a refresh only every 2 s it was 2.0 s.
 An unready node's claim reply has no stripe.
 
 **Limit.** If the other peers serve exactly the old node's stale tip, its answer equals that of a drained node, and that tip is adopted. It is a block of the honest chain.
