@@ -46,6 +46,7 @@ and the link then dropped all packets for 5 to 15 s. 6 of 24 syncs adopted the f
 |---|---|---|
 | The link's delay rose by 1.3 s beside a dead peer. Each probe was late, and 12 of 12 syncs refused. | A late answer's delay extends the windows and the check. | `a_rising_delay_of_the_link_does_not_keep_a_dead_peer_from_timing_out` |
 | Without UDP, the honest peer's established connection stayed in the kernel's backoff, and 17 of 21 syncs adopted the fork. | The link's return replaces it. 5 of 21 remain, with outages that ended before the check. | `a_connection_from_before_an_outage_is_replaced` |
+| On a busy phone a window ended later than estimated, after its probe had expired. It restarted until the deadline in 30 of 100 runs. | A probe confirms its windows until they restart. None of 300 runs fails. | `closing_connections_hide_no_queued_claim` |
 
 **Limit.** The check covers one moment of a window. After an earlier outage, the honest peer has only the rest, and before a later one about 3 s: `an_outage_that_ends_late_in_a_window_causes_no_lighter_tip` is an expected failure. Probes throughout the window would add
 four requests to each sync that draws a dead peer, when the other nodes already carry its load.

@@ -2,7 +2,7 @@
 //!
 //! A link that drops or queues all packets reports no error. It differs from a dead peer only in that the other machines are silent too.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use superblock_verifier::{ClaimKind, Endpoint, RequestId, Timeouts};
 
@@ -18,13 +18,21 @@ const STREAM_STEP_INTERVAL: usize = 3;
 /// The least time between the later steps.
 const LATE_STEP_INTERVAL: Duration = Duration::from_secs(1);
 
+#[derive(Debug)]
+struct Probe {
+    id: RequestId,
+    endpoint: Endpoint,
+    sent_at: Duration,
+    /// The requests whose windows were then about to close.
+    ending_ids: BTreeSet<RequestId>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct LinkCheck {
-    /// The unanswered probes, each with the time at which it was sent.
-    open_probes: Vec<(RequestId, Endpoint, Duration)>,
-    /// The time at which the latest answered probe was sent.
-    confirmed_at: Option<Duration>,
-    /// The steps and the probes since then.
+    open_probes: Vec<Probe>,
+    /// The requests whose windows may close, because a probe from near their end has been answered.
+    confirmed_ids: BTreeSet<RequestId>,
+    /// The steps and the probes since the last answer.
     step_count: usize,
     probe_count: usize,
     next_step_time: Duration,
@@ -41,6 +49,8 @@ impl LinkCheck {
         self.record_answers(state);
         let ids = list_window_requests(state);
         ids.iter().for_each(|id| state.verifier.timeouts_mut().set_extension(*id, self.link_delay));
+        // A window that has restarted needs another probe.
+        self.confirmed_ids = &self.confirmed_ids & &self.list_ending_windows(state);
         self.is_link_lost |= self
             .find_unconfirmed_expiry(state, Timeouts::find_expiry)
             .is_some_and(|time| time <= state.now());
@@ -89,39 +99,46 @@ impl LinkCheck {
     }
 
     fn send_probe(&mut self, state: &mut SyncState, endpoint: Endpoint, carrier: Carrier) {
-        let has_connection = self.open_probes.iter().any(|(id, other, _)| {
-            *other == endpoint && state.table.entries().get(id).is_some_and(Entry::has_connection)
+        let has_connection = self.open_probes.iter().any(|probe| {
+            probe.endpoint == endpoint
+                && state.table.entries().get(&probe.id).is_some_and(Entry::has_connection)
         });
         if carrier == Carrier::Datagram || !has_connection {
             let id = state.open_claim_request(endpoint, Purpose::LinkProbe);
-            self.open_probes.push((id, endpoint, state.now()));
+            let ending_ids = self.list_ending_windows(state);
+            self.open_probes.push(Probe { id, endpoint, sent_at: state.now(), ending_ids });
             state.table.send_with_allowance(&mut state.verifier, id, carrier, Allowance::FullAttempts);
         }
     }
 
     fn record_answers(&mut self, state: &mut SyncState) {
         // Only a refutation of its peer cancels a probe.
-        let ended = self.open_probes.extract_if(.., |(id, ..)| !state.table.entries().contains_key(id));
-        let answered = ended.filter(|(_, endpoint, _)| !is_refuted(state, *endpoint));
-        let Some(sent_at) = answered.map(|(.., time)| time).max() else { return };
-        let others = std::mem::take(&mut self.open_probes);
-        state.cancel_requests(|_, id, _| others.iter().any(|(other, ..)| *other == id));
-        let delay = state.now().saturating_sub(sent_at).min(state.evidence().policy().claim_timeout);
+        let ended = self.open_probes.extract_if(.., |probe| !state.table.entries().contains_key(&probe.id));
+        let answered = ended.filter(|probe| !is_refuted(state, probe.endpoint));
+        let Some(probe) = answered.max_by_key(|probe| probe.id) else { return };
+        state.cancel_requests(|_, _, purpose| purpose == Purpose::LinkProbe);
+        let delay = state.now().saturating_sub(probe.sent_at).min(state.evidence().policy().claim_timeout);
         let link_delay = self.link_delay.max(delay * u32::from(self.is_link_lost));
-        *self = Self { confirmed_at: Some(sent_at), link_delay, ..Self::default() };
+        *self =
+            Self { confirmed_ids: &self.confirmed_ids | &probe.ending_ids, link_delay, ..Self::default() };
     }
 
-    /// Returns the earliest time at which a window closes that the last answered probe is too old for.
+    fn list_ending_windows(&self, state: &SyncState) -> BTreeSet<RequestId> {
+        let limit = state.now() + compute_check_duration(state) * 3 / 2 + self.link_delay;
+        let is_ending =
+            |id: &RequestId| state.verifier.timeouts().estimate_expiry(*id).is_some_and(|time| time <= limit);
+        list_window_requests(state).into_iter().filter(is_ending).collect()
+    }
+
+    /// Returns the earliest time at which a window closes that no probe has confirmed.
     fn find_unconfirmed_expiry(
         &self,
         state: &SyncState,
         get_expiry: fn(&Timeouts, RequestId) -> Option<Duration>,
     ) -> Option<Duration> {
-        let valid_until =
-            self.confirmed_at.map(|time| time + compute_check_duration(state) * 3 / 2 + self.link_delay);
-        let requests = list_window_requests(state).into_iter();
-        let times = requests.filter_map(|id| get_expiry(state.verifier.timeouts(), id));
-        times.filter(|time| Some(*time) > valid_until).min().filter(|_| !list_probe_targets(state).is_empty())
+        let requests = list_window_requests(state).into_iter().filter(|id| !self.confirmed_ids.contains(id));
+        let time = requests.filter_map(|id| get_expiry(state.verifier.timeouts(), id)).min();
+        time.filter(|_| !list_probe_targets(state).is_empty())
     }
 }
 
