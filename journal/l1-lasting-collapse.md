@@ -166,7 +166,7 @@ Each figure is one run, and is the share that verified within 10 s, 60 s after t
 
 In three runs of attempt 22, which the two cases made on shared cores, `collapse_at_packet_limit` recovered at once. `collapse_under_fork` did after 40 s, as at 3dda5a2. `overload_gives_lighter_fork` passed.
 
-**What remains.** The backlog can take over 60 s to drain, or stay: at 5c4837e, three runs ended at **4%**, 99% and **91%**. Two leads were not followed:
+**What remains.** The backlog can take over 60 s to drain, or stay: at 5c4837e, three runs ended at **4%**, 99% and **91%**. There were two leads:
 
 - In most slow runs a second node, probably the repairing one, was unready for 40 s or more. Its known tip can make a sync widen its draw, and ask six claimants again.
 - In the run with 80%, relays omitted up to 14,000 claims a second. Phones treat omitted peers as dead, and make full attempts at them.
@@ -175,7 +175,7 @@ In three runs of attempt 22, which the two cases made on shared cores, `collapse
 A congested sync takes up to 500 ms longer for each lost request for data.
 
 **Tests.** `datagrams_alternate_with_a_backlog_of_connections_from_their_address`, `a_starved_server_slows_the_scrub_and_does_not_stop_it`,
-`a_congested_sync_repeats_no_request_that_a_node_may_still_have_queued` and `a_congested_sync_downloads_no_tip_that_an_imminent_claim_replaces`. No test shows the slow drain.
+`a_congested_sync_repeats_no_request_that_a_node_may_still_have_queued` and `a_congested_sync_downloads_no_tip_that_an_imminent_claim_replaces`.
 
 **Further attempts**, not kept. Each is one run, with the share that verified 10, 20, 30 and 40 s after the faults.
 
@@ -187,3 +187,44 @@ A congested sync takes up to 500 ms longer for each lost request for data.
 
 Of 14 sampled refusals, 13 had drawn an unready node. Its relayed claim ends no window, so the retry policy treats it as omitted, relays again and holds the full attempt back.
 Attempt 25 addresses that, but in its run the host was faster and the repair ended within 20 s.
+
+A later run of attempt 25 showed no help at 470 syncs/s: 33%, against 65% without it. Its code is lost. A node that favours data requests gave 24%, 46%, 61% and 70%.
+Without the lost segment (`REPAIR=0`), 470 syncs/s gave 91%, 100%, 100% and 100%. Each is one run on a busy host.
+
+## Profiles of the lasting collapse (open)
+
+These are from runs of 1dfabc4 at 470 to 560 syncs/s, with `perf` and traces of one sync in 16. Three things sustain it.
+
+- **Failing syncs cost more than healthy ones.** Each sent 22 datagrams and made 1.8 connects, against 9 datagrams. The tunnel took half of the core, and jobs got 14% of the nodes' half:
+  they answered 922 of about 34,000 data requests in 10 s. Nearly half of the nodes' time went to threads outside the proof server, a third of that to peer connections. Each worker ran about four times a second.
+- **The node with the empty disk** stays unready for the whole case. A sync that draws it must audit the winner after that node's tip, and took about 28 KB instead of 10 KB. Two syncs in five draw it.
+  Drawing the repairing node added at most a fifth to a sync's bytes. That node took 3% to 6% of the core, against 2% to 3% for the others, and needed 40 to 85 s.
+- **The generator has a collapse of its own.** A backlog of about 20,000 syncs takes 4 to 6 GB and 5 to 6 cores. Afterwards glibc's `_int_malloc` took 36% to 54% of its time, syncs started 1 to 5 s late,
+  and some ended as `suspended`, while the nodes dropped almost nothing. So a result between about 75% and 98% can be the generator's. With `jemalloc` preloaded into it, the nodes' collapse remained.
+
+Each figure is one run, and is the share that verified within 10 s, 60 s after the faults. "Lag" means that the generator was over 2 s late. The host became slower meanwhile:
+before the faults, the tunnel took about 41% of the core at 500 syncs/s in the first runs, and 40% at 400 syncs/s in the later ones.
+
+| attempt | 300 syncs/s | 400 syncs/s | 470 syncs/s | 500 syncs/s |
+|---|---|---|---|---|
+| none (1dfabc4) | | | 100% | 1%, 0%, 17%; at 560, lag |
+| none (1815e4d) | 100%, 100%, 100% | | | |
+| 26. after three losses at live machines, backoffs of 10 to 16 s with one request each, and fewer connects; a starved node probes its peers every 10 s and announces transactions every 3 s | | | | 100% |
+| 27. only those changes to the node, and turns of at least 3 ms of CPU time after a starvation | | **10%**, lag, **87%** (1) | 89% | 94% |
+| 28. 27 and only the long backoffs, after three, four or five losses | | | lag (four), 97% (five) | 75% (three) |
+
+(1) On the slower host, with the [link check](t43-own-requests-fill-the-uplink.md), and beside a build of idle priority.
+
+None was kept:
+
+- Attempt 26 failed `a_filtering_link_syncs_past_a_dead_peer_although_all_nodes_mark`, `lossy_slow_and_filtering_links_sync_although_all_nodes_mark` and `power_losses_a_fork_and_hostile_sources_cause_no_collapse`.
+  The long backoffs after three losses also fail the last by themselves.
+- Attempt 27, on 7646cc7, passed `collapse_at_packet_limit` and `collapse_under_fork`. But `overload_gives_lighter_fork` **failed in two runs of four**: 3 and 6 of 50 wallets adopted the fork.
+  1dfabc4 passed once and 1815e4d three times. All those runs shared their cores with a build, and 7646cc7 itself was not run. The longer turns are the likely cause. Relays also omitted more claims with them.
+
+The link check may slow the recovery, because an unanswered probe restarts the full attempts at dead peers. With attempt 27 at 400 syncs/s, 14% and 7% verified 10 and 20 s after the faults without it,
+and 1% and 1% with it and the other commits up to 7646cc7. The clients then sent two to three times the SYNs. Each is one run.
+
+`recovery_starves_under_overload` still fails at 1815e4d: 67 s and 55 s against limits of 49 s and 42 s, beside a build of idle priority. No reserved share of time for repairs was tried.
+
+**Test.** `a_sync_with_starved_nodes_sends_at_most_twice_the_packets_of_a_healthy_one` is an expected failure: it counts 27 datagrams against 9.

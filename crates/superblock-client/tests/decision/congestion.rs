@@ -310,3 +310,32 @@ fn dead_replicas_add_no_requests_to_live_machines() {
     let relay_count = count_requests(&record, |request| matches!(request, DatagramRequest::Relay { .. }));
     assert_eq!(relay_count, 0, "L2: dead replicas add requests to live machines");
 }
+
+/// Starved nodes drop many first claim requests and nearly all others, and each dropped packet still costs them CPU time. A
+/// failing sync that sends twice the packets of a healthy one therefore sustains the overload of a network at half of its capacity.
+#[test]
+#[should_panic(expected = "L1: a failing sync sends over twice the packets of a healthy one")]
+fn a_sync_with_starved_nodes_sends_at_most_twice_the_packets_of_a_healthy_one() {
+    // From 18 s on, the sync also draws further peers and connects.
+    let count_packets = |record: &SyncRecord| {
+        let datagrams = record.peers.iter().flat_map(|peer| &peer.datagrams);
+        datagrams.filter(|(time, _)| *time < to_duration(18_000)).count()
+    };
+    let create_peer = |index: usize| {
+        let peer =
+            SimulatedPeer { connect_delay: Duration::from_secs(60), ..list_marking_peers(1).remove(0) };
+        peer.withhold_data_from(Duration::ZERO).alter_datagrams(move |context, request, actions| {
+            let is_served = request.get_cookie().is_none() && (index % 3 != 1 || context.index > 0);
+            if is_served { actions } else { Vec::new() }
+        })
+    };
+    let [healthy, _] = run_both_clients(list_marking_peers(20));
+    let [failing, _] = run_both_clients((0..20).map(create_peer).collect());
+    assert_adopts_honest_tip(&healthy);
+    assert!(failing.outcome.suggests_overload, "{:?}", failing.outcome.result.as_ref().err());
+    let (healthy_count, failing_count) = (count_packets(&healthy), count_packets(&failing));
+    assert!(
+        failing_count <= 2 * healthy_count,
+        "L1: a failing sync sends over twice the packets of a healthy one: {failing_count} against {healthy_count}"
+    );
+}
