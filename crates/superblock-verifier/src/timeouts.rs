@@ -95,6 +95,8 @@ struct Timer {
     /// While its machine [may be overloaded](MachineRecord::may_be_overloaded), it does not expire within this time of the
     /// [restart](Timeouts::restart_timers) of the timers.
     overload_deadline: Duration,
+    /// The time of its own last [restart](Timeouts::restart_request), from which `overload_deadline` counts if that is later.
+    restarted_at: Duration,
     /// Added to both parts of `limit`.
     extension: Duration,
 }
@@ -127,7 +129,7 @@ impl Timer {
         let start = self.first_sent_at?.max(machine.lookup_end.unwrap_or_default());
         let time = attempt_end.max(start.checked_add(window?)?);
         let time = if awaits_lookups && machine.may_be_overloaded() {
-            time.max(restarted_at.saturating_add(self.overload_deadline))
+            time.max(restarted_at.max(self.restarted_at).saturating_add(self.overload_deadline))
         } else {
             time
         };
@@ -230,6 +232,7 @@ impl Timeouts {
             awaits_uplink: true,
             attempt_start: Duration::ZERO,
             overload_deadline: Duration::ZERO,
+            restarted_at: Duration::ZERO,
             extension: Duration::ZERO,
         };
         self.timers.insert(id, timer);
@@ -325,6 +328,15 @@ impl Timeouts {
     /// Records that the client's device or proxy has held back the attempt at `id` until now. Its timer starts again.
     pub fn record_unsent_request(&mut self, id: RequestId) {
         self.update_timer(id, |timer, _| timer.counted_duration = Duration::ZERO);
+    }
+
+    /// Gives `id` all the time of a request that is first sent now.
+    pub fn restart_request(&mut self, id: RequestId) {
+        let now = self.clock.now();
+        self.timers.entry(id).and_modify(|timer| {
+            (timer.first_sent_at, timer.restarted_duration, timer.restarted_at) = (None, None, now)
+        });
+        self.record_unsent_request(id);
     }
 
     /// Records that the driver starts a pass over its sockets, which reads all that is queued now. With a backlog,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use superblock_client::sync::UndecidedReason;
-use superblock_simulator::SimulatedPeer;
-use superblock_testkit::adversary::{Fault, Strategy};
+use superblock_simulator::{DatagramService, SimulatedPeer};
+use superblock_testkit::adversary::{Fault, RelayFault, Strategy};
 
 use super::setup::*;
 use crate::fixture::*;
@@ -103,3 +103,17 @@ fn a_silent_outage_after_the_claims_names_no_peer() {
     assert!(!is_named, "L7: the client's outage named an honest peer");
 }
 
+
+/// The hostile peers' silence looks like an outage, after which the honest peer's connection is replaced.
+#[test]
+fn a_replaced_connection_to_an_overloaded_peer_gets_the_whole_wait() {
+    let honest = SimulatedPeer { datagrams: DatagramService::Dropped, ..SimulatedPeer::from_prover(&HONEST) };
+    let mut peers = [list_peers(&LIGHTER, 6), list_silent_peers(1)].concat();
+    for peer in &mut peers[..6] {
+        peer.relay_fault = RelayFault::OmitAll;
+        peer.partitions.push(to_duration(2500)..to_duration(5500));
+    }
+    peers.push(SimulatedPeer { response_delay: to_duration(9000), ..honest });
+    let result = create_setup(&HONEST, peers).run_sync().outcome.result;
+    assert_ne!(result.map(|chain| chain.tip()), Ok(LIGHTER.tip()));
+}

@@ -413,3 +413,11 @@ fn an_extension_delays_the_expiry() {
     timeouts.set_extension(id, to_duration(1500));
     assert_eq!(timeouts.find_expiry(id), Some(to_duration(5500)));
 }
+
+#[test]
+fn a_restarted_request_gets_its_whole_window() {
+    let mut timeouts = create_timeouts(&[10]);
+    let id = run_request(&mut timeouts, &[FullAttempt, Wait(3000)]);
+    timeouts.restart_request(id);
+    assert_eq!(timeouts.find_expiry(id), Some(to_duration(7000)));
+}

@@ -18,6 +18,9 @@ const STREAM_STEP_INTERVAL: usize = 3;
 /// The least time between the later steps.
 const LATE_STEP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A probe that takes longer has waited through an outage.
+const LONGEST_LINK_DELAY: Duration = Duration::from_secs(4);
+
 #[derive(Debug)]
 struct Probe {
     id: RequestId,
@@ -56,7 +59,7 @@ impl LinkCheck {
             .is_some_and(|time| time <= state.now());
         if was_link_lost || self.is_link_lost {
             for id in ids {
-                state.verifier.timeouts_mut().record_unsent_request(id);
+                state.verifier.timeouts_mut().restart_request(id);
                 // The kernel repeats the packets of an old connection too rarely.
                 if !self.is_link_lost {
                     state.table.close_connection(state.verifier.timeouts_mut(), id);
@@ -117,7 +120,7 @@ impl LinkCheck {
         let answered = ended.filter(|probe| !is_refuted(state, probe.endpoint));
         let Some(probe) = answered.max_by_key(|probe| probe.id) else { return };
         state.cancel_requests(|_, _, purpose| purpose == Purpose::LinkProbe);
-        let delay = state.now().saturating_sub(probe.sent_at).min(state.evidence().policy().claim_timeout);
+        let delay = state.now().saturating_sub(probe.sent_at).min(LONGEST_LINK_DELAY);
         let link_delay = self.link_delay.max(delay * u32::from(self.is_link_lost));
         *self =
             Self { confirmed_ids: &self.confirmed_ids | &probe.ending_ids, link_delay, ..Self::default() };
