@@ -220,7 +220,7 @@ None was kept:
 - Attempt 26 failed `a_filtering_link_syncs_past_a_dead_peer_although_all_nodes_mark`, `lossy_slow_and_filtering_links_sync_although_all_nodes_mark` and `power_losses_a_fork_and_hostile_sources_cause_no_collapse`.
   The long backoffs after three losses also fail the last by themselves.
 - Attempt 27, on 7646cc7, passed `collapse_at_packet_limit` and `collapse_under_fork`. But `overload_gives_lighter_fork` **failed in two runs of four**: 3 and 6 of 50 wallets adopted the fork.
-  1dfabc4 passed once and 1815e4d three times. All those runs shared their cores with a build, and 7646cc7 itself was not run. The longer turns are the likely cause. Relays also omitted more claims with them.
+  1dfabc4 passed once, 4babd88 three times and 1815e4d six times. Most of those runs shared their cores with a build, as the failing ones did. 7646cc7 itself was not run. The longer turns are the likely cause. Relays also omitted more claims with them.
 
 The link check may slow the recovery, because an unanswered probe restarts the full attempts at dead peers. With attempt 27 at 400 syncs/s, 14% and 7% verified 10 and 20 s after the faults without it,
 and 1% and 1% with it and the other commits up to 7646cc7. The clients then sent two to three times the SYNs. Each is one run.
