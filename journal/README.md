@@ -171,7 +171,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [w41-restore-drops-repeat](w41-restore-drops-repeat.md) | W41: a restore silently dropped the repeat of a withdrawn send |
 | [w42-withdrawal-in-a-full-state](w42-withdrawal-in-a-full-state.md) | W42: in a full state, a cancelled send undid its withdrawal |
 | [w43-deferred-kotlin-cancellation](w43-deferred-kotlin-cancellation.md) | W43: Kotlin's `cancel` reached the library after a withdrawal |
-| [w44-task-group-cancels-later](w44-task-group-cancels-later.md) | W44: a task group cancels its send after the withdrawal (open) |
+| [w44-task-group-cancels-later](w44-task-group-cancels-later.md) | W44: a task group cancels its send after the withdrawal (partly fixed) |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |

@@ -8,7 +8,11 @@ use crate::error::WalletError;
 
 /// Cancels the calls that it is passed to, from any thread.
 #[derive(Default, uniffi::Object)]
-pub struct Cancellation(CancellationToken);
+pub struct Cancellation {
+    token: CancellationToken,
+    /// Cancelled by `preserve_withdrawal`.
+    withdrawal_token: CancellationToken,
+}
 
 #[uniffi::export]
 impl Cancellation {
@@ -20,17 +24,27 @@ impl Cancellation {
 
     /// Ends the running and all later calls that use this object.
     pub fn cancel(&self) {
-        self.0.cancel();
+        self.token.cancel();
     }
 
     /// Returns a cancellation that is requested with this one, and can also be requested alone.
     pub fn create_child(&self) -> Self {
-        Self(self.0.child_token())
+        Self { token: self.token.child_token(), withdrawal_token: self.withdrawal_token.child_token() }
+    }
+
+    /// For wrappers. A `send` that uses this object or a child then undoes no withdrawal, but is not cancelled.
+    pub fn preserve_withdrawal(&self) {
+        self.withdrawal_token.cancel();
     }
 }
 
 pub(crate) fn is_cancelled(cancellation: Option<&Cancellation>) -> bool {
-    cancellation.is_some_and(|cancellation| cancellation.0.is_cancelled())
+    cancellation.is_some_and(|cancellation| cancellation.token.is_cancelled())
+}
+
+pub(crate) fn is_withdrawal_preserved(cancellation: Option<&Cancellation>) -> bool {
+    is_cancelled(cancellation)
+        || cancellation.is_some_and(|cancellation| cancellation.withdrawal_token.is_cancelled())
 }
 
 pub(crate) fn convert_milliseconds(milliseconds: u32) -> Duration {
@@ -61,7 +75,7 @@ pub(crate) fn run_started_call<T: Into<R>, R>(
         tokio::select! {
             biased;
             report = call => Ok(report?.into()),
-            () = cancellation.0.cancelled() => Err(WalletError::Cancelled),
+            () = cancellation.token.cancelled() => Err(WalletError::Cancelled),
         }
     })
 }

@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use superblock_client::{Client, ClientOptions, Environment, SyncOptions};
 
 use crate::{
-    call::{Cancellation, convert_milliseconds, is_cancelled, run_call, run_started_call},
+    call::{Cancellation, convert_milliseconds, is_withdrawal_preserved, run_call, run_started_call},
     common_types::{BlockId, convert_all},
     error::{ListenerError, WalletError, parse_argument, parse_arguments},
     listener_gate::GatedListener,
@@ -147,8 +147,9 @@ impl WalletClient {
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SendResult, WalletError> {
         let (timeout, token) = (convert_milliseconds(timeout_ms), cancellation.clone());
-        let call =
-            self.0.send_with_cancellation(&transaction, timeout, move || is_cancelled(token.as_deref()));
+        let call = self
+            .0
+            .send_with_cancellation(&transaction, timeout, move || is_withdrawal_preserved(token.as_deref()));
         match run_started_call(cancellation, call) {
             // An error permits another payment.
             Err(error @ WalletError::System(_)) => {

@@ -16,6 +16,8 @@ from superblock import (
     AsyncWalletClient,
     Cancellation,
     Follower,
+    SendResult,
+    SendStatus,
     WalletClient,
     WalletError,
     WalletOptions,
@@ -221,7 +223,6 @@ def test_withdrawal_before_a_cancelled_task_resumes_is_kept(devnet: Devnet, stat
     assert not client.list_sends()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W44: a task group cancels its tasks only later")
 def test_withdrawal_after_the_cancellation_of_a_task_group_is_kept(devnet: Devnet, state_path: str) -> None:
     client = WalletClient(devnet.network_path, state_path)
     may_start, has_ended, send_transaction = threading.Event(), threading.Event(), client.send
@@ -247,5 +248,72 @@ def test_withdrawal_after_the_cancellation_of_a_task_group_is_kept(devnet: Devne
         await asyncio.gather(task, return_exceptions=True)
 
     with patch.object(client, "send", send_when_started):
+        asyncio.run(cancel_and_withdraw())
+    assert not client.list_sends(), "W44: the withdrawn send is stored"
+
+
+def send_with_delayed_write(client: WalletClient, before_write: Callable[[], object]) -> SendResult:
+    """Calls `before_write` between the start of an asynchronous send and its first write."""
+    may_start, send_transaction = threading.Event(), client.send
+
+    async def run_send() -> SendResult:
+        task = asyncio.create_task(AsyncWalletClient(client).send(b"pay 5"))
+        await asyncio.sleep(0)
+        before_write()
+        may_start.set()
+        return await task
+
+    with patch.object(
+        client, "send", lambda *arguments: may_start.wait(TIMEOUT_SECONDS) and send_transaction(*arguments)
+    ):
+        return asyncio.run(run_send())
+
+
+def test_withdrawal_overrides_an_earlier_send_but_not_a_later_one(devnet: Devnet, state_path: str) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    result = send_with_delayed_write(client, lambda: client.withdraw_send(compute_transaction_id(b"pay 5").upper()))
+    assert (result.status, result.accepted_peer_count) == (SendStatus.UNKNOWN, 0)
+    assert not client.list_sends()
+    assert asyncio.run(AsyncWalletClient(client).send(b"pay 5")).status == SendStatus.PENDING
+    assert len(client.list_sends()) == 1
+
+
+def test_repeat_ignores_the_withdrawals_of_other_transactions_and_clients(devnet: Devnet, state_path: str) -> None:
+    client, other_client = (WalletClient(devnet.network_path, state_path + suffix) for suffix in ["", "2"])
+    transaction_id = compute_transaction_id(b"pay 5")
+    client.withdraw_send(transaction_id)
+    result = send_with_delayed_write(
+        client, lambda: (client.withdraw_send("00" * 32), other_client.withdraw_send(transaction_id))
+    )
+    assert result.status == SendStatus.PENDING and len(client.list_sends()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W44: a cancelled task group still starts its tasks")
+def test_withdrawal_before_a_cancelled_task_group_starts_its_send_is_kept(devnet: Devnet, state_path: str) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    has_ended, send_transaction = threading.Event(), client.send
+
+    def send_and_notify(transaction: bytes, timeout_ms: int, cancellation: Cancellation) -> object:
+        try:
+            return send_transaction(transaction, timeout_ms, cancellation)
+        finally:
+            has_ended.set()
+
+    async def delay_cancellation() -> None:
+        has_ended.wait(TIMEOUT_SECONDS)
+
+    async def send_in_group() -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(AsyncWalletClient(client).send(b"pay 5"))
+            group.create_task(delay_cancellation())
+
+    async def cancel_and_withdraw() -> None:
+        task = asyncio.create_task(send_in_group())
+        await asyncio.sleep(0)
+        task.cancel()
+        client.withdraw_send(compute_transaction_id(b"pay 5"))
+        await asyncio.gather(task, return_exceptions=True)
+
+    with patch.object(client, "send", send_and_notify):
         asyncio.run(cancel_and_withdraw())
     assert not client.list_sends(), "W44: the withdrawn send is stored"

@@ -46,6 +46,7 @@ impl Client {
 
     /// Like [`Self::send`], for a caller that drops the future once `is_cancelled` holds. The app can withdraw the
     /// transaction between its cancellation and the first write, so a cancelled call undoes no withdrawal.
+    /// A caller that keeps polling gets the report of a send that was withdrawn just after its first write.
     #[doc(hidden)]
     pub async fn send_with_cancellation(
         &self,

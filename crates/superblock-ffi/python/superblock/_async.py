@@ -3,6 +3,7 @@
 from functools import partial
 
 from ._restoration import restore_send
+from ._running_sends import register_send
 from ._threads import DEFAULT_TIMEOUT_MS, run_async
 from .superblock import (
     BlockId,
@@ -30,7 +31,8 @@ class AsyncWalletClient:
         """Stores `transaction` and sends it to several peers. Sending it again is safe."""
         undo = partial(restore_send, self.client, transaction, timeout_ms)
         try:
-            return await run_async(partial(self.client.send, transaction, timeout_ms), undo)
+            with register_send(self.client, transaction) as cancellation:
+                return await run_async(partial(self.client.send, transaction, timeout_ms), undo, cancellation)
         except RuntimeError as error:
             # No thread could start. An error permits another payment.
             if result := self.client.describe_unstarted_send(transaction, repr(error)):

@@ -9,6 +9,7 @@ from functools import partial
 from . import superblock as generated
 from ._errors import WalletError
 from ._restoration import restore_send, store_send
+from ._running_sends import preserve_withdrawal
 from ._threads import DEFAULT_TIMEOUT_MS, run_async, run_interruptibly
 from .superblock import (
     BlockId,
@@ -19,6 +20,7 @@ from .superblock import (
     PaymentResult,
     PaymentsResult,
     SendResult,
+    SentPayment,
     SyncResult,
 )
 
@@ -69,6 +71,11 @@ class WalletClient(generated.WalletClient):
             if not (has_started or isinstance(error, Exception)):
                 store_send(self, transaction, timeout_ms)
             raise
+
+    def withdraw_send(self, transaction_id: str) -> SentPayment | None:
+        """Stops resending and checking the transaction. A peer that has it can still mine it."""
+        preserve_withdrawal(self, transaction_id)
+        return super().withdraw_send(transaction_id)
 
     def confirm(
         self, transaction_id: str, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None

@@ -89,12 +89,16 @@ def run_interruptibly(
         raise
 
 
-async def run_async(call: Callable[[Cancellation], Result], undo: Callable[[Result], None] | None = None) -> Result:
+async def run_async(
+    call: Callable[[Cancellation], Result],
+    undo: Callable[[Result], None] | None = None,
+    cancellation: Cancellation | None = None,
+) -> Result:
     """Returns the result of `call`. Cancelling the task cancels it, and waits until it has ended.
 
-    `undo` gets a result that the cancellation discards.
+    `undo` gets a result that the cancellation discards. No other call may use `cancellation`.
     """
-    cancellation, undoable = Cancellation(), UndoableCall(call, undo)
+    cancellation, undoable = cancellation or Cancellation(), UndoableCall(call, undo)
     # Waiting followers would exhaust the loop's default executor.
     executor = ThreadPoolExecutor(thread_name_prefix="superblock")
     future = asyncio.get_running_loop().run_in_executor(executor, undoable.run_call, cancellation)
