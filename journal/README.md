@@ -127,7 +127,9 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [t56-silent-first-name-server](t56-silent-first-name-server.md) | T56: a silent first name server ended every send |
 | [t57-lookup-of-the-old-network](t57-lookup-of-the-old-network.md) | T57: calls waited for the old network's lookups |
 | [t58-full-names-below-ndots](t58-full-names-below-ndots.md) | T58: with `ndots:5`, syncs with full names refused |
+| [t59-outage-without-tcp](t59-outage-without-tcp.md) | T59: a silent outage made syncs without TCP refuse |
 | [t60-list-needs-another-lookup](t60-list-needs-another-lookup.md) | T60: behind a silent first name server, a newer list never arrived |
+| [t61-unread-name-configuration](t61-unread-name-configuration.md) | T61: a failed read of the resolver's files counted as an empty file |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |

@@ -11,3 +11,5 @@ Found by a model that tested the wallet and wrote none of it. It is a regression
 **Test.** `list_is_fetched_during_a_sync_without_another_lookup`.
 
 **Limit.** A source whose name the sync has not resolved still needs a lookup.
+
+**Found in the fix**, by a model that tested it and wrote none of it. The download kept a partial first lookup, and so dialled only a dead IPv6 address. Later lookups now add theirs: `a_later_lookup_adds_the_family_that_the_first_lacked`.

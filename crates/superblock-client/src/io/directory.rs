@@ -105,7 +105,7 @@ pub(super) struct LookupResult {
     pub(super) actions: Vec<Action>,
 }
 
-/// The addresses that each listed address first resolved to. Clones share them.
+/// The addresses that each listed address has resolved to. Clones share them.
 #[derive(Clone, Default)]
 struct LookupLog(Arc<Mutex<Vec<LoggedLookup>>>);
 
@@ -117,6 +117,17 @@ struct LoggedLookup {
 impl LookupLog {
     fn lock_lookups(&self) -> MutexGuard<'_, Vec<LoggedLookup>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn add_addresses(&self, listed: &PeerAddress, addresses: &[SocketAddr]) {
+        let mut lookups = self.lock_lookups();
+        match lookups.iter_mut().find(|lookup| lookup.listed == *listed) {
+            Some(lookup) => {
+                lookup.addresses.retain(|address| !addresses.contains(address));
+                lookup.addresses.extend(addresses);
+            }
+            None => lookups.push(LoggedLookup { listed: listed.clone(), addresses: addresses.to_vec() }),
+        }
     }
 
     fn find_addresses(&self, listed: &PeerAddress) -> Option<Vec<SocketAddr>> {
@@ -404,12 +415,8 @@ impl Directory {
         let replicas = &self.peers[endpoint.peer];
         let Replica { listed, partial_lookup_time, .. } = &replicas[endpoint.replica];
         let is_routed = result.addresses.iter().all(|address| !result.unrouted_addresses.contains(address));
-        if is_routed
-            && matches!(listed.host, Host::Name(_))
-            && self.lookup_log.find_addresses(listed).is_none()
-        {
-            let lookup = LoggedLookup { listed: listed.clone(), addresses: result.addresses.clone() };
-            self.lookup_log.lock_lookups().push(lookup);
+        if is_routed && matches!(listed.host, Host::Name(_)) {
+            self.lookup_log.add_addresses(listed, &result.addresses);
         }
         let first_time = partial_lookup_time.unwrap_or(start_time);
         let may_be_permanent = result.missing_family.is_some_and(|family| match family {
@@ -473,5 +480,22 @@ impl Directory {
         (replica.needs_translation, replica.backoff) = (is_untranslated, None);
         self.peers[endpoint.peer].extend(siblings);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_lookup_adds_the_family_that_the_first_lacked() {
+        let listed: PeerAddress =
+            format!("{}@node.test:7400", superblock_wire::KeyPair::generate().public_key()).parse().unwrap();
+        let addresses: [SocketAddr; 2] =
+            ["[2001:db8::1]:7400", "192.0.2.1:7400"].map(|text| text.parse().unwrap());
+        let log = LookupLog::default();
+        log.add_addresses(&listed, &addresses[..1]);
+        log.add_addresses(&listed, &addresses);
+        assert_eq!(log.find_addresses(&listed), Some(addresses.to_vec()));
     }
 }

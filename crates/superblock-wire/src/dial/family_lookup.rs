@@ -39,8 +39,8 @@ pub(super) fn complete_all_families(
     result: io::Result<Vec<IpAddr>>,
     is_slow: bool,
 ) -> io::Result<Vec<IpAddr>> {
-    let static_addresses = read_static_addresses(name);
-    let is_static = !static_addresses.is_empty() && NameSources::read_configuration().prefers_hosts_file();
+    let static_addresses = read_static_addresses(name)?;
+    let is_static = !static_addresses.is_empty() && NameSources::read_configuration()?.prefers_hosts_file();
     // Without `multi on` in `host.conf`, glibc returns only the first entry.
     let result =
         if is_static { result.map(|addresses| merge_addresses(addresses, static_addresses)) } else { result };
@@ -64,8 +64,8 @@ fn complete_unless_static(
 }
 
 /// Returns the addresses of `name` in the hosts file. Its entries match no absolute name.
-pub(super) fn read_static_addresses(name: &str) -> Vec<IpAddr> {
-    parse_static_addresses(&read_system_file("/etc/hosts"), name)
+pub(super) fn read_static_addresses(name: &str) -> io::Result<Vec<IpAddr>> {
+    Ok(parse_static_addresses(&read_system_file("/etc/hosts")?, name))
 }
 
 fn parse_static_addresses(text: &str, name: &str) -> Vec<IpAddr> {
@@ -193,7 +193,7 @@ fn resolve_family(name: &str, family: c_int) -> io::Result<Vec<IpAddr>> {
             return Err(io::Error::new(io::ErrorKind::QuotaExceeded, io::Error::last_os_error()));
         }
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        _ if NameSources::read_configuration().may_hide_dns_failure(&name.to_string_lossy()) => {
+        _ if NameSources::read_configuration()?.may_hide_dns_failure(&name.to_string_lossy()) => {
             return super::dns_query::query_addresses(&name, family);
         }
         _ => return Ok(Vec::new()),

@@ -101,13 +101,13 @@ pub fn get_exhaustive_resolver() -> Resolver {
 
 fn resolve_all_candidates(name: &str) -> io::Result<Vec<IpAddr>> {
     #[cfg(unix)]
-    if super::family_lookup::read_static_addresses(name).is_empty() {
+    if super::family_lookup::read_static_addresses(name)?.is_empty() {
         use super::search_list::{read_ndots, read_search_domains, resolve_candidates};
-        let has_local_source = super::name_sources::NameSources::read_configuration().has_local_source();
+        let has_local_source = super::name_sources::NameSources::read_configuration()?.has_local_source();
         return resolve_candidates(
             name,
-            &read_search_domains(),
-            read_ndots(),
+            &read_search_domains()?,
+            read_ndots()?,
             has_local_source,
             resolve_all_families,
         );

@@ -1,8 +1,18 @@
 //! The order of the sources in `nsswitch.conf`. `getaddrinfo` reports only the status of the last one that it asks.
 
-/// Returns the text of the file at `path`, which is empty after an error. The C library accepts any encoding.
-pub(super) fn read_system_file(path: impl AsRef<std::path::Path>) -> String {
-    String::from_utf8_lossy(&std::fs::read(path).unwrap_or_default()).into_owned()
+use std::io;
+
+/// Returns the text of the file at `path`. The C library accepts any encoding.
+pub(super) fn read_system_file(path: impl AsRef<std::path::Path>) -> io::Result<String> {
+    decode_system_file(std::fs::read(path))
+}
+
+/// A missing or forbidden file is empty for the C library too. A lack of resources shows nothing about the file.
+fn decode_system_file(result: io::Result<Vec<u8>>) -> io::Result<String> {
+    match result {
+        Err(error) if super::is_resource_exhaustion(&error) => Err(error),
+        result => Ok(String::from_utf8_lossy(&result.unwrap_or_default()).into_owned()),
+    }
 }
 
 /// The sources of the `hosts` database, without their actions. Those of several lines are concatenated, because the line
@@ -10,8 +20,8 @@ pub(super) fn read_system_file(path: impl AsRef<std::path::Path>) -> String {
 pub(super) struct NameSources(Vec<String>);
 
 impl NameSources {
-    pub(super) fn read_configuration() -> Self {
-        Self::parse_configuration(&read_system_file("/etc/nsswitch.conf"))
+    pub(super) fn read_configuration() -> io::Result<Self> {
+        Ok(Self::parse_configuration(&read_system_file("/etc/nsswitch.conf")?))
     }
 
     fn parse_configuration(text: &str) -> Self {
@@ -63,10 +73,20 @@ mod tests {
     }
 
     #[test]
+    fn a_lack_of_descriptors_is_an_error_and_a_missing_file_is_empty() {
+        let decode_error = |code| decode_system_file(Err(io::Error::from_raw_os_error(code))).ok();
+        assert_eq!(decode_error(libc::EMFILE), None, "T61: the failed read counted as an empty file");
+        assert_eq!(decode_error(libc::ENOENT), Some(String::new()));
+    }
+
+    #[test]
     fn a_file_with_a_latin_1_comment_keeps_its_entries() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, b"# ge\xe4ndert\nhosts: files dns myhostname\n").unwrap();
-        assert!(NameSources::parse_configuration(&read_system_file(&file)).may_hide_dns_failure("node.test"));
+        assert!(
+            NameSources::parse_configuration(&read_system_file(&file).unwrap())
+                .may_hide_dns_failure("node.test")
+        );
     }
 
     #[test]

@@ -11,18 +11,18 @@ use super::{
 const WILDCARD_PROBE_LABEL: &str = "no-such-label";
 
 /// Returns the domains that the resolver may append to a name, in its order.
-pub(super) fn read_search_domains() -> Vec<String> {
-    let mut configuration = read_system_file("/etc/resolv.conf");
+pub(super) fn read_search_domains() -> io::Result<Vec<String>> {
+    let mut configuration = read_system_file("/etc/resolv.conf")?;
     if let Ok(domains) = std::env::var("LOCALDOMAIN") {
         configuration = format!("search . {domains}");
     }
-    parse_search_domains(&configuration, &read_system_file("/proc/sys/kernel/hostname"))
+    Ok(parse_search_domains(&configuration, &read_system_file("/proc/sys/kernel/hostname")?))
 }
 
 /// Returns the number of dots from which the resolver tries a name before the search domains.
-pub(super) fn read_ndots() -> usize {
+pub(super) fn read_ndots() -> io::Result<usize> {
     let options = std::env::var("RES_OPTIONS").unwrap_or_default();
-    parse_ndots(&format!("{}\noptions {options}", read_system_file("/etc/resolv.conf"))).unwrap_or(1)
+    Ok(parse_ndots(&format!("{}\noptions {options}", read_system_file("/etc/resolv.conf")?)).unwrap_or(1))
 }
 
 fn parse_ndots(configuration: &str) -> Option<usize> {
