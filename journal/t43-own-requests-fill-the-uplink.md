@@ -48,9 +48,11 @@ and the link then dropped all packets for 5 to 15 s. 6 of 24 syncs adopted the f
 | Without UDP, the honest peer's established connection stayed in the kernel's backoff, and 17 of 21 syncs adopted the fork. | The link's return replaces it. 5 of 21 remain, with outages that ended before the check. | `a_connection_from_before_an_outage_is_replaced` |
 | On a busy phone a window ended later than estimated, after its probe had expired. It restarted until the deadline in 30 of 100 runs. | A probe confirms its windows until they restart. None of 300 runs fails. | `closing_connections_hide_no_queued_claim` |
 | Hostile peers imitated an outage. The honest peer's new connection got 85% of a window, or only the rest of an overload's 13 s, and 9 of 9 syncs adopted the fork. | Both times start again. | `a_replaced_connection_to_an_overloaded_peer_gets_the_whole_wait`, `a_restarted_request_gets_its_whole_window` |
+| Without UDP, a NAT forgot the idle connections that the probes used, and 11 of 15 syncs with a dead peer refused. | An unanswered probe gets another connection. | `stale_connections_do_not_keep_a_dead_peer_from_timing_out` |
 
 **Limit.** The check covers one moment of a window. After an earlier outage, the honest peer has only the rest, and before a later one about 3 s: `an_outage_that_ends_late_in_a_window_causes_no_lighter_tip` is an expected failure. Probes throughout the window would add
 four requests to each sync that draws a dead peer, when the other nodes already carry its load.
 
 **Cost.** A sync that waits for a silent machine sends one more request for a claim, and can learn of a newer tip from it. It refuses at its deadline if every machine that has answered falls silent.
 Behind a proxy a window takes 20 s, so a sync with a dead peer refuses if a detected pause ends after about 21 s.
+It can also refuse if a probe's own reply lowers the round-trip time, which moves the window's end into the past. That has no test.

@@ -13,3 +13,5 @@ That needs an answer by datagram and no overload mark, and each machine that has
 **Cost.** In an overload of nodes that send no marks, a phone makes those connects too. That was not measured on real processes.
 
 **Test.** `peers_that_answer_only_on_a_connection_complete_the_quorum`.
+
+**Limit.** A connect that takes over 950 ms is abandoned: `distant_peers_that_answer_only_on_a_connection_complete_the_quorum` is an expected failure.

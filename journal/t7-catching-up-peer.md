@@ -91,3 +91,4 @@ Eight nodes were upgraded from a475eb0 in turn, each after 4 s of draining, with
 An unready node's claim reply has no stripe.
 
 **Limit.** If the other peers serve exactly the old node's stale tip, its answer equals that of a drained node, and that tip is adopted. It is a block of the honest chain.
+Expected failure: `an_unready_peer_without_known_tips_prevents_the_adoption_of_its_own_stale_tip`.

@@ -86,3 +86,18 @@ fn a_sync_without_tcp_is_verified_after_a_silent_outage_at_its_start() {
     }
     assert_eq!(failures, [], "(has_used_datagrams, outage_milliseconds, seed) of the refusals");
 }
+
+#[test]
+#[should_panic(expected = "T50: distant peers that answer only on a connection were not heard")]
+fn distant_peers_that_answer_only_on_a_connection_complete_the_quorum() {
+    let distant = SimulatedPeer {
+        datagrams: DatagramService::Dropped,
+        round_trip: to_duration(1200),
+        ..SimulatedPeer::from_prover(&HONEST)
+    };
+    let mut peers = [list_peers(&HONEST, 2), list_silent_peers(3), vec![distant; 3]].concat();
+    peers.iter_mut().for_each(|peer| peer.relay_fault = superblock_testkit::adversary::RelayFault::OmitAll);
+    let reason = create_setup(&HONEST, peers).run_sync().outcome.result.err();
+    let lacks_quorum = matches!(reason, Some(superblock_client::sync::UndecidedReason::TooFewPeers { .. }));
+    assert!(!lacks_quorum, "T50: distant peers that answer only on a connection were not heard");
+}

@@ -342,6 +342,15 @@ fn an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork() {
 }
 
 #[test]
+#[should_panic(expected = "T7: the stale tip of an old node that is catching up was adopted")]
+fn an_unready_peer_without_known_tips_prevents_the_adoption_of_its_own_stale_tip() {
+    let (height, stale) = (HONEST_HEIGHT - 500, build_branch(&HONEST, HONEST_HEIGHT - 500, 0, 0));
+    let peer = remove_known_tips(create_catching_up_peer(height, vec![announce_tip(&HONEST)]));
+    let result = set_up_new_client([vec![peer], list_peers(&stale, 7)].concat()).run_sync().outcome.result;
+    assert!(result.is_err(), "T7: the stale tip of an old node that is catching up was adopted");
+}
+
+#[test]
 fn a_drained_peer_without_known_tips_costs_no_time_unless_it_lags() {
     for (height, time_limit) in [(HONEST_HEIGHT, 1000), (HONEST_HEIGHT - 1, 3000)] {
         let provers = [build_branch(&HONEST, height, 0, 0), HONEST.clone()];

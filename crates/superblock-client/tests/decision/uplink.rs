@@ -111,3 +111,22 @@ fn a_rising_delay_of_the_link_does_not_keep_a_dead_peer_from_timing_out() {
         assert_ends_within(&record, 15_000);
     }
 }
+
+/// At 2.5 s a NAT forgets the open connections, and drops their packets.
+#[test]
+fn stale_connections_do_not_keep_a_dead_peer_from_timing_out() {
+    let (fresh, loss_time) = (SimulatedPeer::from_prover(&HONEST), to_duration(2500));
+    let stale = fresh.clone().alter_responses(move |context, _, mut actions| {
+        if context.now >= loss_time {
+            actions.insert(0, Action::Delay(to_duration(100_000)));
+        }
+        actions
+    });
+    let live = SimulatedPeer::new(
+        move |context| (if context.now < loss_time { &stale } else { &fresh }.accept_connection)(context),
+        |_, _| Vec::new(),
+    );
+    let mut setup = create_setup(&HONEST, [vec![live; 7], list_silent_peers(1)].concat());
+    (setup.blocks_udp, setup.options.transport) = (true, superblock_client::sync::Transport::Streams);
+    assert_adopts_honest_tip(&setup.run_sync());
+}

@@ -102,8 +102,10 @@ impl LinkCheck {
     }
 
     fn send_probe(&mut self, state: &mut SyncState, endpoint: Endpoint, carrier: Carrier) {
+        // A NAT may have forgotten the connection of an older probe.
         let has_connection = self.open_probes.iter().any(|probe| {
             probe.endpoint == endpoint
+                && state.now() < probe.sent_at + compute_check_duration(state)
                 && state.table.entries().get(&probe.id).is_some_and(Entry::has_connection)
         });
         if carrier == Carrier::Datagram || !has_connection {
