@@ -228,3 +228,12 @@ and 1% and 1% with it and the other commits up to 7646cc7. The clients then sent
 `recovery_starves_under_overload` still fails at 1815e4d: 67 s and 55 s against limits of 49 s and 42 s, beside a build of idle priority. No reserved share of time for repairs was tried.
 
 **Test.** `a_sync_with_starved_nodes_sends_at_most_twice_the_packets_of_a_healthy_one` is an expected failure: it counts 27 datagrams against 9.
+
+**Does the link check matter?** These runs of the unchanged case, at 400 syncs/s, shared a fully loaded host. They show no clear effect.
+
+| build | verified 60 s after the faults |
+|---|---|
+| 1dfabc4 | 82%, 2% |
+| 52d6217, with the link check | 21%, 7% |
+| 05b1860 without it | 39%, 1% |
+| 05b1860 with a check that starts 3 s early during congestion (not kept: it detects fewer outages) | 100% |
