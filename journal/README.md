@@ -48,6 +48,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [relay-carrier](relay-carrier.md) | The carrier of relayed claims | |
 | [relay-load](relay-load.md) | Relayed claims on separate machines | partly: [relay-capacity](relay-capacity.md) |
 | [relayed-claims](relayed-claims.md) | Relayed claims: the phone's side | |
+| [release-check-0.4](release-check-0.4.md) | The checks before release 0.4.0 | |
 | [remaining-cpu](remaining-cpu.md) | What is left in the client's and the prover's CPU time | |
 | [request-timing](request-timing.md) | When to ask for the update, and the hedge delay | [relayed-claims](relayed-claims.md) |
 | [second-verifier](second-verifier.md) | A second verifier, written from the protocol page | |
