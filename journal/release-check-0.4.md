@@ -22,3 +22,6 @@ It exercises no names, proxies, bindings, wrong clocks, `supporter_count` or hos
 
 **One unexplained failure.** Beside those overloads, a sync of `each_datagram_fault_reaches_the_client_through_the_socket` ended as `suspended`, so its task had not run for 5 s.
 The test passed in the next 31 runs, which had no overload beside them.
+
+**A wrong test.** Under emulation, `a_proxy_that_closes_is_a_local_failure_only_before_the_connect_request` once took the driver's wake-up after 150 ms for the connection's result.
+It now skips wake-ups, and requires the same first result.

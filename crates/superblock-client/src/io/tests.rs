@@ -391,7 +391,9 @@ async fn a_proxy_that_closes_is_a_local_failure_only_before_the_connect_request(
                 proxy.accept().await.unwrap().0
             });
         });
-        let input = wait_for_input(&mut session, |input| !matches!(input, Input::ReadPass { .. })).await;
+        let input =
+            wait_for_input(&mut session, |input| !matches!(input, Input::ReadPass { .. } | Input::Timeout))
+                .await;
         assert!(matches!(input, Some(Input::Disconnect { failure, .. }) if failure == expected), "{input:?}");
     }
 }
