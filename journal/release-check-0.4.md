@@ -18,7 +18,7 @@ It exercises no names, proxies, bindings, wrong clocks, `supporter_count` or hos
 | `staging_lock_blocks_honest_download`, `killed_sync_freezes_stable_send` | Each stops at a precondition. |
 | `inbound_peers_exceed_memory` | It measured 87 MB against a limit of 300 MB. Then its own Python process aborted at exit. It passed on two earlier builds. |
 
-**Overloads.** `overload_gives_lighter_fork` passed three times, and `collapse_at_packet_limit` and `collapse_under_fork` once each. `collapse_after_faults` failed with 47%: see [L1](l1-lasting-collapse.md).
+**Overloads.** `overload_gives_lighter_fork` passed three times, and `collapse_at_packet_limit` and `collapse_under_fork` once each. `collapse_after_faults` failed with 47%: see [L1](bugs/l1-lasting-collapse.md).
 
 **One unexplained failure.** Beside those overloads, a sync of `each_datagram_fault_reaches_the_client_through_the_socket` ended as `suspended`, so its task had not run for 5 s.
 The test passed in the next 31 runs, which had no overload beside them.

@@ -31,7 +31,7 @@ dropped those of dead machines. The machine was busy with other work, and the sa
 | Resolve a name when its peer is asked | Chosen. A dead name is a silent peer, which the memory covers. Names are grouped by their text. |
 | A DNS library that can be cancelled | Not built: Android and iOS do not expose their resolvers' configuration to one. |
 
-`getaddrinfo` cannot be cancelled, so calls share a running lookup. A hanging name holds one thread per process, and up to 8 after [network changes](t57-lookup-of-the-old-network.md).
+`getaddrinfo` cannot be cancelled, so calls share a running lookup. A hanging name holds one thread per process, and up to 8 after [network changes](bugs/t57-lookup-of-the-old-network.md).
 
 ## Blocked UDP
 

@@ -1,7 +1,8 @@
 //! Whether the nodes report an overload.
 //!
 //! A *congested* sync repeats single datagrams instead of making full attempts, and keeps to its cheapest plan. That only
-//! delays timeouts, so a false report costs time and never selects a tip. See `journal/l1-lasting-collapse.md`.
+//! delays timeouts, so a false report costs time and never selects a tip.
+//! See `journal/bugs/l1-lasting-collapse.md`.
 
 use std::{collections::BTreeSet, time::Duration};
 

@@ -1,6 +1,6 @@
 # T8: an overloaded honest node went unheard
 
-Found in the [final check](final-check-0.4.md), and reproduced by a model that tested the wallet and wrote none of it.
+Found in the [final check](../final-check-0.4.md), and reproduced by a model that tested the wallet and wrote none of it.
 
 **Symptom.** Four honest nodes were up and ready under 4,000 syncs a second from one address. Of 50 wallets on that address, each with one honest and seven forked peers,
 14 to 23 adopted the fork. Case: `overload_gives_lighter_fork`.

@@ -1,6 +1,6 @@
 # N16: a flipped bit was reported after minutes
 
-Found by a model that ran the [final check](final-check-0.4.md) of commit a475eb0.
+Found by a model that ran the [final check](../final-check-0.4.md) of commit a475eb0.
 
 **Symptom.** A bit that was flipped in a stopped node's segment was reported after 110 s, against 10 s. It has no case.
 

@@ -3,7 +3,7 @@
 Found by the simulator, and by a model that read the tests' history and wrote none of the product.
 
 **Symptom.** Hostile peers can delay a sync beyond 20 s, make it exceed 600 headers, or send it over 100 KB of unrequested datagrams.
-Some [simulated syncs](../docs/simulation.md) refuse for no cause that the check accepts.
+Some [simulated syncs](../../docs/simulation.md) refuse for no cause that the check accepts.
 
 ## Needless refusals
 

@@ -6,7 +6,7 @@ Left open by the fix of [L1](l1-lasting-collapse.md).
 
 **Cause.** Each retry rule had its own pace, no rule had a total, and each restart began again.
 
-**Fix.** `RequestTable` deducts every transmission from one [budget](../docs/architecture.md#load-and-floods) that all sessions of a call share. A state machine ends in the step in which a request is denied,
+**Fix.** `RequestTable` deducts every transmission from one [budget](../../docs/architecture.md#load-and-floods) that all sessions of a call share. A state machine ends in the step in which a request is denied,
 so no timer expires after that. Waiting instead would let a timer run without its repeats. After a denial, a search reports no `not_found`, and no list is stored while a peer has named a newer one.
 
 **The limits** come from 95,742 budgets in the client's and the simulator's tests, run without a limit. The median had 12 single packets, and the 99th percentile 106. The largest, but for the random policy, had 462, and 96 connects.

@@ -1,6 +1,6 @@
 # T15: one recorded window lasted 3.14 s (not reproduced)
 
-Found by the audit in [the final check of 0.4.0](final-check-0.4.md).
+Found by the audit in [the final check of 0.4.0](../final-check-0.4.md).
 
 **Symptom.** One wallet adopted the fork, and the record has its connection attempts to the honest peer for 3.14 s. The audit requires 3.15 s: 3.4 s, less 0.25 s of tolerance.
 

@@ -10,7 +10,7 @@ to another peer after at most 2 s. A response had 10 s to arrive whole, and a di
 
 **Fix.**
 - An attempt waits while an earlier download is making progress on its peer's chain, and that peer serves it.
-- A request is repeated freely only while nothing arrives. [peer-protocol.md](../docs/peer-protocol.md#downloads) has the rules.
+- A request is repeated freely only while nothing arrives. [peer-protocol.md](../../docs/peer-protocol.md#downloads) has the rules.
 - Each fragment restarts a timeout. A download outlasts its leader's connection, and the rotation spares a leader.
 - Header requests start with one in flight, and then fill about 2 s of the link. A download is not stalled for 12 s while bytes arrive. A tester had found that
   12 batches in flight still took 3 to 5 times the bytes at 300 kbit/s. Test: `headers_cross_a_very_slow_link_once`.

@@ -1,6 +1,6 @@
 # L1 and L2: a collapse outlasts its cause
 
-Found in the [final check](final-check-0.4.md), and reproduced on one machine by a model that tested the network and wrote none of it.
+Found in the [final check](../final-check-0.4.md), and reproduced on one machine by a model that tested the network and wrote none of it.
 
 **Symptom.** A minute after 20 s of overload or overlapping faults, 1% to 26% of the syncs verified within 10 s, at half of the capacity.
 Cases: `collapse_at_packet_limit` and `collapse_under_fork` (L2), and `collapse_after_faults` (L1). `recovery_starves_under_overload` belongs to N7.
@@ -17,8 +17,8 @@ A network recovers only if the packets that it *serves* for one sync stay below 
 ## Fix
 
 One phone cannot tell an overload from a link that filters UDP, or from peers that withhold data, and the twelve attempts below failed on that diagnosis. Now the nodes make it.
-Phones flag each request that follows a lost one, and a node that loses a tenth of its requests [marks](../docs/protocol.md#overload-marks) its claims.
-Only marks make a sync *congested*. It then follows the policy of attempt 12, with fewer connections: see [the architecture](../docs/architecture.md#load-and-floods).
+Phones flag each request that follows a lost one, and a node that loses a tenth of its requests [marks](../../docs/protocol.md#overload-marks) its claims.
+Only marks make a sync *congested*. It then follows the policy of attempt 12, with fewer connections: see [the architecture](../../docs/architecture.md#load-and-floods).
 
 The seconds after the trigger's end from which 95% of new syncs verify within 10 s, with one figure for each run. The cases allow 60, 50 and 60 s.
 

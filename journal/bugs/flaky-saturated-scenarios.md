@@ -13,7 +13,7 @@ Blocks come every 250 ms, and take up to 1.5 s to each peer. In the severe case 
 | cause | fix | refusals | severe case |
 |---|---|---|---|
 | | none | 27 | 53 |
-| Each new heaviest tip repeated the audit against the stored chain, with 220 or 390 samples. | The plan finishes the first audit, and siblings and extensions [inherit it](../docs/security.md#the-stored-chain). | 10 | 43 |
+| Each new heaviest tip repeated the audit against the stored chain, with 220 or 390 samples. | The plan finishes the first audit, and siblings and extensions [inherit it](../../docs/security.md#the-stored-chain). | 10 | 43 |
 | Peers on siblings were no supporters, so that audit did not stop at the ratio. | By default, a ready peer counts if it names one of the winner's last k blocks. | 3 | 12 |
 | Once a peer was slow, the sync fetched 33 headers of each sibling. | Unless a peer has been refuted, that stops at a fifth of the budget. | 0 | 6 |
 
